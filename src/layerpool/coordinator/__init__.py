@@ -1,0 +1,1 @@
+"""Leadership, membership and pipeline control."""

@@ -1,0 +1,1 @@
+"""The desktop owner's limits and operating-system integration."""

@@ -1,0 +1,17 @@
+"""The base class of errors that are reported to users without a traceback."""
+
+
+class LayerpoolError(Exception):
+    """An expected failure whose message names the cause."""
+
+
+class PoolUnavailableError(LayerpoolError):
+    """No pipeline can take a new request."""
+
+
+class PoolOverloadedError(LayerpoolError):
+    """The queue is full, for all API keys or for this one."""
+
+
+class UnknownNodeError(LayerpoolError):
+    """The pool has no node of that name."""

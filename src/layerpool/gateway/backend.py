@@ -1,0 +1,51 @@
+"""What the gateway needs from the coordinator in the same process."""
+
+from __future__ import annotations
+
+from typing import Protocol
+
+from layerpool.protocol.requests import GenerationRequest
+from layerpool.protocol.status import PoolStatus
+
+
+class TokenStream(Protocol):
+    """The output of one request. It continues across leader changes and pipeline changes."""
+
+    @property
+    def token_ids(self) -> list[int]:
+        """Append-only output from index 0, including a final end token."""
+
+    @property
+    def is_finished(self) -> bool: ...
+
+    @property
+    def error(self) -> str | None:
+        """Set, together with `is_finished`, if the request cannot complete."""
+
+    @property
+    def pipeline_id(self) -> int | None: ...
+
+    async def wait_for_tokens(self, known_count: int) -> None:
+        """Return once `len(token_ids) > known_count` or `is_finished`. Safe to cancel."""
+
+    def close(self) -> None:
+        """Stop the computation; the cache is freed after a grace period. Idempotent."""
+
+
+class PoolBackend(Protocol):
+    def select_pipeline(self, api_key_id: str) -> int:
+        """Raise `PoolUnavailableError` (503) or `PoolOverloadedError` (429) to refuse."""
+
+    def open_stream(
+        self, request: GenerationRequest, known_token_ids: list[int], pipeline_id: int | None
+    ) -> TokenStream:
+        """Start or resume a durable request, preferably on `pipeline_id`. Never refuses."""
+
+    def is_ready(self) -> bool: ...
+
+    async def get_status(self) -> PoolStatus: ...
+
+    async def set_drained(self, node: str, is_drained: bool) -> None:
+        """Raise `UnknownNodeError` for a node that is neither connected nor drained."""
+
+    async def set_rebalancing(self, is_enabled: bool) -> None: ...

@@ -1,0 +1,1 @@
+"""Model backends, sampling and the reference run."""

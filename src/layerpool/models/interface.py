@@ -1,0 +1,158 @@
+"""The contract between model backends and the rest of the system."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any, Protocol
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+BLOCK_TOKEN_COUNT = 32
+"""Cache entries per block."""
+
+ByteArray = NDArray[np.uint8]
+IndexArray = NDArray[np.int64]
+
+
+class LayerFile(msgspec.Struct, frozen=True):
+    """One layer's weight blob. The first includes the embedding, the last the output head."""
+
+    size_bytes: int
+    digest: str  # BLAKE3, hexadecimal; the blob's file name is `<digest>.bin`
+
+
+class ModelManifest(msgspec.Struct, frozen=True, kw_only=True):
+    """Everything that a worker needs to run a model, except the weights."""
+
+    format_version: int = 1
+    name: str
+    backend: str
+    digest: str  # covers everything that determines the tokens, and nothing else
+    layers: tuple[LayerFile, ...]
+    activation_bytes: int  # per token
+    cache_bytes_per_token: int  # per layer
+    max_context_tokens: int
+    vocabulary_size: int
+    end_token_ids: tuple[int, ...]
+    known_answer: str  # expected result of `Backend.compute_known_answer`
+    config: dict[str, Any]  # specific to the backend
+
+    @property
+    def layer_count(self) -> int:
+        return len(self.layers)
+
+
+class SamplingParameters(msgspec.Struct, frozen=True, array_like=True):
+    """Sampling randomness is a function of `seed` and the token index alone."""
+
+    seed: int  # signed 64-bit
+    temperature: float = 1.0
+    top_p: float = 1.0
+    top_k: int = 0  # 0 disables the limit
+
+
+@dataclass(frozen=True)
+class BatchLayout:
+    """Maps the tokens of a microbatch to sequences and cache slots.
+
+    Row `r` holds the positions `[start_positions[r], start_positions[r] + token_counts[r])` of one
+    sequence. Tokens are ordered by row. A sequence has at most one row. The derived arrays are
+    computed once and shared by all layers of a stage.
+    """
+
+    start_positions: IndexArray
+    token_counts: IndexArray
+    block_tables: NDArray[np.int32]  # [row, position // BLOCK_TOKEN_COUNT] -> block index
+
+    @cached_property
+    def token_rows(self) -> IndexArray:
+        return np.repeat(np.arange(len(self.token_counts)), self.token_counts)
+
+    @cached_property
+    def token_positions(self) -> IndexArray:
+        offsets = self.start_positions - (np.cumsum(self.token_counts) - self.token_counts)
+        return np.arange(len(self.token_rows)) + offsets[self.token_rows]
+
+    @cached_property
+    def token_slots(self) -> IndexArray:
+        return self.get_slots(self.token_rows, self.token_positions)
+
+    @cached_property
+    def attended_token_count(self) -> int:
+        return int(self.token_positions.sum())
+
+    def get_slots(self, rows: IndexArray, positions: IndexArray) -> IndexArray:
+        """Return the cache row of each (row, position) pair. The arguments broadcast."""
+        blocks = self.block_tables[rows, positions // BLOCK_TOKEN_COUNT].astype(np.int64)
+        return blocks * BLOCK_TOKEN_COUNT + positions % BLOCK_TOKEN_COUNT
+
+
+class Layer(Protocol):
+    """Results are bit-identical for any batch, chunking, thread count and processor.
+
+    Methods run on the compute thread and should release the GIL for most of their duration.
+    """
+
+    def embed(self, token_ids: IndexArray) -> ByteArray:
+        """Return `[token, activation_bytes]`. Only the first layer supports this."""
+
+    def forward(self, activations: ByteArray, layout: BatchLayout, cache: ByteArray) -> ByteArray:
+        """Write `cache[layout.token_slots]` and return new `[token, activation_bytes]`.
+
+        `cache` is `[slot, cache_bytes_per_token]`. `activations` may be read-only.
+        """
+
+    def sample(
+        self, activations: ByteArray, parameters: list[SamplingParameters], token_indexes: list[int]
+    ) -> list[int]:
+        """Return one token id per row of `activations`. Only the last layer supports this."""
+
+
+class Backend(Protocol):
+    def load_layer(self, layer_index: int, weights: ByteArray) -> Layer:
+        """Wrap a verified, page-aligned blob without copying it."""
+
+    def create_probe_layer(self) -> Layer:
+        """Return a layer whose `forward` costs as much as a typical one and needs no blob.
+
+        It must accept all-zero activations and cache, and use little memory.
+        """
+
+    def compute_known_answer(self) -> str:
+        """Return the digest of a fixed computation that exercises every kernel."""
+
+    def get_statistics(self) -> dict[str, float]:
+        """Return cumulative counters for reports. The planner never reads them."""
+
+
+class Detokenizer(Protocol):
+    def decode_next(self, token_id: int) -> str:
+        """Return the text that `token_id` completes; a partial character is held back."""
+
+
+class Tokenizer(Protocol):
+    def encode(self, text: str) -> list[int]: ...
+
+    def encode_chat(self, messages: list[dict[str, str]]) -> list[int]:
+        """Apply the chat template to `role` and `content` pairs, with the generation prompt."""
+
+    def create_detokenizer(self) -> Detokenizer: ...
+
+
+class Model(Protocol):
+    """A model directory, as returned by `layerpool.models.directory.open_model`."""
+
+    @property
+    def manifest(self) -> ModelManifest: ...
+
+    @property
+    def tokenizer(self) -> Tokenizer: ...
+
+    @property
+    def has_weights(self) -> bool:
+        """Whether `read_weights` can supply every layer."""
+
+    def read_weights(self, layer_index: int, offset: int, size_bytes: int) -> bytes: ...

@@ -1,0 +1,1 @@
+"""Layer placement from measurements. No I/O, clock or global randomness."""

@@ -1,0 +1,80 @@
+"""Inputs and outputs of the planner."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from typing import Literal
+
+from layerpool.protocol.measurements import LayerCost
+from layerpool.protocol.plans import Holding, Stage
+
+StandbyMode = Literal["warm", "weights", "off"]
+
+
+@dataclass(frozen=True)
+class NodeView:
+    """A live member of a pipeline."""
+
+    name: str
+    memory_bytes: int  # for weights and cache
+    link_bytes_per_s: float  # measured; 0 until the first measurement
+    is_leaving: bool  # drained, paused or promised to another pipeline
+    loaded_layers: frozenset[int]  # weights in memory
+    disk_layers: frozenset[int]  # weights on disk
+    cache_backlogs: dict[int, int]  # loaded layer -> cache entries that it lacks; absent: all
+
+
+@dataclass(frozen=True)
+class PipelineView:
+    nodes: dict[str, NodeView]
+    stages: tuple[Stage, ...]  # last plan with stages; empty at first; may name absent nodes
+    needs_recovery: bool  # `stages` cannot run: an owner is gone, or nothing has run yet
+    pinned_layers: dict[str, frozenset[int]]  # owned in an unsettled epoch; must stay held
+    cache_token_count: int  # entries per layer in use
+    desired_cache_token_count: int  # with headroom and queued requests
+    running_count: int
+    is_rebalancing_enabled: bool  # False: move only for failures, drains and memory
+
+
+@dataclass(frozen=True)
+class Decision:
+    fits: bool  # whether the nodes' memory can hold the model
+    holdings: dict[str, tuple[Holding, ...]]  # complete for each node, in transfer order
+    stages: tuple[Stage, ...] | None = None  # cut over now; every new owner has the weights
+    reason: str = ""
+    loses_cache: bool = False  # `stages` needs a long replay; only with `needs_recovery`
+    probe_nodes: tuple[str, ...] = ()  # measure their sustained speed now
+
+
+@dataclass(frozen=True)
+class PipelineTiming:
+    """Predicts the time of a pipeline from the `cost` of one typical layer."""
+
+    cost: LayerCost
+    bottleneck_factor: float  # slowest stage, as a multiple of the layer's time
+    total_factor: float  # sum over the stages
+    slowest_hop_token_s: float  # transfer time of one token's activations
+    total_hop_token_s: float
+    hop_overhead_s: float  # sum over the hops, independent of size
+
+    def predict_cycle_s(
+        self, microbatch_count: int, token_count: float, attended_token_count: float
+    ) -> float:
+        """Return the token gap if this work circulates in `microbatch_count` equal parts."""
+        tokens = token_count / microbatch_count
+        layer_s = self.cost.predict_duration_s(tokens, attended_token_count / microbatch_count)
+        slowest_s = max(layer_s * self.bottleneck_factor, tokens * self.slowest_hop_token_s)
+        latency_s = layer_s * self.total_factor + tokens * self.total_hop_token_s
+        return max(microbatch_count * slowest_s, latency_s + self.hop_overhead_s)
+
+
+@dataclass(frozen=True)
+class PoolNodeView:
+    """A live, undrained node, as the division into pipelines sees it."""
+
+    name: str
+    cost: LayerCost  # from its last probe, at sustained speed
+    memory_bytes: int
+    link_bytes_per_s: float
+    disk_layers: frozenset[int]
+    owns_layers: bool

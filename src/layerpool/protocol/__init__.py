@@ -1,0 +1,1 @@
+"""Messages, plans and epoch validation."""

@@ -1,0 +1,62 @@
+"""Layer ownership: stages, plans and the division of a pool into pipelines."""
+
+from __future__ import annotations
+
+import msgspec
+
+
+class Stage(msgspec.Struct, frozen=True):
+    """`node` owns the layers `[start_layer, end_layer)`, at least one."""
+
+    node: str
+    start_layer: int
+    end_layer: int
+
+    @property
+    def layers(self) -> range:
+        return range(self.start_layer, self.end_layer)
+
+
+class Holding(msgspec.Struct, frozen=True, array_like=True):
+    """A layer that a node keeps in memory, as owner or standby."""
+
+    layer: int
+    has_cache: bool = True  # False: weights only
+    is_urgent: bool = False  # service or throughput waits for it: transfer at the full link rate
+
+
+class Plan(msgspec.Struct, frozen=True, kw_only=True):
+    """One epoch of one pipeline. It is stored before anyone acts on it, and never changes."""
+
+    format_version: int = 1
+    pipeline_id: int
+    epoch: int
+    revocation_epoch: int  # work of epochs below this one is void
+    first_microbatch_id: int  # earlier microbatches stay on the previous plan; 0 reroutes all
+    leader: str
+    leader_incarnation: int
+    stages: tuple[Stage, ...]  # empty while the pipeline cannot run
+    incarnations: dict[str, int]  # of the stages' nodes
+    reason: str
+
+    def get_stage(self, layer: int) -> Stage | None:
+        return next((s for s in self.stages if s.start_layer <= layer < s.end_layer), None)
+
+
+class PipelineMembers(msgspec.Struct, frozen=True):
+    nodes: tuple[str, ...]
+    leaving_nodes: tuple[str, ...] = ()  # subset of `nodes` to vacate for another pipeline
+    is_dissolving: bool = False  # takes no new requests; removed once it has none
+
+
+class PoolLayout(msgspec.Struct, frozen=True, kw_only=True):
+    """Which nodes form which pipeline. A node is in at most one. Ids are never reused."""
+
+    format_version: int = 1
+    version: int = 0
+    next_pipeline_id: int = 0
+    pipelines: dict[int, PipelineMembers] = {}
+
+
+def get_owners(stages: tuple[Stage, ...]) -> dict[int, str]:
+    return {layer: stage.node for stage in stages for layer in stage.layers}

@@ -1,0 +1,1 @@
+"""Sequences, admission, microbatches and commit. No I/O or clock."""

@@ -1,0 +1,1 @@
+"""Certificates, enrollment and API keys."""

@@ -1,0 +1,64 @@
+"""Settings of the long-running processes."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+RUNTIME_ALLOWANCE_BYTES = 200_000_000
+"""Part of a worker's memory limit that is set aside for the interpreter and its buffers."""
+
+DEFAULT_HTTP_PORT = 8000
+DEFAULT_COORDINATOR_PORT = 7400
+DEFAULT_WORKER_PORT = 7410
+
+
+class Address(NamedTuple):
+    host: str
+    port: int
+
+    def __str__(self) -> str:
+        return f"{self.host}:{self.port}"
+
+
+@dataclass(frozen=True)
+class PoolSettings:
+    """Policy of a pool. Give every coordinator the same values."""
+
+    pipeline_count: int | None = None  # None: chosen from the measurements
+    standby_mode: Literal["warm", "weights", "off"] = "warm"
+    cutover_mode: Literal["reroute", "barrier", "revoke"] = "reroute"
+    min_worker_count: int = 1  # the first plan waits for this many workers
+    failure_timeout_s: float = 0.7  # heartbeat silence after which a worker counts as failed
+    stall_timeout_s: float = 600.0  # time without a token after which a stream gets an error
+    max_waiting_requests: int = 1024  # per pipeline; beyond it requests get a 429
+
+
+@dataclass(frozen=True)
+class CoordinatorSettings:
+    name: str
+    listen_address: Address  # for workers and other coordinators
+    advertised_host: str
+    pool: PoolSettings
+
+
+@dataclass(frozen=True)
+class WorkerSettings:
+    name: str
+    data_directory: Path
+    listen_address: Address  # port 0 selects a free port
+    coordinator_addresses: tuple[Address, ...]  # the others are learned from these
+    advertised_host: str | None = None  # None: the interface that reaches the coordinator
+    thread_count: int = 1
+    origin_directory: Path | None = None  # only serve this model's weights; hold no layers
+
+
+@dataclass(frozen=True)
+class WorkerLimits:
+    """What the desktop lends at present."""
+
+    memory_bytes: int  # resident, including RUNTIME_ALLOWANCE_BYTES
+    disk_bytes: int
+    cpu_fraction: float = 1.0  # share of time in which the compute threads may run
+    is_paused: bool = False  # hand all layers to other nodes

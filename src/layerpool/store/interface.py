@@ -1,0 +1,48 @@
+"""The narrow interface of the state store."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple, Protocol
+
+from layerpool.errors import LayerpoolError
+
+
+class StoreUnavailableError(LayerpoolError):
+    """The store did not answer in time. A write may or may not have been applied."""
+
+
+class Entry(NamedTuple):
+    value: bytes
+    revision: int  # of the last write to the key; positive
+
+
+class Store(Protocol):
+    """Linearizable key-value store. Every call returns or raises within a few seconds."""
+
+    async def get(self, key: str) -> Entry | None: ...
+
+    async def get_prefix(self, prefix: str, limit: int = 0) -> dict[str, Entry]:
+        """Return entries in key order; `limit` 0 returns all."""
+
+    async def commit(
+        self,
+        puts: Mapping[str, bytes] = ...,
+        deletes: Sequence[str] = ...,
+        expected_revisions: Mapping[str, int] = ...,
+        lease_id: int = 0,
+    ) -> int | None:
+        """Apply at most 128 operations atomically and durably, and return the new revision.
+
+        Returns None if a key's revision differs from `expected_revisions` (0 means absent).
+        With `lease_id`, the keys in `puts` are deleted when that lease ends.
+        """
+
+    async def grant_lease(self, ttl_s: int) -> int: ...
+
+    async def renew_lease(self, lease_id: int) -> bool:
+        """Return False if the lease has ended."""
+
+    async def revoke_lease(self, lease_id: int) -> None: ...
+
+    async def close(self) -> None: ...

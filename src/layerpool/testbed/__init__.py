@@ -1,0 +1,1 @@
+"""Launcher, fault injection, load generation and reports."""

@@ -1,0 +1,1 @@
+"""Stage execution, cache, weights and replication."""
