@@ -1,0 +1,242 @@
+"""The embedded store of a pool with one coordinator."""
+
+from __future__ import annotations
+
+import asyncio
+import itertools
+import sqlite3
+import time
+from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TypeVar
+
+from layerpool.errors import LayerpoolError
+from layerpool.store.interface import Entry, StoreUnavailableError
+from layerpool.store.validation import EMPTY_MAPPING, get_prefix_end, validate_commit
+
+SCHEMA_VERSION = 1
+OPERATION_TIMEOUT_S = 5.0
+
+_SCHEMA = f"""
+BEGIN;
+CREATE TABLE entries (
+    key BLOB PRIMARY KEY, revision INTEGER NOT NULL, lease_id INTEGER NOT NULL, value BLOB NOT NULL
+);
+CREATE INDEX leased_entries ON entries (lease_id) WHERE lease_id != 0;
+CREATE TABLE counters (revision INTEGER NOT NULL);
+INSERT INTO counters VALUES (0);
+PRAGMA user_version = {SCHEMA_VERSION};
+COMMIT;
+"""
+
+T = TypeVar("T")
+
+
+@dataclass
+class _Operation:
+    function: Callable[[], Any]
+    is_write: bool
+    future: asyncio.Future[Any]
+    result: Any = None
+    error: Exception | None = None
+
+
+@dataclass
+class _Lease:
+    ttl_s: int
+    deadline_s: float
+
+
+class SqliteStore:
+    """Implements `Store`. Concurrent commits share one transaction and one fsync.
+
+    The file is locked for the lifetime of the object. Leases end when it is opened again.
+    """
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._connection = _open_database(path)
+        self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
+        self._pending: list[_Operation] = []
+        self._flush_task: asyncio.Task[None] | None = None
+        self._leases: dict[int, _Lease] = {}
+        self._ended_lease_ids: set[int] = set()  # their keys are not yet deleted
+        self._lease_ids = itertools.count(time.time_ns())
+        self._is_closed = False
+
+    async def get(self, key: str) -> Entry | None:
+        encoded_key = key.encode()
+        return (await self._read_range(encoded_key, encoded_key + b"\0", 1)).get(key)
+
+    async def get_prefix(self, prefix: str, limit: int = 0) -> dict[str, Entry]:
+        return await self._read_range(prefix.encode(), get_prefix_end(prefix), limit)
+
+    async def get_page(self, after_key: str, limit: int) -> dict[str, Entry]:
+        """Return the first `limit` entries without a lease whose key is above `after_key`."""
+        start = after_key.encode() + b"\0"
+        return await self._read_range(start, get_prefix_end(""), limit, include_leased=False)
+
+    async def commit(
+        self,
+        puts: Mapping[str, bytes] = EMPTY_MAPPING,
+        deletes: Sequence[str] = (),
+        expected_revisions: Mapping[str, int] = EMPTY_MAPPING,
+        lease_id: int = 0,
+    ) -> int | None:
+        validate_commit(puts, deletes, expected_revisions)
+        encoded_puts = [(key.encode(), bytes(value)) for key, value in puts.items()]
+        encoded_deletes = [(key.encode(),) for key in deletes]
+        conditions = [(key.encode(), revision) for key, revision in expected_revisions.items()]
+
+        def apply_commit() -> int | None:
+            execute = self._connection.execute
+            if lease_id and lease_id not in self._leases:
+                return None
+            for key, expected_revision in conditions:
+                row = execute("SELECT revision FROM entries WHERE key = ?", (key,)).fetchone()
+                if (row[0] if row else 0) != expected_revision:
+                    return None
+            execute("UPDATE counters SET revision = revision + 1")
+            revision: int = execute("SELECT revision FROM counters").fetchone()[0]
+            self._connection.executemany(
+                "INSERT OR REPLACE INTO entries VALUES (?, ?, ?, ?)",
+                [(key, revision, lease_id, value) for key, value in encoded_puts],
+            )
+            self._connection.executemany("DELETE FROM entries WHERE key = ?", encoded_deletes)
+            return revision
+
+        return await self._submit(apply_commit, is_write=True)
+
+    async def grant_lease(self, ttl_s: int) -> int:
+        lease_id = next(self._lease_ids)
+        self._leases[lease_id] = _Lease(ttl_s, time.monotonic() + ttl_s)
+        return lease_id
+
+    async def renew_lease(self, lease_id: int) -> bool:
+        self._expire_leases()
+        lease = self._leases.get(lease_id)
+        if lease is not None:
+            lease.deadline_s = time.monotonic() + lease.ttl_s
+        return lease is not None
+
+    async def revoke_lease(self, lease_id: int) -> None:
+        if self._leases.pop(lease_id, None) is not None:
+            self._ended_lease_ids.add(lease_id)
+        await self._submit(lambda: None, is_write=True)
+
+    async def close(self) -> None:
+        if self._is_closed:
+            return
+        self._is_closed = True
+        if self._flush_task is not None:
+            await self._flush_task
+        await asyncio.wrap_future(self._executor.submit(self._connection.close))
+        self._executor.shutdown()
+
+    async def _read_range(
+        self, start: bytes, end: bytes, limit: int, include_leased: bool = True
+    ) -> dict[str, Entry]:
+        def read_entries() -> dict[str, Entry]:
+            rows = self._connection.execute(
+                "SELECT key, value, revision FROM entries "
+                "WHERE key >= ? AND key < ? AND (? OR lease_id = 0) ORDER BY key LIMIT ?",
+                (start, end, include_leased, limit or -1),
+            )
+            return {key.decode(): Entry(value, revision) for key, value, revision in rows}
+
+        return await self._submit(read_entries, is_write=False)
+
+    async def _submit(self, function: Callable[[], T], is_write: bool) -> T:
+        if self._is_closed:
+            raise StoreUnavailableError(f"store {self._path} is closed")
+        future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
+        self._pending.append(_Operation(function, is_write, future))
+        if self._flush_task is None or self._flush_task.done():
+            self._flush_task = asyncio.create_task(self._flush_pending())
+        try:
+            async with asyncio.timeout(OPERATION_TIMEOUT_S):
+                return await future
+        except TimeoutError:
+            raise StoreUnavailableError(
+                f"store {self._path} did not answer within {OPERATION_TIMEOUT_S} s"
+            ) from None
+
+    def _expire_leases(self) -> None:
+        now_s = time.monotonic()
+        for lease_id in [key for key, lease in self._leases.items() if lease.deadline_s <= now_s]:
+            del self._leases[lease_id]
+            self._ended_lease_ids.add(lease_id)
+
+    async def _flush_pending(self) -> None:
+        while self._pending:
+            batch = [operation for operation in self._pending if not operation.future.done()]
+            self._pending = []
+            self._expire_leases()
+            ended_lease_ids = set(self._ended_lease_ids)
+            job = self._executor.submit(self._execute_batch, batch, ended_lease_ids)
+            if await asyncio.wrap_future(job):
+                self._ended_lease_ids -= ended_lease_ids
+            for operation in batch:
+                if operation.future.done():
+                    continue
+                if operation.error is None:
+                    operation.future.set_result(operation.result)
+                else:
+                    message = f"store {self._path} failed: {operation.error}"
+                    operation.future.set_exception(StoreUnavailableError(message))
+
+    def _execute_batch(self, batch: list[_Operation], ended_lease_ids: set[int]) -> bool:
+        """Return whether the writes succeeded. Reads run afterwards, also on a full disk."""
+        writes = [operation for operation in batch if operation.is_write]
+        is_committed = True
+        try:
+            if writes or ended_lease_ids:
+                with self._connection:
+                    self._connection.execute("BEGIN IMMEDIATE")
+                    self._connection.executemany(
+                        "DELETE FROM entries WHERE lease_id != 0 AND lease_id = ?",
+                        [(lease_id,) for lease_id in ended_lease_ids],
+                    )
+                    for operation in writes:
+                        operation.result = operation.function()
+        except sqlite3.Error as error:
+            is_committed = False
+            for operation in writes:
+                operation.error = error
+        for operation in batch:
+            if not operation.is_write:
+                try:
+                    operation.result = operation.function()
+                except sqlite3.Error as error:
+                    operation.error = error
+        return is_committed
+
+
+def _open_database(path: Path) -> sqlite3.Connection:
+    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    if not path.exists():
+        path.touch(mode=0o600)  # SQLite gives the WAL file the same mode
+    connection = sqlite3.connect(path, timeout=0, isolation_level=None, check_same_thread=False)
+    try:
+        for pragma in (
+            "locking_mode = EXCLUSIVE",
+            "journal_mode = WAL",
+            "synchronous = FULL",
+            "secure_delete = ON",  # overwrites expired prompts
+            "journal_size_limit = 16777216",
+        ):
+            connection.execute(f"PRAGMA {pragma}")
+        version = connection.execute("PRAGMA user_version").fetchone()[0]
+        if version == 0:
+            connection.executescript(_SCHEMA)
+        elif version != SCHEMA_VERSION:
+            raise sqlite3.DatabaseError(f"schema version is {version}; expected {SCHEMA_VERSION}")
+        connection.execute("DELETE FROM entries WHERE lease_id != 0")
+    except sqlite3.Error as error:
+        connection.close()
+        is_locked = getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_BUSY
+        cause = "another process is using it" if is_locked else error
+        raise LayerpoolError(f"cannot open store {path}: {cause}") from error
+    return connection

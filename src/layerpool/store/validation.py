@@ -1,0 +1,30 @@
+"""Limits that both stores enforce, so that code tested on SQLite also runs on etcd."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping, Sequence
+from types import MappingProxyType
+from typing import Any
+
+MAX_OPERATION_COUNT = 128
+MAX_COMMIT_BYTES = 16 * 1024 * 1024
+EMPTY_MAPPING: Mapping[str, Any] = MappingProxyType({})
+
+
+def validate_commit(
+    puts: Mapping[str, bytes], deletes: Sequence[str], expected_revisions: Mapping[str, int]
+) -> None:
+    """Raise `ValueError` for a commit that exceeds a limit or both writes and deletes a key."""
+    operation_count = max(len(puts) + len(deletes), len(expected_revisions))
+    if operation_count > MAX_OPERATION_COUNT:
+        raise ValueError(f"commit has {operation_count} operations; limit {MAX_OPERATION_COUNT}")
+    size_bytes = sum(len(key) + len(value) for key, value in puts.items())
+    if size_bytes > MAX_COMMIT_BYTES:
+        raise ValueError(f"commit has {size_bytes} bytes; limit {MAX_COMMIT_BYTES}")
+    if duplicates := [key for key in deletes if key in puts]:
+        raise ValueError(f"keys {duplicates} are in both puts and deletes")
+
+
+def get_prefix_end(prefix: str) -> bytes:
+    """Return the exclusive upper bound of the UTF-8 keys that start with `prefix`."""
+    return prefix.encode() + b"\xff"  # 0xff does not occur in UTF-8
