@@ -1,0 +1,7 @@
+"""The model commands."""
+
+import typer
+
+
+def register_commands(app: typer.Typer) -> None:
+    pass

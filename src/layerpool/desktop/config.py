@@ -1,0 +1,109 @@
+"""The worker's configuration file. Command-line options use the same names."""
+
+import os
+import re
+import shutil
+import socket
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import psutil
+from platformdirs import user_data_path
+
+from layerpool.configuration import ConfigurationError, read_toml
+from layerpool.desktop.schedule import CpuFraction, Gigabytes, MemoryGigabytes, ScheduleWindow
+from layerpool.settings import DEFAULT_WORKER_PORT, WorkerLimits
+
+BYTES_PER_GB = 10**9
+DEFAULT_RESOURCE_SHARE = 0.5  # of memory, free disk space and physical cores
+DEFAULT_RESERVED_MEMORY_SHARE = 0.1
+MAX_DEFAULT_RESERVED_MEMORY_BYTES = 4 * BYTES_PER_GB
+
+_PATH_KEYS = ("data_directory", "join_file", "origin")
+
+
+def get_default_name() -> str:
+    return re.sub(r"[^a-z0-9]+", "-", socket.gethostname().split(".")[0].lower()).strip("-")
+
+
+def get_default_data_directory() -> str:
+    return str(user_data_path("layerpool", appauthor=False) / "worker")
+
+
+def get_default_thread_count() -> int:
+    core_count = psutil.cpu_count(logical=False) or os.cpu_count() or 1
+    return max(1, int(core_count * DEFAULT_RESOURCE_SHARE))
+
+
+class WorkerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    name: Annotated[str, msgspec.Meta(min_length=1)] = msgspec.field(
+        default_factory=get_default_name
+    )
+    data_directory: str = msgspec.field(default_factory=get_default_data_directory)
+    join: str | None = None
+    join_file: str | None = None
+    coordinators: tuple[str, ...] = ()
+    discovery: bool = True
+    host: str = "0.0.0.0"
+    advertise_host: str | None = None
+    port: Annotated[int, msgspec.Meta(ge=0, le=65535)] = DEFAULT_WORKER_PORT
+    memory_gb: MemoryGigabytes | None = None
+    reserved_memory_gb: Gigabytes | None = None
+    disk_gb: Gigabytes | None = None
+    cpu_fraction: CpuFraction = 1.0
+    threads: Annotated[int, msgspec.Meta(ge=1, le=1024)] = msgspec.field(
+        default_factory=get_default_thread_count
+    )
+    nice: Annotated[int, msgspec.Meta(ge=0, le=19)] = 10
+    # Gains: a serving desktop does not suspend, which the pool would handle as a crash. Off because
+    # it overrides the user's power settings. Turn it on where desktops sleep when idle.
+    # See journal/desktop-limits.md.
+    keep_awake: bool = False
+    shutdown_timeout_s: Annotated[float, msgspec.Meta(ge=0, le=86400)] = 20.0
+    drain_lead_s: Annotated[float, msgspec.Meta(ge=0, le=86400)] = 300.0
+    origin: str | None = None
+    schedule: tuple[ScheduleWindow, ...] = ()
+
+
+def load_worker_config(config_path: Path | None, options: dict[str, object]) -> WorkerConfig:
+    """Merge defaults, the file at `config_path` and the `options` that are not None."""
+    values: dict[str, object] = {}
+    if config_path is not None:
+        values = msgspec.to_builtins(read_toml(config_path, WorkerConfig))
+        for key in _PATH_KEYS:
+            if values[key] is not None:
+                values[key] = str(config_path.parent / Path(str(values[key])).expanduser())
+    for key, value in options.items():
+        if value is not None:
+            values[key] = str(value) if isinstance(value, Path) else value
+    try:
+        return msgspec.convert(values, WorkerConfig)
+    except msgspec.ValidationError as error:
+        reason, _, key = str(error).partition(" - at `$.")
+        option = "--" + key.rstrip("`").replace("_", "-")
+        raise ConfigurationError(f"{option}: {reason}") from error
+
+
+def get_configured_caps(config: WorkerConfig) -> WorkerLimits:
+    """Fill in the caps that depend on this machine. The data directory must exist."""
+    if config.memory_gb is None:
+        memory_bytes = psutil.virtual_memory().total * DEFAULT_RESOURCE_SHARE
+    else:
+        memory_bytes = config.memory_gb * BYTES_PER_GB
+    if config.disk_gb is None:
+        # Cached layers count as free space, or the cap would shrink with every restart.
+        data_directory = Path(config.data_directory)
+        cached_bytes = sum(path.stat().st_size for path in data_directory.glob("layers/*"))
+        free_bytes = shutil.disk_usage(data_directory).free
+        disk_bytes = (free_bytes + cached_bytes) * DEFAULT_RESOURCE_SHARE
+    else:
+        disk_bytes = config.disk_gb * BYTES_PER_GB
+    return WorkerLimits(round(memory_bytes), round(disk_bytes), config.cpu_fraction)
+
+
+def get_reserved_memory_bytes(config: WorkerConfig) -> int:
+    if config.reserved_memory_gb is not None:
+        return round(config.reserved_memory_gb * BYTES_PER_GB)
+    share_bytes = round(psutil.virtual_memory().total * DEFAULT_RESERVED_MEMORY_SHARE)
+    return min(share_bytes, MAX_DEFAULT_RESERVED_MEMORY_BYTES)

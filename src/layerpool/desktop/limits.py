@@ -1,0 +1,94 @@
+"""The limits in force, from the configuration, the schedule, overrides and memory pressure."""
+
+import logging
+import time
+from collections.abc import Sequence
+from datetime import datetime
+from pathlib import Path
+
+import psutil
+
+from layerpool.desktop.config import (
+    BYTES_PER_GB,
+    WorkerConfig,
+    get_configured_caps,
+    get_reserved_memory_bytes,
+)
+from layerpool.desktop.memory_pressure import MemoryCeiling, measure_lendable_bytes, update_ceiling
+from layerpool.desktop.overrides import Overrides, read_overrides
+from layerpool.desktop.schedule import ScheduleWindow
+from layerpool.errors import LayerpoolError
+from layerpool.settings import WorkerLimits
+
+logger = logging.getLogger(__name__)
+
+
+def compute_limits(
+    caps: WorkerLimits,
+    schedule: Sequence[ScheduleWindow],
+    overrides: Overrides,
+    memory_ceiling_bytes: int,
+    local_time: datetime,
+    drain_lead_s: float,
+) -> WorkerLimits:
+    """Overrides replace `caps`; the schedule and `memory_ceiling_bytes` can only tighten them.
+
+    A window's pause and memory cap start `drain_lead_s` early, because layers take time to move.
+    """
+    memory_bytes = caps.memory_bytes if overrides.memory_bytes is None else overrides.memory_bytes
+    disk_bytes = caps.disk_bytes if overrides.disk_bytes is None else overrides.disk_bytes
+    cpu_fraction = overrides.cpu_fraction or caps.cpu_fraction
+    is_paused = caps.is_paused or overrides.is_paused
+    for window in schedule:
+        if window.is_active(local_time, drain_lead_s):
+            is_paused |= window.paused
+            if window.memory_gb is not None:
+                memory_bytes = min(memory_bytes, round(window.memory_gb * BYTES_PER_GB))
+            if window.cpu_fraction is not None and window.is_active(local_time):
+                cpu_fraction = min(cpu_fraction, window.cpu_fraction)
+    memory_bytes = min(memory_bytes, memory_ceiling_bytes)
+    return WorkerLimits(memory_bytes, disk_bytes, cpu_fraction, is_paused)
+
+
+def format_limits(limits: WorkerLimits) -> str:
+    return (
+        f"memory {limits.memory_bytes / BYTES_PER_GB:.2f} GB, "
+        f"disk {limits.disk_bytes / BYTES_PER_GB:.2f} GB, CPU fraction {limits.cpu_fraction:g}"
+        + (", paused" if limits.is_paused else "")
+    )
+
+
+class LimitSampler:
+    """Reads the inputs of `compute_limits` from this machine."""
+
+    def __init__(self, config: WorkerConfig) -> None:
+        self._config = config
+        self._data_directory = Path(config.data_directory)
+        self._caps = get_configured_caps(config)
+        self._reserved_bytes = get_reserved_memory_bytes(config)
+        self._process = psutil.Process()
+        self._ceiling: MemoryCeiling | None = None
+        self._overrides = read_overrides(self._data_directory)
+        self._is_overrides_file_valid = True
+
+    def sample_limits(self) -> WorkerLimits:
+        self._refresh_overrides()
+        lendable_bytes = measure_lendable_bytes(self._process, self._reserved_bytes)
+        self._ceiling = update_ceiling(self._ceiling, lendable_bytes, time.monotonic())
+        return compute_limits(
+            self._caps,
+            self._config.schedule,
+            self._overrides,
+            self._ceiling.ceiling_bytes,
+            datetime.now(),
+            self._config.drain_lead_s,
+        )
+
+    def _refresh_overrides(self) -> None:
+        try:
+            self._overrides = read_overrides(self._data_directory)
+            self._is_overrides_file_valid = True
+        except LayerpoolError as error:
+            if self._is_overrides_file_valid:
+                logger.warning("keeping the previous overrides: %s", error)
+            self._is_overrides_file_valid = False

@@ -1,0 +1,82 @@
+"""Log output: text on a terminal, JSON lines elsewhere, bounded in size and rate."""
+
+import json
+import logging
+import sys
+from datetime import UTC, datetime
+from enum import StrEnum
+from logging.handlers import RotatingFileHandler
+from pathlib import Path
+
+from layerpool.errors import LayerpoolError
+
+MAX_FILE_BYTES = 10_000_000
+BACKUP_FILE_COUNT = 4
+MAX_FIELD_CHARACTERS = 8000
+RATE_WINDOW_S = 10.0
+MAX_RECORDS_PER_WINDOW = 500  # for each logging call site
+
+_QUIET_LOGGERS = ("aiohttp.access", "httpx", "httpx2", "matplotlib", "zeroconf", "filelock")
+
+
+class LogLevel(StrEnum):
+    DEBUG = "debug"
+    INFO = "info"
+    WARNING = "warning"
+    ERROR = "error"
+
+
+class JsonFormatter(logging.Formatter):
+    def format(self, record: logging.LogRecord) -> str:
+        fields: dict[str, object] = {
+            "time": datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds"),
+            "level": record.levelname.lower(),
+            "logger": record.name,
+            "message": record.getMessage()[:MAX_FIELD_CHARACTERS],
+        }
+        if record.exc_info:
+            fields["exception"] = self.formatException(record.exc_info)[-MAX_FIELD_CHARACTERS:]
+        if suppressed_count := getattr(record, "suppressed_count", 0):
+            fields["suppressed_count"] = suppressed_count
+        return json.dumps(fields)
+
+
+class RateLimitFilter(logging.Filter):
+    """Drops a call site's excess records, and sets `suppressed_count` on its next one."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._windows: dict[tuple[str, int], tuple[float, int]] = {}
+
+    def filter(self, record: logging.LogRecord) -> bool:
+        call_site = (record.pathname, record.lineno)
+        start_s, record_count = self._windows.get(call_site, (record.created, 0))
+        if abs(record.created - start_s) >= RATE_WINDOW_S:
+            record.suppressed_count = max(0, record_count - MAX_RECORDS_PER_WINDOW)
+            start_s, record_count = record.created, 0
+        self._windows[call_site] = (start_s, record_count + 1)
+        return record_count < MAX_RECORDS_PER_WINDOW
+
+
+def _create_handler(log_file: Path | None) -> logging.Handler:
+    if log_file is None:
+        return logging.StreamHandler(sys.stderr)
+    try:
+        log_file.parent.mkdir(parents=True, exist_ok=True)
+        return RotatingFileHandler(
+            log_file, maxBytes=MAX_FILE_BYTES, backupCount=BACKUP_FILE_COUNT, encoding="utf-8"
+        )
+    except OSError as error:
+        raise LayerpoolError(f"cannot open log file {log_file}: {error.strerror}") from error
+
+
+def configure_logging(level: LogLevel, log_file: Path | None) -> None:
+    handler = _create_handler(log_file)
+    if log_file is None and sys.stderr.isatty():
+        handler.setFormatter(logging.Formatter("%(asctime)s %(levelname)-7s %(message)s", "%X"))
+    else:
+        handler.setFormatter(JsonFormatter())
+    handler.addFilter(RateLimitFilter())
+    logging.basicConfig(level=level.upper(), handlers=[handler], force=True)
+    for name in _QUIET_LOGGERS:
+        logging.getLogger(name).setLevel(logging.WARNING)

@@ -1,0 +1,69 @@
+"""Network addresses of this machine."""
+
+import ipaddress
+import socket
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import psutil
+
+from layerpool.configuration import ConfigurationError
+from layerpool.settings import DEFAULT_COORDINATOR_PORT, Address
+
+# Containers, hypervisors and VPNs on Linux, macOS and Windows.
+_VIRTUAL_PREFIXES = (
+    *("docker", "br-", "veth", "virbr", "lxc", "lxd", "cni", "podman", "bridge1"),
+    *("vmnet", "vmware", "vboxnet", "virtualbox"),
+    *("tun", "tap", "utun", "wg", "tailscale", "zt", "ppp"),
+)
+_WIRELESS_PREFIXES = ("wl", "wi-fi")
+
+
+class Interface(NamedTuple):
+    name: str
+    host: str
+    speed_mbit_s: int  # 0 if unknown
+
+
+def select_host(interfaces: Iterable[Interface]) -> str:
+    """Return the address that other machines of the LAN are most likely to reach.
+
+    The default route is no guide: a VPN takes it over, and an isolated LAN has none.
+    """
+
+    def get_rank(interface: Interface) -> tuple[bool, bool, bool, bool, int]:
+        address = ipaddress.ip_address(interface.host)
+        name = interface.name.lower()
+        return (
+            address.is_loopback,
+            address.is_link_local,
+            name.startswith(_VIRTUAL_PREFIXES),
+            name.startswith(_WIRELESS_PREFIXES),
+            -interface.speed_mbit_s,
+        )
+
+    return min(interfaces, key=get_rank, default=Interface("lo", "127.0.0.1", 0)).host
+
+
+def get_default_host() -> str:
+    """Return this machine's IPv4 address on the LAN, or 127.0.0.1 if it has none."""
+    statistics = psutil.net_if_stats()
+    return select_host(
+        Interface(name, address.address, statistics[name].speed)
+        for name, addresses in psutil.net_if_addrs().items()
+        if name in statistics and statistics[name].isup
+        for address in addresses
+        if address.family == socket.AF_INET
+    )
+
+
+def parse_coordinator_address(text: str) -> Address:
+    """Parse HOST or HOST:PORT."""
+    host, separator, port = text.strip().partition(":")
+    if not separator:
+        port = str(DEFAULT_COORDINATOR_PORT)
+    if not host or not port.isdecimal() or not 0 < int(port) < 65536:
+        raise ConfigurationError(
+            f"coordinator address {text!r} is not HOST or HOST:PORT with a port from 1 to 65535"
+        )
+    return Address(host, int(port))

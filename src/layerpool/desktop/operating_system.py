@@ -1,0 +1,95 @@
+"""Process priority, sleep inhibition and the data directory's lock, on each operating system."""
+
+import ctypes
+import logging
+import os
+import subprocess
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import psutil
+from filelock import FileLock, Timeout
+
+from layerpool.errors import LayerpoolError
+
+logger = logging.getLogger(__name__)
+
+_ES_CONTINUOUS = 0x80000000
+_ES_SYSTEM_REQUIRED = 0x00000001
+_MACOS_INHIBIT_COMMAND = ("caffeinate", "-i")
+_LINUX_INHIBIT_COMMAND = (
+    "systemd-inhibit",
+    "--what=sleep:idle",
+    "--who=layerpool",
+    "--why=Serving model layers",
+)
+
+
+def lower_priority(niceness: int) -> None:
+    """Raise the niceness to `niceness`. On Linux only threads started afterwards inherit it."""
+    if sys.platform == "win32":
+        if niceness > 0:
+            psutil.Process().nice(psutil.BELOW_NORMAL_PRIORITY_CLASS)
+    elif niceness > psutil.Process().nice():
+        os.setpriority(os.PRIO_PROCESS, 0, niceness)
+
+
+@contextmanager
+def lock_data_directory(data_directory: Path) -> Iterator[None]:
+    """Create `data_directory` and hold its lock, which the kernel releases after a crash."""
+    lock = FileLock(data_directory / "worker.lock", mode=0o600)
+    try:
+        data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        lock.acquire(timeout=2.0)  # a killed predecessor may still be releasing its memory
+    except Timeout as error:
+        raise LayerpoolError(
+            f"data directory {data_directory} is in use by another worker"
+        ) from error
+    except OSError as error:
+        raise LayerpoolError(
+            f"cannot use data directory {data_directory}: {error.strerror}"
+        ) from error
+    try:
+        yield
+    finally:
+        lock.release()
+
+
+class SleepInhibitor:
+    """Prevents suspension while active. After a failure it logs a warning and stays inactive."""
+
+    def __init__(self) -> None:
+        self._process: subprocess.Popen[bytes] | None = None
+        self._has_failed = False
+
+    def set_active(self, is_active: bool) -> None:
+        if sys.platform == "win32":
+            flags = _ES_CONTINUOUS | (_ES_SYSTEM_REQUIRED if is_active else 0)
+            ctypes.windll.kernel32.SetThreadExecutionState(ctypes.c_uint(flags))
+        elif self._process is None:
+            if is_active and not self._has_failed:
+                self._start_process()
+        elif self._process.poll() is not None:
+            self._record_failure(f"the inhibitor exited with status {self._process.returncode}")
+            self._stop_process(self._process)
+        elif not is_active:
+            self._stop_process(self._process)
+
+    def _start_process(self) -> None:
+        command = _MACOS_INHIBIT_COMMAND if sys.platform == "darwin" else _LINUX_INHIBIT_COMMAND
+        try:
+            # `cat` exits when the pipe closes, so the inhibition ends even if the worker is killed.
+            self._process = subprocess.Popen([*command, "cat"], stdin=subprocess.PIPE)
+        except OSError as error:
+            self._record_failure(f"cannot run {command[0]}: {error.strerror}")
+
+    def _stop_process(self, process: subprocess.Popen[bytes]) -> None:
+        process.terminate()
+        process.communicate()
+        self._process = None
+
+    def _record_failure(self, reason: str) -> None:
+        self._has_failed = True
+        logger.warning("keep_awake has no effect: %s", reason)

@@ -1,0 +1,55 @@
+"""Weekly windows of local time in which the desktop lends less."""
+
+import re
+from datetime import datetime, time, timedelta
+from typing import Annotated, Literal, get_args
+
+import msgspec
+
+from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
+
+Gigabytes = Annotated[float, msgspec.Meta(ge=0, le=1e6)]
+MemoryGigabytes = Annotated[float, msgspec.Meta(ge=RUNTIME_ALLOWANCE_BYTES / 1e9, le=1e6)]
+CpuFraction = Annotated[float, msgspec.Meta(gt=0, le=1)]
+Day = Literal["mon", "tue", "wed", "thu", "fri", "sat", "sun"]
+
+DAYS: tuple[Day, ...] = get_args(Day)
+
+
+def _parse_time(key: str, text: str) -> timedelta:
+    if not re.fullmatch(r"([01]?[0-9]|2[0-3]):[0-5][0-9]|24:00", text):
+        raise ValueError(f"`{key}` is {text!r}, expected HH:MM from 00:00 to 24:00")
+    hours, minutes = text.split(":")
+    return timedelta(hours=int(hours), minutes=int(minutes))
+
+
+class ScheduleWindow(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Starts on each of `days`. If `end` is before `start`, it ends on the next day."""
+
+    start: str
+    end: str
+    days: Annotated[tuple[Day, ...], msgspec.Meta(min_length=1)] = DAYS
+    paused: bool = False
+    memory_gb: MemoryGigabytes | None = None
+    cpu_fraction: CpuFraction | None = None
+
+    def __post_init__(self) -> None:
+        if _parse_time("start", self.start) == _parse_time("end", self.end):
+            raise ValueError("`start` equals `end`; a whole day is 00:00 to 24:00")
+        if not self.paused and self.memory_gb is None and self.cpu_fraction is None:
+            raise ValueError("the window sets none of `paused`, `memory_gb` and `cpu_fraction`")
+
+    def is_active(self, local_time: datetime, lead_s: float = 0.0) -> bool:
+        """Whether `local_time` is in the window, or at most `lead_s` (a day at most) before it."""
+        start_offset = _parse_time("start", self.start)
+        end_offset = _parse_time("end", self.end)
+        if end_offset < start_offset:
+            end_offset += timedelta(days=1)
+        start_offset -= timedelta(seconds=lead_s)
+        today = datetime.combine(local_time.date(), time())
+        midnights = (today + timedelta(days=day_offset) for day_offset in (-1, 0, 1))
+        return any(
+            DAYS[midnight.weekday()] in self.days
+            and start_offset <= local_time - midnight < end_offset
+            for midnight in midnights
+        )
