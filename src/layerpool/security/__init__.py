@@ -1,1 +1,1 @@
-"""Certificates, enrollment and API keys."""
+"""Certificates, join tokens and enrollment."""

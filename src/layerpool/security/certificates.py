@@ -1,0 +1,132 @@
+"""X.509 keys and certificates, and the identity that a node certificate states."""
+
+from __future__ import annotations
+
+import ipaddress
+import re
+from datetime import UTC, datetime, timedelta
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from layerpool.errors import LayerpoolError
+from layerpool.security.interface import PeerIdentity, Role
+
+NODE_VALIDITY = timedelta(days=3650)
+RENEWAL_AGE = timedelta(days=30)
+NO_EXPIRY = datetime(9999, 12, 31, tzinfo=UTC)
+
+_NOT_BEFORE = datetime(1969, 12, 30, tzinfo=UTC)  # also valid on a clock reset to the Unix epoch
+_EARLIEST_ISSUE_TIME = datetime(2026, 1, 1, tzinfo=UTC)  # bounds the effect of such a clock
+_IDENTITY_OIDS = (NameOID.COMMON_NAME, NameOID.ORGANIZATIONAL_UNIT_NAME, NameOID.SERIAL_NUMBER)
+
+
+def validate_node_name(name: str) -> None:
+    if not re.fullmatch(r"\w[\w.-]*", name) or len(name.encode()) > 64:
+        raise LayerpoolError(
+            f"invalid node name {name[:80]!r}: use 1 to 64 letters, digits, '.', '-' or '_'"
+        )
+
+
+def generate_key() -> tuple[str, str]:
+    """Return a P-256 private key and its public key, both in PEM format."""
+    key = ec.generate_private_key(ec.SECP256R1())
+    pem = serialization.Encoding.PEM
+    private = key.private_bytes(
+        pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+    public = key.public_key().public_bytes(pem, serialization.PublicFormat.SubjectPublicKeyInfo)
+    return private.decode(), public.decode()
+
+
+def load_certificate(certificate_pem: str) -> x509.Certificate:
+    return x509.load_pem_x509_certificate(certificate_pem.encode())
+
+
+def format_certificate(certificate: x509.Certificate) -> str:
+    return certificate.public_bytes(serialization.Encoding.PEM).decode()
+
+
+def get_fingerprint(certificate: x509.Certificate) -> bytes:
+    return certificate.fingerprint(hashes.SHA256())[:16]
+
+
+def get_node_expiry() -> datetime:
+    return max(datetime.now(UTC), _EARLIEST_ISSUE_TIME) + NODE_VALIDITY
+
+
+def create_subject(*values: str) -> x509.Name:
+    """`values` is a common name alone, or the fields of a `PeerIdentity`."""
+    return x509.Name(map(x509.NameAttribute, _IDENTITY_OIDS, values))
+
+
+def read_identity(certificate: x509.Certificate) -> PeerIdentity:
+    name, unit, certificate_id = (
+        str(certificate.subject.get_attributes_for_oid(oid)[0].value) for oid in _IDENTITY_OIDS
+    )
+    role: Role = "coordinator" if unit == "coordinator" else "worker"
+    return PeerIdentity(name, role, certificate_id)
+
+
+def identify_peer(certificate_der: bytes) -> PeerIdentity:
+    return read_identity(x509.load_der_x509_certificate(certificate_der))
+
+
+def sign_certificate(
+    subject: x509.Name,
+    public_key_pem: str,
+    issuer: x509.Name,
+    issuer_key_pem: str,
+    expiry: datetime,
+    hosts: tuple[str, ...] = (),
+) -> str:
+    """Return an authority's certificate if `subject == issuer`, else one for TLS in both roles."""
+    public_key = serialization.load_pem_public_key(public_key_pem.encode())
+    issuer_key = serialization.load_pem_private_key(issuer_key_pem.encode(), None)
+    if not isinstance(public_key, ec.EllipticCurvePublicKey) or not isinstance(
+        issuer_key, ec.EllipticCurvePrivateKey
+    ):
+        raise ValueError("expected an elliptic curve key")
+    is_authority = subject == issuer
+    key_usage = x509.KeyUsage(
+        digital_signature=True,
+        key_cert_sign=is_authority,
+        crl_sign=is_authority,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    builder = (
+        x509.CertificateBuilder()
+        .subject_name(subject)
+        .issuer_name(issuer)
+        .public_key(public_key)
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(_NOT_BEFORE)
+        .not_valid_after(expiry)
+        .add_extension(x509.BasicConstraints(is_authority, 0 if is_authority else None), True)
+        .add_extension(key_usage, True)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), False)
+        .add_extension(
+            x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key()), False
+        )
+    )
+    if not is_authority:
+        usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+        builder = builder.add_extension(x509.ExtendedKeyUsage(usages), False)
+    if hosts:
+        names = x509.SubjectAlternativeName(map(_create_alternative_name, hosts))
+        builder = builder.add_extension(names, False)
+    return format_certificate(builder.sign(issuer_key, hashes.SHA256()))
+
+
+def _create_alternative_name(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)

@@ -1,0 +1,70 @@
+"""Private state files that survive a power loss."""
+
+from __future__ import annotations
+
+import os
+import sys
+import tempfile
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from layerpool.errors import LayerpoolError
+
+FORMAT_VERSION = 1
+
+
+class Document(msgspec.Struct, kw_only=True):
+    """Base class of versioned JSON state."""
+
+    format_version: int = FORMAT_VERSION
+
+
+DocumentT = TypeVar("DocumentT", bound=Document)
+
+
+def sync_directory(directory: Path) -> None:
+    if sys.platform != "win32":
+        descriptor = os.open(directory, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+
+def write_private_file(path: Path, content: bytes) -> None:
+    """Replace `path` atomically and durably with a file of mode 600."""
+    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
+    try:
+        with os.fdopen(descriptor, "wb") as file:
+            file.write(content)
+            file.flush()
+            os.fsync(file.fileno())
+        os.replace(temporary_name, path)
+    finally:
+        Path(temporary_name).unlink(missing_ok=True)
+    sync_directory(path.parent)
+
+
+def write_document(path: Path, document: Document) -> None:
+    write_private_file(path, msgspec.json.format(msgspec.json.encode(document)) + b"\n")
+
+
+def decode_document(content: bytes, document_type: type[DocumentT], source: object) -> DocumentT:
+    """`source` names the origin of `content` in error messages."""
+    try:
+        version = msgspec.json.decode(content, type=Document).format_version
+        if version != FORMAT_VERSION:
+            raise LayerpoolError(
+                f"{source} has format version {version}; this release reads {FORMAT_VERSION}"
+            )
+        return msgspec.json.decode(content, type=document_type)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise LayerpoolError(f"{source} is corrupt: {error}") from error
+
+
+def read_document(path: Path, document_type: type[DocumentT]) -> DocumentT | None:
+    """Return None if `path` does not exist."""
+    return decode_document(path.read_bytes(), document_type, path) if path.exists() else None
