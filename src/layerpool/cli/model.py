@@ -1,7 +1,132 @@
-"""The model commands."""
+"""The `model` and `reference` commands."""
+
+import json
+import sys
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
+from layerpool.errors import LayerpoolError
+
+if TYPE_CHECKING:
+    from layerpool.models.interface import ModelManifest
+
+ModelPath = Annotated[Path, typer.Argument(metavar="MODEL", help="A model directory.")]
+OutputPath = Annotated[Path, typer.Argument(metavar="DIR", help="The model directory to create.")]
+
 
 def register_commands(app: typer.Typer) -> None:
-    pass
+    model_app = typer.Typer(help="Create, import and extract models.", no_args_is_help=True)
+    model_app.command("create")(create_synthetic_model)
+    model_app.command("import")(import_model)
+    model_app.command("extract")(extract_layers)
+    app.add_typer(model_app, name="model")
+    app.command("reference")(run_reference)
+
+
+def _declare_option(description: str) -> Any:
+    return typer.Option(help=description, rich_help_panel="Model (overrides --scenario)")
+
+
+def create_synthetic_model(
+    directory: OutputPath,
+    scenario: Annotated[
+        Path | None, typer.Option(help="Take sizes and costs from this scenario file.")
+    ] = None,
+    scale: Annotated[int, typer.Option(min=1, help="Divide every byte size by this.")] = 1,
+    name: Annotated[str, typer.Option(help="The model's name in the API.")] = "synthetic",
+    weights: Annotated[
+        bool, typer.Option(help="Write the layer files, or only compute their digests.")
+    ] = True,
+    layer_count: Annotated[int | None, _declare_option("Default 8.")] = None,
+    layer_weight_bytes: Annotated[int | None, _declare_option("Default 1000000.")] = None,
+    cache_bytes_per_token: Annotated[int | None, _declare_option("Per layer. Default 256.")] = None,
+    activation_bytes: Annotated[int | None, _declare_option("Per token. Default 1024.")] = None,
+    max_context_tokens: Annotated[int | None, _declare_option("Default 8192.")] = None,
+    batch_cost_ms: Annotated[float | None, _declare_option("Per layer and microbatch.")] = None,
+    token_cost_ms: Annotated[float | None, _declare_option("Per layer and token.")] = None,
+    context_cost_ms: Annotated[
+        float | None, _declare_option("Per layer and 1,000 attended tokens.")
+    ] = None,
+    seed: Annotated[int | None, _declare_option("Seed of the weights. Default 0.")] = None,
+) -> None:
+    """Create a synthetic model."""
+    import msgspec
+
+    from layerpool.models.synthetic import SyntheticConfig, create_model
+    from layerpool.models.synthetic.config import read_scenario_config
+
+    options = {
+        "layer_count": layer_count,
+        "layer_weight_bytes": layer_weight_bytes,
+        "cache_bytes_per_token": cache_bytes_per_token,
+        "activation_bytes": activation_bytes,
+        "max_context_tokens": max_context_tokens,
+        "batch_cost_ms": batch_cost_ms,
+        "token_cost_ms": token_cost_ms,
+        "context_cost_ms": context_cost_ms,
+        "seed": seed,
+    }
+    config = msgspec.structs.replace(
+        read_scenario_config(scenario) if scenario else SyntheticConfig(),
+        **{key: value for key, value in options.items() if value is not None},
+    )
+    _print_summary(create_model(directory, config.divide_byte_sizes(scale), name, weights))
+
+
+def import_model(
+    source: Annotated[str, typer.Argument(help="A Hugging Face name or a checkpoint directory.")],
+    directory: OutputPath,
+) -> None:
+    """Split a Llama-architecture checkpoint into a model directory."""
+    from layerpool.models.llama import import_checkpoint
+
+    _print_summary(import_checkpoint(source, directory))
+
+
+def extract_layers(
+    model_path: ModelPath,
+    layers: Annotated[str, typer.Option(help="Comma-separated layer indexes, such as 3,4,5.")],
+    output_directory: Annotated[Path, typer.Option(help="A worker's DATA/layers directory.")],
+) -> None:
+    """Write layer files to a worker's disk, so that it does not have to fetch them."""
+    from layerpool.models.directory import open_model
+
+    try:
+        layer_indexes = [int(item) for item in layers.split(",")] if layers else []
+    except ValueError:
+        raise LayerpoolError(f"--layers is {layers!r}; expected comma-separated integers") from None
+    model = open_model(model_path)
+    for layer_index in layer_indexes:
+        model.extract_layer(layer_index, output_directory)
+
+
+def run_reference(model_path: ModelPath) -> None:
+    """Generate the correct tokens on this machine alone.
+
+    Reads JSON lines from standard input, with prompt (text or token ids), max_tokens and
+    optionally seed, temperature, top_p, top_k and ignore_eos. After the end of the input, writes
+    a JSON line with token_ids for each.
+    """
+    from layerpool.models.directory import read_manifest
+    from layerpool.models.reference import generate_reference
+
+    read_manifest(model_path)  # fail before blocking on standard input
+    requests = []
+    for line_number, line in enumerate(sys.stdin.buffer, start=1):
+        if line.strip():
+            try:
+                requests.append(json.loads(line))
+            except ValueError as error:
+                raise LayerpoolError(f"line {line_number} is not valid JSON: {error}") from error
+    for token_ids in generate_reference(model_path, requests):
+        typer.echo(json.dumps({"token_ids": token_ids}))
+
+
+def _print_summary(manifest: "ModelManifest") -> None:
+    size_bytes = sum(layer.size_bytes for layer in manifest.layers)
+    typer.echo(
+        f"{manifest.name}: {manifest.layer_count} layers, {size_bytes / 1e9:.3f} GB, "
+        f"digest {manifest.digest}"
+    )

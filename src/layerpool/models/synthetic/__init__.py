@@ -1,0 +1,7 @@
+"""A model with real byte sizes, exact integer arithmetic and a tunable CPU cost."""
+
+from layerpool.models.synthetic.backend import create_backend
+from layerpool.models.synthetic.config import SyntheticConfig
+from layerpool.models.synthetic.creation import create_model
+
+__all__ = ["SyntheticConfig", "create_backend", "create_model"]

@@ -1,0 +1,72 @@
+"""Writes the directory of a synthetic model."""
+
+from __future__ import annotations
+
+from pathlib import Path
+
+import msgspec
+
+from layerpool.models.directory import (
+    LAYERS_DIRECTORY_NAME,
+    compute_model_digest,
+    hash_layer_blob,
+    write_layer_blob,
+    write_manifest,
+)
+from layerpool.models.interface import LayerFile, ModelManifest
+from layerpool.models.synthetic.backend import compute_known_answer
+from layerpool.models.synthetic.config import SyntheticConfig
+from layerpool.models.synthetic.vocabulary import (
+    END_TOKEN_ID,
+    VOCABULARY_SIZE,
+    build_tokenizer_files,
+)
+from layerpool.models.synthetic.weights import generate_weights
+
+_BYTES_PER_PROCESS = 500_000_000  # less work does not repay the start of a process
+
+
+def create_model(
+    directory: Path, config: SyntheticConfig, name: str = "synthetic", write_weights: bool = True
+) -> ModelManifest:
+    """Create a model in `directory`. Without `write_weights`, only the digests are computed."""
+    from layerpool.models.parallel import get_core_count, run_tasks  # workers do not need it
+
+    directory.mkdir(parents=True, exist_ok=True)
+    layers_directory = directory / LAYERS_DIRECTORY_NAME if write_weights else None
+    model_bytes = config.layer_count * config.layer_weight_bytes
+    layers = run_tasks(
+        _create_layer,
+        [(config, layer_index, layers_directory) for layer_index in range(config.layer_count)],
+        min(get_core_count(), model_bytes // _BYTES_PER_PROCESS),
+        "Creating layers",
+    )
+    tokenizer_files = build_tokenizer_files()
+    for file_name, content in tokenizer_files.items():
+        (directory / file_name).write_text(content, "utf-8")
+    known_answer = compute_known_answer()
+    sizes = (config.activation_bytes, config.cache_bytes_per_token)
+    manifest = ModelManifest(
+        name=name,
+        backend="synthetic",
+        digest=compute_model_digest("synthetic", known_answer, sizes, layers, tokenizer_files),
+        layers=tuple(layers),
+        activation_bytes=config.activation_bytes,
+        cache_bytes_per_token=config.cache_bytes_per_token,
+        max_context_tokens=config.max_context_tokens,
+        vocabulary_size=VOCABULARY_SIZE,
+        end_token_ids=(END_TOKEN_ID,),
+        known_answer=known_answer,
+        config=msgspec.to_builtins(config, str_keys=True),
+    )
+    write_manifest(directory, manifest)
+    return manifest
+
+
+def _create_layer(
+    config: SyntheticConfig, layer_index: int, layers_directory: Path | None
+) -> LayerFile:
+    chunks = generate_weights(config.seed, layer_index, 0, config.layer_weight_bytes)
+    if layers_directory is None:
+        return hash_layer_blob(chunks)
+    return write_layer_blob(layers_directory, chunks)
