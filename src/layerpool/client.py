@@ -1,0 +1,242 @@
+"""A streaming client that continues through another coordinator when a connection fails.
+
+async with AsyncClient(["http://a:8000", "http://b:8000"], api_key) as client:
+    async for chunk in client.stream_completion({"prompt": "Hello", "max_tokens": 20}):
+        print(chunk["choices"][0]["text"], end="")
+"""
+
+from __future__ import annotations
+
+import asyncio
+import random
+import time
+from collections.abc import AsyncGenerator, Mapping, Sequence
+from typing import Any, Self
+
+import aiohttp
+import msgspec
+
+from layerpool.errors import LayerpoolError
+
+SILENCE_TIMEOUT_S = 2.5  # a gateway sends a keep-alive comment after 1 s of silence
+RESUME_TIMEOUT_S = 600.0
+FAILURE_MEMORY_S = 10.0
+MAX_RETRY_DELAY_S = 1.0
+HEADER_TIMEOUT_FACTORS = (1, 4, 12)  # of the silence timeout, in successive rounds over the URLs
+
+Chunk = dict[str, Any]
+
+_CONNECTION_ERRORS = (aiohttp.ClientError, OSError)  # TimeoutError is an OSError
+_NO_TIMEOUT = aiohttp.ClientTimeout(total=None)
+
+
+class RefusedError(LayerpoolError):
+    """The request was not admitted. `status` is 503 also if no coordinator was reachable."""
+
+    def __init__(self, status: int, message: str = "") -> None:
+        super().__init__(f"HTTP {status}: {message}")
+        self.status = status
+
+
+class StreamError(LayerpoolError):
+    """The pool ended an admitted request with an explicit error."""
+
+
+class StreamLostError(LayerpoolError):
+    """An admitted request could not be resumed."""
+
+
+async def read_error_message(response: aiohttp.ClientResponse) -> str:
+    """Return the message of an error response, which may come from a proxy."""
+    try:
+        return str(msgspec.json.decode(await response.read())["error"]["message"])
+    except (msgspec.DecodeError, KeyError, TypeError):
+        return str(response.reason)
+
+
+class AsyncClient:
+    """Spreads requests over `urls` in turn. A given `session` is not closed by `aclose`."""
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        api_key: str,
+        session: aiohttp.ClientSession | None = None,
+        *,
+        silence_timeout_s: float = SILENCE_TIMEOUT_S,
+        resume_timeout_s: float = RESUME_TIMEOUT_S,
+    ) -> None:
+        urls = [urls] if isinstance(urls, str) else urls
+        if not urls:
+            raise ValueError("urls must not be empty")
+        self.silence_timeout_s = silence_timeout_s
+        self.resume_timeout_s = resume_timeout_s
+        self._urls = [url.rstrip("/").removesuffix("/v1") for url in urls]
+        self._headers = {"Authorization": f"Bearer {api_key}", "Content-Type": "application/json"}
+        self._session = session
+        self._owns_session = session is None
+        self._failure_times_s: dict[str, float] = {}
+        self._next_url_index = 0
+
+    def stream_completion(self, body: Mapping[str, Any]) -> ChunkStream:
+        return ChunkStream(self, "/v1/completions", body)
+
+    def stream_chat(self, body: Mapping[str, Any]) -> ChunkStream:
+        return ChunkStream(self, "/v1/chat/completions", body)
+
+    async def aclose(self) -> None:
+        if self._owns_session and self._session is not None:
+            await self._session.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.aclose()
+
+    def _order_urls(self) -> list[str]:
+        """Return all URLs: healthy ones in rotation, then the others, oldest failure first."""
+        oldest_s = time.monotonic() - FAILURE_MEMORY_S
+        failures = {url: at_s for url, at_s in self._failure_times_s.items() if at_s > oldest_s}
+        healthy = [url for url in self._urls if url not in failures]
+        start = self._next_url_index % max(len(healthy), 1)
+        self._next_url_index += 1
+        return healthy[start:] + healthy[:start] + sorted(failures, key=failures.__getitem__)
+
+    def _record_failure(self, url: str) -> None:
+        self._failure_times_s[url] = time.monotonic()
+
+    async def _open(
+        self, url: str, path: str, body: bytes | None, round_index: int
+    ) -> aiohttp.ClientResponse:
+        """Return a response with status 200, or raise `RefusedError` or a connection error."""
+        if self._session is None:
+            self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
+        method = "GET" if body is None else "POST"
+        try:
+            async with asyncio.timeout(
+                self.silence_timeout_s * HEADER_TIMEOUT_FACTORS[round_index]
+            ):
+                response = await self._session.request(
+                    method, url + path, data=body, headers=self._headers, timeout=_NO_TIMEOUT
+                )
+                if response.status == 200:
+                    return response
+                async with response:
+                    message = await read_error_message(response)
+        except _CONNECTION_ERRORS:
+            self._record_failure(url)
+            raise
+        if response.status >= 500:
+            self._record_failure(url)
+        raise RefusedError(response.status, message)
+
+
+class ChunkStream:
+    """The chunks of one request, exactly as received. The first iteration sends the request."""
+
+    def __init__(self, client: AsyncClient, path: str, body: Mapping[str, Any]) -> None:
+        self.current_url: str | None = None
+        self.request_id: str | None = None
+        self.resume_count = 0
+        self._client = client
+        self._chunks = self._read_chunks(path, msgspec.json.encode({**body, "stream": True}))
+
+    def __aiter__(self) -> AsyncGenerator[Chunk]:
+        return self._chunks
+
+    async def __anext__(self) -> Chunk:
+        return await anext(self._chunks)
+
+    async def aclose(self) -> None:
+        """Close the connection, which stops the computation."""
+        await self._chunks.aclose()
+
+    async def _read_chunks(self, path: str, body: bytes) -> AsyncGenerator[Chunk]:
+        response = await self._create(path, body)
+        last_index = -1
+        has_usage = False
+        while True:
+            buffer = b""
+            try:
+                while data := response.content.read_nowait() or await self._read(response):
+                    *lines, buffer = (buffer + data).split(b"\n")
+                    for line in lines:
+                        if not line.startswith(b"data: "):
+                            continue
+                        if line.startswith(b"data: [DONE]"):
+                            return
+                        chunk: Chunk = msgspec.json.decode(line[6:])
+                        if "error" in chunk:
+                            raise StreamError(chunk["error"]["message"])
+                        if chunk["choices"]:
+                            last_index = chunk["choices"][0]["token_index"]
+                        else:
+                            has_usage = True
+                        yield chunk
+            except _CONNECTION_ERRORS:
+                pass
+            finally:
+                response.release()  # closes the connection unless the body was complete
+            if has_usage:  # only [DONE] is missing, and a resume would repeat the usage chunk
+                return
+            response = await self._resume(last_index)
+
+    async def _read(self, response: aiohttp.ClientResponse) -> bytes:
+        try:
+            async with asyncio.timeout(self._client.silence_timeout_s):
+                return await response.content.readany()
+        except TimeoutError:
+            # If this process was the one that paused, data has arrived in the meantime.
+            return response.content.read_nowait()
+
+    async def _create(self, path: str, body: bytes) -> aiohttp.ClientResponse:
+        refusal: RefusedError | None = None
+        problems = {}
+        for round_index in range(len(HEADER_TIMEOUT_FACTORS)):
+            for url in self._client._order_urls():
+                try:
+                    response = await self._client._open(url, path, body, round_index)
+                except RefusedError as error:
+                    if error.status < 500:
+                        raise
+                    refusal = error
+                except _CONNECTION_ERRORS as error:
+                    problems[url] = f"{url}: {str(error) or type(error).__name__}"
+                else:
+                    self.current_url, self.request_id = url, response.headers["X-Request-Id"]
+                    return response
+            if refusal is not None:
+                raise refusal
+        raise RefusedError(503, f"no coordinator is reachable ({'; '.join(problems.values())})")
+
+    async def _resume(self, last_index: int) -> aiohttp.ClientResponse:
+        client = self._client
+        assert self.current_url is not None
+        client._record_failure(self.current_url)
+        path = f"/v1/streams/{self.request_id}?starting_after={last_index}"
+        deadline_s = time.monotonic() + client.resume_timeout_s
+        delay_s = 0.05
+        round_index = 0
+        while True:
+            for url in client._order_urls():
+                try:
+                    response = await client._open(url, path, None, round_index)
+                except RefusedError as error:
+                    if error.status == 404:
+                        raise StreamLostError(str(error)) from None
+                    if error.status < 500 and error.status != 429:
+                        raise StreamError(str(error)) from None
+                except _CONNECTION_ERRORS:
+                    pass
+                else:
+                    self.current_url = url
+                    self.resume_count += 1
+                    return response
+            if time.monotonic() >= deadline_s:
+                problem = f"no coordinator resumed it within {client.resume_timeout_s:g} s"
+                raise StreamLostError(f"{self.request_id}: {problem}")
+            await asyncio.sleep(delay_s * random.uniform(0.5, 1.5))
+            delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
+            # Short timeouts pass a frozen coordinator quickly; long ones suit a slow coordinator.
+            round_index = (round_index + 1) % 2

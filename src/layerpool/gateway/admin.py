@@ -1,0 +1,91 @@
+"""Routes for operating a pool: status, draining, API keys, health and metrics."""
+
+from __future__ import annotations
+
+import time
+from typing import Annotated
+
+import msgspec
+from aiohttp import web
+from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
+
+from layerpool.errors import LayerpoolError
+from layerpool.gateway.api_keys import ApiKeys, get_key_id
+from layerpool.gateway.backend import PoolBackend
+from layerpool.gateway.http import convert_fields, create_json_response, read_json_object
+from layerpool.gateway.metrics import Metrics
+
+
+class _DrainBody(msgspec.Struct, forbid_unknown_fields=True):
+    node: Annotated[str, msgspec.Meta(max_length=256)]
+    drained: bool = True
+
+
+class _RebalancingBody(msgspec.Struct, forbid_unknown_fields=True):
+    enabled: bool
+
+
+class _KeyBody(msgspec.Struct, forbid_unknown_fields=True):
+    name: Annotated[str, msgspec.Meta(max_length=128, pattern=r"^[^\x00-\x1f\x7f-\x9f]+\Z")]
+    is_admin: bool = False
+
+
+class AdminApi:
+    def __init__(self, backend: PoolBackend, api_keys: ApiKeys, metrics: Metrics) -> None:
+        self._backend = backend
+        self._api_keys = api_keys
+        self._metrics = metrics
+
+    def get_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/health", self._get_health),
+            web.get("/metrics", self._get_metrics),
+            web.get("/admin/status", self._get_status),
+            web.get("/admin/traffic", self._get_traffic),
+            web.post("/admin/drain", self._set_drained),
+            web.post("/admin/rebalancing", self._set_rebalancing),
+            web.post("/admin/keys", self._create_key),
+            web.get("/admin/keys", self._list_keys),
+            web.delete("/admin/keys/{id}", self._revoke_key),
+        ]
+
+    async def _get_health(self, request: web.Request) -> web.Response:
+        is_ready = self._backend.is_ready()
+        return create_json_response({"is_ready": is_ready}, 200 if is_ready else 503)
+
+    async def _get_metrics(self, request: web.Request) -> web.Response:
+        try:
+            status = await self._backend.get_status()
+        except LayerpoolError:
+            status = None  # this gateway's own counters matter most during an outage
+        headers = {"Content-Type": CONTENT_TYPE_PLAIN_0_0_4}
+        return web.Response(body=self._metrics.render(status), headers=headers)
+
+    async def _get_status(self, request: web.Request) -> web.Response:
+        return create_json_response(await self._backend.get_status())
+
+    async def _get_traffic(self, request: web.Request) -> web.Response:
+        samples = list(self._metrics.history)
+        return create_json_response({"unix_time_s": time.time(), "samples": samples})
+
+    async def _set_drained(self, request: web.Request) -> web.Response:
+        body = convert_fields(await read_json_object(request), _DrainBody)
+        await self._backend.set_drained(body.node, body.drained)
+        return create_json_response(body)
+
+    async def _set_rebalancing(self, request: web.Request) -> web.Response:
+        body = convert_fields(await read_json_object(request), _RebalancingBody)
+        await self._backend.set_rebalancing(body.enabled)
+        return create_json_response(body)
+
+    async def _create_key(self, request: web.Request) -> web.Response:
+        body = convert_fields(await read_json_object(request), _KeyBody)
+        secret = await self._api_keys.create_key(body.name, body.is_admin)
+        return create_json_response({"id": get_key_id(secret), "key": secret})
+
+    async def _list_keys(self, request: web.Request) -> web.Response:
+        return create_json_response({"keys": await self._api_keys.list_keys()})
+
+    async def _revoke_key(self, request: web.Request) -> web.Response:
+        await self._api_keys.revoke_key(request.match_info["id"])
+        return create_json_response({"id": request.match_info["id"], "is_revoked": True})

@@ -1,0 +1,32 @@
+"""Access control. A path needs an admin key unless this module says otherwise."""
+
+from __future__ import annotations
+
+from aiohttp import web
+from aiohttp.typedefs import Handler, Middleware
+
+from layerpool.gateway.api_keys import ApiKey, ApiKeys
+from layerpool.gateway.http import ApiError
+
+API_KEY = web.RequestKey("api_key", ApiKey)
+
+
+def create_authentication(api_keys: ApiKeys, public_paths: set[str]) -> Middleware:
+    @web.middleware
+    async def authenticate(request: web.Request, handler: Handler) -> web.StreamResponse:
+        resource = request.match_info.route.resource
+        if resource is None or resource.canonical in public_paths:
+            return await handler(request)  # without a resource, the handler raises 404 or 405
+        scheme, _, secret = request.headers.get("Authorization", "").partition(" ")
+        if scheme.lower() != "bearer" or not secret:
+            raise ApiError(401, "missing_api_key", "send the header `Authorization: Bearer KEY`")
+        key = await api_keys.authenticate(secret.strip())
+        if key is None:
+            raise ApiError(401, "invalid_api_key", "the API key is unknown or revoked")
+        is_user_path = resource.canonical.startswith("/v1/") or resource.canonical == "/metrics"
+        if not is_user_path and not key.is_admin:
+            raise ApiError(403, "admin_key_required", f"{resource.canonical} needs an admin key")
+        request[API_KEY] = key
+        return await handler(request)
+
+    return authenticate

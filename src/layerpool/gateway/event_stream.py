@@ -1,0 +1,78 @@
+"""Server-sent event connections, with one keep-alive timer for all of them."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import time
+from collections.abc import AsyncGenerator
+
+from aiohttp import web
+
+KEEP_ALIVE_INTERVAL_S = 1.0
+CHECK_INTERVAL_S = 0.25
+CHECK_BATCH_SIZE = 128  # keep-alive comments between yields to the event loop
+KEEP_ALIVE_COMMENT = b": keep-alive\n\n"
+
+_HEADERS = {
+    "Content-Type": "text/event-stream; charset=utf-8",
+    "Cache-Control": "no-store",
+    "X-Accel-Buffering": "no",
+}
+
+
+class _Connection:
+    __slots__ = ("last_write_s", "response", "transport")
+
+    def __init__(self, response: web.StreamResponse, transport: asyncio.Transport) -> None:
+        self.response = response
+        self.transport = transport
+        self.last_write_s = time.monotonic()
+
+
+class EventStreams:
+    def __init__(self, write_timeout_s: float) -> None:
+        self._write_timeout_s = write_timeout_s
+        self._connections: set[_Connection] = set()
+
+    async def send(
+        self, request: web.Request, request_id: str, events: AsyncGenerator[bytes]
+    ) -> web.StreamResponse:
+        """Send the headers at once, then `events`. A full socket buffer suspends the iteration."""
+        response = web.StreamResponse(headers={**_HEADERS, "X-Request-Id": request_id})
+        transport = request.transport
+        if transport is None:
+            return response
+        connection = _Connection(response, transport)
+        try:
+            await response.prepare(request)
+            self._connections.add(connection)
+            async for data in events:
+                connection.last_write_s = time.monotonic()
+                await response.write(data)
+        except ConnectionError:
+            pass
+        finally:
+            self._connections.discard(connection)
+            await events.aclose()
+        return response
+
+    async def keep_alive_forever(self) -> None:
+        while True:
+            await asyncio.sleep(CHECK_INTERVAL_S)
+            due_s = time.monotonic() - KEEP_ALIVE_INTERVAL_S
+            silent = [item for item in self._connections if item.last_write_s <= due_s]
+            for index, connection in enumerate(silent, 1):
+                if connection in self._connections and not connection.transport.is_closing():
+                    await self._keep_alive(connection)
+                if index % CHECK_BATCH_SIZE == 0:
+                    await asyncio.sleep(0)
+
+    async def _keep_alive(self, connection: _Connection) -> None:
+        now_s = time.monotonic()
+        if connection.transport.get_write_buffer_size() == 0:
+            connection.last_write_s = now_s
+            with contextlib.suppress(ConnectionError):
+                await connection.response.write(KEEP_ALIVE_COMMENT)  # empty buffer: no suspension
+        elif now_s - connection.last_write_s > self._write_timeout_s:
+            connection.transport.abort()

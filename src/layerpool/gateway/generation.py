@@ -1,0 +1,194 @@
+"""One request's output on one gateway, shared by all connections that read it."""
+
+from __future__ import annotations
+
+import asyncio
+import math
+import time
+from collections.abc import AsyncIterator
+
+from layerpool.gateway.api_keys import ApiKeys
+from layerpool.gateway.backend import PoolBackend, TokenStream
+from layerpool.gateway.http import ApiError
+from layerpool.gateway.metrics import Metrics
+from layerpool.gateway.request_store import Checkpoint, RequestRecord
+from layerpool.gateway.text import FinishReason, OutputDecoder
+from layerpool.models.interface import Model
+
+MAX_BATCH_TOKEN_COUNT = 128  # tokens that a reader decodes before it yields to the event loop
+
+OutputToken = tuple[int, int, str, FinishReason | None]
+"""Token index, token id, text and finish reason."""
+
+
+class Generation:
+    def __init__(
+        self,
+        record: RequestRecord,
+        backend: PoolBackend,
+        model: Model,
+        api_keys: ApiKeys,
+        metrics: Metrics,
+    ) -> None:
+        self.record = record
+        self.request_id = record.request.request_id
+        self.reader_count = 0
+        self.is_cancelled = False
+        self.error: ApiError | None = None
+        self.progress_s = time.monotonic()  # of the last new token, or of the start
+        self.saved_s = -math.inf  # of this gateway's last write to the store
+        self.saved_token_count = 0
+        self.is_saving = False
+        self._backend = backend
+        self._model = model
+        self._api_keys = api_keys
+        self._metrics = metrics
+        self._end_token_ids = () if record.request.ignore_eos else model.manifest.end_token_ids
+        self._created_s = self.progress_s
+        self._stream: TokenStream | None = None
+        self._token_ids: list[int] = []  # valid while there is no stream
+        self._pipeline_id: int | None = record.pipeline_id
+        self._is_stopped = False  # by a stop string
+        self._observed_count = 0
+        self._accounted_count = 0
+        self._interrupts: set[asyncio.Timeout] = set()
+
+    @property
+    def token_ids(self) -> list[int]:
+        return self._token_ids if self._stream is None else self._stream.token_ids
+
+    @property
+    def is_complete(self) -> bool:
+        return self._is_stopped or self.record.request.is_finished(
+            self.token_ids, self._end_token_ids
+        )
+
+    @property
+    def is_running(self) -> bool:
+        return self._stream is not None
+
+    def create_checkpoint(self) -> Checkpoint:
+        pipeline_id = self._pipeline_id if self._stream is None else self._stream.pipeline_id
+        return Checkpoint(token_ids=self.token_ids, pipeline_id=pipeline_id)
+
+    def restore(self, checkpoint: Checkpoint) -> None:
+        """Adopt a stored checkpoint if it is ahead and no computation is running."""
+        if self._stream is None and len(checkpoint.token_ids) > len(self._token_ids):
+            self._token_ids, self._pipeline_id = checkpoint.token_ids, checkpoint.pipeline_id
+            self.saved_token_count = self._observed_count = len(self._token_ids)
+            self.exclude_from_usage(len(self._token_ids))
+
+    def exclude_from_usage(self, token_count: int) -> None:
+        """Mark the first tokens as accounted for by another gateway."""
+        self._accounted_count = max(self._accounted_count, token_count)
+
+    def start(self) -> None:
+        """Start the computation, unless it is running or unnecessary."""
+        if self._stream is None and self.error is None and not self.is_complete:
+            self.progress_s = time.monotonic()
+            self._stream = self._backend.open_stream(
+                self.record.request, list(self._token_ids), self._pipeline_id
+            )
+
+    def stop(self) -> None:
+        """Stop the computation. The tokens stay, and `start` continues from them."""
+        if self._stream is not None:
+            self._observe_tokens()
+            stream, self._stream = self._stream, None
+            self._token_ids, self._pipeline_id = list(stream.token_ids), stream.pipeline_id
+            stream.close()
+            for interrupt in self._interrupts:
+                if not interrupt.expired():
+                    interrupt.reschedule(0)
+            if self.is_complete:
+                self._metrics.record_completion(time.monotonic() - self._created_s)
+
+    def fail(self, error: ApiError) -> None:
+        """End every reader with `error`, after the tokens that exist."""
+        self.error = error
+        self._metrics.record_stream_error(error.code)
+        self.stop()
+
+    def cancel(self) -> None:
+        if not self.is_cancelled and not self.is_complete:
+            self.is_cancelled = True
+            self.fail(ApiError(400, "cancelled", f"{self.request_id} was cancelled"))
+
+    def poll(self) -> None:
+        """Account for new tokens, and release the stream if it has ended."""
+        stream = self._stream
+        if stream is None:
+            return
+        self._observe_tokens()
+        if stream.is_finished:
+            if self.is_complete:
+                self.stop()
+            else:
+                self.fail(ApiError(503, "generation_failed", stream.error or "the stream ended"))
+
+    def create_decoder(self) -> OutputDecoder:
+        return OutputDecoder(
+            self._model.tokenizer.create_detokenizer(),
+            self.record.request.max_tokens,
+            self._end_token_ids,
+            self.record.stop_strings,
+        )
+
+    async def read_tokens(self, is_waiting: bool = True) -> AsyncIterator[list[OutputToken]]:
+        """Yield the output from index 0 in batches, or raise `ApiError`.
+
+        Without `is_waiting` the iteration ends after the tokens that exist.
+        """
+        decoder = self.create_decoder()
+        while decoder.finish_reason is None:
+            start = decoder.token_count
+            token_ids = self.token_ids[start : start + MAX_BATCH_TOKEN_COUNT]
+            if not token_ids:
+                if not is_waiting:
+                    return
+                await self._wait_for_tokens(start)
+                continue
+            batch: list[OutputToken] = []
+            for index, token_id in enumerate(token_ids, start):
+                text = decoder.decode_next(token_id)
+                batch.append((index, token_id, text, decoder.finish_reason))
+                if decoder.finish_reason is not None:
+                    self._is_stopped = True
+                    self.stop()
+                    break
+            yield batch
+            if len(batch) == MAX_BATCH_TOKEN_COUNT:
+                await asyncio.sleep(0)
+
+    async def _wait_for_tokens(self, known_count: int) -> None:
+        self.start()
+        if self._stream is None:
+            assert self.error is not None
+            raise self.error
+        try:
+            # No timer is created: `stop` expires the timeout to wake this reader.
+            async with asyncio.timeout(None) as interrupt:
+                self._interrupts.add(interrupt)
+                try:
+                    await self._stream.wait_for_tokens(known_count)
+                finally:
+                    self._interrupts.remove(interrupt)
+        except TimeoutError:
+            pass
+        self.poll()
+
+    def _observe_tokens(self) -> None:
+        token_count = len(self.token_ids)
+        if token_count <= self._observed_count:
+            return
+        now_s = time.monotonic()
+        new_count = token_count - self._accounted_count
+        if new_count > 0:
+            self._metrics.record_tokens(
+                new_count, now_s - self.progress_s, is_first=self._accounted_count == 0
+            )
+            self._api_keys.add_usage(
+                self.record.request.api_key_id, "completion_token_count", new_count
+            )
+            self._accounted_count = token_count
+        self._observed_count, self.progress_s = token_count, now_s

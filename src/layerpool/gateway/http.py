@@ -1,0 +1,107 @@
+"""JSON bodies and errors in the format of OpenAI's API."""
+
+from __future__ import annotations
+
+import asyncio
+import codecs
+import re
+from typing import Any, TypeVar
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from layerpool.errors import (
+    LayerpoolError,
+    PoolOverloadedError,
+    PoolUnavailableError,
+    UnknownNodeError,
+)
+from layerpool.store.interface import StoreUnavailableError
+
+MAX_BODY_BYTES = 4 * 2**20
+BODY_TIMEOUT_S = 60.0
+RETRY_AFTER_S = 2
+
+_ERROR_TYPES = {401: "authentication_error", 403: "permission_error", 429: "rate_limit_error"}
+_STATUS_AND_CODE: dict[type[LayerpoolError], tuple[int, str]] = {
+    PoolUnavailableError: (503, "pool_unavailable"),
+    PoolOverloadedError: (429, "pool_overloaded"),
+    StoreUnavailableError: (503, "store_unavailable"),
+    UnknownNodeError: (404, "node_not_found"),
+}
+
+T = TypeVar("T")
+
+
+class ApiError(LayerpoolError):
+    """An error that is sent to the client, as an HTTP status or as an event in a stream."""
+
+    def __init__(self, status: int, code: str, message: str, parameter: str | None = None) -> None:
+        super().__init__(message)
+        self.status = status
+        self.code = code
+        self.parameter = parameter
+
+    def to_json(self) -> dict[str, Any]:
+        default_type = "server_error" if self.status >= 500 else "invalid_request_error"
+        return {
+            "message": str(self),
+            "type": _ERROR_TYPES.get(self.status, default_type),
+            "param": self.parameter,
+            "code": self.code,
+        }
+
+
+class ParameterError(ApiError):
+    def __init__(self, parameter: str, problem: str, code: str = "invalid_value") -> None:
+        super().__init__(400, code, f"{parameter}: {problem}", parameter)
+
+
+def create_json_response(value: object, status: int = 200) -> web.Response:
+    body = msgspec.json.encode(value)
+    return web.Response(body=body, status=status, content_type="application/json")
+
+
+async def read_json_object(request: web.Request) -> dict[str, Any]:
+    try:
+        async with asyncio.timeout(BODY_TIMEOUT_S):
+            body = await request.read()
+        return msgspec.json.decode(body.removeprefix(codecs.BOM_UTF8), type=dict[str, Any])
+    except web.HTTPRequestEntityTooLarge:
+        problem = f"larger than {MAX_BODY_BYTES} bytes"
+        raise ParameterError("body", problem, "request_too_large") from None
+    except TimeoutError:
+        raise ApiError(408, "timeout", f"body: incomplete after {BODY_TIMEOUT_S:g} s") from None
+    except (msgspec.DecodeError, web.RequestPayloadError, UnicodeError, RecursionError) as error:
+        raise ParameterError("body", f"not a JSON object: {error}", "invalid_json") from None
+
+
+def convert_fields(fields: dict[str, Any], body_type: type[T]) -> T:
+    """Validate `fields` against a struct. The error names the offending field."""
+    try:
+        return msgspec.convert(fields, body_type)
+    except msgspec.ValidationError as error:
+        message = str(error)[:300]
+        match = re.search(r"at `\$\.(.+)`$", message) or re.search(r"field `(.+)`$", message)
+        raise ParameterError(match[1] if match else "body", message) from None
+
+
+@web.middleware
+async def convert_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except ApiError as error:
+        api_error = error
+    except LayerpoolError as error:
+        status, code = _STATUS_AND_CODE.get(type(error), (400, "invalid_request"))
+        api_error = ApiError(status, code, str(error))
+    except web.HTTPClientError as error:
+        message = f"{request.method} {request.path}: {error.reason}"
+        api_error = ApiError(error.status, error.reason.lower().replace(" ", "_"), message)
+    response = create_json_response({"error": api_error.to_json()}, api_error.status)
+    if api_error.status in (429, 503):
+        response.headers["Retry-After"] = str(RETRY_AFTER_S)
+    elif api_error.status == 401:
+        response.headers["WWW-Authenticate"] = "Bearer"
+    return response

@@ -1,0 +1,174 @@
+"""Prometheus metrics, and the recent traffic that the dashboard plots."""
+
+from __future__ import annotations
+
+import asyncio
+import time
+from collections import deque
+from collections.abc import Iterator
+
+import msgspec
+from prometheus_client import CollectorRegistry, Counter, Histogram, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from layerpool.protocol.status import PoolStatus
+
+HISTORY_INTERVAL_S = 1.0
+HISTORY_SAMPLE_COUNT = 600
+
+_GAP_BUCKETS_S = (0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 3, 5, 10, 30, 120)
+_LATENCY_BUCKETS_S = (0.1, 0.25, 0.5, 1, 2.5, 5, 10, 20, 40, 80, 160, 320, 640, 1280, 2560)
+
+
+class TrafficSample(msgspec.Struct, frozen=True):
+    unix_time_s: float  # for display only
+    tokens_per_s: float
+    mean_gap_s: float | None
+    max_gap_s: float | None
+
+
+class Metrics:
+    """Counts the traffic of this gateway. Pool-wide values come from a `PoolStatus`."""
+
+    def __init__(self, model_name: str) -> None:
+        self._model_name = model_name
+        self._registry = CollectorRegistry()
+        self._prompt_tokens = self._create_counter("prompt_tokens", "Prompt tokens admitted.")
+        self._generated_tokens = self._create_counter("generation_tokens", "Tokens generated.")
+        self._successes = self._create_counter("request_success", "Requests completed.")
+        self._rejections = self._create_counter("admission_rejections", "Requests refused.")
+        self._errors = Counter(
+            "layerpool:stream_errors",
+            "Admitted requests that ended with an error.",
+            ["model_name", "code"],
+            registry=self._registry,
+        )
+        self._first_token_time = self._create_histogram(
+            "time_to_first_token_seconds", "From admission to the first token.", _LATENCY_BUCKETS_S
+        )
+        self._gap = self._create_histogram(
+            "inter_token_latency_seconds", "Time between tokens of a request.", _GAP_BUCKETS_S
+        )
+        self._latency = self._create_histogram(
+            "e2e_request_latency_seconds", "From admission to the last token.", _LATENCY_BUCKETS_S
+        )
+        self.history: deque[TrafficSample] = deque(maxlen=HISTORY_SAMPLE_COUNT)
+        self._interval_token_count = 0
+        self._interval_gaps_s: list[float] = []
+
+    def record_prompt(self, token_count: int) -> None:
+        self._prompt_tokens.inc(token_count)
+
+    def record_tokens(self, token_count: int, elapsed_s: float, is_first: bool) -> None:
+        self._generated_tokens.inc(token_count)
+        self._interval_token_count += token_count
+        if is_first:
+            self._first_token_time.observe(elapsed_s)
+        else:
+            self._gap.observe(elapsed_s)
+            self._interval_gaps_s.append(elapsed_s)
+
+    def record_completion(self, elapsed_s: float) -> None:
+        self._successes.inc()
+        self._latency.observe(elapsed_s)
+
+    def record_rejection(self) -> None:
+        self._rejections.inc()
+
+    def record_stream_error(self, code: str) -> None:
+        self._errors.labels(self._model_name, code).inc()
+
+    async def sample_forever(self) -> None:
+        while True:
+            start_s = time.monotonic()
+            await asyncio.sleep(HISTORY_INTERVAL_S)
+            gaps_s = self._interval_gaps_s
+            sample = TrafficSample(
+                unix_time_s=time.time(),
+                tokens_per_s=self._interval_token_count / (time.monotonic() - start_s),
+                mean_gap_s=sum(gaps_s) / len(gaps_s) if gaps_s else None,
+                max_gap_s=max(gaps_s, default=None),
+            )
+            self.history.append(sample)
+            self._interval_token_count, self._interval_gaps_s = 0, []
+
+    def render(self, status: PoolStatus | None) -> bytes:
+        text = generate_latest(self._registry)
+        return text if status is None else text + generate_latest(_StatusCollector(status))
+
+    def _create_counter(self, name: str, description: str) -> Counter:
+        counter = Counter(f"layerpool:{name}", description, ["model_name"], registry=self._registry)
+        return counter.labels(self._model_name)
+
+    def _create_histogram(
+        self, name: str, description: str, buckets: tuple[float, ...]
+    ) -> Histogram:
+        return Histogram(
+            f"layerpool:{name}",
+            description,
+            ["model_name"],
+            registry=self._registry,
+            buckets=buckets,
+        ).labels(self._model_name)
+
+
+class _StatusCollector(Collector):
+    def __init__(self, status: PoolStatus) -> None:
+        self._status = status
+
+    def collect(self) -> Iterator[Metric]:
+        status = self._status
+        loads = [pipeline.load for pipeline in status.pipelines]
+        cache_capacity = sum(load.cache_token_capacity for load in loads)
+        cache_usage = sum(load.cache_token_count for load in loads) / max(cache_capacity, 1)
+        for name, description, total in (
+            ("ready", "1 if the pool accepts requests.", status.is_ready),
+            ("num_requests_running", "Requests decoding.", sum(x.running_count for x in loads)),
+            ("num_requests_waiting", "Requests queued.", sum(x.waiting_count for x in loads)),
+            ("kv_cache_usage_perc", "Cache in use, from 0 to 1.", cache_usage),
+        ):
+            yield self._create_family(name, description, None, {"": total})
+
+        pipelines = {str(pipeline.pipeline_id): pipeline for pipeline in status.pipelines}
+        for name, description, field in (
+            ("pipeline_epoch", "Current epoch.", "epoch"),
+            ("pipeline_pending_layers", "Standbys that are not warm.", "pending_layer_count"),
+            ("num_preemptions_total", "Requests that lost their cache.", "preemption_count"),
+        ):
+            values = {label: getattr(pipeline, field) for label, pipeline in pipelines.items()}
+            yield self._create_family(name, description, "pipeline", values)
+
+        node_values = {
+            node.name: {
+                "node_up": node.state != "unreachable",
+                "node_degraded": node.is_degraded,
+                "node_speed": node.speed,
+                "node_owned_layers": len(node.owned_layers),
+                "node_standby_layers": len(node.standby_layers),
+                "node_memory_used_bytes": node.memory_used_bytes,
+                "node_memory_limit_bytes": node.memory_limit_bytes,
+            }
+            for node in status.nodes
+        }
+        for name, description in (
+            ("node_up", "1 if the node is reachable."),
+            ("node_degraded", "1 if the node runs below its usual speed."),
+            ("node_speed", "Speed relative to the pipeline's fastest node."),
+            ("node_owned_layers", "Layers that the node computes."),
+            ("node_standby_layers", "Layers that the node holds as a warm standby."),
+            ("node_memory_used_bytes", "Resident memory of the worker."),
+            ("node_memory_limit_bytes", "Memory that the worker may use."),
+        ):
+            values = {node: row[name] for node, row in node_values.items() if row[name] is not None}
+            yield self._create_family(name, description, "node", values)
+
+    def _create_family(
+        self, name: str, description: str, label: str | None, values: dict[str, float]
+    ) -> Metric:
+        family_type = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
+        labels = ["model_name", label] if label else ["model_name"]
+        family = family_type(f"layerpool:{name}", description, labels=labels)
+        for label_value, value in values.items():
+            family.add_metric([self._status.model, label_value][: len(labels)], float(value))
+        return family

@@ -1,0 +1,126 @@
+"""Assembles and runs the HTTP gateway of one coordinator."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import ipaddress
+import ssl
+import time
+from collections.abc import Sequence
+
+from aiohttp import web
+
+from layerpool.errors import LayerpoolError
+from layerpool.gateway.admin import AdminApi
+from layerpool.gateway.api_keys import ApiKeys
+from layerpool.gateway.authentication import create_authentication
+from layerpool.gateway.backend import PoolBackend
+from layerpool.gateway.completions import CompletionsApi
+from layerpool.gateway.dashboard import get_dashboard_routes
+from layerpool.gateway.event_stream import EventStreams
+from layerpool.gateway.expiry import DEFAULT_RETENTION_S, expire_requests_forever
+from layerpool.gateway.http import MAX_BODY_BYTES, convert_errors, create_json_response
+from layerpool.gateway.metrics import Metrics
+from layerpool.gateway.parameters import check_model_name
+from layerpool.gateway.registry import GenerationRegistry
+from layerpool.gateway.request_store import RequestStore
+from layerpool.gateway.responses import ResponsesApi
+from layerpool.models.interface import Model, ModelManifest
+from layerpool.settings import Address
+from layerpool.store.interface import Store
+
+LISTEN_BACKLOG = 8192  # all clients of a failed coordinator reconnect at once
+SHUTDOWN_TIMEOUT_S = 0.1  # open streams are cut, and their clients resume elsewhere
+FINAL_USAGE_TIMEOUT_S = 1.0
+
+
+async def serve_gateway(
+    backend: PoolBackend,
+    store: Store,
+    model: Model,
+    api_keys: ApiKeys,
+    address: Address,
+    ssl_context: ssl.SSLContext | None,
+    stall_timeout_s: float,
+    admin_routes: Sequence[web.RouteDef] = (),
+    *,
+    retention_s: float = DEFAULT_RETENTION_S,
+) -> None:
+    """Serve until cancelled. `admin_routes` need an admin key, and must not start with /v1/."""
+    model_name = model.manifest.name
+    metrics = Metrics(model_name)
+    requests = RequestStore(store)
+    registry = GenerationRegistry(
+        backend, requests, model, api_keys, metrics, stall_timeout_s, retention_s
+    )
+    event_streams = EventStreams(write_timeout_s=stall_timeout_s)
+
+    dashboard_routes = get_dashboard_routes()
+    public_paths = {"/health", *(route.path for route in dashboard_routes)}
+    if _is_loopback(address.host):
+        public_paths.add("/metrics")
+    application = web.Application(
+        middlewares=[convert_errors, create_authentication(api_keys, public_paths)],
+        client_max_size=MAX_BODY_BYTES,
+    )
+    application.add_routes(
+        [
+            *CompletionsApi(registry, event_streams, model_name).get_routes(),
+            *ResponsesApi(registry, event_streams, model_name).get_routes(),
+            *_get_model_routes(model.manifest),
+            *AdminApi(backend, api_keys, metrics).get_routes(),
+            *dashboard_routes,
+            *admin_routes,
+        ]
+    )
+    runner = web.AppRunner(
+        application, handler_cancellation=True, access_log=None, shutdown_timeout=SHUTDOWN_TIMEOUT_S
+    )
+    await runner.setup()
+    try:
+        site = web.TCPSite(runner, *address, ssl_context=ssl_context, backlog=LISTEN_BACKLOG)
+        try:
+            await site.start()
+        except OSError as error:
+            raise LayerpoolError(f"cannot listen for HTTP on {address}: {error}") from error
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(requests.write_forever())
+            tasks.create_task(expire_requests_forever(store, retention_s))
+            tasks.create_task(registry.supervise_forever())
+            tasks.create_task(registry.follow_cancellations_forever())
+            tasks.create_task(event_streams.keep_alive_forever())
+            tasks.create_task(api_keys.refresh_forever())
+            tasks.create_task(api_keys.save_usage_forever())
+            tasks.create_task(metrics.sample_forever())
+    finally:
+        await runner.cleanup()
+        registry.close()
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(api_keys.save_usage(), FINAL_USAGE_TIMEOUT_S)
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def _get_model_routes(manifest: ModelManifest) -> list[web.RouteDef]:
+    description = {
+        "id": manifest.name,
+        "object": "model",
+        "created": int(time.time()),
+        "owned_by": "layerpool",
+        "max_model_len": manifest.max_context_tokens,
+    }
+
+    async def list_models(request: web.Request) -> web.Response:
+        return create_json_response({"object": "list", "data": [description]})
+
+    async def get_model(request: web.Request) -> web.Response:
+        check_model_name(request.match_info["name"], manifest.name)
+        return create_json_response(description)
+
+    return [web.get("/v1/models", list_models), web.get("/v1/models/{name:.+}", get_model)]

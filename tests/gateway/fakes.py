@@ -1,0 +1,285 @@
+"""A pool, a model and a failing store for tests of the gateway alone."""
+
+import asyncio
+import codecs
+import contextlib
+import random
+import socket
+
+import aiohttp
+
+from layerpool.errors import UnknownNodeError
+from layerpool.gateway.api_keys import ApiKeys
+from layerpool.gateway.server import serve_gateway
+from layerpool.models.interface import ModelManifest
+from layerpool.protocol.plans import Stage
+from layerpool.protocol.status import (
+    Cutover,
+    NodeStatus,
+    PipelineLoad,
+    PipelineStatus,
+    PoolStatus,
+    Transfer,
+)
+from layerpool.settings import Address
+from layerpool.store.interface import StoreUnavailableError
+
+END_TOKEN_ID = 256
+MARKUP_NODE_NAME = "<img src=x onerror=alert(1)>[bold]"
+
+
+class ByteDetokenizer:
+    def __init__(self):
+        self._decoder = codecs.getincrementaldecoder("utf-8")("replace")
+
+    def decode_next(self, token_id):
+        return "" if token_id == END_TOKEN_ID else self._decoder.decode(bytes([token_id]))
+
+
+class ByteTokenizer:
+    def encode(self, text):
+        return list(text.encode())
+
+    def encode_chat(self, messages):
+        return self.encode("".join(f"{m['role']}: {m['content']}\n" for m in messages))
+
+    def create_detokenizer(self):
+        return ByteDetokenizer()
+
+
+class FakeModel:
+    def __init__(self, digest="digest-1", max_context_tokens=2000):
+        self.tokenizer = ByteTokenizer()
+        self.manifest = ModelManifest(
+            name="fake",
+            backend="fake",
+            digest=digest,
+            layers=(),
+            activation_bytes=1,
+            cache_bytes_per_token=1,
+            max_context_tokens=max_context_tokens,
+            vocabulary_size=257,
+            end_token_ids=(END_TOKEN_ID,),
+            known_answer="",
+            config={},
+        )
+
+
+def get_expected_token(seed, index):
+    return random.Random(f"{seed}/{index}").randrange(ord("a"), ord("z") + 1)
+
+
+def get_expected_text(seed, token_count):
+    return bytes(get_expected_token(seed, index) for index in range(token_count)).decode()
+
+
+class FakeStream:
+    def __init__(self, request, known_token_ids, pipeline_id):
+        self.request = request
+        self.known_count = len(known_token_ids)
+        self.token_ids = known_token_ids
+        self.pipeline_id = pipeline_id
+        self.is_finished = False
+        self.is_closed = False
+        self.error = None
+        self._changed = asyncio.Event()
+
+    def append(self, token_id):
+        self.token_ids.append(token_id)
+        self.is_finished = self.request.is_finished(self.token_ids, (END_TOKEN_ID,))
+        self._changed.set()
+
+    def fail(self, message):
+        self.error, self.is_finished = message, True
+        self._changed.set()
+
+    async def wait_for_tokens(self, known_count):
+        while len(self.token_ids) <= known_count and not self.is_finished:
+            self._changed.clear()
+            await self._changed.wait()
+
+    def close(self):
+        self.is_closed = True
+
+
+class FakeBackend:
+    """Generates seeded letters, or `script` followed by the end token."""
+
+    def __init__(self):
+        self.streams = []
+        self.script = None
+        self.token_limit = 10**9  # streams pause at this length
+        self.failure = None  # streams that reach `token_limit` fail with this message
+        self.tokens_per_step = 1
+        self.refusal = None
+        self.drained_nodes = set()
+        self.is_rebalancing_enabled = True
+
+    async def run(self):
+        while True:
+            await asyncio.sleep(0.001)
+            for stream in self.streams:
+                for _ in range(self.tokens_per_step):
+                    self._advance(stream)
+
+    def _advance(self, stream):
+        index = len(stream.token_ids)
+        if stream.is_closed or stream.is_finished:
+            return
+        if index >= self.token_limit:
+            if self.failure:
+                stream.fail(self.failure)
+        elif self.script is None:
+            stream.append(get_expected_token(stream.request.sampling.seed, index))
+        else:
+            token_ids = [*self.script.encode(), END_TOKEN_ID]
+            stream.append(token_ids[index % len(token_ids)])
+
+    def select_pipeline(self, api_key_id):
+        if self.refusal:
+            raise self.refusal
+        return 7
+
+    def open_stream(self, request, known_token_ids, pipeline_id):
+        self.streams.append(FakeStream(request, known_token_ids, pipeline_id))
+        return self.streams[-1]
+
+    def is_ready(self):
+        return self.refusal is None
+
+    async def set_drained(self, node, is_drained):
+        if node != "desk-1":
+            raise UnknownNodeError(f"no node is named {node!r}")
+        (self.drained_nodes.add if is_drained else self.drained_nodes.discard)(node)
+
+    async def set_rebalancing(self, is_enabled):
+        self.is_rebalancing_enabled = is_enabled
+
+    async def get_status(self):
+        stages = [Stage("desk-1", 0, 5), Stage(MARKUP_NODE_NAME, 5, 8)]
+        nodes = [
+            NodeStatus(
+                name=stage.node,
+                state="serving",
+                address="127.0.0.1:1",
+                pipeline_id=7,
+                speed=0.3 if index else 1.0,
+                is_degraded=bool(index),
+                link_bytes_per_s=1e8,
+                memory_limit_bytes=8 * 10**9,
+                memory_used_bytes=3 * 10**9,
+                owned_layers=list(stage.layers),
+                standby_layers=[4] if index else [5],
+                assigned_layers=[4, 5, 6, 7] if index else list(range(7)),
+                transfers=[] if index else [Transfer(6, "weights", MARKUP_NODE_NAME, 25, 100)],
+                statistics={},
+            )
+            for index, stage in enumerate(stages)
+        ]
+        load = PipelineLoad(
+            state="serving",
+            running_count=3,
+            waiting_count=1,
+            cache_token_count=250,
+            cache_token_capacity=1000,
+            predicted_gap_s=0.2,
+            capacity_tokens_per_s=100,
+        )
+        pipeline = PipelineStatus(
+            pipeline_id=7,
+            epoch=2,
+            leader="coordinator-0",
+            stages=stages,
+            load=load,
+            pending_layer_count=1,
+            generated_token_count=sum(len(stream.token_ids) for stream in self.streams),
+            preemption_count=0,
+            cutovers=[Cutover(7, 2, 1.8e9, f"{MARKUP_NODE_NAME} slowed to 30%", 1, False)],
+        )
+        return PoolStatus(
+            model="fake",
+            layer_count=8,
+            is_ready=self.is_ready(),
+            is_rebalancing_enabled=self.is_rebalancing_enabled,
+            coordinators=["coordinator-0"],
+            pipelines=[pipeline],
+            nodes=nodes,
+        )
+
+
+class FaultyStore:
+    """One gateway's view of a store, which can fail or delay its commits."""
+
+    def __init__(self, store):
+        self._store = store
+        self.is_down = False
+        self.read_count = 0
+        self.commits_allowed = asyncio.Event()
+        self.commits_allowed.set()
+
+    def _check(self):
+        if self.is_down:
+            raise StoreUnavailableError("the store is down")
+
+    async def get(self, key):
+        self._check()
+        self.read_count += 1
+        return await self._store.get(key)
+
+    async def get_prefix(self, prefix, limit=0):
+        self._check()
+        self.read_count += 1
+        return await self._store.get_prefix(prefix, limit)
+
+    async def commit(self, *arguments, **options):
+        await self.commits_allowed.wait()
+        self._check()
+        return await self._store.commit(*arguments, **options)
+
+
+def find_free_port():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return listener.getsockname()[1]
+
+
+async def wait_until(condition, timeout_s=15):
+    async with asyncio.timeout(timeout_s):
+        while not condition():
+            await asyncio.sleep(0.01)
+
+
+class Gateway:
+    def __init__(self, store, model=None, stall_timeout_s=60, ssl_context=None, **options):
+        self.backend = FakeBackend()
+        self.store = FaultyStore(store)
+        self.model = model or FakeModel()
+        self.port = find_free_port()
+        self.url = f"http://127.0.0.1:{self.port}"
+        address = Address("127.0.0.1", self.port)
+        server = serve_gateway(
+            self.backend,
+            self.store,
+            self.model,
+            ApiKeys(self.store),
+            address,
+            ssl_context,
+            stall_timeout_s,
+            **options,
+        )
+        self._tasks = [asyncio.create_task(server), asyncio.create_task(self.backend.run())]
+
+    async def wait_until_listening(self):
+        async with aiohttp.ClientSession() as session:
+            while not self._tasks[0].done():
+                with contextlib.suppress(aiohttp.ClientConnectionError):
+                    async with session.get(f"{self.url}/health"):
+                        return
+                await asyncio.sleep(0.01)
+        self._tasks[0].result()
+
+    async def stop(self):
+        tasks, self._tasks = self._tasks, []
+        for task in tasks:
+            task.cancel()
+            with contextlib.suppress(asyncio.CancelledError):
+                await task
