@@ -1,11 +1,11 @@
 """The commands that run on a desktop: worker, pause, resume and limit."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
-from layerpool.desktop.config import BYTES_PER_GB, load_worker_config
+from layerpool.desktop.config import BYTES_PER_GB, WorkerConfig, load_worker_config
 from layerpool.desktop.overrides import read_overrides, update_overrides
 from layerpool.errors import LayerpoolError
 
@@ -26,6 +26,13 @@ DiskOption = Annotated[
 CpuFractionOption = Annotated[
     float | None, typer.Option(help="Share of time in which the threads compute.", show_default="1")
 ]
+
+
+def load_config_from_parameters(parameters: dict[str, Any]) -> WorkerConfig:
+    """Load the configuration that the parsed `parameters` of `run_worker` describe."""
+    options = {key: value for key, value in parameters.items() if value not in (None, (), [])}
+    config_path = options.pop("config_path", None)
+    return load_worker_config(config_path, options)
 
 
 def run_worker(
@@ -83,9 +90,7 @@ def run_worker(
     """Lend this machine to a pool. Options take precedence over the configuration file."""
     from layerpool.desktop.operating_system import lock_data_directory, lower_priority
 
-    options = {key: value for key, value in context.params.items() if value != ()}
-    del options["config_path"]
-    config = load_worker_config(config_path, options)
+    config = load_config_from_parameters(context.params)
     lower_priority(config.nice)  # before numpy is imported, which starts threads
     with lock_data_directory(Path(config.data_directory)):
         from layerpool.cli.worker_process import run_worker_process

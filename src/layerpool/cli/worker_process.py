@@ -1,38 +1,59 @@
 """Assembles a worker process from its configuration."""
 
 import asyncio
+import logging
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 from layerpool.desktop.config import WorkerConfig
 from layerpool.desktop.discovery import browse_coordinators
-from layerpool.desktop.joining import read_join_token, read_saved_addresses, save_addresses
+from layerpool.desktop.joining import CoordinatorAddresses, read_join_token
 from layerpool.desktop.limits import LimitSampler
-from layerpool.desktop.network import parse_coordinator_address
 from layerpool.desktop.supervisor import (
     apply_limits_until_shutdown,
     drain_worker,
     handle_termination_signals,
 )
-from layerpool.security.enrollment import load_or_enroll
+from layerpool.security.enrollment import NodeCredentials, load_or_enroll
 from layerpool.security.tokens import parse_join_token
 from layerpool.settings import Address, WorkerSettings
 from layerpool.worker.service import Worker
 
+logger = logging.getLogger(__name__)
+
+
+async def _discover_coordinators(
+    config: WorkerConfig, pool_id: str, add_address: Callable[[Address], None]
+) -> None:
+    if config.discovery:
+        host = None if config.host == "0.0.0.0" else config.host
+        await browse_coordinators(pool_id, add_address, host)
+
+
+async def _join_pool(config: WorkerConfig) -> tuple[NodeCredentials, CoordinatorAddresses]:
+    token_text = read_join_token(config)
+    token = None if token_text is None else parse_join_token(token_text)
+    addresses = CoordinatorAddresses(config, token)
+    data_directory = Path(config.data_directory)
+    async with asyncio.TaskGroup() as task_group:
+        if token is not None:
+            discovery = task_group.create_task(
+                _discover_coordinators(config, token.pool_id, addresses.add_discovered_address)
+            )
+        credentials = await load_or_enroll(data_directory, config.name, token_text, addresses)
+        if token is not None:
+            discovery.cancel()
+    addresses.save_addresses()
+    return credentials, addresses
+
 
 async def _serve_worker(config: WorkerConfig) -> None:
-    data_directory = Path(config.data_directory)
     sampler = LimitSampler(config)
-    token_text = read_join_token(config)
-    addresses = [parse_coordinator_address(text) for text in config.coordinators]
-    if token_text is not None:
-        addresses += parse_join_token(token_text).addresses
-    addresses = list(dict.fromkeys(addresses + read_saved_addresses(data_directory)))
-    credentials = await load_or_enroll(data_directory, config.name, token_text, addresses)
-    save_addresses(data_directory, addresses)
+    credentials, addresses = await _join_pool(config)
     settings = WorkerSettings(
         name=config.name,
-        data_directory=data_directory,
+        data_directory=Path(config.data_directory),
         listen_address=Address(config.host, config.port),
         coordinator_addresses=tuple(addresses),
         advertised_host=config.advertise_host,
@@ -40,15 +61,25 @@ async def _serve_worker(config: WorkerConfig) -> None:
         origin_directory=None if config.origin is None else Path(config.origin),
     )
     worker = Worker(settings, credentials, sampler.sample_limits())
-    coroutines = [worker.run(), credentials.renew_forever()]
-    if config.discovery:
-        host = None if config.host == "0.0.0.0" else config.host
-        coroutines.append(
-            browse_coordinators(credentials.pool_id, worker.add_coordinator_address, host)
-        )
+    logger.info(
+        "worker %s of pool %s uses %s", config.name, credentials.pool_id, config.data_directory
+    )
+
+    def add_address(address: Address) -> None:
+        if address not in addresses:
+            logger.info("discovered a coordinator at %s", address)
+            addresses.add_discovered_address(address)
+            worker.add_coordinator_address(address)
+
     with handle_termination_signals() as shutdown:
         async with asyncio.TaskGroup() as task_group:
-            tasks = [task_group.create_task(coroutine) for coroutine in coroutines]
+            tasks = [
+                task_group.create_task(worker.run()),
+                task_group.create_task(credentials.renew_forever()),
+                task_group.create_task(
+                    _discover_coordinators(config, credentials.pool_id, add_address)
+                ),
+            ]
             await apply_limits_until_shutdown(
                 worker, sampler.sample_limits, shutdown, config.keep_awake
             )

@@ -1,7 +1,7 @@
 """Coordinator discovery by multicast DNS.
 
 An announcement is only a hint: the connection that follows is authenticated by the pool's
-certificate authority. Without multicast both functions log a warning and return.
+certificate authority. Without multicast both functions log a warning and raise no error.
 """
 
 import asyncio
@@ -13,6 +13,7 @@ from contextlib import asynccontextmanager, suppress
 from hashlib import sha256
 from typing import TYPE_CHECKING
 
+from layerpool.desktop.network import list_interfaces
 from layerpool.settings import Address
 
 if TYPE_CHECKING:
@@ -20,6 +21,7 @@ if TYPE_CHECKING:
 
 SERVICE_TYPE = "_layerpool._tcp.local."
 RESOLVE_TIMEOUT_MS = 3000
+INTERFACE_POLL_INTERVAL_S = 5.0
 
 logger = logging.getLogger(__name__)
 
@@ -61,10 +63,9 @@ async def announce_coordinator(pool_id: str, name: str, address: Address) -> Non
         logger.warning("mDNS announcement of %s is unavailable: %r", address, error)
 
 
-async def browse_coordinators(
-    pool_id: str, add_address: Callable[[Address], None], host: str | None = None
+async def _browse_current_interfaces(
+    pool_id: str, add_address: Callable[[Address], None], host: str | None
 ) -> None:
-    """Call `add_address` for each announced coordinator of `pool_id`, until cancelled."""
     from zeroconf import Error, ServiceStateChange
     from zeroconf.asyncio import AsyncServiceBrowser
 
@@ -89,3 +90,17 @@ async def browse_coordinators(
                         add_address(Address(service_host, service.port))
     except (OSError, RuntimeError, Error) as error:
         logger.warning("mDNS discovery is unavailable: %r", error)
+
+
+async def browse_coordinators(
+    pool_id: str, add_address: Callable[[Address], None], host: str | None = None
+) -> None:
+    """Call `add_address` for each announced coordinator of `pool_id`, until cancelled."""
+    while True:
+        # Multicast sockets are bound to addresses, so they are reopened after each change.
+        interfaces = list_interfaces()
+        async with asyncio.TaskGroup() as task_group:
+            browser = task_group.create_task(_browse_current_interfaces(pool_id, add_address, host))
+            while list_interfaces() == interfaces:
+                await asyncio.sleep(INTERFACE_POLL_INTERVAL_S)
+            browser.cancel()

@@ -45,16 +45,21 @@ def select_host(interfaces: Iterable[Interface]) -> str:
     return min(interfaces, key=get_rank, default=Interface("lo", "127.0.0.1", 0)).host
 
 
-def get_default_host() -> str:
-    """Return this machine's IPv4 address on the LAN, or 127.0.0.1 if it has none."""
+def list_interfaces() -> list[Interface]:
+    """Return an entry for each IPv4 address of each interface that is up."""
     statistics = psutil.net_if_stats()
-    return select_host(
+    return [
         Interface(name, address.address, statistics[name].speed)
         for name, addresses in psutil.net_if_addrs().items()
         if name in statistics and statistics[name].isup
         for address in addresses
         if address.family == socket.AF_INET
-    )
+    ]
+
+
+def get_default_host() -> str:
+    """Return this machine's IPv4 address on the LAN, or 127.0.0.1 if it has none."""
+    return select_host(list_interfaces())
 
 
 def parse_coordinator_address(text: str) -> Address:

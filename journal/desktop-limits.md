@@ -1,0 +1,80 @@
+# Limits on a desktop
+
+## Problem
+
+A worker runs on a machine that somebody works on. It has to give way to that person's programs.
+But each change of its memory cap can move gigabytes of layers, so the cap must rarely change.
+
+All limits come from one pure function, `desktop.limits.compute_limits`, sampled twice a second.
+Figures are from one AMD EPYC virtual machine with Python 3.11.
+
+## Memory pressure
+
+The input is the lendable memory: the worker's private resident memory, plus the machine's available
+memory, minus a reserve. Available memory alone would be a feedback loop: the worker releases a
+layer, sees memory become available, and takes it again. Adding the worker's own memory cancels
+that term.
+
+Four policies were simulated on synthetic traces of 8 hours, with two samples a second, ±3% uniform
+noise and a configured cap of 32 GB. No trace of a real desktop was available. Each cell gives the
+changes of the cap, and in parentheses the mean cap as a share of what could have been lent.
+
+| Policy | Steady at 24 GB | 10 GB for 2 min, 40 GB for 3 min, repeated | One 30 min dip to 10 GB | From 40 to 10 GB in an hour |
+| --- | --- | --- | --- | --- |
+| Follow each sample | 57,599 (1.00) | 23,135 (1.00) | 3,600 (1.00) | 55,765 (1.00) |
+| Round down to 1 GB | 28,983 (0.98) | 11,733 (0.99) | 1,835 (1.00) | 27,635 (0.96) |
+| 10% margin, rise after 60 s | 0 (0.88) | 191 (0.78) | 2 (1.00) | 13 (0.89) |
+| The same, delay doubled after a premature rise | 0 (0.88) | 4 (0.39) | 2 (1.00) | 13 (0.89) |
+
+Rounding fails whenever the level is near a boundary, which these traces' levels are. The margin
+removes the noise, and costs 12% only while memory is below the configured cap. A fixed delay still
+follows every frame of a periodic render. The last policy is the one in use: on that trace it lends
+half as much, and makes 4 changes instead of 191. A pool usually has spare memory, and link
+bandwidth is what it lacks.
+
+Known gap: pressure with quiet periods longer than 32 minutes changes the cap twice per cycle.
+
+## Priority
+
+Wall time of a foreground job of 1.00 CPU second, pinned to the same core as a busy loop, in three
+alternating runs:
+
+| Niceness of the loop | Seconds |
+| --- | --- |
+| no loop | 1.00, 1.00, 1.00 |
+| 0 | 2.00, 2.00, 2.01 |
+| 10 | 1.11, 1.11, 1.11 |
+| 19 | 1.02, 1.02, 1.02 |
+
+The default is 10. At 19 the worker would keep 2% of a contended core instead of 10%, and it needs
+CPU time to send heartbeats and hand its layers over. That effect on a pool has not been measured.
+
+On Linux niceness belongs to a thread, so it is set before numpy is imported and starts threads. It
+also counts only within a cgroup, so the systemd unit sets the equivalent `CPUWeight` in the root
+slice.
+
+## Overrides in a polled file
+
+`layerpool pause` writes a file that the worker reads at each sample. A control socket would be
+faster, but needs authentication, differs on Windows, and would still need the file to survive a
+restart. One sample, with the file, the memory statistics and two schedule windows, takes 70 to
+72 µs of CPU time, or 0.014% of a core.
+
+## Drain at shutdown
+
+SIGTERM pauses the worker in memory only. A saved pause would leave it drained after the restart.
+The wait is bounded, because a pool without spare memory never takes the layers.
+
+## Keeping the desktop awake
+
+`keep_awake` is off by default: it overrides the user's power settings, and a suspended worker costs
+the pool a failover, never a wrong token. On Linux and macOS the inhibitor wraps `cat`, reading a
+pipe from the worker, so a killed worker cannot leave a desktop awake for ever.
+
+## Address selection
+
+The usual method asks the kernel for the source address of the default route. A VPN takes that route
+over, and an isolated LAN has none. A worker needs no guess, as it uses the address of its
+connection to the coordinator. A coordinator ranks its interfaces: physical before virtual, wired
+before wireless, then by link speed. The ranking goes by interface name, so `--advertise-host`
+remains for unusual ones.

@@ -1,0 +1,91 @@
+"""Load and checks shared by the end-to-end tests of the desktop."""
+
+import asyncio
+import itertools
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from layerpool.client import AsyncClient
+from layerpool.models.reference import verify_streams
+
+MAX_TOKENS = 200
+
+
+class BackgroundLoad:
+    """Keeps `stream_count` streams running. On exit it finishes them and verifies every token.
+
+    A refused, failed or lost request raises its error on exit.
+    """
+
+    def __init__(self, urls, api_key, model_path, stream_count=3):
+        self.token_count = 0
+        self.resume_count = 0
+        self._client_arguments = (urls, api_key)
+        self._model_path = model_path
+        self._stream_count = stream_count
+        self._streams = []
+        self._seeds = itertools.count()
+        self._stopping = threading.Event()
+        self._executor = ThreadPoolExecutor(1)
+
+    def __enter__(self):
+        self._future = self._executor.submit(asyncio.run, self._run_streams())
+        self.wait_for_tokens()
+        return self
+
+    def __exit__(self, exception_type, *_):
+        self._stopping.set()
+        self._executor.shutdown(wait=False)
+        if exception_type is None:
+            self._future.result(timeout=120)
+            wrong_indexes = verify_streams(self._model_path, self._streams, 1)
+            assert wrong_indexes == [None] * len(self._streams)
+
+    def wait_for_tokens(self):
+        expected_count = self.token_count + 10 * self._stream_count
+        for _ in range(12000):
+            if self.token_count >= expected_count:
+                return
+            if self._future.done():
+                self._future.result()
+            self._stopping.wait(0.01)
+        raise TimeoutError("the streams made no progress in 120 s")
+
+    async def _run_streams(self):
+        async with AsyncClient(*self._client_arguments, resume_timeout_s=60) as client:
+            await asyncio.gather(*(self._run_requests(client) for _ in range(self._stream_count)))
+
+    async def _run_requests(self, client):
+        while not self._stopping.is_set():
+            seed = next(self._seeds)
+            request = {
+                "prompt": [10 + seed % 100, 20, 30],
+                "seed": seed,
+                "max_tokens": MAX_TOKENS,
+                "temperature": 1.0,
+                "ignore_eos": True,
+            }
+            token_ids = []
+            stream = client.stream_completion(request | {"return_token_ids": True})
+            async for chunk in stream:
+                (choice,) = chunk["choices"]
+                if choice.get("token_ids"):
+                    assert choice["token_index"] == len(token_ids)
+                    token_ids += choice["token_ids"]
+                    self.token_count += 1
+            assert len(token_ids) == MAX_TOKENS
+            self.resume_count += stream.resume_count
+            self._streams.append(request | {"token_ids": token_ids})
+
+
+def get_node(status, name):
+    return next((node for node in status.nodes if node.name == name), None)
+
+
+def list_owners(status):
+    return [
+        stage.node
+        for pipeline in status.pipelines
+        for stage in pipeline.stages
+        if stage.end_layer > stage.start_layer
+    ]
