@@ -7,7 +7,7 @@ One layer's weights are in memory at a time.
 from __future__ import annotations
 
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache, partial
 from pathlib import Path
 from typing import Annotated, Any, NamedTuple, TypeVar
@@ -118,9 +118,7 @@ def verify_streams(
     """
     model = open_model(model_path)
     manifest = model.manifest
-    parsed = [_parse_request(model, fields, index) for index, fields in enumerate(streams)]
-    for index, (request, fields) in enumerate(zip(parsed, streams, strict=True)):
-        request.output_token_ids = _convert_fields(fields, _StreamFields, index).token_ids
+    parsed = [_parse_stream(model, fields, index) for index, fields in enumerate(streams)]
     token_counts = [len(item.prompt_token_ids) + len(item.output_token_ids) for item in parsed]
     token_bytes = manifest.activation_bytes + manifest.cache_bytes_per_token
     order = sorted(range(len(parsed)), key=lambda index: -token_counts[index])
@@ -157,6 +155,13 @@ def _parse_request(model: ModelDirectory, raw_fields: Any, index: int) -> _Reque
     sampling = SamplingParameters(fields.seed, fields.temperature, fields.top_p, fields.top_k)
     end_token_ids = () if fields.ignore_eos else manifest.end_token_ids
     return _Request(token_ids, fields.max_tokens, sampling, end_token_ids, [])
+
+
+def _parse_stream(model: ModelDirectory, raw_fields: Any, index: int) -> _Request:
+    token_ids = _convert_fields(raw_fields, _StreamFields, index).token_ids
+    if not token_ids:  # nothing to verify, and the pool may have refused it as invalid
+        return _Request([], 0, SamplingParameters(0), (), [])
+    return replace(_parse_request(model, raw_fields, index), output_token_ids=token_ids)
 
 
 def _choose_process_count(model: ModelDirectory, token_count: int, max_count: int) -> int:

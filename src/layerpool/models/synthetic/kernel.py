@@ -108,13 +108,13 @@ class KernelLayer:
         inputs = _convert_to_words(activations)
         hashes = _sum_products(inputs, self._activation_multipliers)
         hashes += reads.position_hashes
-        mix_words(hashes)
+        outputs = self._weights.read_rows(mix_words(hashes) % self._row_count)
+        hashes += _sum_products(outputs, self._activation_multipliers)
 
         # An entry depends on no other entry of this layer, so a chunk is computed in parallel.
         entries = hashes[:, None] * self._entry_multipliers
         cache[layout.token_slots] = _convert_to_bytes(entries, self._entry_bytes)
 
-        outputs = self._weights.read_rows(hashes % self._row_count)
         full_entries = _convert_to_words(cache[reads.full_slots]).reshape(len(inputs), -1)
         first_words = cache[:, :WORD_BYTES].view(np.uint64)[:, 0]
         hashes += _sum_products(full_entries, self._context_multipliers)

@@ -30,9 +30,9 @@ def derive_words(label: str, word_count: int) -> WordArray:
     return np.frombuffer(content, np.uint64) | np.uint64(1)
 
 
-def mix_words(words: WordArray) -> WordArray:
+def mix_words(words: WordArray, scratch: WordArray | None = None) -> WordArray:
     """Apply a bijective hash to each of `words` in place, and return them."""
-    shifted = words >> _MIX_SHIFT
+    shifted = np.right_shift(words, _MIX_SHIFT, out=scratch)
     words ^= shifted
     words *= _MIX_MULTIPLIER
     words ^= np.right_shift(words, _MIX_SHIFT, out=shifted)
@@ -53,8 +53,9 @@ def generate_weights(
     counters = np.arange(first_word, first_word + chunk_word_count, dtype=np.uint64) * COUNTER_STEP
     counters += _derive_first_counter(seed, layer_index)
     chunk_step = np.uint64(chunk_word_count * int(COUNTER_STEP) % 2**64)
+    scratch = np.empty_like(counters)  # a temporary per chunk would page-fault on each allocation
     for start in range(first_word * WORD_BYTES, end, chunk_word_count * WORD_BYTES):
-        chunk = mix_words(counters.copy()).view(np.uint8).data
+        chunk = mix_words(counters.copy(), scratch).view(np.uint8).data
         yield chunk[max(offset - start, 0) : end - start]
         counters += chunk_step
 
