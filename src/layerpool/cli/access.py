@@ -1,0 +1,112 @@
+"""Finds a running pool from options, the environment or a state file, and calls its HTTP API."""
+
+from __future__ import annotations
+
+import asyncio
+import codecs
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Annotated, Any
+
+import msgspec
+import typer
+
+from layerpool.errors import LayerpoolError
+
+DEFAULT_CLUSTER_PATH = Path(".layerpool/cluster.json")
+CONNECT_TIMEOUT_S = 3.0
+READ_TIMEOUT_S = 15.0
+
+UrlOption = Annotated[
+    list[str] | None,
+    typer.Option("--url", envvar="LAYERPOOL_URL", help="A coordinator's URL. May be repeated."),
+]
+AdminKeyOption = Annotated[
+    str | None, typer.Option("--key", envvar="LAYERPOOL_ADMIN_KEY", help="An admin key.")
+]
+ApiKeyOption = Annotated[
+    str | None, typer.Option("--key", envvar="LAYERPOOL_API_KEY", help="An API key.")
+]
+ClusterOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--cluster",
+        envvar="LAYERPOOL_CLUSTER",
+        help="A cluster.json or access.json, or its directory. Supplies URLs and the key.",
+        show_default=str(DEFAULT_CLUSTER_PATH),
+    ),
+]
+
+
+class _CoordinatorEntry(msgspec.Struct):
+    url: str
+
+
+class _AccessFile(msgspec.Struct):
+    url: str | None = None
+    coordinators: dict[str, _CoordinatorEntry] = {}
+    api_key: str | None = None
+    admin_key: str | None = None
+
+
+@dataclass(frozen=True)
+class PoolAccess:
+    urls: list[str]
+    key: str
+
+    def call(self, method: str, path: str, body: object = None) -> Any:
+        """Return the JSON answer of the first coordinator that is available."""
+        return asyncio.run(self._call(method, path, body))
+
+    async def _call(self, method: str, path: str, body: object) -> Any:
+        import aiohttp
+
+        from layerpool.client import read_error_message
+
+        problems = []
+        timeout = aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S, sock_read=READ_TIMEOUT_S)
+        headers = {"Authorization": f"Bearer {self.key}"}
+        async with aiohttp.ClientSession(timeout=timeout, headers=headers) as session:
+            for url in self.urls:
+                try:
+                    async with session.request(method, url + path, json=body) as response:
+                        if response.status == 200:
+                            return await response.json()
+                        problems.append(f"{url}: {await read_error_message(response)}")
+                        if response.status < 500:
+                            raise LayerpoolError(problems[-1])
+                except (aiohttp.ClientError, OSError) as error:
+                    problems.append(f"{url}: {error}")
+        raise LayerpoolError(f"no coordinator is available ({'; '.join(problems)})")
+
+
+def find_pool(
+    urls: list[str] | None, key: str | None, cluster_path: Path | None, is_admin: bool = True
+) -> PoolAccess:
+    """Explicit values win. The default file's key is never sent to a URL from elsewhere."""
+    if cluster_path is not None or not urls:
+        file = _read_access_file(cluster_path or DEFAULT_CLUSTER_PATH)
+        urls = urls or ([file.url] if file.url else [x.url for x in file.coordinators.values()])
+        key = key or (file.admin_key if is_admin else file.api_key)
+    if not urls:
+        raise LayerpoolError(f"{cluster_path or DEFAULT_CLUSTER_PATH} holds no URL; pass --url")
+    if not key:
+        variable = "LAYERPOOL_ADMIN_KEY" if is_admin else "LAYERPOOL_API_KEY"
+        raise LayerpoolError(f"no key was found; pass --key or set {variable}")
+    for url in urls:
+        if not url.startswith(("http://", "https://")):
+            raise LayerpoolError(f"URL {url!r} must start with http:// or https://")
+    return PoolAccess([url.rstrip("/").removesuffix("/v1") for url in urls], key.strip())
+
+
+def _read_access_file(path: Path) -> _AccessFile:
+    if path.is_dir():
+        path /= "access.json" if (path / "access.json").exists() else "cluster.json"
+    try:
+        data = path.read_bytes().removeprefix(codecs.BOM_UTF8)
+        return msgspec.json.decode(data, type=_AccessFile)
+    except FileNotFoundError:
+        hint = "start a pool with `layerpool up`, or pass --cluster, or --url and --key"
+        raise LayerpoolError(f"{path} does not exist; {hint}") from None
+    except (OSError, msgspec.DecodeError) as error:
+        raise LayerpoolError(f"cannot read {path}: {error}") from error

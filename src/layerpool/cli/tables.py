@@ -1,0 +1,139 @@
+"""Terminal tables for the state of a pool and its API keys."""
+
+from __future__ import annotations
+
+import itertools
+import sys
+import time
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+from rich.console import Console
+from rich.table import Table
+
+from layerpool.protocol.status import NodeStatus, PoolStatus
+
+CUTOVER_ROW_COUNT = 8
+PIPE_WIDTH = 200
+
+
+def _create_console() -> Console:
+    width = None if sys.stdout.isatty() else PIPE_WIDTH
+    return Console(markup=False, emoji=False, highlight=False, width=width)
+
+
+def _print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    table = Table(box=None, pad_edge=False)
+    for header in headers:
+        table.add_column(header, overflow="fold")
+    for row in rows:
+        table.add_row(*("-" if value is None or value == "" else str(value) for value in row))
+    if table.rows:
+        _create_console().print("", table)
+
+
+def _format_share(part: int, total: int) -> str:
+    return f"{part / max(total, 1):.0%}"
+
+
+def format_layers(layers: list[int]) -> str:
+    """Return inclusive ranges, such as `0-3,7`."""
+    ranges = []
+    for _, group in itertools.groupby(enumerate(sorted(layers)), lambda pair: pair[1] - pair[0]):
+        first, *others = (layer for _, layer in group)
+        ranges.append(f"{first}-{others[-1]}" if others else str(first))
+    return ",".join(ranges)
+
+
+def _create_node_row(node: NodeStatus) -> Sequence[object]:
+    return (
+        node.name,
+        node.state + (", slow" if node.is_degraded else ""),
+        node.pipeline_id,
+        None if node.speed is None else f"{node.speed:.0%}",
+        format_layers(node.owned_layers),
+        format_layers(node.standby_layers),
+        f"{node.memory_used_bytes / 1e9:.1f}/{node.memory_limit_bytes / 1e9:.1f}",
+    )
+
+
+def print_status(status: PoolStatus) -> None:
+    _create_console().print(
+        f"{status.model}: {'ready' if status.is_ready else 'not ready'},",
+        f"{status.layer_count} layers,",
+        f"rebalancing {'on' if status.is_rebalancing_enabled else 'off'}",
+        f"\ncoordinators: {', '.join(status.coordinators)}",
+    )
+    _print_table(
+        ("Pipeline", "State", "Epoch", "Leader", "Running", "Waiting", "Cache", "Token gap"),
+        (
+            (
+                pipeline.pipeline_id,
+                pipeline.load.state,
+                pipeline.epoch,
+                pipeline.leader,
+                pipeline.load.running_count,
+                pipeline.load.waiting_count,
+                _format_share(pipeline.load.cache_token_count, pipeline.load.cache_token_capacity),
+                f"{pipeline.load.predicted_gap_s:.2f} s",
+            )
+            for pipeline in status.pipelines
+        ),
+    )
+    nodes = sorted(
+        status.nodes,
+        key=lambda node: (
+            not node.owned_layers,
+            node.pipeline_id or 0,
+            node.owned_layers,
+            node.name,
+        ),
+    )
+    _print_table(
+        ("Node", "State", "Pipeline", "Speed", "Layers", "Standby", "Memory (GB)"),
+        map(_create_node_row, nodes),
+    )
+    _print_table(
+        ("Transfer", "From", "To", "Done"),
+        (
+            (
+                f"{item.kind} of layer {item.layer}",
+                item.source,
+                node.name,
+                _format_share(item.completed_bytes, item.total_bytes),
+            )
+            for node in nodes
+            for item in node.transfers
+        ),
+    )
+    cutovers = [cutover for pipeline in status.pipelines for cutover in pipeline.cutovers]
+    _print_table(
+        ("Time", "Pipeline", "Epoch", "Moved layers", "Reason"),
+        (
+            (
+                time.strftime("%H:%M:%S", time.localtime(cutover.unix_time_s)),
+                cutover.pipeline_id,
+                cutover.epoch,
+                cutover.moved_layer_count,
+                cutover.reason,
+            )
+            for cutover in sorted(cutovers, key=lambda item: item.unix_time_s)[-CUTOVER_ROW_COUNT:]
+        ),
+    )
+
+
+def print_keys(keys: list[dict[str, Any]]) -> None:
+    _print_table(
+        ("Id", "Name", "Access", "Requests", "Prompt tokens", "Output tokens"),
+        (
+            (
+                key["id"],
+                key["name"],
+                "revoked" if key["is_revoked"] else "admin" if key["is_admin"] else "user",
+                key["request_count"],
+                key["prompt_token_count"],
+                key["completion_token_count"],
+            )
+            for key in keys
+        ),
+    )
