@@ -70,3 +70,10 @@ def test_missing_template_and_surrogate_are_tokenization_errors(model):
         model.tokenizer.encode_chat(MESSAGES)
     with pytest.raises(TokenizationError, match="surrogate at index 1"):
         model.tokenizer.encode("a\ud83d")
+
+
+@pytest.mark.parametrize("template", ["hi", [{"name": "default", "template": "hi"}]])
+def test_template_may_be_in_the_tokenizer_config(model, template):
+    (model.path / "chat_template.jinja").unlink()
+    (model.path / "tokenizer_config.json").write_text(json.dumps({"chat_template": template}))
+    assert model.tokenizer.encode_chat(MESSAGES) == model.tokenizer.encode("hi")

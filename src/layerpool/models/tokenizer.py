@@ -71,26 +71,29 @@ class ModelTokenizer:
 
     @cached_property
     def _chat_template(self) -> jinja2.Template:
+        config_path = self._directory / TOKENIZER_CONFIG_FILE_NAME
+        config = json.loads(config_path.read_bytes()) if config_path.is_file() else {}
         path = self._directory / CHAT_TEMPLATE_FILE_NAME
-        if not path.is_file():
+        source = path.read_text("utf-8-sig") if path.is_file() else config.get("chat_template")
+        if isinstance(source, list):
+            source = {item["name"]: item["template"] for item in source}.get("default")
+        if not source:
             raise TokenizationError("the model has no chat template, so it cannot take messages")
-        # No `strftime_now`: a prompt must not depend on the clock. Templates that use it test
-        # whether it is defined.
+        # No `strftime_now`: a prompt must not depend on the clock.
         environment = ImmutableSandboxedEnvironment(
             trim_blocks=True, lstrip_blocks=True, extensions=["jinja2.ext.loopcontrols"]
         )
         environment.filters["tojson"] = _format_json
-        variables = {**self._read_special_tokens(), "raise_exception": _raise_template_error}
-        return environment.from_string(path.read_text("utf-8-sig"), variables)
+        variables = {**_get_special_tokens(config), "raise_exception": _raise_template_error}
+        return environment.from_string(source, variables)
 
-    def _read_special_tokens(self) -> dict[str, str]:
-        path = self._directory / TOKENIZER_CONFIG_FILE_NAME
-        config = json.loads(path.read_bytes()) if path.is_file() else {}
-        return {
-            key: value["content"] if isinstance(value, dict) else value
-            for key, value in config.items()
-            if key.endswith("_token") and isinstance(value, str | dict)
-        }
+
+def _get_special_tokens(config: dict[str, Any]) -> dict[str, str]:
+    return {
+        key: value["content"] if isinstance(value, dict) else value
+        for key, value in config.items()
+        if key.endswith("_token") and isinstance(value, str | dict)
+    }
 
 
 def _format_json(value: Any, **options: Any) -> str:
