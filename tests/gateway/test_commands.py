@@ -1,0 +1,81 @@
+import asyncio
+import json
+
+import pytest
+import typer
+from typer.testing import CliRunner
+
+from layerpool.cli.admin import register_commands
+from layerpool.cli.tables import format_layers
+from layerpool.errors import LayerpoolError
+from tests.gateway.fakes import MARKUP_NODE_NAME, find_free_port
+
+
+@pytest.fixture
+def run_command(gateway, api_key, admin_key, tmp_path, monkeypatch):
+    urls = [f"http://127.0.0.1:{find_free_port()}", gateway.url]
+    coordinators = {f"coordinator-{index}": {"url": url} for index, url in enumerate(urls)}
+    cluster = {"api_key": api_key, "admin_key": admin_key, "coordinators": coordinators}
+    (tmp_path / ".layerpool").mkdir()
+    (tmp_path / ".layerpool/cluster.json").write_text(json.dumps(cluster), encoding="utf-8-sig")
+    monkeypatch.chdir(tmp_path)
+    app = typer.Typer()
+    register_commands(app)
+
+    async def run(*arguments, **options):
+        invoke = CliRunner().invoke
+        result = await asyncio.to_thread(invoke, app, arguments, catch_exceptions=False, **options)
+        assert result.exit_code == 0, result.output
+        return result.stdout
+
+    return run
+
+
+def test_format_layers():
+    assert format_layers([7, 0, 1, 2, 9, 10]) == "0-2,7,9-10"
+
+
+async def test_status(run_command):
+    text = await run_command("status")
+    for expected in (
+        "fake: ready",
+        f"{MARKUP_NODE_NAME} slowed to 30%",
+        "5-7",
+        "weights of layer 6",
+    ):
+        assert expected in text
+    assert json.loads(await run_command("status", "--json"))["pipelines"][0]["epoch"] == 2
+
+
+async def test_drain(run_command, gateway):
+    await run_command("drain", "desk-1")
+    assert gateway.backend.drained_nodes == {"desk-1"}
+    await run_command("drain", "desk-1", "--undo")
+    assert not gateway.backend.drained_nodes
+    with pytest.raises(LayerpoolError, match="no node is named 'desk-9'"):
+        await run_command("drain", "desk-9")
+
+
+async def test_keys_and_chat(run_command, gateway):
+    gateway.backend.script = "né"
+    key = (await run_command("key", "create", "ana")).strip()
+    assert await run_command("chat", "--key", key, input="one\n\ntwo\n") == "né\nné\n"
+    prompt = bytes(gateway.backend.streams[1].request.prompt_token_ids).decode()
+    assert prompt == "user: one\nassistant: né\nuser: two\n"
+    rows = {row["name"]: row for row in json.loads(await run_command("key", "list", "--json"))}
+    assert rows["ana"]["request_count"] == 2
+    await run_command("key", "revoke", rows["ana"]["id"])
+    assert "revoked" in await run_command("key", "list")
+    with pytest.raises(LayerpoolError, match="revoked"):
+        await run_command("chat", "hi", "--key", key)
+
+
+async def test_finding_the_pool(run_command, gateway, admin_key, tmp_path):
+    environment = {"LAYERPOOL_URL": gateway.url, "LAYERPOOL_ADMIN_KEY": admin_key}
+    assert "fake: ready" in await run_command("status", env=environment)
+    (tmp_path / "access.json").write_text(json.dumps({"url": gateway.url, "admin_key": admin_key}))
+    assert "fake: ready" in await run_command("status", "--cluster", ".")
+    with pytest.raises(LayerpoolError, match="pass --key"):
+        await run_command("status", "--url", gateway.url)
+    with pytest.raises(LayerpoolError, match=r"other\.json does not exist"):
+        await run_command("status", "--cluster", "other.json")
