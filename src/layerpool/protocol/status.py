@@ -8,6 +8,7 @@ import msgspec
 
 from layerpool.protocol.plans import Stage
 
+NodeState = Literal["serving", "spare", "draining", "drained", "unreachable", "origin"]
 PipelineState = Literal["serving", "loading", "insufficient_memory"]
 
 
@@ -30,7 +31,7 @@ class Transfer(msgspec.Struct, frozen=True):
 
 class NodeStatus(msgspec.Struct, kw_only=True):
     name: str
-    state: Literal["serving", "spare", "draining", "drained", "unreachable", "origin"]
+    state: NodeState
     address: str
     pipeline_id: int | None
     speed: float | None  # relative to the pipeline's fastest node

@@ -1,0 +1,114 @@
+"""Keeps the stored division into pipelines in step with the connected workers."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import time
+
+import msgspec
+
+from layerpool.coordinator.control_state import LAYOUT_KEY, ControlState
+from layerpool.coordinator.leader import get_plan_prefix
+from layerpool.coordinator.router import Router
+from layerpool.coordinator.workers import WorkerRegistry
+from layerpool.models.interface import ModelManifest
+from layerpool.planner.interface import PoolNodeView
+from layerpool.planner.pool import plan_pool
+from layerpool.protocol.measurements import LayerCost
+from layerpool.protocol.messages import WorkerReport
+from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, PoolSettings
+from layerpool.store.interface import Store
+
+logger = logging.getLogger(__name__)
+
+
+class LayoutManager:
+    """One coordinator runs it at a time; compare-and-swap makes an overlap harmless."""
+
+    def __init__(
+        self,
+        manifest: ModelManifest,
+        settings: PoolSettings,
+        store: Store,
+        workers: WorkerRegistry,
+        router: Router,
+    ) -> None:
+        self._manifest = manifest
+        self._settings = settings
+        self._store = store
+        self._workers = workers
+        self._router = router
+        self._absent_since_s: dict[str, float] = {}
+
+    async def update_layout(self, state: ControlState) -> None:
+        now_s, layout = time.monotonic(), state.layout
+        reports = {
+            name: session.report
+            for name, session in self._workers.sessions.items()
+            if session.is_responsive and session.report and session.report.probe
+        }
+        nodes = {
+            name: _create_view(name, report)
+            for name, report in reports.items()
+            if not report.is_paused and name not in state.drained_nodes
+        }
+        if not layout.pipelines and len(nodes) < self._settings.min_worker_count:
+            return
+        pipeline_ids = {name: key for key, p in layout.pipelines.items() for name in p.nodes}
+        self._absent_since_s = {
+            name: now_s
+            if name in reports and reports[name].owned_layers
+            else self._absent_since_s.get(name, now_s)
+            for name in pipeline_ids.keys() - nodes.keys()
+        }
+        idle_ids = frozenset(
+            key
+            for key, route in self._router.routes.items()
+            if route.load.running_count + route.load.waiting_count == 0
+        )
+        new_layout = await asyncio.to_thread(
+            plan_pool,
+            layout,
+            nodes,
+            {name: now_s - since_s for name, since_s in self._absent_since_s.items()},
+            idle_ids,
+            self._manifest,
+            self._settings.pipeline_count,
+        )
+        # After a restore of the store, workers may know later versions, and would refuse this one.
+        worker_versions = [
+            report.layout_version + 1
+            for name, report in reports.items()
+            if report.stamp and report.stamp.pipeline_id != pipeline_ids.get(name, -1)
+            if name in pipeline_ids
+        ]
+        version = max([new_layout.version, *worker_versions])
+        if version == layout.version:
+            return
+        new_layout = msgspec.structs.replace(new_layout, version=version)
+        removed_keys = [
+            get_plan_prefix(key) + suffix
+            for key in sorted(layout.pipelines.keys() - new_layout.pipelines.keys())[:60]
+            for suffix in ("plan", "planner")
+        ]
+        if await self._store.commit(
+            {LAYOUT_KEY: msgspec.json.encode(new_layout)},
+            removed_keys,
+            {LAYOUT_KEY: state.layout_revision},
+        ):
+            sizes = {key: len(members.nodes) for key, members in new_layout.pipelines.items()}
+            logger.info("layout %d: node counts by pipeline %s", version, sizes)
+
+
+def _create_view(name: str, report: WorkerReport) -> PoolNodeView:
+    assert report.probe is not None
+    cost, ratio = report.probe.cost, report.probe.sustained_ratio
+    return PoolNodeView(
+        name=name,
+        cost=LayerCost(cost.batch_s / ratio, cost.token_s / ratio, cost.context_s / ratio),
+        memory_bytes=max(report.memory_limit_bytes - RUNTIME_ALLOWANCE_BYTES, 0),
+        link_bytes_per_s=report.link_bytes_per_s,
+        disk_layers=report.disk_layers,
+        owns_layers=bool(report.owned_layers),
+    )

@@ -1,0 +1,56 @@
+"""The coordinator's lease in the store, on which all its leaderships depend."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import sys
+import time
+
+import msgspec
+
+from layerpool.settings import Address
+from layerpool.store.interface import Store, StoreUnavailableError
+
+LEASE_TTL_S = 3
+CLOCK_DRIFT_MARGIN_S = 0.1
+RENEWAL_INTERVAL_S = 0.3
+
+logger = logging.getLogger(__name__)
+
+
+def get_boot_time_s() -> float:
+    """Return a monotonic time that also advances while the machine is suspended."""
+    if sys.platform == "linux":
+        return time.clock_gettime(time.CLOCK_BOOTTIME)
+    if sys.platform == "darwin":
+        return time.clock_gettime(time.CLOCK_MONOTONIC)
+    return time.monotonic()
+
+
+class Lease:
+    def __init__(self, store: Store, registration_key: str, address: Address) -> None:
+        self.lease_id = 0  # 0 while there is none
+        self._store = store
+        self._registration = {registration_key: msgspec.json.encode(address)}
+        self._expiry_s = 0.0
+
+    def is_valid(self, lease_id: int) -> bool:
+        return lease_id == self.lease_id != 0 and get_boot_time_s() < self._expiry_s
+
+    async def maintain_forever(self) -> None:
+        while True:
+            sent_s = get_boot_time_s()  # the store starts its timer later, so it expires later
+            try:
+                if not self.lease_id:
+                    lease_id = await self._store.grant_lease(LEASE_TTL_S)
+                    if await self._store.commit(self._registration, lease_id=lease_id):
+                        self.lease_id = lease_id
+                elif not await self._store.renew_lease(self.lease_id):
+                    logger.warning("the lease has expired")
+                    self.lease_id = 0
+                    continue
+                self._expiry_s = sent_s + LEASE_TTL_S - CLOCK_DRIFT_MARGIN_S
+            except StoreUnavailableError as error:
+                logger.debug("cannot renew the lease: %s", error)
+            await asyncio.sleep(max(sent_s + RENEWAL_INTERVAL_S - get_boot_time_s(), 0.02))

@@ -1,0 +1,101 @@
+"""Connections from this coordinator's gateway to the other coordinators' leaders."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import time
+from collections import deque
+from dataclasses import dataclass, field
+
+from layerpool.coordinator.router import Router
+from layerpool.protocol.messages import (
+    CoordinatorReport,
+    RequestFailure,
+    StatusReply,
+    StatusRequest,
+    Tokens,
+)
+from layerpool.settings import Address
+from layerpool.transport.connection import CONNECTION_ERRORS, Connection
+from layerpool.transport.endpoint import Endpoint
+from layerpool.transport.tasks import TaskSet
+
+RECONNECT_DELAY_S = 0.2
+REPORT_TIMEOUT_S = 1.5
+STATUS_TIMEOUT_S = 1.0
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class Peer:
+    address: Address
+    connection: Connection | None = None
+    report: CoordinatorReport | None = None
+    reported_s: float = 0.0
+    status_waiters: deque[asyncio.Future[StatusReply]] = field(default_factory=deque)
+
+
+class PeerLinks:
+    def __init__(self, endpoint: Endpoint, router: Router, tasks: TaskSet) -> None:
+        self._endpoint = endpoint
+        self._router = router
+        self._tasks = tasks
+        self._peers: dict[str, Peer] = {}
+        self._peer_tasks: dict[str, asyncio.Task[None]] = {}
+
+    def update_peers(self, addresses: dict[str, Address]) -> None:
+        for name, peer in list(self._peers.items()):
+            if addresses.get(name) != peer.address:
+                del self._peers[name]
+                self._peer_tasks.pop(name).cancel()
+        for name in addresses.keys() - self._peers.keys() - {self._endpoint.name}:
+            peer = self._peers[name] = Peer(addresses[name])
+            self._peer_tasks[name] = self._tasks.start_task(self._maintain_connection(peer))
+
+    def get_reports(self) -> dict[str, CoordinatorReport]:
+        return {name: peer.report for name, peer in self._get_live_peers() if peer.report}
+
+    async def collect_statuses(self) -> list[StatusReply]:
+        waiters: list[asyncio.Future[StatusReply]] = []
+        for _, peer in self._get_live_peers():
+            if peer.connection and peer.report and peer.report.pipelines:
+                waiters.append(asyncio.get_running_loop().create_future())
+                peer.status_waiters.append(waiters[-1])
+                peer.connection.send(StatusRequest())
+        if waiters:
+            await asyncio.wait(waiters, timeout=STATUS_TIMEOUT_S)
+        return [waiter.result() for waiter in waiters if waiter.done()]
+
+    def _get_live_peers(self) -> list[tuple[str, Peer]]:
+        oldest_s = time.monotonic() - REPORT_TIMEOUT_S
+        return [(name, peer) for name, peer in self._peers.items() if peer.reported_s > oldest_s]
+
+    async def _maintain_connection(self, peer: Peer) -> None:
+        while True:
+            try:
+                async with self._endpoint.connect(
+                    peer.address, "peer", "coordinator"
+                ) as connection:
+                    await self._receive_messages(peer, connection)
+            except CONNECTION_ERRORS as error:
+                logger.debug("connection to the coordinator at %s ended: %r", peer.address, error)
+            await asyncio.sleep(RECONNECT_DELAY_S)
+
+    async def _receive_messages(self, peer: Peer, connection: Connection) -> None:
+        peer.connection = connection
+        try:
+            while True:
+                message, _ = await connection.receive()
+                if isinstance(message, Tokens | RequestFailure):
+                    self._router.handle_leader_message(message)
+                elif isinstance(message, CoordinatorReport):
+                    peer.report, peer.reported_s = message, time.monotonic()
+                    self._router.handle_coordinator_report(connection.send, message)
+                elif isinstance(message, StatusReply) and peer.status_waiters:
+                    peer.status_waiters.popleft().set_result(message)
+        finally:
+            peer.connection, peer.report = None, None
+            peer.status_waiters.clear()
+            self._router.remove_link(connection.send)

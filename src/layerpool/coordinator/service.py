@@ -1,0 +1,344 @@
+"""One coordinator: it leads some pipelines, and routes its gateway's requests to all of them."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Callable
+
+from layerpool.coordinator.control_state import (
+    COORDINATOR_PREFIX,
+    DRAINED_PREFIX,
+    LEADER_PREFIX,
+    REBALANCING_DISABLED_KEY,
+    ControlState,
+    read_control_state,
+)
+from layerpool.coordinator.layout import LayoutManager
+from layerpool.coordinator.leader import Gateway, PipelineLeader, get_plan_prefix
+from layerpool.coordinator.lease import Lease
+from layerpool.coordinator.peers import PeerLinks
+from layerpool.coordinator.pipeline import WorkerMessage
+from layerpool.coordinator.router import RoutedStream, Router
+from layerpool.coordinator.status import describe_nodes
+from layerpool.coordinator.workers import WorkerRegistry, WorkerSession
+from layerpool.errors import UnknownNodeError
+from layerpool.models.interface import Model
+from layerpool.protocol.epochs import Stamp
+from layerpool.protocol.messages import (
+    CoordinatorReport,
+    Detach,
+    LedPipeline,
+    LocateWeights,
+    Message,
+    RequestFailure,
+    StatusReply,
+    StatusRequest,
+    Submit,
+    Tokens,
+    WorkerReport,
+)
+from layerpool.protocol.requests import GenerationRequest
+from layerpool.protocol.status import PoolStatus
+from layerpool.security.interface import Credentials, PeerIdentity
+from layerpool.settings import Address, CoordinatorSettings
+from layerpool.store.interface import Store, StoreUnavailableError
+from layerpool.transport.connection import Connection, RefusedError
+from layerpool.transport.endpoint import Endpoint, Handler
+from layerpool.transport.tasks import TaskSet
+from layerpool.worker.weight_server import WeightServer
+
+CONTROL_POLL_INTERVAL_S = 0.2
+REPORT_INTERVAL_S = 0.2
+LAYOUT_INTERVAL_S = 1.0
+WORKER_RECONNECT_S = 3.0
+"""After its start, a coordinator gives the workers this long to connect before it judges them."""
+MEMBER_WAIT_S = 0.3
+ISOLATION_TIMEOUT_S = 3.0
+
+logger = logging.getLogger(__name__)
+
+
+class Coordinator:
+    """Implements the gateway's `PoolBackend`."""
+
+    def __init__(
+        self,
+        settings: CoordinatorSettings,
+        store: Store,
+        credentials: Credentials,
+        model: Model,
+        is_revoked: Callable[[PeerIdentity], bool],
+    ) -> None:
+        self._settings = settings
+        self._store = store
+        self._model = model
+        self._is_revoked = is_revoked
+        self._endpoint = Endpoint(settings.name, credentials)
+        self._address = Address(settings.advertised_host, settings.listen_address.port)
+        self._tasks = TaskSet()
+        self._lease = Lease(store, COORDINATOR_PREFIX + settings.name, self._address)
+        self._state = ControlState()
+        self._router = Router(model.manifest, settings.pool.max_waiting_requests)
+        self._peers = PeerLinks(self._endpoint, self._router, self._tasks)
+        self._workers = WorkerRegistry(
+            model.manifest, is_revoked, self._handle_worker_message, self._handle_disconnect
+        )
+        self._leaders: dict[int, PipelineLeader] = {}
+        self._leader_ids: dict[str, int] = {}  # pipeline id by node
+        self._gateways: set[Gateway] = set()
+        self._started_s = self._eligible_s = time.monotonic()
+
+    async def run(self) -> None:
+        origin_model = self._model if self._model.has_weights else None
+        handlers: dict[str, Handler] = {
+            "control": self._workers.serve_worker,
+            "peer": self._serve_gateway,
+            "weights": WeightServer(lambda layer: None, origin_model).serve_weights,
+        }
+        async with self._endpoint.listen(self._settings.listen_address, handlers):
+            self._started_s = time.monotonic()
+            self._tasks.start_task(self._lease.maintain_forever())
+            self._tasks.start_task(self._follow_control_state())
+            self._tasks.start_task(self._send_reports())
+            self._tasks.start_task(self._maintain_layout())
+            try:
+                await self._tasks.supervise_tasks()
+            finally:
+                self._leaders.clear()
+                lease_id, self._lease.lease_id = self._lease.lease_id, 0
+                with contextlib.suppress(StoreUnavailableError, TimeoutError):
+                    await asyncio.wait_for(self._store.revoke_lease(lease_id), 1.0)
+
+    # The gateway's interface.
+
+    def select_pipeline(self, api_key_id: str) -> int:
+        return self._router.select_pipeline(api_key_id)
+
+    def open_stream(
+        self, request: GenerationRequest, known_token_ids: list[int], pipeline_id: int | None
+    ) -> RoutedStream:
+        return self._router.open_stream(request, known_token_ids, pipeline_id)
+
+    def is_ready(self) -> bool:
+        return self._lease.is_valid(self._lease.lease_id) and self._router.is_ready
+
+    async def get_status(self) -> PoolStatus:
+        replies = [*await self._peers.collect_statuses(), self._create_status_reply()]
+        statuses = sorted((p for reply in replies for p in reply.pipelines), key=lambda p: p.epoch)
+        pipelines = {status.pipeline_id: status for status in statuses}
+        members = {name: member for reply in replies for name, member in reply.members.items()}
+        return PoolStatus(
+            model=self._model.manifest.name,
+            layer_count=self._model.manifest.layer_count,
+            is_ready=self.is_ready(),
+            is_rebalancing_enabled=self._state.is_rebalancing_enabled,
+            coordinators=sorted(self._state.coordinators),
+            pipelines=[pipelines[key] for key in sorted(pipelines)],
+            nodes=describe_nodes(self._state, self._workers.sessions, members),
+        )
+
+    async def set_drained(self, node: str, is_drained: bool) -> None:
+        if node not in {*self._workers.sessions, *self._leader_ids, *self._state.drained_nodes}:
+            raise UnknownNodeError(f"the pool has no node named {node!r}")
+        await self._set_flag(DRAINED_PREFIX + node, is_drained)
+
+    async def set_rebalancing(self, is_enabled: bool) -> None:
+        await self._set_flag(REBALANCING_DISABLED_KEY, not is_enabled)
+
+    async def _set_flag(self, key: str, is_set: bool) -> None:
+        await self._store.commit({key: b"1"} if is_set else {}, [] if is_set else [key])
+
+    # Workers.
+
+    def _get_leader(self, node: str) -> PipelineLeader | None:
+        return self._leaders.get(self._leader_ids.get(node, -1))
+
+    def _handle_worker_message(self, session: WorkerSession, message: Message) -> None:
+        leader, now_s = self._get_leader(session.name), time.monotonic()
+        if isinstance(message, LocateWeights):
+            reports = [self._create_report(), *self._peers.get_reports().values()]
+            degraded_nodes = {name for report in reports for name in report.degraded_nodes}
+            sources = self._workers.locate_weights(message.layer, degraded_nodes)
+            if self._model.has_weights:
+                sources.fallbacks.insert(0, (self._settings.name, self._address))
+            session.connection.send(sources)
+        elif leader and isinstance(message, WorkerReport):
+            incarnation, address = session.connection.peer_incarnation, session.registration.address
+            leader.controller.handle_report(now_s, session.name, incarnation, address, message)
+        elif leader and isinstance(message, WorkerMessage):
+            leader.controller.handle_worker_message(now_s, message)
+
+    def _handle_disconnect(self, session: WorkerSession) -> None:
+        if leader := self._get_leader(session.name):
+            leader.controller.handle_disconnect(time.monotonic(), session.name)
+
+    # Gateways.
+
+    async def _serve_gateway(self, connection: Connection) -> None:
+        if connection.peer.role != "coordinator" or self._is_revoked(connection.peer):
+            raise RefusedError(f"{connection.peer.name!r} is not a coordinator of this pool")
+        self._gateways.add(connection.send)
+        try:
+            connection.send(self._create_report())
+            while True:
+                message, _ = await connection.receive()
+                if isinstance(message, StatusRequest):
+                    connection.send(self._create_status_reply())
+                else:
+                    self._handle_gateway_message(connection.send, message)
+        finally:
+            self._gateways.discard(connection.send)
+            for leader in self._leaders.values():
+                leader.remove_gateway(connection.send)
+
+    def _handle_gateway_message(self, gateway: Gateway, message: Message) -> None:
+        if isinstance(message, Submit | Detach) and message.pipeline_id in self._leaders:
+            self._leaders[message.pipeline_id].handle_gateway_message(gateway, message)
+
+    def _send_to_local_leader(self, message: Message) -> None:
+        asyncio.get_running_loop().call_soon(
+            self._handle_gateway_message, self._send_to_local_gateway, message
+        )
+
+    def _send_to_local_gateway(self, message: Message) -> None:
+        if isinstance(message, Tokens | RequestFailure):
+            self._router.handle_leader_message(message)
+
+    def _create_report(self) -> CoordinatorReport:
+        leaders = [leader for leader in self._leaders.values() if leader.is_lease_valid()]
+        return CoordinatorReport(
+            [LedPipeline(x.pipeline_id, x.revision, x.controller.get_load()) for x in leaders],
+            sum(session.is_responsive for session in self._workers.sessions.values()),
+            frozenset(
+                name
+                for leader in leaders
+                for name in leader.controller.members.connected
+                if leader.controller.placement.planner.is_degraded(name)
+            ),
+        )
+
+    def _create_status_reply(self) -> StatusReply:
+        reply = StatusReply([], {})
+        for leader in self._leaders.values():
+            controller = leader.controller
+            reply.pipelines.append(controller.get_status())
+            members = controller.members.connected.values()
+            reply.members.update(controller.placement.describe_members(members))
+        return reply
+
+    def _broadcast_report(self) -> None:
+        report = self._create_report()
+        self._router.handle_coordinator_report(self._send_to_local_leader, report)
+        for gateway in self._gateways:
+            gateway(report)
+
+    async def _send_reports(self) -> None:
+        while True:
+            self._broadcast_report()
+            self._router.update_routes(self._state.layout)
+            self._workers.disconnect_revoked_workers()
+            await asyncio.sleep(REPORT_INTERVAL_S)
+
+    # Leadership.
+
+    def _get_eligible_coordinators(self) -> list[str]:
+        """Leave out coordinators that reach the store but few of the workers."""
+        reports = {**self._peers.get_reports(), self._settings.name: self._create_report()}
+        max_count = max(report.worker_count for report in reports.values())
+        return [
+            name
+            for name in self._state.coordinators
+            if name not in reports or 2 * reports[name].worker_count >= max_count
+        ]
+
+    async def _follow_control_state(self) -> None:
+        while True:
+            with contextlib.suppress(StoreUnavailableError):
+                lease_id = self._lease.lease_id
+                self._state = state = await read_control_state(self._store)
+                self._apply_control_state(state)
+                if self._lease.is_valid(lease_id):
+                    await self._update_leaderships(state, lease_id)
+            await asyncio.sleep(CONTROL_POLL_INTERVAL_S)
+
+    def _apply_control_state(self, state: ControlState) -> None:
+        pipelines = state.layout.pipelines
+        self._leader_ids = {name: key for key, p in pipelines.items() for name in p.nodes}
+        self._peers.update_peers(state.coordinators)
+        self._workers.announce_coordinators(state.coordinators.values())
+        for pipeline_id, leader in list(self._leaders.items()):
+            if state.leaders.get(pipeline_id, ("", 0))[1] != leader.revision:
+                logger.warning("no longer the leader of pipeline %d", pipeline_id)
+                self._leaders.pop(pipeline_id).close()
+            else:
+                leader.apply_control_state(state)
+
+    async def _update_leaderships(self, state: ControlState, lease_id: int) -> None:
+        """Each leaderless pipeline goes to the eligible coordinator that leads the fewest."""
+        name, now_s = self._settings.name, time.monotonic()
+        claim = f"{name} {lease_id}"
+        eligible = self._get_eligible_coordinators()
+        if name in eligible:
+            self._eligible_s = now_s
+        counts = dict.fromkeys(eligible, 0)
+        for pipeline_id, (other_claim, revision) in state.leaders.items():
+            if (holder := other_claim.rpartition(" ")[0]) in counts:
+                counts[holder] += 1
+            if other_claim != claim:
+                continue
+            is_isolated = now_s - self._eligible_s > ISOLATION_TIMEOUT_S
+            if is_isolated or pipeline_id not in state.layout.pipelines:
+                if leader := self._leaders.pop(pipeline_id, None):
+                    leader.close()
+                key = f"{LEADER_PREFIX}{pipeline_id}"
+                await self._store.commit({}, [key], {key: revision})
+            elif pipeline_id not in self._leaders:  # the answer to the claim was lost
+                await self._start_leader(pipeline_id, lease_id, revision)
+        for pipeline_id in sorted(state.layout.pipelines.keys() - state.leaders.keys()):
+            candidate = min(counts, key=counts.__getitem__, default=None)
+            if candidate:
+                counts[candidate] += 1
+            if candidate == name:
+                key = f"{LEADER_PREFIX}{pipeline_id}"
+                puts = {key: claim.encode()}
+                if new_revision := await self._store.commit(puts, [], {key: 0}, lease_id):
+                    await self._start_leader(pipeline_id, lease_id, new_revision)
+
+    async def _start_leader(self, pipeline_id: int, lease_id: int, revision: int) -> None:
+        entries = await self._store.get_prefix(get_plan_prefix(pipeline_id))
+        if lease_id != self._lease.lease_id:
+            return
+        logger.info("leading pipeline %d", pipeline_id)
+        endpoint = self._endpoint
+        self._leaders[pipeline_id] = leader = PipelineLeader(
+            Stamp(endpoint.pool_id, pipeline_id, 0, endpoint.name, endpoint.incarnation),
+            self._model.manifest,
+            self._settings.pool,
+            self._store,
+            entries,
+            self._lease,
+            revision,
+            self._workers,
+            self._tasks,
+            max(self._started_s + WORKER_RECONNECT_S, time.monotonic() + MEMBER_WAIT_S),
+        )
+        leader.apply_control_state(self._state)
+        for name, session in self._workers.sessions.items():
+            if session.report and session.is_responsive and self._get_leader(name) is leader:
+                self._handle_worker_message(session, session.report)
+        self._broadcast_report()
+
+    async def _maintain_layout(self) -> None:
+        manager = LayoutManager(
+            self._model.manifest, self._settings.pool, self._store, self._workers, self._router
+        )
+        while True:
+            await asyncio.sleep(LAYOUT_INTERVAL_S)
+            is_settled = time.monotonic() - self._started_s > WORKER_RECONNECT_S
+            is_manager = self._get_eligible_coordinators()[:1] == [self._settings.name]
+            if is_manager and (is_settled or not self._state.layout.pipelines):
+                with contextlib.suppress(StoreUnavailableError):
+                    await manager.update_layout(self._state)

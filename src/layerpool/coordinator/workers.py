@@ -1,0 +1,133 @@
+"""The control connections of all workers in the pool."""
+
+from __future__ import annotations
+
+import logging
+import random
+import time
+from collections.abc import Callable, Collection
+from dataclasses import dataclass
+
+from layerpool.models.interface import ModelManifest
+from layerpool.protocol.messages import (
+    CoordinatorList,
+    Message,
+    OriginReport,
+    Registration,
+    WeightSources,
+    Welcome,
+    WorkerReport,
+)
+from layerpool.security.interface import PeerIdentity
+from layerpool.settings import Address
+from layerpool.transport.connection import Connection, RefusedError
+
+SESSION_TIMEOUT_S = 2.0
+MAX_WEIGHT_SOURCE_COUNT = 6
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class WorkerSession:
+    name: str
+    connection: Connection
+    registration: Registration
+    last_report_s: float
+    report: WorkerReport | None = None
+    origin_sent_bytes: int = 0
+
+    @property
+    def is_responsive(self) -> bool:
+        return time.monotonic() - self.last_report_s < SESSION_TIMEOUT_S
+
+
+class WorkerRegistry:
+    def __init__(
+        self,
+        manifest: ModelManifest,
+        is_revoked: Callable[[PeerIdentity], bool],
+        on_message: Callable[[WorkerSession, Message], None],
+        on_disconnect: Callable[[WorkerSession], None],
+    ) -> None:
+        self.sessions: dict[str, WorkerSession] = {}
+        self._manifest = manifest
+        self._is_revoked = is_revoked
+        self._on_message = on_message
+        self._on_disconnect = on_disconnect
+        self._coordinator_list = CoordinatorList([])
+
+    def announce_coordinators(self, addresses: Collection[Address]) -> None:
+        if not set(addresses) <= set(self._coordinator_list.addresses):
+            self._coordinator_list = CoordinatorList(sorted(addresses))
+            for session in self.sessions.values():
+                session.connection.send(self._coordinator_list)
+
+    def disconnect_revoked_workers(self) -> None:
+        for session in self.sessions.values():
+            if self._is_revoked(session.connection.peer):
+                session.connection.close()
+
+    def locate_weights(self, layer: int, degraded_nodes: Collection[str]) -> WeightSources:
+        peers, origins = [], []
+        for name, session in self.sessions.items():
+            if session.is_responsive and session.registration.is_origin:
+                origins.append((name, session.registration.address))
+            elif session.is_responsive and session.report and layer in session.report.loaded_layers:
+                peers.append((name, session.registration.address))
+        random.shuffle(peers)
+        random.shuffle(origins)
+        healthy_peers = [peer for peer in peers if peer[0] not in degraded_nodes]
+        degraded_peers = [peer for peer in peers if peer[0] in degraded_nodes]
+        return WeightSources(
+            layer, healthy_peers[:MAX_WEIGHT_SOURCE_COUNT], origins + degraded_peers
+        )
+
+    async def serve_worker(self, connection: Connection) -> None:
+        name = connection.peer.name
+        if self._is_revoked(connection.peer):
+            raise RefusedError(f"the certificate of {name!r} is revoked")
+        connection.send(Welcome(self._manifest))
+        registration, _ = await connection.receive_expected(Registration)
+        self._validate_registration(connection, registration)
+        if previous := self.sessions.get(name):
+            self._remove_session(previous)
+        session = WorkerSession(name, connection, registration, time.monotonic())
+        self.sessions[name] = session
+        connection.send(self._coordinator_list)
+        logger.info("worker %r connected from %s", name, registration.address)
+        try:
+            while True:
+                message, _ = await connection.receive()
+                if connection.is_closed and self.sessions.get(name) is not session:
+                    return
+                session.last_report_s = time.monotonic()
+                if isinstance(message, WorkerReport):
+                    session.report = message
+                elif isinstance(message, OriginReport):
+                    session.origin_sent_bytes = message.sent_bytes
+                self._on_message(session, message)
+        finally:
+            self._remove_session(session)
+
+    def _validate_registration(self, connection: Connection, registration: Registration) -> None:
+        name, manifest = connection.peer.name, self._manifest
+        if registration.model_digest != manifest.digest:
+            raise RefusedError(
+                f"{name!r} has model {registration.model_digest}, but the pool runs {manifest.digest}"
+            )
+        if not registration.is_origin and registration.known_answer != manifest.known_answer:
+            raise RefusedError(f"{name!r} fails the known-answer test of {manifest.name!r}")
+        previous = self.sessions.get(name)
+        if previous and previous.is_responsive:
+            if previous.connection.peer_incarnation != connection.peer_incarnation:
+                raise RefusedError(
+                    f"the name {name!r} is in use by the worker at {previous.registration.address}"
+                )
+
+    def _remove_session(self, session: WorkerSession) -> None:
+        session.connection.close()
+        if self.sessions.get(session.name) is session:
+            logger.info("worker %r disconnected", session.name)
+            del self.sessions[session.name]
+            self._on_disconnect(session)

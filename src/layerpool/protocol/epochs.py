@@ -1,0 +1,79 @@
+"""Fencing: the one check that every frame passes, at each hop and at commit."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Sequence
+from enum import Enum
+
+import msgspec
+
+from layerpool.protocol.plans import Plan, Stage
+
+LEADER_LAYER = -1
+"""The leader supplies the input of layer 0, so it counts as the owner of the layer before it."""
+
+
+class Stamp(msgspec.Struct, frozen=True, array_like=True):
+    """Identifies the sender of a frame and the newest epoch that it knew."""
+
+    pool_id: str
+    pipeline_id: int
+    epoch: int
+    node: str
+    incarnation: int
+
+
+class Verdict(Enum):
+    ACCEPT = "accept"
+    WAIT = "wait"  # the sender's epoch has not reached the receiver yet
+    REJECT = "reject"
+
+
+def validate_stamp(
+    stamp: Stamp, pool_id: str, live_plans: Sequence[Plan], layers: Iterable[int] = ()
+) -> Verdict:
+    """Check that the sender's epoch is not revoked and that it owns each of `layers`.
+
+    `live_plans` are the current plan, last, and its predecessors that still have work in flight.
+    """
+    if stamp.pool_id != pool_id:
+        return Verdict.REJECT
+    if not live_plans:
+        return Verdict.WAIT
+    current = live_plans[-1]
+    if stamp.pipeline_id != current.pipeline_id or stamp.epoch < current.revocation_epoch:
+        return Verdict.REJECT
+    if stamp.epoch > current.epoch:
+        return Verdict.WAIT
+    known_plans = [plan for plan in live_plans if plan.epoch <= stamp.epoch]
+    is_owner = all(any(_is_owner(stamp, plan, layer) for plan in known_plans) for layer in layers)
+    return Verdict.ACCEPT if is_owner else Verdict.REJECT
+
+
+def _is_owner(stamp: Stamp, plan: Plan, layer: int) -> bool:
+    if layer == LEADER_LAYER:
+        return (stamp.node, stamp.incarnation) == (plan.leader, plan.leader_incarnation)
+    stage = plan.get_stage(layer)
+    return (
+        stage is not None
+        and stage.node == stamp.node
+        and plan.incarnations[stage.node] == stamp.incarnation
+    )
+
+
+def find_stage(live_plans: Sequence[Plan], microbatch_id: int, layer: int) -> Stage | None:
+    """Return the stage that runs `layer` for a microbatch, by the newest plan that covers it."""
+    for plan in reversed(live_plans):
+        if plan.first_microbatch_id <= microbatch_id:
+            return plan.get_stage(layer)
+    return None
+
+
+def get_owned_layers(plans: Iterable[Plan], node: str, incarnation: int) -> frozenset[int]:
+    return frozenset(
+        layer
+        for plan in plans
+        for stage in plan.stages
+        if stage.node == node and plan.incarnations[node] == incarnation
+        for layer in stage.layers
+    )

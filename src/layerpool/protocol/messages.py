@@ -1,0 +1,315 @@
+"""The typed header of every frame. Tensors follow a header as a raw payload."""
+
+from __future__ import annotations
+
+from typing import Literal
+
+import msgspec
+
+from layerpool.models.interface import ModelManifest, SamplingParameters
+from layerpool.protocol.epochs import Stamp
+from layerpool.protocol.measurements import ProbeResult, StageSample
+from layerpool.protocol.plans import Holding, Plan
+from layerpool.protocol.requests import GenerationRequest
+from layerpool.protocol.status import PipelineLoad, PipelineStatus, Transfer
+from layerpool.settings import Address
+
+PROTOCOL_VERSION = 1
+
+MAX_SEQUENCE_COUNT = 8192
+"""Sequences that one pipeline's workers can hold cache for."""
+
+LINK_PROBE_LAYER = -1
+"""A `WeightRequest` for this layer returns zeros, to measure the link."""
+
+Channel = Literal["control", "peer", "activations", "cache", "weights"]
+
+RetainedLengths = tuple[tuple[int, int], ...]
+"""Pairs `(end_layer, length)`, by layer: the cache that survived a failure, run-length encoded."""
+
+
+class Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A part of a message."""
+
+
+class Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """Fields may be appended, with defaults, without a new `PROTOCOL_VERSION`."""
+
+
+# Handshake. These two keep their form in all protocol versions.
+
+
+class Hello(Message, frozen=True):
+    protocol_version: int
+    software_version: str
+    pool_id: str
+    node: str
+    incarnation: int
+    channel: str
+
+
+class Refusal(Message, frozen=True):
+    reason: str
+
+
+# Coordinator to worker.
+
+
+class Welcome(Message, frozen=True):
+    manifest: ModelManifest
+
+
+class CoordinatorList(Message, frozen=True):
+    addresses: list[Address]
+
+
+class TrustedCache(Record, frozen=True):
+    """The part of a sequence's cache that only committed microbatches wrote."""
+
+    sequence_id: int
+    committed_length: int
+    retained_lengths: RetainedLengths
+
+    def get_length(self, layer: int) -> int:
+        retained = next((length for end, length in self.retained_lengths if layer < end), 0)
+        return max(self.committed_length, retained)
+
+
+class Fence(Record, frozen=True):
+    """Truncates a worker's cache when it first learns of a revocation."""
+
+    base_epoch: int  # a worker that missed this revocation discards all cache
+    sequences: list[TrustedCache]
+
+
+class Assignment(Message, frozen=True):
+    """The complete instructions of a pipeline's leader for one worker."""
+
+    stamp: Stamp
+    layout_version: int
+    serial: int
+    live_plans: tuple[Plan, ...]
+    holdings: tuple[Holding, ...]
+    addresses: dict[str, Address]
+    degraded_nodes: frozenset[str]
+    fence: Fence | None
+
+
+class LiveSequences(Message, frozen=True):
+    """Every other id below `next_sequence_id` is finished, so late frames cannot revive it."""
+
+    stamp: Stamp
+    sequence_ids: list[int]
+    next_sequence_id: int
+
+
+class LogEntry(Record, frozen=True):
+    cache: TrustedCache
+    request_id: str
+    first_token_index: int
+    token_ids: list[int]
+
+
+class SequenceLog(Message, frozen=True):
+    """Progress that holders of layer 0 keep for the next leader: an update, or the whole log."""
+
+    stamp: Stamp
+    base_epoch: int
+    serial: int
+    entries: list[LogEntry]
+
+
+class LogRequest(Message, frozen=True):
+    pass
+
+
+class ProbeRequest(Message, frozen=True):
+    pass
+
+
+class WeightSources(Message, frozen=True):
+    layer: int
+    peers: list[tuple[str, Address]]
+    fallbacks: list[tuple[str, Address]]  # origins, then degraded peers
+
+
+# Worker to coordinator.
+
+
+class Registration(Message, frozen=True):
+    address: Address
+    is_origin: bool
+    model_digest: str
+    known_answer: str
+
+
+class WorkerReport(Message, frozen=True):
+    """The heartbeat. Fields from `samples` on matter to the worker's leader alone."""
+
+    stamp: Stamp | None  # None before the first assignment
+    leader_incarnation: int
+    layout_version: int
+    revocation_epoch: int
+    memory_limit_bytes: int
+    memory_used_bytes: int
+    is_paused: bool
+    link_bytes_per_s: float
+    probe: ProbeResult | None
+    loaded_layers: frozenset[int]
+    disk_layers: frozenset[int]
+    owned_layers: frozenset[int]  # in any live plan
+    cached_token_counts: dict[int, int]
+    transfers: list[Transfer]
+    statistics: dict[str, float]
+    log_version: tuple[int, int]  # epoch and serial of its sequence log; zeros without one
+    samples: list[StageSample]
+    assignment_serial: int
+    handoff_serial: int  # it has all cache that previous owners held at this assignment
+    oldest_microbatch_id: int | None  # queued or running
+    forwarded_microbatch_id: int
+    compute_duration_s: float  # of the running microbatch so far
+
+
+class OriginReport(Message, frozen=True):
+    sent_bytes: int
+
+
+class FenceReport(Message, frozen=True):
+    stamp: Stamp
+    lengths: dict[int, int]  # by sequence id: the contiguous prefix on all owned layers
+
+
+class LocateWeights(Message, frozen=True):
+    layer: int
+
+
+class MicrobatchResult(Message, frozen=True):
+    stamp: Stamp
+    microbatch_id: int
+    end_layer: int
+    token_ids: list[int]  # of the rows that sample, in order
+
+
+# Along the pipeline.
+
+
+class Row(Record, frozen=True):
+    sequence_id: int
+    start_position: int
+    token_count: int
+    exit_layer: int  # layers from here on already have these positions
+    sampling: SamplingParameters | None  # set if the row ends with the last known token
+    token_index: int  # of the token to sample
+
+
+class Microbatch(Message, frozen=True):
+    """The payload holds the activations, except before layer 0."""
+
+    stamp: Stamp
+    microbatch_id: int
+    next_layer: int
+    rows: list[Row]
+    token_ids: list[int]  # only before layer 0
+    is_relayed: bool = False  # the sender handed `next_layer` over and computed nothing
+
+
+# Between a standby and an owner.
+
+
+class Subscribe(Message, frozen=True):
+    stamp: Stamp
+    sequence_ids: list[int]
+    lengths: dict[int, list[int]]  # by layer: what the standby has of each sequence
+
+
+class CachePull(Message, frozen=True):
+    layers: list[int]  # in priority order
+    max_bytes: int
+    is_congested: bool  # suspends live updates until the next pull
+
+
+class CacheSegment(Record, frozen=True):
+    """Entries of several sequences; the payload holds them once for each layer."""
+
+    layers: list[int]
+    sequence_ids: list[int]
+    start_positions: list[int]
+    token_counts: list[int]
+
+
+class CacheUpdate(Message, frozen=True):
+    stamp: Stamp
+    segments: list[CacheSegment]
+    backlogs: dict[int, int] | None  # in the answer to a pull: unsent entries by layer
+
+
+# Between a worker and a holder of weights.
+
+
+class WeightRequest(Message, frozen=True):
+    layer: int
+    offset: int
+    size_bytes: int
+    is_urgent: bool
+
+
+class WeightChunk(Message, frozen=True):
+    status: Literal["ok", "busy", "absent"]
+
+
+# Between a gateway and a leader.
+
+
+class Submit(Message, frozen=True):
+    pipeline_id: int
+    request: GenerationRequest
+    known_token_ids: list[int]
+
+
+class Detach(Message, frozen=True):
+    pipeline_id: int
+    request_id: str
+
+
+class TokenRun(Record, frozen=True):
+    request_id: str
+    first_token_index: int
+    token_ids: list[int]
+
+
+class Tokens(Message, frozen=True):
+    runs: list[TokenRun]
+
+
+class RequestFailure(Message, frozen=True):
+    request_id: str
+    reason: str
+
+
+class LedPipeline(Record, frozen=True):
+    pipeline_id: int
+    leadership_revision: int
+    load: PipelineLoad
+
+
+class CoordinatorReport(Message, frozen=True):
+    pipelines: list[LedPipeline]
+    worker_count: int
+    degraded_nodes: frozenset[str]
+
+
+class MemberStatus(Record, frozen=True):
+    speed: float | None
+    is_degraded: bool
+    is_healthy: bool
+    standby_layers: list[int]
+    assigned_layers: list[int]
+
+
+class StatusRequest(Message, frozen=True):
+    pass
+
+
+class StatusReply(Message, frozen=True):
+    pipelines: list[PipelineStatus]
+    members: dict[str, MemberStatus]

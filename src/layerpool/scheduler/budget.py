@@ -1,0 +1,118 @@
+"""Chooses the number of microbatches in flight, and how much prefill each may carry."""
+
+from __future__ import annotations
+
+import math
+from dataclasses import dataclass
+
+from layerpool.planner.interface import PipelineTiming
+
+FREE_PREFILL_GAP_S = 0.5
+"""Prefill may always stretch the token gap to this."""
+NORMAL_GAP_LIMIT_S = 1.3
+"""Leaves room below a 3 s pause for detecting a failure and repeating one cycle."""
+MAX_GAP_LIMIT_S = 2.2
+"""Applies during replay, and to pools whose decode alone is slow."""
+
+TARGET_WAITING_RATIO = 0.02
+MIN_TARGET_WAITING_COUNT = 3
+MIN_PREFILL_FACTOR, MAX_PREFILL_FACTOR = 0.65, 1.25
+LONG_WAIT_S = 28.0
+RATIO_ADAPTATION_S = 60.0
+
+
+@dataclass
+class Demand:
+    running_count: int = 0
+    running_token_count: int = 0  # their cached tokens
+    waiting_count: int = 0
+    prefill_token_count: int = 0  # not committed yet
+    prefill_attended_count: float = 0.0
+    longest_wait_s: float = 0.0
+    has_replay: bool = False
+
+
+@dataclass(frozen=True)
+class Budget:
+    microbatch_count: int = 1
+    decode_row_count: int = 1  # per microbatch
+    layer_duration_s: float = 0.0  # prefill fills a microbatch up to this; 0 allows none
+    predicted_gap_s: float = 0.0
+
+
+class BudgetPolicy:
+    """Keeps the prefill rate near its long-run mean, because uneven microbatches form convoys."""
+
+    def __init__(self) -> None:
+        self._prefill_ratio = 1.0  # learned prefill tokens per decode token
+        self._microbatch_count = 1
+
+    def compute_budget(
+        self, timing: PipelineTiming, demand: Demand, elapsed_s: float, allows_prefill: bool
+    ) -> Budget:
+        running_count = demand.running_count
+        position = demand.prefill_attended_count / max(demand.prefill_token_count, 1)
+
+        def predict_gap_s(prefill_count: float) -> float:
+            attended_count = demand.running_token_count + prefill_count * position
+            return self._tune_microbatch_count(
+                timing, running_count + prefill_count, attended_count
+            )
+
+        def find_prefill_count(gap_s: float) -> float:
+            low, high = 0.0, float(demand.prefill_token_count)
+            if predict_gap_s(high) <= gap_s:
+                return high
+            while high - low > max(1.0, 0.01 * high):
+                middle = (low + high) / 2
+                low, high = (middle, high) if predict_gap_s(middle) <= gap_s else (low, middle)
+            return low
+
+        prefill_count = 0.0
+        if demand.prefill_token_count and (allows_prefill or not running_count):
+            limit_s = min(max(1.5 * predict_gap_s(0), NORMAL_GAP_LIMIT_S), MAX_GAP_LIMIT_S)
+            if demand.has_replay:
+                limit_s = MAX_GAP_LIMIT_S
+            limit_s = max(limit_s, 1.5 * timing.predict_cycle_s(1, 1, 0))
+            prefill_count = find_prefill_count(limit_s)
+            if running_count and not demand.has_replay:
+                free_count = find_prefill_count(FREE_PREFILL_GAP_S)
+                smooth_count = self._get_smooth_count(demand, free_count, prefill_count, elapsed_s)
+                prefill_count = min(prefill_count, max(free_count, smooth_count))
+            prefill_count = max(prefill_count, float(not running_count))
+
+        gap_s = predict_gap_s(prefill_count)
+        count = self._microbatch_count
+        duration_s = timing.cost.predict_duration_s(
+            (running_count + prefill_count) / count,
+            (demand.running_token_count + prefill_count * position) / count,
+        )
+        decode_row_count = max(1, math.ceil(running_count / count))
+        return Budget(count, decode_row_count, duration_s if prefill_count else 0.0, gap_s)
+
+    def _get_smooth_count(
+        self, demand: Demand, free_count: float, max_count: float, elapsed_s: float
+    ) -> float:
+        target_count = max(TARGET_WAITING_RATIO * demand.running_count, MIN_TARGET_WAITING_COUNT)
+        pressure = demand.waiting_count / target_count
+        factor = min(max(math.sqrt(pressure), MIN_PREFILL_FACTOR), MAX_PREFILL_FACTOR)
+        count = self._prefill_ratio * demand.running_count * factor
+        if (count > free_count) if factor < 1 else (count < max_count):
+            self._prefill_ratio *= factor ** (min(elapsed_s, 1.0) / RATIO_ADAPTATION_S)
+        return count * max(1.0, pressure / 3, demand.longest_wait_s / LONG_WAIT_S) ** 2
+
+    def _tune_microbatch_count(
+        self, timing: PipelineTiming, token_count: float, attended_count: float
+    ) -> float:
+        """Descend from the previous count to the one with the shortest gap; return that gap."""
+        max_count = max(1, int(token_count))
+        count = min(self._microbatch_count, max_count)
+        gap_s = timing.predict_cycle_s(count, token_count, attended_count)
+        for step in (1, -1):
+            while 1 <= count + step <= max_count:
+                next_gap_s = timing.predict_cycle_s(count + step, token_count, attended_count)
+                if next_gap_s >= gap_s:
+                    break
+                count, gap_s = count + step, next_gap_s
+        self._microbatch_count = count
+        return gap_s

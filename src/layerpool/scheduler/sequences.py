@@ -1,0 +1,90 @@
+"""The leader's record of one request."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+
+from layerpool.models.interface import BLOCK_TOKEN_COUNT
+from layerpool.protocol.messages import RetainedLengths, Row, TrustedCache
+from layerpool.protocol.requests import GenerationRequest
+
+MAX_DECODE_ROW_TOKENS = 8
+"""A running sequence this close to its end is served as a decode, ahead of all prefill."""
+
+GROWTH_RESERVE_TOKENS = 128
+
+
+@dataclass(eq=False, slots=True)
+class Sequence:
+    """Prefill, decode and replay are one operation: compute the tokens past `issued_length`."""
+
+    request_id: str
+    request: GenerationRequest | None  # None if adopted from a previous leader and not claimed yet
+    output_token_ids: list[int]
+    arrival_s: float
+    prompt_length: int = 0
+    sequence_id: int = 0  # 0 until admitted; new after each preemption
+    committed_length: int = 0  # cache entries that every layer has
+    issued_length: int = 0  # including microbatches in flight
+    retained_lengths: RetainedLengths = ()
+    priority: tuple[int, float] = (1, 0.0)  # class 0 replays; lower values go first
+    expiry_s: float | None = None  # set while no client reads it
+
+    @property
+    def length(self) -> int:
+        return max(self.prompt_length + len(self.output_token_ids), self.committed_length)
+
+    @property
+    def is_decoding(self) -> bool:
+        missing_count = self.length - self.committed_length
+        return missing_count <= MAX_DECODE_ROW_TOKENS and bool(self.output_token_ids)
+
+    @property
+    def cache_token_count(self) -> int:
+        return -(-self.length // BLOCK_TOKEN_COUNT) * BLOCK_TOKEN_COUNT
+
+    @property
+    def growth_token_count(self) -> int:
+        """Memory reserved beyond the known tokens; never the whole of a large `max_tokens`."""
+        max_tokens = self.request.max_tokens if self.request else 0
+        return min(max(max_tokens - len(self.output_token_ids), 0), GROWTH_RESERVE_TOKENS)
+
+    @property
+    def trusted_cache(self) -> TrustedCache:
+        return TrustedCache(self.sequence_id, self.committed_length, self.retained_lengths)
+
+    def issue_row(self, token_count: int, layer_count: int, token_ids: list[int]) -> Row:
+        """Advance by `token_count` tokens, and append their ids to `token_ids`."""
+        assert self.request is not None
+        start, end = self.issued_length, self.issued_length + token_count
+        self.issued_length = end
+        token_ids += self.request.prompt_token_ids[start:end]
+        offset = self.prompt_length
+        token_ids += self.output_token_ids[max(start - offset, 0) : max(end - offset, 0)]
+        sampling = self.request.sampling if end == self.length else None
+        exit_layer = layer_count
+        if self.retained_lengths and sampling is None:
+            lacking = (end_layer for end_layer, length in self.retained_lengths if length < end)
+            exit_layer = max(lacking, default=layer_count)
+        return Row(
+            self.sequence_id, start, token_count, exit_layer, sampling, len(self.output_token_ids)
+        )
+
+    def commit_row(self, row: Row) -> None:
+        self.committed_length = row.start_position + row.token_count
+        if self.retained_lengths and all(
+            length <= self.committed_length for _, length in self.retained_lengths
+        ):
+            self.retained_lengths = ()
+
+    def rewind_cache(self, stage_lengths: list[tuple[int, int]]) -> None:
+        """Adopt the `(end_layer, length)` that each stage has after a fence."""
+        limit = self.length - 1 if self.request else self.length
+        steps: list[tuple[int, int]] = []
+        for end_layer, length in stage_lengths:
+            if steps and steps[-1][1] == length:
+                steps.pop()
+            steps.append((end_layer, length))
+        self.committed_length = min(limit, *(length for _, length in steps))
+        self.issued_length = self.committed_length
+        self.retained_lengths = tuple(steps) if len(steps) > 1 else ()

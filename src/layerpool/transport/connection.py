@@ -1,0 +1,122 @@
+"""A framed connection with keep-alives and a bounded send buffer."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Sequence
+from typing import TypeVar
+
+from layerpool.errors import LayerpoolError
+from layerpool.protocol.messages import Message, Refusal
+from layerpool.security.interface import PeerIdentity
+from layerpool.transport.frames import (
+    PREFIX,
+    Buffer,
+    ProtocolError,
+    decode_header,
+    decode_prefix,
+    encode_frame,
+)
+
+KEEP_ALIVE_INTERVAL_S = 1.0
+MAX_SILENT_INTERVAL_COUNT = 6
+MAX_SEND_BUFFER_BYTES = 128 * 2**20
+READ_SIZE_BYTES = 4 * 2**20
+
+MessageType = TypeVar("MessageType", bound=Message)
+
+
+class RefusedError(LayerpoolError):
+    """The peer refused the connection and gave a reason."""
+
+
+CONNECTION_ERRORS = (OSError, EOFError, ProtocolError, RefusedError)
+"""Everything that ends one connection and nothing else. Includes timeouts and TLS errors."""
+
+
+class Connection:
+    def __init__(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, peer: PeerIdentity
+    ) -> None:
+        self.peer = peer
+        self.peer_incarnation = 0
+        self._reader = reader
+        self._writer = writer
+        self._transport = writer.transport
+        self._has_sent = False
+        self._silent_interval_count = 0
+        self._schedule_keep_alive()
+
+    @property
+    def is_closed(self) -> bool:
+        return self._transport.is_closing()
+
+    @property
+    def local_host(self) -> str:
+        return str(self._writer.get_extra_info("sockname")[0])
+
+    @property
+    def unsent_bytes(self) -> int:
+        return 0 if self.is_closed else self._transport.get_write_buffer_size()
+
+    def send(self, message: Message, payloads: Sequence[Buffer] = ()) -> None:
+        """Queue a frame. Frames for a closed connection are dropped; `receive` reports that."""
+        if self.unsent_bytes > MAX_SEND_BUFFER_BYTES:
+            self.close()
+        if not self.is_closed:
+            self._has_sent = True
+            self._writer.writelines(encode_frame(message, payloads))
+
+    async def receive(self) -> tuple[Message, bytes]:
+        header_bytes = 0
+        while header_bytes == 0:
+            header_bytes, payload_bytes = decode_prefix(await self._read(PREFIX.size))
+        message = decode_header(await self._read(header_bytes))
+        if isinstance(message, Refusal):
+            raise RefusedError(message.reason)
+        stamp = getattr(message, "stamp", None)
+        if stamp and self.peer.role == "worker" and stamp.node != self.peer.name:
+            raise ProtocolError(f"{self.peer.name!r} sent a frame stamped by {stamp.node!r}")
+        return message, await self._read(payload_bytes)
+
+    async def receive_expected(self, expected: type[MessageType]) -> tuple[MessageType, bytes]:
+        message, payload = await self.receive()
+        if not isinstance(message, expected):
+            raise ProtocolError(f"expected {expected.__name__}, got {type(message).__name__}")
+        return message, payload
+
+    def refuse(self, reason: str) -> None:
+        self.send(Refusal(reason))
+        self._timer.cancel()
+        self._writer.close()
+
+    def close(self) -> None:
+        self._timer.cancel()
+        if not self.is_closed:
+            self._transport.abort()
+
+    async def _read(self, size_bytes: int) -> bytes:
+        """Read in parts, so that a large frame on a slow link counts as activity."""
+        parts = []
+        while size_bytes:
+            part = await self._reader.read(size_bytes)
+            if not part:
+                raise EOFError(f"connection with {self.peer.name!r} closed")
+            self._silent_interval_count = 0
+            size_bytes -= len(part)
+            parts.append(part)
+        return b"".join(parts)
+
+    def _schedule_keep_alive(self) -> None:
+        loop = asyncio.get_running_loop()
+        self._timer = loop.call_later(KEEP_ALIVE_INTERVAL_S, self._send_keep_alive)
+
+    def _send_keep_alive(self) -> None:
+        self._silent_interval_count += 1
+        if self.is_closed or self._silent_interval_count > MAX_SILENT_INTERVAL_COUNT:
+            self.close()
+            return
+        if not self._has_sent:
+            self._writer.write(PREFIX.pack(0, 0))
+        self._has_sent = False
+        self._schedule_keep_alive()

@@ -1,0 +1,122 @@
+"""Dials and accepts mutually authenticated connections."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import logging
+import secrets
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+
+from layerpool import __version__
+from layerpool.errors import LayerpoolError
+from layerpool.protocol.messages import PROTOCOL_VERSION, Channel, Hello
+from layerpool.security.interface import Credentials, Role
+from layerpool.settings import Address
+from layerpool.transport.connection import (
+    CONNECTION_ERRORS,
+    READ_SIZE_BYTES,
+    Connection,
+    RefusedError,
+)
+
+HANDSHAKE_TIMEOUT_S = 5.0
+LISTEN_BACKLOG = 1024
+
+Handler = Callable[[Connection], Awaitable[None]]
+
+logger = logging.getLogger(__name__)
+
+
+class Endpoint:
+    """One process's identity on the network. Its incarnation is new at each start."""
+
+    def __init__(self, name: str, credentials: Credentials) -> None:
+        self.name = name
+        self.pool_id = credentials.pool_id
+        self.incarnation = secrets.randbits(62) + 1
+        self._credentials = credentials
+
+    @contextlib.asynccontextmanager
+    async def connect(
+        self, address: Address, channel: Channel, expected_role: Role | None = None
+    ) -> AsyncIterator[Connection]:
+        async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+            reader, writer = await asyncio.open_connection(
+                *address, ssl=self._credentials.client_context, limit=READ_SIZE_BYTES
+            )
+        with contextlib.closing(self._create_connection(reader, writer)) as connection:
+            if expected_role not in (None, connection.peer.role):
+                raise RefusedError(f"{address} is a {connection.peer.role}, not a {expected_role}")
+            connection.send(self._create_hello(channel))
+            await self._receive_hello(connection)
+            yield connection
+
+    @contextlib.asynccontextmanager
+    async def listen(self, address: Address, handlers: Mapping[str, Handler]) -> AsyncIterator[int]:
+        """Serve each channel with its handler, and yield the bound port."""
+        connections: set[Connection] = set()
+
+        async def handle_client(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            connection = self._create_connection(reader, writer)
+            connections.add(connection)
+            try:
+                hello = await self._receive_hello(connection)
+                if hello.channel not in handlers:
+                    raise RefusedError(f"{self.name!r} has no channel {hello.channel!r}")
+                connection.send(self._create_hello(hello.channel))
+                await handlers[hello.channel](connection)
+            except RefusedError as error:
+                logger.warning("refused %r: %s", connection.peer.name, error)
+                connection.refuse(str(error))
+            except CONNECTION_ERRORS as error:
+                logger.debug("connection from %r ended: %r", connection.peer.name, error)
+            finally:
+                connections.discard(connection)
+                connection.close()
+
+        try:
+            server = await asyncio.start_server(
+                handle_client,
+                *address,
+                ssl=self._credentials.server_context,
+                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
+                limit=READ_SIZE_BYTES,
+                backlog=LISTEN_BACKLOG,
+            )
+        except OSError as error:
+            raise LayerpoolError(f"cannot listen on {address}: {error.strerror}") from error
+        try:
+            yield server.sockets[0].getsockname()[1]
+        finally:
+            server.close()
+            for connection in connections:
+                connection.close()
+
+    def _create_connection(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> Connection:
+        certificate = writer.get_extra_info("ssl_object").getpeercert(binary_form=True)
+        return Connection(reader, writer, self._credentials.identify_peer(certificate))
+
+    def _create_hello(self, channel: str) -> Hello:
+        return Hello(
+            PROTOCOL_VERSION, __version__, self.pool_id, self.name, self.incarnation, channel
+        )
+
+    async def _receive_hello(self, connection: Connection) -> Hello:
+        async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+            hello, _ = await connection.receive_expected(Hello)
+        if hello.protocol_version != PROTOCOL_VERSION:
+            raise RefusedError(
+                f"{hello.node!r} runs layerpool {hello.software_version} with protocol "
+                f"{hello.protocol_version}, but {self.name!r} runs layerpool {__version__} with "
+                f"protocol {PROTOCOL_VERSION}"
+            )
+        if (hello.pool_id, hello.node) != (self.pool_id, connection.peer.name):
+            raise RefusedError(
+                f"{hello.node!r} of pool {hello.pool_id!r} presented the certificate of "
+                f"{connection.peer.name!r} of pool {self.pool_id!r}"
+            )
+        connection.peer_incarnation = hello.incarnation
+        return hello

@@ -1,0 +1,38 @@
+"""Paces bulk transfers by delay, so that they cannot build a queue in front of activations."""
+
+from __future__ import annotations
+
+import math
+
+MIN_CHUNK_BYTES = 16 * 2**10
+MAX_CHUNK_BYTES = 8 * 2**20
+
+URGENT_DELAY_S = 0.012
+BACKGROUND_DELAY_S = 0.005
+BACKGROUND_IDLE_RATIO = 0.7
+# A throttled source runs only for a part of each scheduler period. Chunks that outlast the period
+# keep its link busy while it is descheduled.
+THROTTLED_SOURCE_DELAY_S = 0.15
+
+
+class ChunkPacer:
+    """Sizes the single outstanding chunk of a transfer, whatever the link's present rate."""
+
+    def __init__(self) -> None:
+        self.chunk_bytes = MIN_CHUNK_BYTES
+        self._round_trip_s = math.inf
+
+    def record_chunk(
+        self, size_bytes: int, duration_s: float, is_urgent: bool, is_source_throttled: bool
+    ) -> float:
+        """Adapt `chunk_bytes` to the last chunk, and return the delay before the next."""
+        self._round_trip_s = min(self._round_trip_s, duration_s)
+        delay_s = URGENT_DELAY_S if is_urgent else BACKGROUND_DELAY_S
+        if is_source_throttled and is_urgent:
+            delay_s = THROTTLED_SOURCE_DELAY_S
+        if size_bytes >= self.chunk_bytes // 2:
+            ratio = min(max((self._round_trip_s + delay_s) / max(duration_s, 1e-6), 0.7), 1.25)
+            self.chunk_bytes = int(
+                min(max(self.chunk_bytes * ratio, MIN_CHUNK_BYTES), MAX_CHUNK_BYTES)
+            )
+        return 0.0 if is_urgent else min(duration_s, 4 * delay_s) * BACKGROUND_IDLE_RATIO

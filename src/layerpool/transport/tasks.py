@@ -1,0 +1,47 @@
+"""Background tasks whose failure stops the process."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+from collections.abc import Coroutine
+from typing import Any, NoReturn
+
+
+class TaskSet:
+    """Unlike `asyncio.TaskGroup`, it can be filled before it runs, and raises the plain error."""
+
+    def __init__(self) -> None:
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._errors: asyncio.Queue[BaseException] = asyncio.Queue()
+
+    def start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._finish_task)
+        return task
+
+    def report_error(self, error: BaseException) -> None:
+        self._errors.put_nowait(error)
+
+    async def supervise_tasks(self) -> NoReturn:
+        """Wait until a task fails or the caller is cancelled; then cancel all tasks."""
+        try:
+            raise await self._errors.get()
+        finally:
+            for task in self._tasks:
+                task.cancel()
+            await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def _finish_task(self, task: asyncio.Task[None]) -> None:
+        self._tasks.discard(task)
+        if not task.cancelled() and (error := task.exception()):
+            self.report_error(error)
+
+
+async def wait_for_event(event: asyncio.Event, timeout_s: float) -> None:
+    """Return when `event` is set or `timeout_s` has passed, with the event cleared."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            await event.wait()
+    event.clear()

@@ -1,0 +1,137 @@
+"""The paged, append-only cache of all layers that a worker holds."""
+
+from __future__ import annotations
+
+import heapq
+import mmap
+import sys
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+import numpy as np
+
+from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout, ByteArray, IndexArray
+from layerpool.protocol.messages import MAX_SEQUENCE_COUNT, TrustedCache
+
+
+def map_memory(size_bytes: int) -> mmap.mmap:
+    """Return zeroed pages that become resident when written, and are returned when dropped."""
+    if sys.platform == "win32":
+        return mmap.mmap(-1, size_bytes)
+    return mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE)
+
+
+def create_length_table() -> IndexArray:
+    """Return one length per sequence index."""
+    return np.zeros(MAX_SEQUENCE_COUNT, np.int64)
+
+
+@dataclass(frozen=True, eq=False)
+class LayerCache:
+    memory: mmap.mmap
+    entries: ByteArray  # [slot, entry_bytes]
+    lengths: IndexArray  # by sequence index: the contiguous prefix that is present
+
+
+class PagedCache:
+    """All layers share one block table, so a microbatch is laid out once for a whole stage."""
+
+    def __init__(self, entry_bytes: int, max_context_tokens: int, max_layer_bytes: int) -> None:
+        self.entry_bytes = entry_bytes
+        self.layers: dict[int, LayerCache] = {}
+        self.indexes: dict[int, int] = {}  # sequence id -> sequence index
+        self.sequence_ids = create_length_table()  # the inverse of `indexes`
+        blocks_per_sequence = -(-max_context_tokens // BLOCK_TOKEN_COUNT)
+        self._block_bytes = entry_bytes * BLOCK_TOKEN_COUNT
+        self._max_block_count = min(
+            max_layer_bytes // self._block_bytes, MAX_SEQUENCE_COUNT * blocks_per_sequence
+        )
+        self._block_tables = np.zeros((MAX_SEQUENCE_COUNT, blocks_per_sequence), np.int32)
+        self._block_counts = create_length_table()
+        self._free_indexes = list(range(MAX_SEQUENCE_COUNT))
+        self._free_blocks: list[int] = []  # a heap: reusing low blocks keeps few pages resident
+        self._resident_free_blocks: set[int] = set()
+        self._next_block = 0
+
+    @property
+    def used_block_count(self) -> int:
+        return self._next_block - len(self._free_blocks)
+
+    @property
+    def resident_bytes_per_layer(self) -> int:
+        return (self.used_block_count + len(self._resident_free_blocks)) * self._block_bytes
+
+    def add_layer(self, layer: int) -> None:
+        memory = map_memory(self._max_block_count * self._block_bytes)
+        entries = np.frombuffer(memory, np.uint8).reshape(-1, self.entry_bytes)
+        self.layers[layer] = LayerCache(memory, entries, create_length_table())
+
+    def get_indexes(self, sequence_ids: Iterable[int]) -> IndexArray:
+        """Return the index of each sequence, and register those that are new."""
+        indexes = []
+        for sequence_id in sequence_ids:
+            index = self.indexes.get(sequence_id)
+            if index is None:
+                index = self.indexes[sequence_id] = heapq.heappop(self._free_indexes)
+                self.sequence_ids[index] = sequence_id
+            indexes.append(index)
+        return np.array(indexes, np.int64)
+
+    def create_layout(
+        self, indexes: IndexArray, start_positions: IndexArray, token_counts: IndexArray
+    ) -> BatchLayout:
+        """Allocate any missing blocks, and map the positions to slots."""
+        block_counts = (start_positions + token_counts + BLOCK_TOKEN_COUNT - 1) // BLOCK_TOKEN_COUNT
+        for row in (block_counts > self._block_counts[indexes]).nonzero()[0]:
+            index = indexes[row]
+            for column in range(self._block_counts[index], block_counts[row]):
+                self._block_tables[index, column] = self._allocate_block()
+            self._block_counts[index] = block_counts[row]
+        tables = self._block_tables[indexes, : block_counts.max()]
+        return BatchLayout(start_positions, token_counts, tables)
+
+    def release_sequences(self, sequence_ids: Iterable[int]) -> list[int]:
+        """Free the sequences' blocks, and return their former indexes."""
+        indexes = [self.indexes.pop(sequence_id) for sequence_id in sequence_ids]
+        for index in indexes:
+            blocks = self._block_tables[index, : self._block_counts[index]].tolist()
+            self._resident_free_blocks.update(blocks)
+            for block in blocks:
+                heapq.heappush(self._free_blocks, block)
+            heapq.heappush(self._free_indexes, index)
+        self._block_counts[indexes] = 0
+        for layer_cache in self.layers.values():
+            layer_cache.lengths[indexes] = 0
+        return indexes
+
+    def truncate_sequences(self, trusted: list[TrustedCache]) -> None:
+        """Keep only the trusted prefixes, and release every other sequence."""
+        trusted = [entry for entry in trusted if entry.sequence_id in self.indexes]
+        self.release_sequences(self.indexes.keys() - {entry.sequence_id for entry in trusted})
+        indexes = self.get_indexes(entry.sequence_id for entry in trusted)
+        for layer, layer_cache in self.layers.items():
+            limits = np.array([entry.get_length(layer) for entry in trusted], np.int64)
+            layer_cache.lengths[indexes] = np.minimum(layer_cache.lengths[indexes], limits)
+
+    def trim_memory(self, max_free_block_count: int) -> None:
+        """Return the pages of free blocks to the system if there are more than the given count."""
+        if len(self._resident_free_blocks) <= max_free_block_count or sys.platform == "win32":
+            return
+        self._resident_free_blocks.clear()
+        blocks = np.sort(self._free_blocks)
+        for run in np.split(blocks, (np.diff(blocks) > 1).nonzero()[0] + 1):
+            start = -(-int(run[0]) * self._block_bytes // mmap.PAGESIZE) * mmap.PAGESIZE
+            end = (int(run[-1]) + 1) * self._block_bytes // mmap.PAGESIZE * mmap.PAGESIZE
+            if start < end:
+                for layer_cache in self.layers.values():
+                    layer_cache.memory.madvise(mmap.MADV_DONTNEED, start, end - start)
+
+    def _allocate_block(self) -> int:
+        if self._free_blocks:
+            block = heapq.heappop(self._free_blocks)
+            self._resident_free_blocks.discard(block)
+            return block
+        if self._next_block == self._max_block_count:
+            raise MemoryError(f"the cache is full at {self._max_block_count} blocks per layer")
+        self._next_block += 1
+        return self._next_block - 1

@@ -1,0 +1,68 @@
+"""The computation of one microbatch on one stage."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from layerpool.models.interface import BatchLayout, ByteArray, IndexArray, Layer
+from layerpool.protocol.messages import Microbatch
+from layerpool.worker.cache import LayerCache
+
+
+@dataclass(eq=False)
+class Job:
+    """Holds references to all that it needs, so the compute thread shares no mutable tables."""
+
+    microbatch: Microbatch
+    layers: list[tuple[Layer, LayerCache]]
+    sequence_indexes: IndexArray
+    layout: BatchLayout
+    activations: ByteArray  # the input; after `run_job`, the output
+    present_lengths: list[IndexArray | None]  # by layer; None if no position is recomputed
+    is_last_stage: bool
+    is_cancelled: bool = False
+    token_ids: list[int] = field(default_factory=list)
+    layer_durations_s: list[float] = field(default_factory=list)
+
+    @property
+    def end_layer(self) -> int:
+        return self.microbatch.next_layer + len(self.layers)
+
+
+def run_job(job: Job, get_time_s: Callable[[], float]) -> None:
+    layout = job.layout
+    start_s = get_time_s()
+    if job.microbatch.next_layer == 0:
+        job.activations = job.layers[0][0].embed(np.array(job.microbatch.token_ids, np.int64))
+    for offset, (layer, cache) in enumerate(job.layers):
+        if job.is_cancelled:
+            return
+        if (lengths := job.present_lengths[offset]) is None:
+            job.activations = layer.forward(job.activations, layout, cache.entries)
+        else:
+            # A replay is not committed yet, so it must not replace entries that are.
+            slots = layout.token_slots[layout.token_positions < lengths[layout.token_rows]]
+            present_entries = cache.entries[slots]
+            job.activations = layer.forward(job.activations, layout, cache.entries)
+            cache.entries[slots] = present_entries
+        if job.is_last_stage and offset == len(job.layers) - 1:
+            job.token_ids = _sample_tokens(job, layer)
+        end_s = get_time_s()
+        job.layer_durations_s.append(end_s - start_s)
+        start_s = end_s
+
+
+def _sample_tokens(job: Job, layer: Layer) -> list[int]:
+    rows = job.microbatch.rows
+    is_sampled = [row.sampling is not None for row in rows]
+    if not any(is_sampled):
+        return []
+    last_tokens = np.cumsum(job.layout.token_counts)[is_sampled] - 1
+    return layer.sample(
+        job.activations[last_tokens],
+        [row.sampling for row in rows if row.sampling],
+        [row.token_index for row in rows if row.sampling],
+    )

@@ -1,0 +1,75 @@
+"""Outgoing activation connections, and the measurement of the worker's link."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import time
+from collections import deque
+
+from layerpool.models.interface import ByteArray
+from layerpool.protocol.messages import LINK_PROBE_LAYER, Microbatch, WeightChunk, WeightRequest
+from layerpool.settings import Address
+from layerpool.transport.connection import CONNECTION_ERRORS, Connection
+from layerpool.transport.endpoint import Endpoint
+from layerpool.transport.tasks import TaskSet
+from layerpool.worker.node import MAX_QUEUED_MICROBATCH_COUNT
+
+RETRY_DELAY_S = 0.2
+MIN_PROBE_BYTES = 32 * 2**10
+MAX_PROBE_BYTES = 2 * 2**20
+MIN_PROBE_DURATION_S = 0.010
+
+logger = logging.getLogger(__name__)
+
+
+class ActivationLink:
+    """Connects ahead of need. A frame that it loses stalls the pipeline until a revocation."""
+
+    def __init__(self, endpoint: Endpoint, address: Address, tasks: TaskSet) -> None:
+        self.address = address
+        self._connection: Connection | None = None
+        self._pending: deque[tuple[Microbatch, ByteArray]] = deque(
+            maxlen=MAX_QUEUED_MICROBATCH_COUNT
+        )
+        self._task = tasks.start_task(self._maintain_connection(endpoint))
+
+    def send_microbatch(self, microbatch: Microbatch, activations: ByteArray) -> None:
+        if self._connection and not self._connection.is_closed:
+            self._connection.send(microbatch, [activations.reshape(-1).data])
+        else:
+            self._pending.append((microbatch, activations))
+
+    def close(self) -> None:
+        self._task.cancel()
+
+    async def _maintain_connection(self, endpoint: Endpoint) -> None:
+        while True:
+            try:
+                async with endpoint.connect(self.address, "activations", "worker") as connection:
+                    self._connection = connection
+                    for _ in range(len(self._pending)):
+                        self.send_microbatch(*self._pending.popleft())
+                    await connection.receive()
+            except CONNECTION_ERRORS as error:
+                logger.debug("activation connection to %s ended: %r", self.address, error)
+            await asyncio.sleep(RETRY_DELAY_S)
+
+
+async def measure_link_rate(endpoint: Endpoint, address: Address) -> float:
+    """Download ever larger probes until one occupies the link for a few milliseconds."""
+    async with endpoint.connect(address, "weights") as connection:
+
+        async def time_download(size_bytes: int) -> float:
+            start_s = time.perf_counter()
+            connection.send(WeightRequest(LINK_PROBE_LAYER, 0, size_bytes, False))
+            await connection.receive_expected(WeightChunk)
+            return time.perf_counter() - start_s
+
+        round_trip_s = min([await time_download(0) for _ in range(3)])
+        size_bytes = MIN_PROBE_BYTES
+        while True:
+            duration_s = await time_download(size_bytes)
+            if duration_s - round_trip_s >= MIN_PROBE_DURATION_S or size_bytes >= MAX_PROBE_BYTES:
+                return size_bytes / max(duration_s - round_trip_s, duration_s / 2)
+            size_bytes *= 2

@@ -1,0 +1,56 @@
+"""Enforces the worker's memory limit when the leader's assignment does not, or not in time."""
+
+from __future__ import annotations
+
+import logging
+
+from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
+from layerpool.worker.node import WorkerNode
+from layerpool.worker.weight_loader import WeightLoader
+
+STANDBY_EVICTION_DELAY_S = 2.0
+OWNED_EVICTION_DELAY_S = 8.0
+MIN_TRIMMED_BLOCK_COUNT = 64
+
+logger = logging.getLogger(__name__)
+
+
+class MemoryGuard:
+    def __init__(self, node: WorkerNode, loader: WeightLoader, layer_sizes: list[int]) -> None:
+        self.limit_bytes = 0
+        self._node = node
+        self._loader = loader
+        self._layer_sizes = layer_sizes
+        self._within_limit_s = 0.0
+
+    def has_memory_for(self, layer: int) -> bool:
+        return self._layer_sizes[layer] <= self._get_free_bytes()
+
+    def enforce_limit(self, now_s: float) -> bool:
+        """Evict standbys, and later owned layers, while over the limit. Returns whether it did."""
+        node, cache = self._node, self._node.cache
+        is_tight = self._get_free_bytes() < 0.02 * self.limit_bytes
+        slack = 0 if is_tight else cache.used_block_count // 4
+        cache.trim_memory(max(slack, MIN_TRIMMED_BLOCK_COUNT))
+        if self._get_free_bytes() >= 0:
+            self._within_limit_s = now_s
+            return False
+        excess_s = now_s - self._within_limit_s
+        self._loader.downloads.clear()
+        candidates = []
+        if excess_s > STANDBY_EVICTION_DELAY_S:
+            candidates += [key for key in reversed(node.holdings) if key not in node.owned_layers]
+        if excess_s > OWNED_EVICTION_DELAY_S:
+            candidates += sorted(node.owned_layers, reverse=True)
+        for layer in candidates:
+            if layer in node.layers and self._get_free_bytes() < 0:
+                logger.warning("evicting layer %d to stay below %d bytes", layer, self.limit_bytes)
+                node.evict_layer(layer)
+        return bool(candidates)
+
+    def _get_free_bytes(self) -> int:
+        cache = self._node.cache
+        layers = self._node.layers.keys() | self._loader.downloads.keys()
+        weight_bytes = sum(self._layer_sizes[layer] for layer in layers)
+        cache_bytes = len(cache.layers) * cache.resident_bytes_per_layer
+        return self.limit_bytes - RUNTIME_ALLOWANCE_BYTES - weight_bytes - cache_bytes

@@ -1,0 +1,350 @@
+"""A worker's part of the pipeline protocol: fencing, routing and execution order. No I/O."""
+
+from __future__ import annotations
+
+from collections import deque
+from typing import Protocol
+
+import numpy as np
+
+from layerpool.models.interface import ByteArray, Layer, ModelManifest
+from layerpool.protocol import epochs
+from layerpool.protocol.epochs import LEADER_LAYER, Stamp, Verdict
+from layerpool.protocol.measurements import StageSample
+from layerpool.protocol.messages import (
+    Assignment,
+    CacheUpdate,
+    FenceReport,
+    LiveSequences,
+    Message,
+    Microbatch,
+    MicrobatchResult,
+    SequenceLog,
+    Subscribe,
+)
+from layerpool.protocol.plans import Holding, Plan
+from layerpool.worker.cache import PagedCache
+from layerpool.worker.cache_updates import Subscription, apply_segments
+from layerpool.worker.jobs import Job
+from layerpool.worker.sequence_log import SequenceLogReplica
+
+MAX_QUEUED_MICROBATCH_COUNT = 1024
+MAX_SAMPLE_COUNT = 64
+
+LeaderMessage = Assignment | LiveSequences | SequenceLog | Microbatch
+
+
+class NodePort(Protocol):
+    """The effects of a `WorkerNode`. No method may call back into it synchronously."""
+
+    def send_to_leader(self, message: Message) -> None: ...
+
+    def send_microbatch(
+        self, node: str, microbatch: Microbatch, activations: ByteArray
+    ) -> None: ...
+
+    def start_job(self, job: Job) -> None:
+        """Call `run_job` and then `WorkerNode.finish_job`."""
+
+    def publish_entries(self, job: Job) -> None:
+        """Send the cache entries that `job` added to the subscribed standbys."""
+
+    def handle_assignment(self, is_new_revocation: bool) -> None:
+        """Adjust transfers. After a revocation, all cache connections must be opened anew."""
+
+
+class WorkerNode:
+    def __init__(
+        self,
+        pool_id: str,
+        name: str,
+        incarnation: int,
+        manifest: ModelManifest,
+        cache: PagedCache,
+        port: NodePort,
+    ) -> None:
+        self.name = name
+        self.cache = cache
+        self.assignment: Assignment | None = None
+        self.plans: tuple[Plan, ...] = ()
+        self.holdings: dict[int, Holding] = {}
+        self.owned_layers: frozenset[int] = frozenset()
+        self.layers: dict[int, Layer] = {}
+        self.subscriptions: dict[str, Subscription] = {}
+        self.sequence_log = SequenceLogReplica()
+        self.samples: deque[StageSample] = deque(maxlen=MAX_SAMPLE_COUNT)
+        self.job: Job | None = None
+        self.forwarded_microbatch_id = -1
+        self.rejected_frame_count = 0
+        self._pool_id = pool_id
+        self._incarnation = incarnation
+        self._manifest = manifest
+        self._port = port
+        self._queue: dict[int, tuple[Microbatch, ByteArray]] = {}
+        self._deferred_messages: deque[LeaderMessage] = deque()
+        self._live_sequence_ids: set[int] = set()
+        self._next_sequence_id = 0
+
+    @property
+    def stamp(self) -> Stamp:
+        """Requires an assignment."""
+        plan = self.plans[-1]
+        return Stamp(self._pool_id, plan.pipeline_id, plan.epoch, self.name, self._incarnation)
+
+    @property
+    def oldest_microbatch_id(self) -> int | None:
+        running_ids = [self.job.microbatch.microbatch_id] if self.job else []
+        return min([*self._queue, *running_ids], default=None)
+
+    def validate_stamp(self, stamp: Stamp, layers: list[int]) -> Verdict:
+        verdict = epochs.validate_stamp(stamp, self._pool_id, self.plans, layers)
+        self.rejected_frame_count += verdict is Verdict.REJECT
+        return verdict
+
+    def is_sequence_live(self, sequence_id: int) -> bool:
+        return sequence_id >= self._next_sequence_id or sequence_id in self._live_sequence_ids
+
+    # Messages from coordinators.
+
+    def handle_leader_message(self, message: LeaderMessage) -> None:
+        if self.job and self.job.is_cancelled:
+            self._deferred_messages.append(message)
+        elif isinstance(message, Assignment):
+            self._handle_assignment(message)
+        elif isinstance(message, Microbatch):
+            self.handle_microbatch(message, b"")
+        elif self.validate_stamp(message.stamp, [LEADER_LAYER]) is Verdict.ACCEPT:
+            if isinstance(message, LiveSequences):
+                self._release_sequences(message)
+            else:
+                self.sequence_log.apply_update(message)
+
+    def _handle_assignment(self, assignment: Assignment) -> None:
+        plan = assignment.live_plans[-1]
+        previous = self.plans[-1] if self.plans else None
+        if not self._is_newest_assignment(assignment):
+            self.rejected_frame_count += 1
+            return
+        if previous and previous.pipeline_id != plan.pipeline_id:
+            previous = None
+        is_revocation = previous is None or previous.revocation_epoch != plan.revocation_epoch
+        if is_revocation and self.job:
+            # The job still writes to the cache, so truncation must wait for its end.
+            self.job.is_cancelled = True
+            self._deferred_messages.append(assignment)
+            return
+        self.assignment, self.plans = assignment, assignment.live_plans
+        self.owned_layers = epochs.get_owned_layers(self.plans, self.name, self._incarnation)
+        self.holdings = {holding.layer: holding for holding in assignment.holdings}
+        self._align_layers()
+        if is_revocation:
+            self._apply_fence(assignment, previous)
+        self._port.handle_assignment(is_revocation)
+        if assignment.fence:
+            self._port.send_to_leader(FenceReport(self.stamp, self._get_owned_lengths()))
+        self._process_queue()
+
+    def _is_newest_assignment(self, assignment: Assignment) -> bool:
+        stamp, plans = assignment.stamp, assignment.live_plans
+        if epochs.validate_stamp(stamp, self._pool_id, plans, [LEADER_LAYER]) is not Verdict.ACCEPT:
+            return False
+        if self.assignment is None:
+            return True
+        if stamp.pipeline_id != self.assignment.stamp.pipeline_id:
+            return assignment.layout_version > self.assignment.layout_version
+        if stamp.incarnation == self.assignment.stamp.incarnation:
+            current = (self.assignment.stamp.epoch, self.assignment.serial)
+            return (stamp.epoch, assignment.serial) >= current
+        return plans[-1].revocation_epoch > self.assignment.stamp.epoch
+
+    def _apply_fence(self, assignment: Assignment, previous: Plan | None) -> None:
+        fence = assignment.fence
+        if fence and previous and previous.revocation_epoch >= fence.base_epoch:
+            self.cache.truncate_sequences(fence.sequences)
+        else:
+            self.cache.truncate_sequences([])
+        if previous is None:
+            self.sequence_log = SequenceLogReplica()
+        self._live_sequence_ids, self._next_sequence_id = set(), 0
+        self.forwarded_microbatch_id = -1
+        self.subscriptions.clear()
+
+    def _get_owned_lengths(self) -> dict[int, int]:
+        if not self.owned_layers or not self.owned_layers <= self.cache.layers.keys():
+            return {}
+        lengths = np.min([self.cache.layers[layer].lengths for layer in self.owned_layers], axis=0)
+        return {key: int(lengths[index]) for key, index in self.cache.indexes.items()}
+
+    def _release_sequences(self, message: LiveSequences) -> None:
+        self._live_sequence_ids = set(message.sequence_ids)
+        self._next_sequence_id = message.next_sequence_id
+        finished_ids = [key for key in self.cache.indexes if not self.is_sequence_live(key)]
+        indexes = self.cache.release_sequences(finished_ids)
+        for subscription in self.subscriptions.values():
+            subscription.reset_sequences(indexes)
+        self.sequence_log.prune_entries(self.is_sequence_live)
+
+    # Weights.
+
+    def add_layer(self, layer_index: int, layer: Layer) -> None:
+        self.layers[layer_index] = layer
+        self._align_layers()
+        self._process_queue()
+
+    def evict_layer(self, layer_index: int) -> None:
+        """Give up a layer without the leader's consent; it learns of that from the next report."""
+        self.layers.pop(layer_index, None)
+        self._align_layers()
+
+    def _align_layers(self) -> None:
+        self.layers = {key: layer for key, layer in self.layers.items() if key in self.holdings}
+        cached_layers = {key for key in self.layers if self.holdings[key].has_cache}
+        for layer in self.cache.layers.keys() - cached_layers:
+            del self.cache.layers[layer]
+        for layer in cached_layers - self.cache.layers.keys():
+            self.cache.add_layer(layer)
+
+    # Microbatches.
+
+    def handle_microbatch(self, microbatch: Microbatch, payload: bytes) -> None:
+        verdict = self._validate_microbatch(microbatch)
+        if verdict is not Verdict.REJECT and len(self._queue) < MAX_QUEUED_MICROBATCH_COUNT:
+            activations = np.frombuffer(payload, np.uint8)
+            activations = activations.reshape(-1, self._manifest.activation_bytes)
+            self._queue[microbatch.microbatch_id] = (microbatch, activations)
+            self._process_queue()
+
+    def finish_job(self, job: Job) -> None:
+        self.job = None
+        if job.is_cancelled:
+            messages, self._deferred_messages = self._deferred_messages, deque()
+            for message in messages:
+                self.handle_leader_message(message)
+        else:
+            self._forward_output(job)
+            layout, indexes = job.layout, job.sequence_indexes
+            ends = layout.start_positions + layout.token_counts
+            for _, layer_cache in job.layers:
+                layer_cache.lengths[indexes] = np.maximum(layer_cache.lengths[indexes], ends)
+            self.samples.append(
+                StageSample(
+                    job.microbatch.next_layer,
+                    len(layout.token_rows),
+                    layout.attended_token_count,
+                    job.layer_durations_s,
+                )
+            )
+            self._port.publish_entries(job)
+        self._process_queue()
+
+    def _validate_microbatch(self, microbatch: Microbatch) -> Verdict:
+        sender_layer = microbatch.next_layer - (0 if microbatch.is_relayed else 1)
+        return self.validate_stamp(microbatch.stamp, [sender_layer])
+
+    def _process_queue(self) -> None:
+        """Relay microbatches whose next layer has moved, and start the oldest runnable one."""
+        for microbatch_id in sorted(self._queue):
+            microbatch, activations = self._queue[microbatch_id]
+            verdict = self._validate_microbatch(microbatch)
+            if verdict is Verdict.WAIT:
+                continue
+            stage = epochs.find_stage(self.plans, microbatch_id, microbatch.next_layer)
+            if verdict is Verdict.ACCEPT and stage and stage.node != self.name:
+                relayed = Microbatch(
+                    self.stamp,
+                    microbatch_id,
+                    microbatch.next_layer,
+                    microbatch.rows,
+                    microbatch.token_ids,
+                    is_relayed=True,
+                )
+                self._port.send_microbatch(stage.node, relayed, activations)
+            elif verdict is Verdict.ACCEPT and stage:
+                if self.job or not (job := self._create_job(microbatch_id, stage.end_layer)):
+                    continue
+                self.job = job
+                self._port.start_job(job)
+            del self._queue[microbatch_id]
+
+    def _create_job(self, microbatch_id: int, end_layer: int) -> Job | None:
+        """Return None while a layer lacks its weights or a row's contiguous prefix."""
+        microbatch, activations = self._queue[microbatch_id]
+        layer_range = range(microbatch.next_layer, end_layer)
+        if not all(key in self.cache.layers and key in self.owned_layers for key in layer_range):
+            return None
+        rows = microbatch.rows
+        indexes = self.cache.get_indexes(row.sequence_id for row in rows)
+        starts = np.array([row.start_position for row in rows], np.int64)
+        layers = [(self.layers[key], self.cache.layers[key]) for key in layer_range]
+        lengths = np.array([layer_cache.lengths[indexes] for _, layer_cache in layers])
+        if (lengths < starts).any():
+            return None
+        counts = np.array([row.token_count for row in rows], np.int64)
+        has_overlap = (lengths - starts).max(axis=1) > 0
+        return Job(
+            microbatch,
+            layers,
+            indexes,
+            self.cache.create_layout(indexes, starts, counts),
+            activations,
+            [lengths[offset] if flag else None for offset, flag in enumerate(has_overlap)],
+            is_last_stage=end_layer == self._manifest.layer_count,
+        )
+
+    def _forward_output(self, job: Job) -> None:
+        microbatch_id, end_layer = job.microbatch.microbatch_id, job.end_layer
+        self.forwarded_microbatch_id = max(self.forwarded_microbatch_id, microbatch_id)
+        rows = [row for row in job.microbatch.rows if row.exit_layer > end_layer]
+        if not rows:
+            result = MicrobatchResult(self.stamp, microbatch_id, end_layer, job.token_ids)
+            self._port.send_to_leader(result)
+            return
+        activations = job.activations
+        if len(rows) < len(job.microbatch.rows):
+            continues = [row.exit_layer > end_layer for row in job.microbatch.rows]
+            activations = activations[np.repeat(continues, job.layout.token_counts)]
+        microbatch = Microbatch(self.stamp, microbatch_id, end_layer, rows, [])
+        stage = epochs.find_stage(self.plans, microbatch_id, end_layer)
+        if stage and stage.node == self.name:  # the stage grew while the job ran
+            self._queue[microbatch_id] = (microbatch, activations)
+        elif stage:
+            self._port.send_microbatch(stage.node, microbatch, activations)
+
+    # Replication.
+
+    def get_cache_sources(self) -> dict[str, list[int]]:
+        """Return the layers to follow on each other node, in transfer order.
+
+        A standby follows the current owner. A new owner follows the previous ones until their
+        plans are retired, which gives it the tail that they wrote before the cutover.
+        """
+        sources: dict[str, list[int]] = {}
+        for layer in self.holdings:
+            owners = [stage.node for plan in self.plans if (stage := plan.get_stage(layer))]
+            if owners and layer in self.cache.layers:
+                for owner in dict.fromkeys(owners if owners[-1] == self.name else owners[-1:]):
+                    if owner != self.name:
+                        sources.setdefault(owner, []).append(layer)
+        return sources
+
+    def create_subscribe(self, layers: list[int]) -> Subscribe:
+        indexes = list(self.cache.indexes.values())
+        lengths = {layer: self.cache.layers[layer].lengths[indexes].tolist() for layer in layers}
+        return Subscribe(self.stamp, list(self.cache.indexes), lengths)
+
+    def handle_subscribe(self, request: Subscribe) -> Verdict:
+        verdict = self.validate_stamp(request.stamp, [])
+        if verdict is Verdict.ACCEPT:
+            self.subscriptions[request.stamp.node] = Subscription(self.cache, request)
+        return verdict
+
+    def handle_cache_update(self, update: CacheUpdate, payload: bytes) -> Verdict:
+        """After REJECT, the standby must subscribe anew."""
+        layers = [layer for segment in update.segments for layer in segment.layers]
+        verdict = self.validate_stamp(update.stamp, layers)
+        if verdict is Verdict.ACCEPT:
+            if not apply_segments(self.cache, update.segments, payload, self.is_sequence_live):
+                verdict = Verdict.REJECT
+            if self._queue and not self.job:
+                self._process_queue()
+        return verdict

@@ -1,0 +1,220 @@
+"""The connections that carry cache from owners to standbys."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import time
+from dataclasses import dataclass, field
+
+from layerpool.protocol.epochs import Verdict
+from layerpool.protocol.messages import CachePull, CacheUpdate, Subscribe
+from layerpool.protocol.status import Transfer
+from layerpool.transport.connection import CONNECTION_ERRORS, Connection
+from layerpool.transport.endpoint import Endpoint
+from layerpool.transport.frames import ProtocolError
+from layerpool.transport.pacing import MAX_CHUNK_BYTES, MIN_CHUNK_BYTES, ChunkPacer
+from layerpool.transport.tasks import TaskSet, wait_for_event
+from layerpool.worker.cache_updates import Entries
+from layerpool.worker.jobs import Job
+from layerpool.worker.node import WorkerNode
+
+POLL_INTERVAL_S = 0.5
+RETRY_DELAY_S = 0.1
+EPOCH_POLL_INTERVAL_S = 0.005
+EPOCH_TIMEOUT_S = 2.0
+CONGESTED_ROUND_TRIP_S = 0.4
+MAX_UNSENT_LIVE_BYTES = 4 * 2**20
+
+logger = logging.getLogger(__name__)
+
+
+class CachePublisher:
+    """The owner's side: pushes new entries after each job, and answers pulls for older ones."""
+
+    def __init__(self, node: WorkerNode) -> None:
+        self.sent_bytes = 0
+        self._node = node
+        self._connections: dict[str, Connection] = {}
+
+    def close_connections(self) -> None:
+        for connection in self._connections.values():
+            connection.close()
+
+    def publish_entries(self, job: Job) -> None:
+        for name, subscription in self._node.subscriptions.items():
+            connection = self._connections[name]
+            if subscription.is_live and connection.unsent_bytes < MAX_UNSENT_LIVE_BYTES:
+                entries = subscription.collect_live_entries(job)
+                if entries[0]:
+                    self._send_update(connection, entries, None)
+
+    async def serve_standby(self, connection: Connection) -> None:
+        name = connection.peer.name
+        if previous := self._connections.get(name):
+            previous.close()
+        self._node.subscriptions.pop(name, None)
+        self._connections[name] = connection
+        try:
+            while True:
+                message, _ = await connection.receive()
+                if connection.is_closed:
+                    return
+                if isinstance(message, Subscribe):
+                    await self._accept_subscription(connection, message)
+                elif isinstance(message, CachePull) and name in self._node.subscriptions:
+                    subscription = self._node.subscriptions[name]
+                    subscription.is_live = not message.is_congested
+                    max_bytes = min(message.max_bytes, MAX_CHUNK_BYTES)
+                    entries = subscription.collect_backlog_entries(message.layers, max_bytes)
+                    self._send_update(connection, entries, subscription.count_backlogs())
+                else:
+                    raise ProtocolError(f"unexpected {type(message).__name__} from {name!r}")
+        finally:
+            if self._connections.get(name) is connection:
+                del self._connections[name]
+                self._node.subscriptions.pop(name, None)
+
+    async def _accept_subscription(self, connection: Connection, request: Subscribe) -> None:
+        verdict = Verdict.REJECT
+        async with asyncio.timeout(EPOCH_TIMEOUT_S):
+            while not connection.is_closed:
+                if (verdict := self._node.handle_subscribe(request)) is not Verdict.WAIT:
+                    break
+                await asyncio.sleep(EPOCH_POLL_INTERVAL_S)
+        if verdict is not Verdict.ACCEPT:
+            raise ProtocolError(f"subscription of epoch {request.stamp.epoch} is stale")
+
+    def _send_update(
+        self, connection: Connection, entries: Entries, backlogs: dict[int, int] | None
+    ) -> None:
+        payloads = [array.data.cast("B") for array in entries[1]]
+        self.sent_bytes += sum(map(len, payloads))
+        connection.send(CacheUpdate(self._node.stamp, entries[0], backlogs), payloads)
+
+
+@dataclass(eq=False)
+class Source:
+    """A node that this worker follows."""
+
+    name: str
+    layers: list[int]
+    backlogs: dict[int, int] = field(default_factory=dict)
+    synchronized_serial: int = 0  # the assignment as of which nothing was missing
+    needs_subscription: bool = True
+    changed: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class CacheFollower:
+    """The standby's side: one connection per source, and one large backlog pulled at a time."""
+
+    def __init__(self, node: WorkerNode, endpoint: Endpoint, tasks: TaskSet) -> None:
+        self._node = node
+        self._endpoint = endpoint
+        self._tasks = tasks
+        self._sources: dict[str, Source] = {}
+        self._source_tasks: dict[str, asyncio.Task[None]] = {}
+
+    def get_handoff_serial(self, assignment_serial: int) -> int:
+        serials = [s.synchronized_serial for s in self._sources.values() if self._is_handoff(s)]
+        return min(serials, default=assignment_serial)
+
+    def get_transfers(self) -> list[Transfer]:
+        cache = self._node.cache
+        transfers = []
+        for source in self._sources.values():
+            for layer, backlog in source.backlogs.items():
+                if backlog * cache.entry_bytes > 4 * MIN_CHUNK_BYTES and layer in cache.layers:
+                    present = int(cache.layers[layer].lengths.sum()) * cache.entry_bytes
+                    total = present + backlog * cache.entry_bytes
+                    transfers.append(Transfer(layer, "cache", source.name, present, total))
+        return transfers
+
+    def update_sources(self, is_new_revocation: bool = False) -> None:
+        expected = self._node.get_cache_sources()
+        for name in list(self._sources):
+            if is_new_revocation or name not in expected:
+                del self._sources[name]
+                self._source_tasks.pop(name).cancel()
+        for name, layers in expected.items():
+            if name not in self._sources:
+                self._sources[name] = Source(name, layers)
+                task = self._tasks.start_task(self._follow_source(self._sources[name]))
+                self._source_tasks[name] = task
+            source = self._sources[name]
+            source.needs_subscription |= set(layers) != set(source.layers)
+            source.layers = layers
+            source.changed.set()
+
+    def _is_handoff(self, source: Source) -> bool:
+        """Whether this worker has taken over a layer of `source`, so tokens wait for its tail."""
+        stages = map(self._node.plans[-1].get_stage, source.layers)
+        return any(stage and stage.node == self._node.name for stage in stages)
+
+    def _get_next_holding_layer(self) -> int | None:
+        lagging = {key for s in self._sources.values() for key, n in s.backlogs.items() if n}
+        return next((layer for layer in self._node.holdings if layer in lagging), None)
+
+    async def _follow_source(self, source: Source) -> None:
+        while assignment := self._node.assignment:
+            try:
+                if (address := assignment.addresses.get(source.name)) is None:
+                    raise ConnectionError("the leader has no address for it")
+                async with self._endpoint.connect(address, "cache", "worker") as connection:
+                    source.needs_subscription = True
+                    answers: asyncio.Queue[int] = asyncio.Queue()
+                    puller = self._tasks.start_task(self._pull_backlog(source, connection, answers))
+                    try:
+                        await self._receive_updates(source, connection, answers)
+                    finally:
+                        puller.cancel()
+            except CONNECTION_ERRORS as error:
+                logger.debug("cache connection to %r ended: %r", source.name, error)
+            source.backlogs = {}
+            await asyncio.sleep(RETRY_DELAY_S)
+
+    async def _receive_updates(
+        self, source: Source, connection: Connection, answers: asyncio.Queue[int]
+    ) -> None:
+        while True:
+            update, payload = await connection.receive_expected(CacheUpdate)
+            if (verdict := self._node.handle_cache_update(update, payload)) is Verdict.WAIT:
+                async with asyncio.timeout(EPOCH_TIMEOUT_S):
+                    while verdict is Verdict.WAIT:
+                        await asyncio.sleep(EPOCH_POLL_INTERVAL_S)
+                        verdict = self._node.handle_cache_update(update, payload)
+            if verdict is Verdict.REJECT:
+                source.needs_subscription = True
+                source.changed.set()
+            if update.backlogs is not None:
+                source.backlogs = update.backlogs
+                answers.put_nowait(len(payload))
+
+    async def _pull_backlog(
+        self, source: Source, connection: Connection, answers: asyncio.Queue[int]
+    ) -> None:
+        pacer, duration_s = ChunkPacer(), 0.0
+        while assignment := self._node.assignment:
+            source.changed.clear()
+            if source.needs_subscription:
+                source.needs_subscription = False
+                connection.send(self._node.create_subscribe(source.layers))
+            owned_first = sorted(source.layers, key=lambda key: key not in self._node.owned_layers)
+            start_s = time.perf_counter()
+            is_congested = duration_s > CONGESTED_ROUND_TRIP_S and not self._is_handoff(source)
+            connection.send(CachePull(owned_first, pacer.chunk_bytes, is_congested))
+            size_bytes = await answers.get()
+            duration_s = time.perf_counter() - start_s
+            lagging = [layer for layer in source.layers if source.backlogs.get(layer)]
+            has_handoff_backlog = any(layer in self._node.owned_layers for layer in lagging)
+            if not has_handoff_backlog and not source.needs_subscription:
+                source.synchronized_serial = assignment.serial
+            is_urgent = has_handoff_backlog or any(
+                self._node.holdings[layer].is_urgent for layer in lagging
+            )
+            is_throttled = source.name in assignment.degraded_nodes
+            delay_s = pacer.record_chunk(size_bytes, duration_s, is_urgent, is_throttled)
+            if not is_urgent and self._get_next_holding_layer() not in lagging:
+                delay_s = POLL_INTERVAL_S
+            if delay_s:
+                await wait_for_event(source.changed, delay_s)

@@ -1,0 +1,214 @@
+"""Connects a `WorkerNode` to the compute thread, the disk and other workers."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import random
+import time
+from collections import deque
+from collections.abc import Awaitable, Callable
+from itertools import pairwise
+
+import psutil
+
+from layerpool.models.interface import Backend, ByteArray, ModelManifest
+from layerpool.protocol.messages import Message, Microbatch, WeightSources, WorkerReport
+from layerpool.settings import Address, WorkerLimits, WorkerSettings
+from layerpool.transport.connection import CONNECTION_ERRORS, Connection
+from layerpool.transport.endpoint import Endpoint
+from layerpool.transport.tasks import TaskSet
+from layerpool.worker.cache import PagedCache
+from layerpool.worker.executor import Executor
+from layerpool.worker.jobs import Job
+from layerpool.worker.links import ActivationLink, measure_link_rate
+from layerpool.worker.memory import MemoryGuard
+from layerpool.worker.node import WorkerNode
+from layerpool.worker.replication import CacheFollower, CachePublisher
+from layerpool.worker.weight_files import WeightFiles
+from layerpool.worker.weight_loader import WeightLoader
+
+MAINTENANCE_INTERVAL_S = 0.5
+LINK_PROBE_INTERVAL_S = 6.0
+IDLE_LINK_PROBE_INTERVAL_S = 60.0
+BUSY_DURATION_S = 60.0
+# Replication follows the activations onto the link, and stays off the GIL as the next job starts.
+PUBLISH_DELAY_S = 0.001
+
+
+class WorkerRuntime:
+    """Implements `NodePort`."""
+
+    def __init__(
+        self,
+        settings: WorkerSettings,
+        endpoint: Endpoint,
+        manifest: ModelManifest,
+        backend: Backend,
+        tasks: TaskSet,
+        send_to_leader: Callable[[Message], None],
+        locate_weights: Callable[[int], Awaitable[WeightSources | None]],
+    ) -> None:
+        cache = PagedCache(
+            manifest.cache_bytes_per_token,
+            manifest.max_context_tokens,
+            psutil.virtual_memory().total // 2,
+        )
+        self.node = WorkerNode(
+            endpoint.pool_id, endpoint.name, endpoint.incarnation, manifest, cache, self
+        )
+        self.executor = Executor(backend, manifest, self._finish_job, tasks.report_error)
+        self.publisher = CachePublisher(self.node)
+        self._follower = CacheFollower(self.node, endpoint, tasks)
+        self._files = WeightFiles(settings.data_directory / "layers", manifest)
+        self.loader = WeightLoader(
+            self.node,
+            backend,
+            manifest,
+            self._files,
+            endpoint,
+            locate_weights,
+            lambda layer: self._memory.has_memory_for(layer),
+            self._follower.update_sources,
+        )
+        layer_sizes = [file.size_bytes for file in manifest.layers]
+        self._memory: MemoryGuard = MemoryGuard(self.node, self.loader, layer_sizes)
+        self._endpoint = endpoint
+        self._backend = backend
+        self._tasks = tasks
+        self._send_to_leader = send_to_leader
+        self._is_paused = False
+        self._links: dict[str, ActivationLink] = {}
+        self._link_rates: deque[float] = deque(maxlen=3)
+        self._job_start_s = -BUSY_DURATION_S
+        self._busy_s = 0.0
+        self._activation_bytes = 0
+        self._resident_bytes = 0
+        self._peak_resident_bytes = 0
+        self.executor.start_probe()
+        tasks.start_task(self.loader.load_layers_forever())
+        tasks.start_task(self._maintain_memory())
+        tasks.start_task(self._measure_link())
+
+    @property
+    def is_busy(self) -> bool:
+        return time.monotonic() - self._job_start_s < BUSY_DURATION_S
+
+    def set_limits(self, limits: WorkerLimits) -> None:
+        self._memory.limit_bytes = limits.memory_bytes
+        self.loader.disk_limit_bytes = limits.disk_bytes
+        self.executor.cpu_fraction = limits.cpu_fraction
+        self._is_paused = limits.is_paused
+
+    def create_report(self, is_for_leader: bool) -> WorkerReport:
+        node, assignment = self.node, self.node.assignment
+        samples = list(node.samples) if is_for_leader else []
+        if is_for_leader:
+            node.samples.clear()
+        serial = assignment.serial if assignment else 0
+        return WorkerReport(
+            stamp=node.stamp if assignment else None,
+            leader_incarnation=assignment.stamp.incarnation if assignment else 0,
+            layout_version=assignment.layout_version if assignment else 0,
+            revocation_epoch=node.plans[-1].revocation_epoch if assignment else 0,
+            memory_limit_bytes=self._memory.limit_bytes,
+            memory_used_bytes=self._resident_bytes,
+            is_paused=self._is_paused,
+            # Another node's slow link or a busy moment lowers one sample, but not the best.
+            link_bytes_per_s=max(self._link_rates, default=0.0),
+            probe=self.executor.probe_result,
+            loaded_layers=frozenset(node.layers),
+            disk_layers=self._files.layers,
+            owned_layers=node.owned_layers.intersection(node.layers),
+            cached_token_counts={k: int(c.lengths.sum()) for k, c in node.cache.layers.items()},
+            transfers=self.loader.get_transfers() + self._follower.get_transfers(),
+            statistics={
+                **self._backend.get_statistics(),
+                "busy_s": self._busy_s,
+                "process_cpu_s": time.process_time(),
+                "peak_memory_bytes": self._peak_resident_bytes,
+                "activation_bytes_sent": self._activation_bytes,
+                "cache_bytes_sent": self.publisher.sent_bytes,
+                "weight_bytes_received": self.loader.received_bytes,
+                "rejected_frame_count": node.rejected_frame_count,
+            },
+            log_version=node.sequence_log.version,
+            samples=samples,
+            assignment_serial=serial,
+            handoff_serial=self._follower.get_handoff_serial(serial),
+            oldest_microbatch_id=node.oldest_microbatch_id,
+            forwarded_microbatch_id=node.forwarded_microbatch_id,
+            compute_duration_s=time.monotonic() - self._job_start_s if node.job else 0.0,
+        )
+
+    async def receive_activations(self, connection: Connection) -> None:
+        while True:
+            self.node.handle_microbatch(*await connection.receive_expected(Microbatch))
+
+    def send_to_leader(self, message: Message) -> None:
+        self._send_to_leader(message)
+
+    def send_microbatch(self, node: str, microbatch: Microbatch, activations: ByteArray) -> None:
+        if node in self._get_addresses():
+            self._activation_bytes += activations.size
+            self._get_link(node).send_microbatch(microbatch, activations)
+
+    def start_job(self, job: Job) -> None:
+        self._job_start_s = time.monotonic()
+        self.executor.start_job(job)
+
+    def publish_entries(self, job: Job) -> None:
+        if self.node.subscriptions:
+            loop = asyncio.get_running_loop()
+            loop.call_later(PUBLISH_DELAY_S, self.publisher.publish_entries, job)
+
+    def handle_assignment(self, is_new_revocation: bool) -> None:
+        if is_new_revocation:
+            self.publisher.close_connections()
+        self.loader.update_layers()
+        self._follower.update_sources(is_new_revocation)
+        addresses = self._get_addresses()
+        stages = self.node.plans[-1].stages
+        successors = [b.node for a, b in pairwise(stages) if a.node == self.node.name]
+        for name, link in list(self._links.items()):
+            is_unused = len(self.node.plans) == 1 and name not in successors
+            if is_unused or addresses.get(name) != link.address:
+                self._links.pop(name).close()
+        for name in addresses.keys() & successors:
+            self._get_link(name)
+        self._send_to_leader(self.create_report(is_for_leader=True))
+
+    def _get_addresses(self) -> dict[str, Address]:
+        return self.node.assignment.addresses if self.node.assignment else {}
+
+    def _get_link(self, node: str) -> ActivationLink:
+        if node not in self._links:
+            address = self._get_addresses()[node]
+            self._links[node] = ActivationLink(self._endpoint, address, self._tasks)
+        return self._links[node]
+
+    def _finish_job(self, job: Job) -> None:
+        self._busy_s += sum(job.layer_durations_s)
+        self.node.finish_job(job)
+
+    async def _maintain_memory(self) -> None:
+        process = psutil.Process()
+        while True:
+            if self._memory.enforce_limit(time.monotonic()):
+                self.loader.update_layers()
+                self._follower.update_sources()
+            self._resident_bytes = process.memory_info().rss
+            self._peak_resident_bytes = max(self._peak_resident_bytes, self._resident_bytes)
+            await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+
+    async def _measure_link(self) -> None:
+        last_probe_s = -IDLE_LINK_PROBE_INTERVAL_S
+        while True:
+            await asyncio.sleep(LINK_PROBE_INTERVAL_S * random.uniform(0.5, 1.5))
+            peers = [a for name, a in self._get_addresses().items() if name != self.node.name]
+            is_due = time.monotonic() - last_probe_s > IDLE_LINK_PROBE_INTERVAL_S
+            if peers and (is_due or self.is_busy or len(self._link_rates) < 3):
+                last_probe_s = time.monotonic()
+                with contextlib.suppress(*CONNECTION_ERRORS):
+                    rate = await measure_link_rate(self._endpoint, random.choice(peers))
+                    self._link_rates.append(rate)

@@ -1,0 +1,40 @@
+"""The leader's progress, kept on holders of layer 0 for the next leader."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+
+import msgspec
+
+from layerpool.protocol.epochs import Stamp
+from layerpool.protocol.messages import LogEntry, SequenceLog
+
+
+class SequenceLogReplica:
+    def __init__(self) -> None:
+        self.version = (0, 0)
+        self._base_epoch = 0
+        self._entries: dict[int, LogEntry] = {}
+
+    def apply_update(self, update: SequenceLog) -> None:
+        """Entries that a new base epoch does not repeat describe caches that no longer exist."""
+        previous_entries = self._entries
+        if update.base_epoch != self._base_epoch:
+            self._entries = {}
+        self.version = (update.stamp.epoch, update.serial)
+        self._base_epoch = update.base_epoch
+        for entry in update.entries:
+            sequence_id = entry.cache.sequence_id
+            previous = previous_entries.get(sequence_id)
+            token_ids = previous.token_ids if previous else []
+            if entry.first_token_index <= len(token_ids):
+                token_ids[entry.first_token_index :] = entry.token_ids
+                self._entries[sequence_id] = msgspec.structs.replace(
+                    entry, first_token_index=0, token_ids=token_ids
+                )
+
+    def prune_entries(self, is_live: Callable[[int], bool]) -> None:
+        self._entries = {key: entry for key, entry in self._entries.items() if is_live(key)}
+
+    def export_log(self, stamp: Stamp) -> SequenceLog:
+        return SequenceLog(stamp, self._base_epoch, self.version[1], list(self._entries.values()))

@@ -1,0 +1,246 @@
+"""The worker process: its listener and its control connections to the coordinators."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import random
+
+import msgspec
+
+from layerpool.errors import LayerpoolError
+from layerpool.models.interface import Backend, ByteArray, Model, ModelManifest
+from layerpool.models.registry import create_backend
+from layerpool.protocol.messages import (
+    CoordinatorList,
+    LocateWeights,
+    LogRequest,
+    Message,
+    OriginReport,
+    ProbeRequest,
+    Registration,
+    WeightSources,
+    Welcome,
+)
+from layerpool.security.interface import Credentials
+from layerpool.settings import Address, WorkerLimits, WorkerSettings
+from layerpool.transport.connection import CONNECTION_ERRORS, Connection, RefusedError
+from layerpool.transport.endpoint import Endpoint
+from layerpool.transport.frames import ProtocolError
+from layerpool.transport.tasks import TaskSet
+from layerpool.worker.node import LeaderMessage
+from layerpool.worker.runtime import WorkerRuntime
+from layerpool.worker.weight_server import WeightServer
+
+HEARTBEAT_INTERVAL_S = 0.1
+HEARTBEATS_PER_FOLLOWER_REPORT = 5
+RECONNECT_DELAY_S = 0.4
+REFUSED_RECONNECT_DELAY_S = 2.0
+LOCATE_TIMEOUT_S = 2.0
+ADDRESS_FILE_NAME = "coordinators.v1.json"
+
+logger = logging.getLogger(__name__)
+
+
+class Worker:
+    """Stays connected to every coordinator, so that a new leader needs no connection set-up."""
+
+    def __init__(
+        self, settings: WorkerSettings, credentials: Credentials, limits: WorkerLimits
+    ) -> None:
+        self._settings = settings
+        self._limits = limits
+        self._endpoint = Endpoint(settings.name, credentials)
+        self._tasks = TaskSet()
+        self._origin_model: Model | None = None
+        if settings.origin_directory:
+            from layerpool.models.directory import open_model  # imports the tokenizer library
+
+            self._origin_model = open_model(settings.origin_directory, derive_weights=True)
+        self._weight_server = WeightServer(self._get_weights, self._origin_model)
+        self._runtime: WorkerRuntime | None = None
+        self._runtime_lock = asyncio.Lock()
+        self._model_digest = ""
+        self._known_answer = ""
+        self._port = 0
+        self._addresses = dict.fromkeys(settings.coordinator_addresses)
+        self._connections: dict[int, Connection] = {}  # by the coordinator's incarnation
+        self._registered_incarnations: set[int] = set()
+        self._weight_sources: asyncio.Queue[WeightSources] = asyncio.Queue()
+
+    @property
+    def owns_layers(self) -> bool:
+        node = self._runtime.node if self._runtime else None
+        return bool(node and node.owned_layers.intersection(node.layers))
+
+    @property
+    def is_busy(self) -> bool:
+        return bool(self._runtime and self._runtime.is_busy)
+
+    def set_limits(self, limits: WorkerLimits) -> None:
+        self._limits = limits
+        if self._runtime:
+            self._runtime.set_limits(limits)
+
+    def add_coordinator_address(self, address: Address) -> None:
+        if address not in self._addresses:
+            self._addresses[address] = None
+            if self._port:
+                self._tasks.start_task(self._maintain_connection(address))
+
+    async def run(self) -> None:
+        handlers = {
+            "activations": self._serve_activations,
+            "cache": self._serve_cache,
+            "weights": self._weight_server.serve_weights,
+        }
+        self._load_addresses()
+        async with self._endpoint.listen(self._settings.listen_address, handlers) as self._port:
+            for address in self._addresses:
+                self._tasks.start_task(self._maintain_connection(address))
+            self._tasks.start_task(self._send_reports())
+            try:
+                await self._tasks.supervise_tasks()
+            finally:
+                if self._runtime:
+                    self._runtime.executor.stop_thread()
+
+    def _get_runtime(self) -> WorkerRuntime:
+        if self._runtime is None:
+            raise ProtocolError(f"{self._settings.name!r} runs no model")
+        return self._runtime
+
+    def _get_weights(self, layer: int) -> ByteArray | None:
+        return self._runtime.loader.weights.get(layer) if self._runtime else None
+
+    async def _serve_activations(self, connection: Connection) -> None:
+        await self._get_runtime().receive_activations(connection)
+
+    async def _serve_cache(self, connection: Connection) -> None:
+        await self._get_runtime().publisher.serve_standby(connection)
+
+    def _load_addresses(self) -> None:
+        """The file only adds to the configured addresses, so a damaged one is ignored."""
+        try:
+            text = (self._settings.data_directory / ADDRESS_FILE_NAME).read_bytes()
+            for address in msgspec.json.decode(text, type=list[Address]):
+                self.add_coordinator_address(address)
+        except (OSError, msgspec.DecodeError) as error:
+            logger.debug("no saved coordinator addresses: %s", error)
+
+    def _save_addresses(self, addresses: list[Address]) -> None:
+        for address in addresses:
+            self.add_coordinator_address(address)
+        try:
+            path = self._settings.data_directory / ADDRESS_FILE_NAME
+            path.write_bytes(msgspec.json.encode(addresses))
+        except OSError as error:
+            logger.warning("cannot save the coordinator addresses: %s", error)
+
+    async def _maintain_connection(self, address: Address) -> None:
+        last_error = ""
+        while True:
+            delay_s = RECONNECT_DELAY_S
+            try:
+                async with self._endpoint.connect(address, "control", "coordinator") as connection:
+                    if connection.peer_incarnation in self._connections:  # a second address
+                        delay_s = REFUSED_RECONNECT_DELAY_S
+                    else:
+                        await self._serve_coordinator(connection)
+            except CONNECTION_ERRORS as error:
+                if isinstance(error, RefusedError):
+                    delay_s = REFUSED_RECONNECT_DELAY_S
+                if repr(error) != last_error:
+                    logger.warning("no connection to the coordinator at %s: %r", address, error)
+                last_error = repr(error)
+            await asyncio.sleep(delay_s * random.uniform(0.5, 1.5))
+
+    async def _serve_coordinator(self, connection: Connection) -> None:
+        self._connections[connection.peer_incarnation] = connection
+        try:
+            welcome, _ = await connection.receive_expected(Welcome)
+            async with self._runtime_lock:
+                if not self._model_digest:
+                    await self._start_model(welcome.manifest)
+            host = self._settings.advertised_host or connection.local_host
+            address, is_origin = Address(host, self._port), self._origin_model is not None
+            connection.send(
+                Registration(address, is_origin, self._model_digest, self._known_answer)
+            )
+            self._registered_incarnations.add(connection.peer_incarnation)
+            logger.info("connected to coordinator %r as %s", connection.peer.name, address)
+            while True:
+                self._handle_message(connection, (await connection.receive())[0])
+        finally:
+            del self._connections[connection.peer_incarnation]
+            self._registered_incarnations.discard(connection.peer_incarnation)
+
+    async def _start_model(self, manifest: ModelManifest) -> None:
+        if self._origin_model:
+            self._model_digest = self._origin_model.manifest.digest
+            return
+        backend: Backend = create_backend(manifest, self._settings.thread_count)
+        self._known_answer = await asyncio.to_thread(backend.compute_known_answer)
+        if self._known_answer != manifest.known_answer:
+            raise LayerpoolError(
+                f"this machine fails the known-answer test of {manifest.name!r}: "
+                f"expected {manifest.known_answer}, computed {self._known_answer}"
+            )
+        self._runtime = WorkerRuntime(
+            self._settings,
+            self._endpoint,
+            manifest,
+            backend,
+            self._tasks,
+            self._send_to_leader,
+            self._locate_weights,
+        )
+        self._runtime.set_limits(self._limits)
+        self._model_digest = manifest.digest
+
+    def _handle_message(self, connection: Connection, message: Message) -> None:
+        if isinstance(message, LeaderMessage):
+            self._get_runtime().node.handle_leader_message(message)
+        elif isinstance(message, CoordinatorList):
+            self._save_addresses(message.addresses)
+        elif isinstance(message, WeightSources):
+            self._weight_sources.put_nowait(message)
+        elif isinstance(message, ProbeRequest):
+            self._get_runtime().executor.start_probe()
+        elif isinstance(message, LogRequest):
+            if (node := self._get_runtime().node).plans:
+                connection.send(node.sequence_log.export_log(node.stamp))
+        else:
+            raise ProtocolError(f"unexpected {type(message).__name__} from a coordinator")
+
+    def _get_leader_incarnation(self) -> int:
+        assignment = self._runtime.node.assignment if self._runtime else None
+        return assignment.stamp.incarnation if assignment else 0
+
+    def _send_to_leader(self, message: Message) -> None:
+        if (incarnation := self._get_leader_incarnation()) in self._registered_incarnations:
+            self._connections[incarnation].send(message)
+
+    async def _locate_weights(self, layer: int) -> WeightSources | None:
+        self._send_to_leader(LocateWeights(layer))
+        try:
+            async with asyncio.timeout(LOCATE_TIMEOUT_S):
+                while (sources := await self._weight_sources.get()).layer != layer:
+                    pass
+                return sources
+        except TimeoutError:
+            return None
+
+    async def _send_reports(self) -> None:
+        heartbeat_count = 0
+        while True:
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            heartbeat_count += 1
+            report: Message = OriginReport(self._weight_server.sent_bytes)
+            if self._runtime:
+                self._send_to_leader(self._runtime.create_report(is_for_leader=True))
+            if heartbeat_count % HEARTBEATS_PER_FOLLOWER_REPORT == 0:
+                if self._runtime:
+                    report = self._runtime.create_report(is_for_leader=False)
+                for incarnation in self._registered_incarnations - {self._get_leader_incarnation()}:
+                    self._connections[incarnation].send(report)
