@@ -1,6 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
-PIP_INSTALL := $(BIN)/python -m pip install --quiet --constraint constraints.txt
+PIP_INSTALL := $(BIN)/python -m pip install --quiet --no-compile --constraint constraints.txt
 BUILD_INPUTS := pyproject.toml constraints.txt $(wildcard setup.py) $(shell find src -name '*.c' -o -name '*.h')
 
 # An end-to-end test starts about six processes, so each pytest worker gets four cores.

@@ -3,9 +3,10 @@
 import asyncio
 import itertools
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
-from layerpool.client import AsyncClient
+from layerpool.client import AsyncClient, RefusedError
 from layerpool.models.reference import verify_streams
 
 MAX_TOKENS = 200
@@ -14,12 +15,12 @@ MAX_TOKENS = 200
 class BackgroundLoad:
     """Keeps `stream_count` streams running. On exit it finishes them and verifies every token.
 
-    A refused, failed or lost request raises its error on exit.
+    A failed or lost request raises its error. So does a refused one, unless `retry_refusals`.
     """
 
-    def __init__(self, urls, api_key, model_path, stream_count=3):
+    def __init__(self, urls, api_key, model_path, stream_count=3, retry_refusals=False):
         self.token_count = 0
-        self.resume_count = 0
+        self._retry_refusals = retry_refusals
         self._client_arguments = (urls, api_key)
         self._model_path = model_path
         self._stream_count = stream_count
@@ -43,13 +44,20 @@ class BackgroundLoad:
 
     def wait_for_tokens(self):
         expected_count = self.token_count + 10 * self._stream_count
-        for _ in range(12000):
-            if self.token_count >= expected_count:
-                return
+        self._wait_until(lambda: self.token_count >= expected_count)
+
+    def wait_for_new_request(self):
+        """Wait until a request that was sent after this call has completed."""
+        first_seed = next(self._seeds)
+        self._wait_until(lambda: any(stream["seed"] > first_seed for stream in self._streams))
+
+    def _wait_until(self, condition):
+        deadline_s = time.monotonic() + 120
+        while not condition():
             if self._future.done():
                 self._future.result()
-            self._stopping.wait(0.01)
-        raise TimeoutError("the streams made no progress in 120 s")
+            assert time.monotonic() < deadline_s, "the streams made no progress in 120 s"
+            time.sleep(0.01)
 
     async def _run_streams(self):
         async with AsyncClient(*self._client_arguments, resume_timeout_s=60) as client:
@@ -57,25 +65,30 @@ class BackgroundLoad:
 
     async def _run_requests(self, client):
         while not self._stopping.is_set():
-            seed = next(self._seeds)
-            request = {
-                "prompt": [10 + seed % 100, 20, 30],
-                "seed": seed,
-                "max_tokens": MAX_TOKENS,
-                "temperature": 1.0,
-                "ignore_eos": True,
-            }
-            token_ids = []
-            stream = client.stream_completion(request | {"return_token_ids": True})
-            async for chunk in stream:
-                (choice,) = chunk["choices"]
-                if choice.get("token_ids"):
-                    assert choice["token_index"] == len(token_ids)
-                    token_ids += choice["token_ids"]
-                    self.token_count += 1
-            assert len(token_ids) == MAX_TOKENS
-            self.resume_count += stream.resume_count
-            self._streams.append(request | {"token_ids": token_ids})
+            try:
+                await self._run_request(client, next(self._seeds))
+            except RefusedError as error:
+                if not (self._retry_refusals and error.status >= 500):
+                    raise
+                await asyncio.sleep(0.2)
+
+    async def _run_request(self, client, seed):
+        request = {
+            "prompt": [10 + seed % 100, 20, 30],
+            "seed": seed,
+            "max_tokens": MAX_TOKENS,
+            "temperature": 1.0,
+            "ignore_eos": True,
+        }
+        token_ids = []
+        async for chunk in client.stream_completion(request | {"return_token_ids": True}):
+            (choice,) = chunk["choices"]
+            if choice.get("token_ids"):
+                assert choice["token_index"] == len(token_ids)
+                token_ids += choice["token_ids"]
+                self.token_count += 1
+        assert len(token_ids) == MAX_TOKENS
+        self._streams.append(request | {"token_ids": token_ids})
 
 
 def get_node(status, name):

@@ -115,16 +115,11 @@ def test_invalid_coordinator_address_is_refused(text):
         parse_coordinator_address(text)
 
 
-def test_addresses_outlive_the_token_and_are_dropped_for_another_pool(tmp_path):
-    def load_addresses(token, *coordinators):
-        config = WorkerConfig(data_directory=str(tmp_path), coordinators=coordinators)
-        addresses = CoordinatorAddresses(config, token)
-        addresses.save_addresses()
-        return [address.host for address in addresses]
-
-    def create_token(fingerprint, host):
-        return JoinToken("worker", fingerprint, "id", b"secret", (Address(host, 7400),))
-
-    assert load_addresses(create_token(b"a" * 32, "first"), "second") == ["second", "first"]
-    assert load_addresses(None) == ["second", "first"]
-    assert load_addresses(create_token(b"b" * 32, "third")) == ["third"]
+def test_addresses_outlive_the_token_and_follow_the_saved_members(tmp_path):
+    path = tmp_path / "addresses.json"
+    token = JoinToken("worker", b"fingerprint", "id", b"secret", (Address("first", 7400),))
+    CoordinatorAddresses(WorkerConfig(coordinators=("second",)), token, path).save_addresses()
+    addresses = CoordinatorAddresses(WorkerConfig(), None, path)
+    assert [address.host for address in addresses] == ["second", "first"]
+    path.write_text('[["third", 7400]]')
+    assert list(addresses) == [Address("third", 7400)]

@@ -18,7 +18,7 @@ from layerpool.desktop.supervisor import (
 from layerpool.security.enrollment import NodeCredentials, load_or_enroll
 from layerpool.security.tokens import parse_join_token
 from layerpool.settings import Address, WorkerSettings
-from layerpool.worker.service import Worker
+from layerpool.worker.service import ADDRESS_FILE_NAME, Worker
 
 logger = logging.getLogger(__name__)
 
@@ -34,8 +34,8 @@ async def _discover_coordinators(
 async def _join_pool(config: WorkerConfig) -> tuple[NodeCredentials, CoordinatorAddresses]:
     token_text = read_join_token(config)
     token = None if token_text is None else parse_join_token(token_text)
-    addresses = CoordinatorAddresses(config, token)
     data_directory = Path(config.data_directory)
+    addresses = CoordinatorAddresses(config, token, data_directory / ADDRESS_FILE_NAME)
     async with asyncio.TaskGroup() as task_group:
         if token is not None:
             discovery = task_group.create_task(

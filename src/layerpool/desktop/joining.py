@@ -3,9 +3,6 @@
 import logging
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Literal
-
-import msgspec
 
 from layerpool.configuration import ConfigurationError
 from layerpool.desktop.config import WorkerConfig
@@ -16,7 +13,6 @@ from layerpool.security.credentials import CREDENTIALS_FILE_NAME
 from layerpool.security.tokens import JoinToken
 from layerpool.settings import Address
 
-FILE_NAME = "join-addresses.json"
 MAX_DISCOVERED_ADDRESS_COUNT = 16
 
 logger = logging.getLogger(__name__)
@@ -35,40 +31,34 @@ def read_join_token(config: WorkerConfig) -> str | None:
         raise ConfigurationError(f"cannot read join_file {config.join_file}: {error}") from error
 
 
-class _SavedAddresses(msgspec.Struct):
-    pool_id: str = ""
-    addresses: list[Address] = []
-    format_version: Literal[1] = 1
-
-
 class CoordinatorAddresses:
-    """Addresses from the options, the token, earlier runs and discovery, in that order."""
+    """Addresses from the options, the token, the file at `path` and discovery, in that order.
 
-    def __init__(self, config: WorkerConfig, token: JoinToken | None) -> None:
-        self._path = Path(config.data_directory, FILE_NAME)
+    A running worker replaces the file with the pool's current members, so each iteration reads it.
+    """
+
+    def __init__(self, config: WorkerConfig, token: JoinToken | None, path: Path) -> None:
+        self._path = path
+        self._configured = [parse_coordinator_address(text) for text in config.coordinators]
+        self._configured += token.addresses if token else ()
         self._discovered: list[Address] = []
-        addresses = [parse_coordinator_address(text) for text in config.coordinators]
-        try:
-            self._saved = read_state(self._path, _SavedAddresses)
-        except LayerpoolError as error:
-            logger.warning("ignoring the saved coordinator addresses: %s", error)
-            self._saved = _SavedAddresses()
-        if token is not None:
-            if token.pool_id != self._saved.pool_id:
-                self._saved = _SavedAddresses(token.pool_id)
-            addresses += token.addresses
-        self._saved.addresses = list(dict.fromkeys(addresses + self._saved.addresses))
 
     def __iter__(self) -> Iterator[Address]:
-        return iter(dict.fromkeys(self._saved.addresses + self._discovered))
+        try:
+            saved = read_state(self._path, list[Address])
+        except LayerpoolError as error:
+            logger.warning("ignoring the saved coordinator addresses: %s", error)
+            saved = []
+        return iter(dict.fromkeys(self._configured + saved + self._discovered))
 
     def add_discovered_address(self, address: Address) -> None:
-        """Announcements are unauthenticated, so they are bounded in number and never saved."""
+        """Announcements are unauthenticated, so only the most recent ones are kept."""
         others = [other for other in self._discovered if other != address]
         self._discovered = [address, *others][:MAX_DISCOVERED_ADDRESS_COUNT]
 
     def save_addresses(self) -> None:
+        """Let the worker start without its token, even if it has never connected."""
         try:
-            write_state(self._path, self._saved)
+            write_state(self._path, list(self))
         except LayerpoolError as error:
             logger.warning("the coordinator addresses are not saved: %s", error)

@@ -1,6 +1,7 @@
 """Small JSON files in a worker's data directory."""
 
 import os
+import sys
 import tempfile
 from pathlib import Path
 from typing import TypeVar
@@ -22,7 +23,7 @@ def read_state(path: Path, struct_type: type[T]) -> T:
         raise LayerpoolError(f"cannot read {path}: {error}") from error
 
 
-def write_state(path: Path, state: msgspec.Struct) -> None:
+def write_state(path: Path, state: object) -> None:
     """Replace `path` atomically and durably with a private file."""
     try:
         path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -30,7 +31,7 @@ def write_state(path: Path, state: msgspec.Struct) -> None:
             file.write(msgspec.json.encode(state))
             file.flush()
             os.fsync(file.fileno())
-        if hasattr(os, "geteuid") and os.geteuid() == 0:
+        if sys.platform != "win32" and os.geteuid() == 0:
             # After `sudo layerpool pause`, an unprivileged worker must be able to read the file.
             directory_status = path.parent.stat()
             os.chown(file.name, directory_status.st_uid, directory_status.st_gid)
