@@ -103,9 +103,9 @@ class EpochManager:
                 member = healthy.get(stage.node)
                 if member is None or member.incarnation != plan.incarnations[stage.node]:
                     return f"{stage.node} is unreachable"
-                if plan is self.last_plan and self._has_acknowledged(member):
-                    if not member.report.cached_token_counts.keys() >= set(stage.layers):
-                        return f"{stage.node} lost a layer"
+                has_layers = member.report.cached_token_counts.keys() >= set(stage.layers)
+                if plan is self.last_plan and self._has_acknowledged(member) and not has_layers:
+                    return f"{stage.node} lost a layer"
         return None
 
     def settle_plans(self, scheduler: Scheduler, healthy: dict[str, Member], serial: int) -> None:

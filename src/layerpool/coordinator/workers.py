@@ -114,16 +114,16 @@ class WorkerRegistry:
         name, manifest = connection.peer.name, self._manifest
         if registration.model_digest != manifest.digest:
             raise RefusedError(
-                f"{name!r} has model {registration.model_digest}, but the pool runs {manifest.digest}"
+                f"{name!r} has model {registration.model_digest}; the pool has {manifest.digest}"
             )
         if not registration.is_origin and registration.known_answer != manifest.known_answer:
             raise RefusedError(f"{name!r} fails the known-answer test of {manifest.name!r}")
         previous = self.sessions.get(name)
-        if previous and previous.is_responsive:
-            if previous.connection.peer_incarnation != connection.peer_incarnation:
-                raise RefusedError(
-                    f"the name {name!r} is in use by the worker at {previous.registration.address}"
-                )
+        is_same = previous and previous.connection.peer_incarnation == connection.peer_incarnation
+        if previous and previous.is_responsive and not is_same:
+            raise RefusedError(
+                f"the name {name!r} is in use by the worker at {previous.registration.address}"
+            )
 
     def _remove_session(self, session: WorkerSession) -> None:
         session.connection.close()
