@@ -1,9 +1,4 @@
-"""A streaming client that continues through another coordinator when a connection fails.
-
-async with AsyncClient(["http://a:8000", "http://b:8000"], api_key) as client:
-    async for chunk in client.stream_completion({"prompt": "Hello", "max_tokens": 20}):
-        print(chunk["choices"][0]["text"], end="")
-"""
+"""A streaming client that continues through another coordinator when a connection fails."""
 
 from __future__ import annotations
 
@@ -21,6 +16,7 @@ from layerpool.errors import LayerpoolError
 SILENCE_TIMEOUT_S = 2.5  # a gateway sends a keep-alive comment after 1 s of silence
 RESUME_TIMEOUT_S = 600.0
 FAILURE_MEMORY_S = 10.0
+MIN_RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 1.0
 HEADER_TIMEOUT_FACTORS = (1, 4, 12)  # of the silence timeout, in successive rounds over the URLs
 
@@ -156,10 +152,12 @@ class ChunkStream:
         response = await self._create(path, body)
         last_index = -1
         has_usage = False
+        failed_s: float | None = None  # of the first failure since the last received data
         while True:
             buffer = b""
             try:
                 while data := response.content.read_nowait() or await self._read(response):
+                    failed_s = None
                     *lines, buffer = (buffer + data).split(b"\n")
                     for line in lines:
                         if not line.startswith(b"data: "):
@@ -180,7 +178,11 @@ class ChunkStream:
                 response.release()  # closes the connection unless the body was complete
             if has_usage:  # only [DONE] is missing, and a resume would repeat the usage chunk
                 return
-            response = await self._resume(last_index)
+            if failed_s is None:
+                failed_s = time.monotonic()
+            else:
+                await self._wait_before_retry(failed_s)
+            response = await self._resume(last_index, failed_s)
 
     async def _read(self, response: aiohttp.ClientResponse) -> bytes:
         try:
@@ -210,13 +212,11 @@ class ChunkStream:
                 raise refusal
         raise RefusedError(503, f"no coordinator is reachable ({'; '.join(problems.values())})")
 
-    async def _resume(self, last_index: int) -> aiohttp.ClientResponse:
+    async def _resume(self, last_index: int, failed_s: float) -> aiohttp.ClientResponse:
         client = self._client
         assert self.current_url is not None
         client._record_failure(self.current_url)
         path = f"/v1/streams/{self.request_id}?starting_after={last_index}"
-        deadline_s = time.monotonic() + client.resume_timeout_s
-        delay_s = 0.05
         round_index = 0
         while True:
             for url in client._order_urls():
@@ -233,10 +233,14 @@ class ChunkStream:
                     self.current_url = url
                     self.resume_count += 1
                     return response
-            if time.monotonic() >= deadline_s:
-                problem = f"no coordinator resumed it within {client.resume_timeout_s:g} s"
-                raise StreamLostError(f"{self.request_id}: {problem}")
-            await asyncio.sleep(delay_s * random.uniform(0.5, 1.5))
-            delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
+            await self._wait_before_retry(failed_s)
             # Short timeouts pass a frozen coordinator quickly; long ones suit a slow coordinator.
             round_index = (round_index + 1) % 2
+
+    async def _wait_before_retry(self, failed_s: float) -> None:
+        """Back off in proportion to the length of the outage, or give up."""
+        elapsed_s, timeout_s = time.monotonic() - failed_s, self._client.resume_timeout_s
+        if elapsed_s >= timeout_s:
+            raise StreamLostError(f"{self.request_id} was not resumed within {timeout_s:g} s")
+        delay_s = min(MIN_RETRY_DELAY_S + elapsed_s / 4, MAX_RETRY_DELAY_S)
+        await asyncio.sleep(delay_s * random.uniform(0.5, 1.5))

@@ -1,6 +1,7 @@
 import asyncio
 
 import pytest
+from aiohttp import test_utils, web
 
 from layerpool.client import AsyncClient, RefusedError, StreamError, StreamLostError
 from layerpool.errors import PoolOverloadedError, PoolUnavailableError
@@ -100,6 +101,22 @@ async def test_reports_loss_after_the_resume_timeout(gateway, api_key):
         await gateway.stop()
         with pytest.raises(StreamLostError, match=r"within 0\.3 s"):
             await anext(stream)
+
+
+async def test_reports_loss_if_every_connection_ends_without_data():
+    async def answer_empty(request):
+        return web.Response(headers={"X-Request-Id": "cmpl-1"})
+
+    application = web.Application()
+    application.router.add_route("*", "/{path:.*}", answer_empty)
+    async with (
+        test_utils.TestServer(application) as server,
+        AsyncClient(str(server.make_url("")), "key", resume_timeout_s=0.3) as client,
+    ):
+        stream = client.stream_completion(BODY)
+        with pytest.raises(StreamLostError):
+            await collect(stream)
+    assert stream.resume_count < 20
 
 
 async def test_reports_loss_if_the_request_is_unknown(start_gateway, store, api_key, tmp_path):

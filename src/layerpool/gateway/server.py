@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import gc
 import ipaddress
 import ssl
 import time
@@ -33,6 +34,9 @@ from layerpool.store.interface import Store
 LISTEN_BACKLOG = 8192  # all clients of a failed coordinator reconnect at once
 SHUTDOWN_TIMEOUT_S = 0.1  # open streams are cut, and their clients resume elsewhere
 FINAL_USAGE_TIMEOUT_S = 1.0
+# At the default of 700, the objects of waiting streams reach the oldest generation and trigger
+# full collections, which block the event loop for 0.2 to 0.5 s at 5,000 connections.
+GARBAGE_COLLECTION_THRESHOLD = 50_000
 
 
 async def serve_gateway(
@@ -48,6 +52,7 @@ async def serve_gateway(
     retention_s: float = DEFAULT_RETENTION_S,
 ) -> None:
     """Serve until cancelled. `admin_routes` need an admin key, and must not start with /v1/."""
+    gc.set_threshold(GARBAGE_COLLECTION_THRESHOLD)
     model_name = model.manifest.name
     metrics = Metrics(model_name)
     requests = RequestStore(store)

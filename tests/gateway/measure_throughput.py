@@ -1,0 +1,117 @@
+"""Measures the CPU time of one gateway process that streams to many connections.
+
+    python -m tests.gateway.measure_throughput [CONNECTION_COUNT] [TOKENS_PER_S]
+
+The pool is fake and delivers 50 tokens at a time; the tokenizer, the store and the client are
+real. Every token is checked.
+"""
+
+import asyncio
+import itertools
+import multiprocessing
+import resource
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import psutil
+import uvloop
+
+from layerpool.client import AsyncClient
+from layerpool.gateway.api_keys import ApiKeys
+from layerpool.gateway.server import serve_gateway
+from layerpool.models.directory import open_model
+from layerpool.models.synthetic import SyntheticConfig, create_model
+from layerpool.settings import Address
+from layerpool.store.sqlite import SqliteStore
+from tests.gateway.fakes import FakeBackend, find_free_port, wait_until
+
+BATCH_SIZE = 50
+DURATION_S = 20
+PROMPT = [100 + index % 100 for index in range(1000)]
+
+
+def get_token(seed, index):
+    return 97 + (seed + index) % 26
+
+
+async def read_streams(url, key, connection_count, token_count):
+    async def read_stream(seed):
+        body = {"prompt": PROMPT, "seed": seed, "max_tokens": token_count, "ignore_eos": True}
+        stream = client.stream_completion(body | {"return_token_ids": True})
+        token_ids = [chunk["choices"][0]["token_ids"][0] async for chunk in stream]
+        assert token_ids == [get_token(seed, index) for index in range(token_count)]
+        assert stream.resume_count == 0
+
+    async with AsyncClient(url, key, silence_timeout_s=10) as client:
+        await asyncio.gather(*map(read_stream, range(connection_count)))
+
+
+def run_client(*arguments):
+    uvloop.run(read_streams(*arguments))
+
+
+async def generate_tokens(phase, streams, total_count, tokens_per_s, processes):
+    def get_cpu_times_s():
+        return {name: sum(process.cpu_times()[:2]) for name, process in processes.items()}
+
+    start_s, start_cpu_times_s, delays_s = time.monotonic(), get_cpu_times_s(), []
+    for sent_count in range(0, total_count, BATCH_SIZE):
+        for stream in itertools.islice(streams, min(BATCH_SIZE, total_count - sent_count)):
+            stream.append(get_token(stream.request.sampling.seed, len(stream.token_ids)))
+        due_s = start_s + (sent_count + BATCH_SIZE) / tokens_per_s
+        await asyncio.sleep(due_s - time.monotonic())
+        delays_s.append(time.monotonic() - due_s)
+    elapsed_s = time.monotonic() - start_s
+    delays_s.sort()
+    print(
+        f"{phase}: {total_count / elapsed_s:.0f} tokens/s;",
+        *(
+            f"{name} {(cpu_s - start_cpu_times_s[name]) / elapsed_s:.2f} cores;"
+            for name, cpu_s in get_cpu_times_s().items()
+        ),
+        f"delay {1e3 * delays_s[len(delays_s) * 99 // 100]:.0f} ms at p99,",
+        f"{1e3 * delays_s[-1]:.0f} ms at most",
+    )
+
+
+async def measure(directory, connection_count, tokens_per_s):
+    config = SyntheticConfig(layer_count=1, layer_weight_bytes=2**20)
+    create_model(directory / "model", config, "synthetic", write_weights=False)
+    store = SqliteStore(directory / "state.db")
+    api_keys, backend = ApiKeys(store), FakeBackend()
+    address = Address("127.0.0.1", find_free_port())
+    model = open_model(directory / "model")
+    server = asyncio.create_task(serve_gateway(backend, store, model, api_keys, address, None, 600))
+    token_count = DURATION_S * tokens_per_s // connection_count
+    arguments = (f"http://{address}", await api_keys.create_key("a"), connection_count, token_count)
+    client = multiprocessing.get_context("spawn").Process(target=run_client, args=arguments)
+    client.start()
+    await wait_until(lambda: backend.streams)
+    start_s = time.monotonic()
+    await wait_until(lambda: len(backend.streams) >= connection_count, 60)
+    print(f"admitted {connection_count} requests in {time.monotonic() - start_s:.1f} s")
+
+    streams = itertools.cycle(backend.streams)
+    processes = {"gateway": psutil.Process(), "client": psutil.Process(client.pid)}
+    await generate_tokens("first tokens", streams, connection_count, tokens_per_s, processes)
+    steady_count = (token_count - 2) * connection_count
+    await generate_tokens("steady state", streams, steady_count, tokens_per_s, processes)
+    await generate_tokens("last tokens", streams, connection_count, tokens_per_s, processes)
+    await asyncio.to_thread(client.join)
+    assert client.exitcode == 0
+    server.cancel()
+    await asyncio.wait([server])
+    await store.close()
+
+
+def main(connection_count=5000, tokens_per_s=10_000):
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    with tempfile.TemporaryDirectory() as directory:
+        uvloop.run(measure(Path(directory), connection_count, tokens_per_s))
+
+
+if __name__ == "__main__":
+    main(*map(int, sys.argv[1:]))
