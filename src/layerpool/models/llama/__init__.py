@@ -1,0 +1,6 @@
+"""The backend for Llama-architecture checkpoints."""
+
+from layerpool.models.llama.backend import create_backend
+from layerpool.models.llama.importer import import_checkpoint
+
+__all__ = ["create_backend", "import_checkpoint"]

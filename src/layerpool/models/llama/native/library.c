@@ -1,0 +1,164 @@
+/* The functions that kernels.py calls. They divide each primitive into tasks.
+ *
+ * kernels.py validates shapes and serializes the calls on one context.
+ */
+#include <stdlib.h>
+#include <string.h>
+
+#include "jobs.h"
+
+#define EXPORT __attribute__((visibility("default")))
+#define TASK_ELEMENT_COUNT 16384 /* of normalization and SiLU */
+#define TASK_TOKEN_COUNT 16      /* of attention */
+#define TASK_QUERY_COUNT 16      /* of attention, unless one key-value head has more */
+
+typedef enum { STATUS_OK, STATUS_OUT_OF_MEMORY, STATUS_INVALID_BLOCK } Status;
+
+typedef struct {
+    const InstructionSet *instruction_set;
+    ThreadPool *pool;
+    int64_t thread_count;
+    void *workspace;
+    size_t workspace_bytes;
+} Context;
+
+static const InstructionSet *find_instruction_set(const char *name) {
+#ifdef __x86_64__
+    bool has_avx2 = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma");
+    if (!strcmp(name, "avx512") && has_avx2 && __builtin_cpu_supports("avx512f"))
+        return &avx512_instruction_set;
+    if (!strcmp(name, "avx2") && has_avx2) return &avx2_instruction_set;
+#endif
+    return strcmp(name, "portable") ? NULL : &portable_instruction_set;
+}
+
+static void *reserve_workspace(Context *context, size_t size_bytes) {
+    if (size_bytes > context->workspace_bytes) {
+        free(context->workspace);
+        context->workspace = aligned_alloc(4096, divide_rounding_up(size_bytes, 4096) * 4096);
+        context->workspace_bytes = context->workspace ? size_bytes : 0;
+    }
+    return context->workspace;
+}
+
+EXPORT int supports_instruction_set(const char *name) { return find_instruction_set(name) != NULL; }
+
+EXPORT Context *create_context(const char *instruction_set, int64_t thread_count) {
+    Context *context = calloc(1, sizeof(Context));
+    if (!context) return NULL;
+    context->instruction_set = find_instruction_set(instruction_set);
+    context->thread_count = thread_count;
+    if (context->instruction_set) context->pool = create_thread_pool((int)thread_count);
+    if (context->pool) return context;
+    free(context);
+    return NULL;
+}
+
+EXPORT void destroy_context(Context *context) {
+    destroy_thread_pool(context->pool);
+    free(context->workspace);
+    free(context);
+}
+
+EXPORT Status multiply_matrix(Context *context, const float *input, const uint16_t *panels,
+                              const float *addend, float *output, int64_t row_count,
+                              int64_t column_count, int64_t depth, int64_t stored_panel_count,
+                              int64_t is_float16) {
+    if (!row_count) return STATUS_OK;
+    int64_t scratch_size = context->thread_count * MULTIPLY_SCRATCH_SIZE;
+    float *scratch = reserve_workspace(context, (scratch_size + row_count * depth) * sizeof(float));
+    if (!scratch) return STATUS_OUT_OF_MEMORY;
+    int64_t tile_row_count = context->instruction_set->tile_row_count;
+    MultiplyJob job = {
+        .input = input, .panels = panels, .addend = addend, .output = output,
+        .packed_input = scratch + scratch_size, .scratch = scratch,
+        .row_count = row_count, .column_count = column_count, .depth = depth,
+        .panel_count = divide_rounding_up(column_count, PANEL_COLUMN_COUNT),
+        .stored_panel_count = stored_panel_count, .is_float16 = is_float16,
+        .tile_count = divide_rounding_up(row_count, tile_row_count),
+    };
+    job.row_block_count = divide_rounding_up(job.tile_count, MAX_TASK_ROW_COUNT / tile_row_count);
+    /* At least four tasks a thread where possible, to balance the load. */
+    job.task_panel_count = get_minimum(
+        MAX_TASK_PANEL_COUNT,
+        get_maximum(1, job.panel_count * job.row_block_count / (4 * context->thread_count)));
+    run_tasks(context->pool, context->instruction_set->pack_input, &job,
+              job.tile_count * divide_rounding_up(depth, DEPTH_BLOCK_SIZE));
+    run_tasks(context->pool, context->instruction_set->multiply_panels, &job,
+              job.row_block_count * divide_rounding_up(job.panel_count, job.task_panel_count));
+    return STATUS_OK;
+}
+
+static Status run_row_job(Context *context, TaskFunction function, RowJob job) {
+    job.task_row_count = divide_rounding_up(TASK_ELEMENT_COUNT, job.column_count);
+    run_tasks(context->pool, function, &job, divide_rounding_up(job.row_count, job.task_row_count));
+    return STATUS_OK;
+}
+
+EXPORT Status normalize_rows(Context *context, const float *input, const float *scale,
+                             float *output, int64_t row_count, int64_t column_count,
+                             float epsilon) {
+    return run_row_job(context, context->instruction_set->normalize_rows,
+                       (RowJob){input, scale, output, row_count, column_count, 0, epsilon});
+}
+
+EXPORT Status gate_rows(Context *context, const float *input, float *output, int64_t row_count,
+                        int64_t column_count) {
+    return run_row_job(context, context->instruction_set->gate_rows,
+                       (RowJob){input, NULL, output, row_count, column_count, 0, 0});
+}
+
+static bool has_valid_blocks(const AttentionJob *job, int64_t token, int64_t block_count) {
+    int64_t position = job->token_positions[token];
+    if (position < 0 || position / BLOCK_TOKEN_COUNT >= job->table_width) return false;
+    const int32_t *table = job->block_tables + job->token_rows[token] * job->table_width;
+    for (int64_t index = 0; index <= position / BLOCK_TOKEN_COUNT; index++)
+        if (table[index] < 0 || table[index] >= block_count) return false;
+    return true;
+}
+
+EXPORT Status attend_tokens(Context *context, float *projections, uint16_t *cache,
+                            const float *frequencies, const int64_t *token_rows,
+                            const int64_t *token_positions, const int32_t *block_tables,
+                            float *output, int64_t token_count, int64_t block_count,
+                            int64_t table_width, int64_t query_head_count, int64_t key_head_count,
+                            int64_t head_size) {
+    if (!token_count) return STATUS_OK;
+    AttentionTask *tasks = malloc(token_count * key_head_count * sizeof(AttentionTask));
+    if (!tasks) return STATUS_OUT_OF_MEMORY;
+    AttentionJob job = {
+        projections, cache, frequencies, token_rows,       token_positions, block_tables, output,
+        tasks,       NULL,  table_width, query_head_count, key_head_count,  head_size,    0,
+    };
+    Status status = STATUS_OK;
+    int64_t task_count = 0, group_size = query_head_count / key_head_count;
+    int64_t max_head_count = get_maximum(1, token_count * key_head_count / context->thread_count);
+    for (int64_t first = 0, count; first < token_count; first += count) {
+        count = 1;
+        while (count < TASK_TOKEN_COUNT && first + count < token_count &&
+               token_rows[first + count] == token_rows[first])
+            count++;
+        if (token_positions[first] < 0 || !has_valid_blocks(&job, first + count - 1, block_count))
+            status = STATUS_INVALID_BLOCK;
+        /* A decode task takes adjacent heads, so that it reads long runs of each cache entry. */
+        int64_t head_count =
+            get_minimum(max_head_count, divide_rounding_up(TASK_QUERY_COUNT, count * group_size));
+        for (int64_t head = 0; head < key_head_count; head += head_count)
+            tasks[task_count++] =
+                (AttentionTask){first, count, head, get_minimum(head_count, key_head_count - head)};
+        int64_t key_group_count = divide_rounding_up(token_positions[first] + count, KEY_GROUP_SIZE);
+        job.scratch_size = get_maximum(
+            job.scratch_size, head_count * count * group_size * key_group_count * KEY_GROUP_SIZE);
+    }
+    if (status == STATUS_OK) {
+        job.scratch =
+            reserve_workspace(context, context->thread_count * job.scratch_size * sizeof(float));
+        if (!job.scratch) status = STATUS_OUT_OF_MEMORY;
+    }
+    if (status == STATUS_OK) {
+        run_tasks(context->pool, context->instruction_set->store_token, &job, token_count);
+        run_tasks(context->pool, context->instruction_set->attend_tokens, &job, task_count);
+    }
+    free(tasks);
+    return status;
+}

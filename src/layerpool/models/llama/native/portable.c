@@ -1,0 +1,102 @@
+/* The vector operations of primitives.h in standard C. fmaf is correctly rounded by definition. */
+#include <float.h>
+#include <math.h>
+
+#include "jobs.h"
+
+#if FLT_EVAL_METHOD == 1 || FLT_EVAL_METHOD == 2 || defined(__FAST_MATH__) || \
+    __BYTE_ORDER__ != __ORDER_LITTLE_ENDIAN__
+#error "The kernels require little-endian IEEE 754 arithmetic without excess precision or -ffast-math"
+#endif
+
+#define INSTRUCTION_SET portable_instruction_set
+#define LANE_COUNT 4
+#define TILE_ROW_COUNT 6
+typedef struct {
+    float lanes[LANE_COUNT];
+} Vector;
+
+typedef union {
+    float value;
+    uint32_t bits;
+} FloatBits;
+
+INLINE float decode_float32(uint32_t bits) { return (FloatBits){.bits = bits}.value; }
+
+INLINE uint32_t encode_float32(float value) { return (FloatBits){.value = value}.bits; }
+
+INLINE float decode_float16(uint32_t bits) {
+    uint32_t sign = (bits & 0x8000) << 16, magnitude = bits & 0x7FFF;
+    if (magnitude < 0x400) return decode_float32(sign | encode_float32(magnitude * 0x1p-24f));
+    uint32_t exponent_offset = magnitude < 0x7C00 ? 127 - 15 : 255 - 31;
+    return decode_float32(sign | ((magnitude << 13) + (exponent_offset << 23)));
+}
+
+/* Rounds to nearest, ties to even. value is NaN or within the finite range of float16. */
+INLINE uint16_t encode_float16(float value) {
+    uint32_t sign = encode_float32(value) >> 16 & 0x8000, magnitude = encode_float32(fabsf(value));
+    if (isnan(value)) return sign | 0x7E00 | (magnitude >> 13 & 0x3FF);
+    /* Near 0.5, float32 has the spacing of subnormal float16 values. */
+    if (fabsf(value) < 0x1p-14f) return sign | (encode_float32(fabsf(value) + 0.5f) & 0x7FF);
+    return sign | (magnitude - ((127 - 15) << 23) + 0xFFF + (magnitude >> 13 & 1)) >> 13;
+}
+
+#define RETURN_LANES(expression)                                                  \
+    Vector result;                                                                \
+    for (int lane = 0; lane < LANE_COUNT; lane++) result.lanes[lane] = expression; \
+    return result
+
+INLINE Vector load_vector(const float *address) { RETURN_LANES(address[lane]); }
+
+INLINE void store_vector(float *address, Vector vector) {
+    for (int lane = 0; lane < LANE_COUNT; lane++) address[lane] = vector.lanes[lane];
+}
+
+INLINE Vector broadcast_value(float value) { RETURN_LANES(value); }
+
+INLINE Vector add_vectors(Vector left, Vector right) {
+    RETURN_LANES(left.lanes[lane] + right.lanes[lane]);
+}
+
+INLINE Vector multiply_vectors(Vector left, Vector right) {
+    RETURN_LANES(left.lanes[lane] * right.lanes[lane]);
+}
+
+INLINE Vector divide_vectors(Vector left, Vector right) {
+    RETURN_LANES(left.lanes[lane] / right.lanes[lane]);
+}
+
+INLINE Vector multiply_add(Vector left, Vector right, Vector addend) {
+    RETURN_LANES(fmaf(left.lanes[lane], right.lanes[lane], addend.lanes[lane]));
+}
+
+/* As on x86-64, both selections return right when the operands are equal or unordered. */
+INLINE Vector select_minimum(Vector left, Vector right) {
+    RETURN_LANES(left.lanes[lane] < right.lanes[lane] ? left.lanes[lane] : right.lanes[lane]);
+}
+
+INLINE Vector select_maximum(Vector left, Vector right) {
+    RETURN_LANES(left.lanes[lane] > right.lanes[lane] ? left.lanes[lane] : right.lanes[lane]);
+}
+
+INLINE Vector shift_into_exponent(Vector vector) {
+    RETURN_LANES(decode_float32(encode_float32(vector.lanes[lane]) << 23));
+}
+
+INLINE Vector load_even_bfloat16(const uint16_t *address) {
+    RETURN_LANES(decode_float32((uint32_t)address[2 * lane] << 16));
+}
+
+INLINE Vector load_odd_bfloat16(const uint16_t *address) { return load_even_bfloat16(address + 1); }
+
+INLINE Vector load_float16(const uint16_t *address) { RETURN_LANES(decode_float16(address[lane])); }
+
+INLINE void store_float16(uint16_t *address, Vector vector) {
+    for (int lane = 0; lane < LANE_COUNT; lane++) address[lane] = encode_float16(vector.lanes[lane]);
+}
+
+INLINE float sum_lanes(Vector vector);
+
+INLINE Vector sum_each_vector(Vector vectors[LANE_COUNT]) { RETURN_LANES(sum_lanes(vectors[lane])); }
+
+#include "primitives.h"

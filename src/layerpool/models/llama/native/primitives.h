@@ -1,0 +1,18 @@
+/* The primitives, compiled once for each instruction set.
+ *
+ * The including file defines Vector, LANE_COUNT, TILE_ROW_COUNT, INSTRUCTION_SET and the vector
+ * operations, each of which is one correctly rounded IEEE 754 operation per lane. The order of
+ * operations on a value never depends on LANE_COUNT, on a tile size or on the division into tasks.
+ */
+#include <math.h>
+#include <string.h>
+
+#include "elementwise.h"
+
+#include "attention.h"
+#include "multiply.h"
+
+const InstructionSet INSTRUCTION_SET = {
+    TILE_ROW_COUNT, pack_input, multiply_panels, normalize_rows,
+    gate_rows,      store_token, attend_tokens,
+};

@@ -1,0 +1,123 @@
+#include "thread_pool.h"
+
+#include <fenv.h>
+#include <pthread.h>
+#include <stdatomic.h>
+#include <stdbool.h>
+#include <stdlib.h>
+#include <time.h>
+
+/* Covers the Python code between two kernels. Afterwards a thread blocks and uses no CPU. */
+#define SPIN_TIMEOUT_NS 200000
+
+struct ThreadPool {
+    /* A thread reads these three only while it holds a claimed task, so they are stable. */
+    TaskFunction function;
+    const void *job;
+    int64_t task_count;
+
+    _Atomic int64_t unclaimed_count;
+    _Atomic int64_t unfinished_count;
+    _Atomic int next_thread_index;
+    _Atomic bool is_stopping;
+    pthread_mutex_t mutex;
+    pthread_cond_t job_started;
+    pthread_cond_t job_finished;
+    int started_thread_count;
+    pthread_t threads[];
+};
+
+static int64_t get_time_ns(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return (int64_t)now.tv_sec * 1000000000 + now.tv_nsec;
+}
+
+static bool has_work(ThreadPool *pool) { return pool->unclaimed_count > 0 || pool->is_stopping; }
+
+static bool is_finished(ThreadPool *pool) { return pool->unfinished_count == 0; }
+
+static void wait_until(ThreadPool *pool, bool (*predicate)(ThreadPool *), pthread_cond_t *event) {
+    int64_t deadline_ns = get_time_ns() + SPIN_TIMEOUT_NS;
+    do {
+        if (predicate(pool)) return;
+#ifdef __x86_64__
+        __builtin_ia32_pause();
+#endif
+    } while (get_time_ns() < deadline_ns);
+    pthread_mutex_lock(&pool->mutex);
+    while (!predicate(pool)) pthread_cond_wait(event, &pool->mutex);
+    pthread_mutex_unlock(&pool->mutex);
+}
+
+static void notify_waiters(ThreadPool *pool, pthread_cond_t *event) {
+    pthread_mutex_lock(&pool->mutex);
+    pthread_mutex_unlock(&pool->mutex);
+    pthread_cond_broadcast(event);
+}
+
+static void run_unclaimed_tasks(ThreadPool *pool, int thread_index) {
+    int64_t count;
+    while ((count = pool->unclaimed_count) > 0) {
+        if (!atomic_compare_exchange_weak(&pool->unclaimed_count, &count, count - 1)) continue;
+        pool->function(pool->job, pool->task_count - count, thread_index);
+        if (--pool->unfinished_count == 0) notify_waiters(pool, &pool->job_finished);
+    }
+}
+
+static void *run_thread(void *argument) {
+    ThreadPool *pool = argument;
+    int thread_index = ++pool->next_thread_index;
+    fesetenv(FE_DFL_ENV);
+    while (!pool->is_stopping) {
+        wait_until(pool, has_work, &pool->job_started);
+        run_unclaimed_tasks(pool, thread_index);
+    }
+    return NULL;
+}
+
+ThreadPool *create_thread_pool(int thread_count) {
+    ThreadPool *pool = calloc(1, sizeof(ThreadPool) + thread_count * sizeof(pthread_t));
+    if (!pool) return NULL;
+    pthread_mutex_init(&pool->mutex, NULL);
+    pthread_cond_init(&pool->job_started, NULL);
+    pthread_cond_init(&pool->job_finished, NULL);
+    for (; pool->started_thread_count < thread_count - 1; pool->started_thread_count++) {
+        if (pthread_create(&pool->threads[pool->started_thread_count], NULL, run_thread, pool)) {
+            destroy_thread_pool(pool);
+            return NULL;
+        }
+    }
+    return pool;
+}
+
+void destroy_thread_pool(ThreadPool *pool) {
+    pool->is_stopping = true;
+    notify_waiters(pool, &pool->job_started);
+    for (int index = 0; index < pool->started_thread_count; index++)
+        pthread_join(pool->threads[index], NULL);
+    pthread_cond_destroy(&pool->job_started);
+    pthread_cond_destroy(&pool->job_finished);
+    pthread_mutex_destroy(&pool->mutex);
+    free(pool);
+}
+
+void run_tasks(ThreadPool *pool, TaskFunction function, const void *job, int64_t task_count) {
+    /* Another library in the process may have changed the rounding or flush-to-zero mode. */
+    fenv_t caller_environment;
+    fegetenv(&caller_environment);
+    fesetenv(FE_DFL_ENV);
+    if (task_count == 1) {
+        function(job, 0, 0);
+    } else {
+        pool->function = function;
+        pool->job = job;
+        pool->task_count = task_count;
+        pool->unfinished_count = task_count;
+        pool->unclaimed_count = task_count;
+        notify_waiters(pool, &pool->job_started);
+        run_unclaimed_tasks(pool, 0);
+        wait_until(pool, is_finished, &pool->job_finished);
+    }
+    fesetenv(&caller_environment);
+}

@@ -1,0 +1,136 @@
+"""Tiny generated checkpoints, and a driver that runs sequences through a model's layers."""
+
+import json
+
+import numpy as np
+
+from layerpool.models.directory import open_model
+from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout
+from layerpool.models.llama import create_backend
+
+DEFAULT_SETTINGS = {
+    "architectures": ["LlamaForCausalLM"],
+    "model_type": "llama",
+    "vocab_size": 301,
+    "hidden_size": 48,
+    "intermediate_size": 528,
+    "num_hidden_layers": 2,
+    "num_attention_heads": 6,
+    "num_key_value_heads": 2,
+    "head_dim": 16,
+    "rms_norm_eps": 1e-5,
+    "rope_theta": 500.0,
+    "max_position_embeddings": 512,
+    "tie_word_embeddings": False,
+    "eos_token_id": 2,
+}
+TOKENIZER = {
+    "version": "1.0",
+    "added_tokens": [],
+    "model": {"type": "BPE", "vocab": {"a": 0, "b": 1, "c": 2}, "merges": []},
+}
+
+
+def generate_tensors(settings):
+    """Return float32 tensors whose values are exact in both bfloat16 and float16."""
+    hidden_size, intermediate_size = settings["hidden_size"], settings["intermediate_size"]
+    query_size = settings["num_attention_heads"] * settings["head_dim"]
+    key_size = settings["num_key_value_heads"] * settings["head_dim"]
+    shapes = {"model.embed_tokens": (settings["vocab_size"], hidden_size)}
+    shapes["model.norm"] = (hidden_size,)
+    if not settings["tie_word_embeddings"]:
+        shapes["lm_head"] = shapes["model.embed_tokens"]
+    for index in range(settings["num_hidden_layers"]):
+        for name, shape in {
+            "input_layernorm": (hidden_size,),
+            "post_attention_layernorm": (hidden_size,),
+            "self_attn.q_proj": (query_size, hidden_size),
+            "self_attn.k_proj": (key_size, hidden_size),
+            "self_attn.v_proj": (key_size, hidden_size),
+            "self_attn.o_proj": (hidden_size, query_size),
+            "mlp.gate_proj": (intermediate_size, hidden_size),
+            "mlp.up_proj": (intermediate_size, hidden_size),
+            "mlp.down_proj": (hidden_size, intermediate_size),
+        }.items():
+            shapes[f"model.layers.{index}.{name}"] = shape
+    generator = np.random.default_rng(0)
+    return {
+        f"{name}.weight": np.float32(
+            generator.integers(-128, 128, shape) / 512 if len(shape) == 2
+            else generator.integers(64, 192, shape) / 128
+        )
+        for name, shape in shapes.items()
+    }  # fmt: skip
+
+
+def write_safetensors(path, tensors, dtype):
+    header, data = {}, b""
+    for name, tensor in tensors.items():
+        encoded = {
+            "BF16": (tensor.view(np.uint32) >> 16).astype(np.uint16),
+            "F16": tensor.astype(np.float16),
+            "F32": tensor,
+        }[dtype].tobytes()
+        offsets = [len(data), len(data) + len(encoded)]
+        header[name] = {"dtype": dtype, "shape": tensor.shape, "data_offsets": offsets}
+        data += encoded
+    header_bytes = json.dumps(header).encode()
+    path.write_bytes(len(header_bytes).to_bytes(8, "little") + header_bytes + data)
+
+
+def write_checkpoint(directory, settings, tensors, dtype="BF16", shard_count=1):
+    directory.mkdir()
+    (directory / "config.json").write_text(json.dumps(settings))
+    (directory / "tokenizer.json").write_text(json.dumps(TOKENIZER))
+    if shard_count == 1:
+        write_safetensors(directory / "model.safetensors", tensors, dtype)
+        return str(directory)
+    weight_map = {name: f"{index % shard_count}.safetensors" for index, name in enumerate(tensors)}
+    for file_name in set(weight_map.values()):
+        shard = {name: tensors[name] for name in tensors if weight_map[name] == file_name}
+        write_safetensors(directory / file_name, shard, dtype)
+    (directory / "model.safetensors.index.json").write_text(json.dumps({"weight_map": weight_map}))
+    return str(directory)
+
+
+def run_sequences(model_path, sequences, thread_count=1, max_chunk_size=None, seed=0):
+    """Return each sequence's logits and cache entries.
+
+    With `max_chunk_size`, each microbatch holds random chunks of a random subset of the sequences.
+    Blocks are assigned at random, and unwritten cache entries are NaN.
+    """
+    model = open_model(model_path)
+    manifest = model.manifest
+    backend = create_backend(manifest, thread_count)
+    layers = [backend.load_layer(i, model.map_weights(i)) for i in range(manifest.layer_count)]
+    generator = np.random.default_rng(seed)
+    lengths = np.array([len(sequence) for sequence in sequences])
+    block_count = len(sequences) * -(-lengths.max() // BLOCK_TOKEN_COUNT)
+    tables = generator.permutation(block_count).astype(np.int32).reshape(len(sequences), -1)
+    shape = (len(layers), block_count * BLOCK_TOKEN_COUNT, manifest.cache_bytes_per_token)
+    caches = np.full(shape, 0xFF, np.uint8)
+    positions = np.zeros_like(lengths)
+    logits = [[] for _ in sequences]
+    while (counts := lengths - positions).any():
+        if max_chunk_size:
+            counts = np.minimum(counts, generator.integers(0, max_chunk_size + 1, len(counts)))
+        rows = generator.permutation(np.flatnonzero(counts))
+        layout = BatchLayout(positions[rows], counts[rows], tables[rows])
+        pairs = list(zip(rows[layout.token_rows], layout.token_positions, strict=True))
+        activations = layers[0].embed(np.array([sequences[r][p] for r, p in pairs], np.int64))
+        for layer, cache in zip(layers, caches, strict=True):
+            activations.flags.writeable = False
+            activations = layer.forward(activations, layout, cache)
+        for (row, _), values in zip(pairs, layers[-1].compute_logits(activations), strict=True):
+            logits[row].append(values)
+        positions += counts
+    layout = BatchLayout(np.zeros_like(lengths), lengths, tables)
+    return [np.array(values) for values in logits], caches[:, layout.token_slots]
+
+
+def assert_identical(actual, expected):
+    """Compare the bits of two results of `run_sequences`."""
+    actual_logits, expected_logits = np.concatenate(actual[0]), np.concatenate(expected[0])
+    assert np.isfinite(expected_logits).all()
+    np.testing.assert_array_equal(actual_logits.view(np.uint32), expected_logits.view(np.uint32))
+    np.testing.assert_array_equal(actual[1], expected[1])

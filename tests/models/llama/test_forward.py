@@ -1,0 +1,129 @@
+"""The forward pass of tiny checkpoints: accuracy against float64, and bit-level invariance."""
+
+import numpy as np
+import pytest
+
+from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout
+from layerpool.models.llama import backend as backend_module
+from layerpool.models.llama import create_backend, import_checkpoint
+from layerpool.models.llama.kernels import INSTRUCTION_SET_VARIABLE, list_instruction_sets
+from tests.models.llama.checkpoints import (
+    DEFAULT_SETTINGS,
+    assert_identical,
+    generate_tensors,
+    run_sequences,
+    write_checkpoint,
+)
+
+LLAMA3_SCALING = {
+    "rope_type": "llama3",
+    "factor": 8.0,
+    "low_freq_factor": 1.0,
+    "high_freq_factor": 4.0,
+    "original_max_position_embeddings": 64,
+}
+VARIANTS = {
+    "grouped": ({}, "BF16"),
+    "tied-float16": ({"tie_word_embeddings": True, "head_dim": 48}, "F16"),
+    "llama3": ({"rope_scaling": LLAMA3_SCALING, "head_dim": 64, "num_key_value_heads": 6}, "BF16"),
+    "linear-one-layer": (
+        {
+            "rope_scaling": {"type": "linear", "factor": 4.0},
+            "head_dim": 128,
+            "num_key_value_heads": 1,
+            "num_hidden_layers": 1,
+        },
+        "BF16",
+    ),
+}
+SEQUENCES = [np.random.default_rng(size).integers(0, 301, size) for size in (1, 16, 33, 65, 100)]
+
+
+@pytest.fixture(scope="module", params=VARIANTS)
+def variant(request, tmp_path_factory):
+    overrides, dtype = VARIANTS[request.param]
+    settings = DEFAULT_SETTINGS | overrides
+    tensors = generate_tensors(settings)
+    directory = tmp_path_factory.mktemp(request.param)
+    source = write_checkpoint(directory / "checkpoint", settings, tensors, dtype)
+    manifest = import_checkpoint(source, directory / "model")
+    return directory / "model", manifest, settings, tensors
+
+
+def compute_frequencies(settings):
+    frequencies = settings["rope_theta"] ** -np.arange(0, 1, 2 / settings["head_dim"])
+    scaling = settings.get("rope_scaling", {"factor": 1})
+    if scaling is not LLAMA3_SCALING:
+        return frequencies / scaling["factor"]
+    rotation_counts = 64 / (2 * np.pi / frequencies)
+    return frequencies * np.interp(rotation_counts, [1, 4], [1 / 8, 1])
+
+
+def compute_float64_logits(settings, tensors, token_ids):
+    length, head_size = len(token_ids), settings["head_dim"]
+    group_size = settings["num_attention_heads"] // settings["num_key_value_heads"]
+    rotations = np.exp(1j * np.outer(np.arange(length), compute_frequencies(settings)))[:, None]
+
+    def project(values, name):
+        return values @ tensors[f"{name}.weight"].T
+
+    def normalize(values, name):
+        mean_squares = (values**2).mean(axis=1, keepdims=True)
+        return values / np.sqrt(mean_squares + 1e-5) * tensors[f"{name}.weight"]
+
+    def rotate(heads):
+        pairs = (heads[..., : head_size // 2] + 1j * heads[..., head_size // 2 :]) * rotations
+        return np.concatenate([pairs.real, pairs.imag], axis=-1)
+
+    hidden = tensors["model.embed_tokens.weight"][token_ids].astype(np.float64)
+    for index in range(settings["num_hidden_layers"]):
+        prefix = f"model.layers.{index}"
+        normalized = normalize(hidden, f"{prefix}.input_layernorm")
+        queries, keys, values = (
+            project(normalized, f"{prefix}.self_attn.{name}_proj").reshape(length, -1, head_size)
+            for name in "qkv"
+        )
+        scores = np.einsum("qhd,khd->hqk", rotate(queries), rotate(keys).repeat(group_size, 1))
+        weights = np.tril(np.exp(scores / np.sqrt(head_size)))
+        weights /= weights.sum(axis=2, keepdims=True)
+        attention = np.einsum("hqk,khd->qhd", weights, values.repeat(group_size, 1))
+        hidden += project(attention.reshape(length, -1), f"{prefix}.self_attn.o_proj")
+        normalized = normalize(hidden, f"{prefix}.post_attention_layernorm")
+        gates = project(normalized, f"{prefix}.mlp.gate_proj")
+        gated = gates / (1 + np.exp(-gates)) * project(normalized, f"{prefix}.mlp.up_proj")
+        hidden += project(gated, f"{prefix}.mlp.down_proj")
+    head_name = "model.embed_tokens" if settings["tie_word_embeddings"] else "lm_head"
+    return project(normalize(hidden, "model.norm"), head_name)
+
+
+def test_logits_match_float64_forward_pass(variant):
+    model_path, _, settings, tensors = variant
+    for sequence, logits in zip(SEQUENCES, run_sequences(model_path, SEQUENCES)[0], strict=True):
+        expected = compute_float64_logits(settings, tensors, sequence)
+        assert expected.std() > 0.5
+        np.testing.assert_allclose(logits, expected, atol=0.005)  # the cache is float16
+
+
+@pytest.mark.parametrize("instruction_set", list_instruction_sets())
+def test_bits_do_not_depend_on_batch_chunks_threads_or_instruction_set(
+    variant, instruction_set, monkeypatch
+):
+    model_path, manifest, *_ = variant
+    expected = run_sequences(model_path, SEQUENCES)
+    monkeypatch.setenv(INSTRUCTION_SET_VARIABLE, instruction_set)
+    for seed, (thread_count, max_chunk_size) in enumerate([(2, None), (1, 1), (3, 7), (5, 50)]):
+        actual = run_sequences(model_path, SEQUENCES, thread_count, max_chunk_size, seed)
+        assert_identical(actual, expected)
+    backend = create_backend(manifest, 3)
+    assert backend.kernels.instruction_set == instruction_set
+    assert backend.compute_known_answer() == manifest.known_answer
+
+
+def test_probe_layer_repeats_panels_of_small_buffer(variant, monkeypatch):
+    manifest = variant[1]
+    monkeypatch.setattr(backend_module, "PROBE_WEIGHT_BYTES", 1024)
+    layer = create_backend(manifest, 2).create_probe_layer()
+    layout = BatchLayout(np.array([5]), np.array([3]), np.zeros((1, 1), np.int32))
+    activations = np.zeros((3, manifest.activation_bytes), np.uint8)
+    cache = np.zeros((BLOCK_TOKEN_COUNT, manifest.cache_bytes_per_token), np.uint8)
+    np.testing.assert_array_equal(layer.forward(activations, layout, cache), activations)

@@ -1,0 +1,107 @@
+"""Checkpoint variants that the importer accepts, and those that it refuses by name."""
+
+import json
+
+import msgspec
+import numpy as np
+import pytest
+
+from layerpool.models.directory import ModelError, open_model
+from layerpool.models.llama import create_backend, import_checkpoint
+from tests.models.llama.checkpoints import DEFAULT_SETTINGS, generate_tensors, write_checkpoint
+
+TENSORS = generate_tensors(DEFAULT_SETTINGS)
+
+
+@pytest.fixture
+def checkpoint_path(tmp_path):
+    write_checkpoint(tmp_path / "checkpoint", DEFAULT_SETTINGS, TENSORS)
+    return tmp_path / "checkpoint"
+
+
+def assert_refused(source, directory, message):
+    with pytest.raises(ModelError, match=message):
+        import_checkpoint(str(source), directory / "model")
+    assert not (directory / "model" / "manifest.json").exists()
+
+
+def test_shards_bom_and_rope_parameters_give_same_model(tmp_path, checkpoint_path):
+    expected = import_checkpoint(str(checkpoint_path), tmp_path / "expected")
+    settings = dict(DEFAULT_SETTINGS)
+    settings["rope_parameters"] = {"rope_type": "default", "rope_theta": settings.pop("rope_theta")}
+    source = write_checkpoint(tmp_path / "sharded", settings, TENSORS, shard_count=3)
+    text = json.dumps(settings, indent=1)
+    (tmp_path / "sharded" / "config.json").write_text(text, "utf-8-sig", newline="\r\n")
+    actual = import_checkpoint(source, tmp_path / "actual")
+    assert (actual.digest, actual.layers) == (expected.digest, expected.layers)
+    assert open_model(tmp_path / "actual").manifest == actual
+
+
+@pytest.mark.parametrize("location", ["string", "list", "file"])
+def test_end_tokens_and_chat_template_are_imported(tmp_path, checkpoint_path, location):
+    template = "{{ bos_token }}{{ messages[0].content }}"
+    value = {"string": template, "list": [{"name": "default", "template": template}], "file": "a"}
+    tokenizer_config = {"bos_token": "c", "chat_template": value[location]}
+    (checkpoint_path / "tokenizer_config.json").write_text(json.dumps(tokenizer_config))
+    if location == "file":
+        (checkpoint_path / "chat_template.jinja").write_text(template)
+    (checkpoint_path / "generation_config.json").write_text('{"eos_token_id": [9, 7]}')
+    assert import_checkpoint(str(checkpoint_path), tmp_path / "model").end_token_ids == (2, 7, 9)
+    tokenizer = open_model(tmp_path / "model").tokenizer
+    assert tokenizer.encode_chat([{"role": "user", "content": "ba"}]) == [2, 1, 0]
+
+
+@pytest.mark.parametrize(
+    ("overrides", "message"),
+    [
+        ({"architectures": ["Qwen2ForCausalLM"], "model_type": "qwen2"}, "Qwen2ForCausalLM"),
+        ({"architectures": ["LlamaForSequenceClassification"]}, "SequenceClassification"),
+        ({"hidden_act": "gelu"}, "hidden_act='gelu'"),
+        ({"attention_bias": True}, "attention_bias"),
+        ({"sliding_window": 128}, "sliding_window"),
+        ({"quantization_config": {"bits": 4}}, "quantization_config"),
+        ({"rope_scaling": {"rope_type": "yarn", "factor": 2}}, "yarn"),
+        ({"rope_scaling": {"type": "dynamic", "factor": 2}}, "dynamic"),
+        ({"rope_scaling": {"rope_type": "llama3", "factor": 2}}, "low_freq_factor"),
+        ({"rope_parameters": {"partial_rotary_factor": 0.5}}, "partial_rotary_factor"),
+        ({"head_dim": 24}, "head_dim=24"),
+        ({"hidden_size": 50}, "hidden_size"),
+        ({"num_key_value_heads": 4}, "num_key_value_heads=4"),
+        ({"eos_token_id": 301}, "eos_token_id=301"),
+        ({"num_hidden_layers": 3}, r"model\.layers\.2\..* is missing"),
+        ({"num_hidden_layers": 1}, r"unsupported tensor model\.layers\.1"),
+        ({"vocab_size": 300}, r"embed_tokens.weight has shape \(301, 48\)"),
+    ],
+)
+def test_unsupported_setting_is_refused_by_name(tmp_path, checkpoint_path, overrides, message):
+    (checkpoint_path / "config.json").write_text(json.dumps(DEFAULT_SETTINGS | overrides))
+    assert_refused(checkpoint_path, tmp_path, message)
+
+
+def test_float32_checkpoint_is_refused(tmp_path):
+    source = write_checkpoint(tmp_path / "checkpoint", DEFAULT_SETTINGS, TENSORS, "F32")
+    assert_refused(source, tmp_path, "unsupported dtype F32")
+
+
+@pytest.mark.parametrize("file_name", ["config.json", "tokenizer.json", "model.safetensors"])
+def test_truncated_or_missing_file_is_refused(tmp_path, checkpoint_path, file_name):
+    path = checkpoint_path / file_name
+    path.write_bytes(path.read_bytes()[:-2])
+    assert_refused(checkpoint_path, tmp_path, file_name)
+    path.unlink()
+    assert_refused(checkpoint_path, tmp_path, file_name)
+
+
+def test_existing_model_is_not_overwritten(tmp_path, checkpoint_path):
+    import_checkpoint(str(checkpoint_path), tmp_path / "model")
+    with pytest.raises(ModelError, match="already holds a model"):
+        import_checkpoint(str(checkpoint_path), tmp_path / "model")
+
+
+def test_backend_refuses_wrong_blob_size_and_format_version(tmp_path, checkpoint_path):
+    manifest = import_checkpoint(str(checkpoint_path), tmp_path / "model")
+    with pytest.raises(ModelError, match="layer 0 has 4096 bytes"):
+        create_backend(manifest, 1).load_layer(0, np.zeros(4096, np.uint8))
+    config = manifest.config | {"format_version": 99}
+    with pytest.raises(ModelError, match="format_version 99; expected 1"):
+        create_backend(msgspec.structs.replace(manifest, config=config), 1)

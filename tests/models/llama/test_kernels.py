@@ -1,0 +1,108 @@
+"""Each primitive at the limits of its range, and the handling of invalid arguments."""
+
+import time
+
+import numpy as np
+import pytest
+
+from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout
+from layerpool.models.llama import kernels as kernels_module
+from layerpool.models.llama.kernels import KernelError, Kernels, list_instruction_sets
+from layerpool.models.llama.matrices import PackedMatrix, decode_weights, pack_panels
+
+
+@pytest.fixture(params=list_instruction_sets())
+def kernels(request):
+    return Kernels(3, request.param)
+
+
+def store_tokens(kernels, keys, values, frequencies, start_position=0):
+    """Run attention with one head and zero queries, and return the new cache entries."""
+    token_count, head_size = keys.shape
+    block_count = (start_position + token_count) // BLOCK_TOKEN_COUNT + 1
+    tables = np.arange(block_count, dtype=np.int32)[None]
+    layout = BatchLayout(np.array([start_position]), np.array([token_count]), tables)
+    cache = np.zeros((block_count * BLOCK_TOKEN_COUNT, 4 * head_size), np.uint8)
+    projections = np.hstack([np.zeros_like(keys), keys, values])
+    kernels.attend_tokens(projections, frequencies, layout, cache, 1, 1)
+    return projections[:, head_size:-head_size], cache[layout.token_slots].view(np.float16)
+
+
+def test_multiplication_decodes_every_finite_weight(kernels):
+    for weight_type in ("BF16", "F16"):
+        words = np.arange(1 << 16, dtype=np.uint16)
+        words = words[np.isfinite(decode_weights(words, weight_type))][:, None]
+        matrix = PackedMatrix(pack_panels(words, weight_type), len(words), weight_type)
+        actual = kernels.multiply_matrix(np.ones((1, 1), np.float32), matrix)
+        np.testing.assert_array_equal(actual, decode_weights(words, weight_type).T)
+
+
+def test_multiplication_is_exact_on_integers_for_each_row_count(kernels):
+    generator = np.random.default_rng(0)
+    weights = generator.integers(-9, 9, (70, 1040)).astype(np.float16)
+    matrix = PackedMatrix(pack_panels(weights.view(np.uint16), "F16"), 70, "F16")
+    for row_count in [*range(15), 191, 192, 193, 385]:
+        inputs = generator.integers(-9, 9, (row_count, 1040)).astype(np.float32)
+        addend = generator.integers(-9, 9, (row_count, 70)).astype(np.float32)
+        actual = kernels.multiply_matrix(inputs, matrix, addend)
+        np.testing.assert_array_equal(actual, addend + inputs @ np.float32(weights.T))
+
+
+def test_silu_matches_float64(kernels):
+    gates = np.linspace(-200, 200, 1 << 16, dtype=np.float32)[None]
+    actual = kernels.gate_rows(np.hstack([gates, np.ones_like(gates)]))
+    np.testing.assert_allclose(actual, gates / (1 + np.exp(-np.float64(gates))), 3e-7, 1e-32)
+
+
+def test_cache_rounds_to_nearest_even_and_saturates(kernels):
+    exact = np.arange(0x7C00, dtype=np.uint16).view(np.float16).astype(np.float32)
+    ties = (exact + np.append(exact[1:], np.float32(1e9))) / 2
+    values = np.concatenate([exact, ties, -ties, np.nextafter(ties, 0), np.nextafter(ties, 1e9)])
+    values = values.reshape(-1, 256)
+    _, entries = store_tokens(kernels, values, values, np.zeros(128, np.float32))
+    expected = values.clip(-65504, 65504).astype(np.float16)
+    np.testing.assert_array_equal(entries[:, 256:].view(np.uint16), expected.view(np.uint16))
+
+
+def test_rotation_is_accurate_at_large_positions(kernels):
+    frequencies = np.geomspace(1, 1e-6, 8, dtype=np.float32)
+    keys = np.tile(np.float32([1] * 8 + [0] * 8), (8, 1))
+    rotated, _ = store_tokens(kernels, keys, keys, frequencies, start_position=131000)
+    angles = np.float64(np.arange(131000, 131008, dtype=np.float32)[:, None] * frequencies)
+    np.testing.assert_allclose(rotated, np.hstack([np.cos(angles), np.sin(angles)]), atol=1e-7)
+
+
+@pytest.mark.parametrize(("position", "block"), [(0, -1), (0, 1), (32, 0), (-1, 0)])
+def test_position_outside_cache_is_refused(position, block):
+    layout = BatchLayout(np.array([position]), np.array([1]), np.array([[block]], np.int32))
+    cache = np.zeros((BLOCK_TOKEN_COUNT, 64), np.uint8)
+    projections, frequencies = np.ones((1, 48), np.float32), np.ones(8, np.float32)
+    with pytest.raises(ValueError, match="block_tables"):
+        Kernels(1).attend_tokens(projections, frequencies, layout, cache, 1, 1)
+    assert not cache.any()
+
+
+def test_wrong_shape_is_refused():
+    with pytest.raises(ValueError, match=r"shape \(2, 16\)"):
+        Kernels(1).normalize_rows(np.ones((2, 32), np.float32), np.ones(16, np.float32), 1e-5)
+
+
+def test_unknown_instruction_set_is_refused(monkeypatch):
+    monkeypatch.setenv("LAYERPOOL_INSTRUCTION_SET", "mmx")
+    with pytest.raises(KernelError, match="LAYERPOOL_INSTRUCTION_SET='mmx'"):
+        Kernels(1)
+
+
+def test_missing_library_error_names_compiler(monkeypatch):
+    monkeypatch.setattr("importlib.util.find_spec", lambda name: None)
+    with pytest.raises(KernelError, match="install GCC or Clang"):
+        kernels_module.load_library.__wrapped__()
+
+
+def test_idle_threads_use_no_cpu():
+    kernels = Kernels(4)
+    kernels.gate_rows(np.ones((64, 8192), np.float32))
+    time.sleep(0.3)
+    start_s = time.process_time()
+    time.sleep(0.3)
+    assert time.process_time() - start_s < 0.1
