@@ -78,3 +78,9 @@ over, and an isolated LAN has none. A worker needs no guess, as it uses the addr
 connection to the coordinator. A coordinator ranks its interfaces: physical before virtual, wired
 before wireless, then by link speed. The ranking goes by interface name, so `--advertise-host`
 remains for unusual ones.
+
+## Idle cost
+
+One idle pool of three workers, measured once over 5 s, used 1.2 to 2.4% of a core per worker, 2.8%
+for the coordinator and 0.2% for the origin. The origin runs the same sampling of limits, so that is
+not where a worker's share goes; workers also build a report for the leader ten times a second.

@@ -1,0 +1,151 @@
+"""What a desktop's user and its administrator do to a serving pool."""
+
+import os
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import psutil
+import pytest
+
+from layerpool.testbed.admin import AdminClient
+from tests.desktop.pool_helpers import BackgroundLoad, get_node, list_owners
+
+NGINX = shutil.which("nginx") or shutil.which("nginx", path="/usr/sbin")
+
+
+def create_load(pool, urls=None):
+    return BackgroundLoad(urls or pool.urls, pool.api_key, pool.model.path)
+
+
+def run_local_command(pool, worker, *arguments):
+    data_directory = pool.get_data_directory(worker)
+    command = [sys.executable, "-m", "layerpool", *arguments, "--data-directory", data_directory]
+    subprocess.run(command, check=True, capture_output=True)
+
+
+def wait_for_state(pool, worker, *states):
+    def has_state():
+        node = get_node(pool.get_status(), worker)
+        return node is not None and node.state in states
+
+    pool.wait_until(has_state, f"{worker} to be {' or '.join(states)}")
+
+
+def count_log_lines(pool, host, text):
+    return pool.get_log_path(host).read_text().count(text)
+
+
+def restart_worker(pool, worker):
+    connection_count = count_log_lines(pool, worker, "connected to coordinator")
+    pool.start_host(worker)
+    pool.wait_until(
+        lambda: count_log_lines(pool, worker, "connected to coordinator") > connection_count,
+        f"{worker} to reconnect",
+    )
+
+
+def test_pause_moves_layers_away_and_survives_a_crash(local_pool):
+    pool = local_pool
+    worker = list_owners(pool.get_status())[0]
+    with create_load(pool) as load:
+        run_local_command(pool, worker, "pause")
+        wait_for_state(pool, worker, "drained")
+        pool.kill(worker)
+        restart_worker(pool, worker)
+        wait_for_state(pool, worker, "drained")
+        load.wait_for_tokens()
+        assert worker not in list_owners(pool.get_status())
+        run_local_command(pool, worker, "resume")
+        wait_for_state(pool, worker, "serving", "spare")
+
+
+def test_lower_memory_limit_moves_layers_away(local_pool):
+    pool = local_pool
+    worker = list_owners(pool.get_status())[0]
+    with create_load(pool) as load:
+        run_local_command(pool, worker, "limit", "--memory-gb", "0.2")
+        pool.wait_until(lambda: worker not in list_owners(pool.get_status()), "the layers to move")
+        load.wait_for_tokens()
+
+
+def test_drain_survives_restarts_of_the_worker_and_the_coordinator(local_pool):
+    pool = local_pool
+    worker = list_owners(pool.get_status())[0]
+    (coordinator,) = pool.spec.coordinator_names
+    pool.drain(worker)
+    wait_for_state(pool, worker, "drained")
+    pool.kill(worker)
+    pool.kill(coordinator)
+    pool.start_host(coordinator)
+    restart_worker(pool, worker)
+    pool.wait_until_ready()
+    wait_for_state(pool, worker, "drained")
+    with create_load(pool):
+        assert worker not in list_owners(pool.get_status())
+
+
+def test_rolling_restart_loses_no_stream(start_pool, monkeypatch, tmp_path):
+    (tmp_path / "worker.toml").write_text("shutdown_timeout_s = 120")
+    monkeypatch.setenv("LAYERPOOL_WORKER_CONFIG", str(tmp_path / "worker.toml"))
+    pool = start_pool()
+    with create_load(pool) as load:
+        for worker in (spec.name for spec in pool.spec.workers):
+            os.kill(pool.get_pid(worker), signal.SIGTERM)
+            while pool.is_running(worker):
+                load.wait_for_tokens()
+            assert pool.collect_exits() == {worker: 0}
+            assert count_log_lines(pool, worker, "drained in") == 1
+            restart_worker(pool, worker)
+            wait_for_state(pool, worker, "serving", "spare")
+            load.wait_for_tokens()
+    assert len(pool.get_status().nodes) == len(pool.spec.workers) + 1  # and the origin
+
+
+def test_idle_pool_uses_almost_no_cpu(local_pool):
+    """The bound detects a busy loop. CPU time, unlike latency, does not depend on other load."""
+    pool = local_pool
+    with create_load(pool):
+        pass
+    processes = {host: psutil.Process(pool.get_pid(host)) for host in pool.spec.host_names}
+    for process in processes.values():
+        process.cpu_percent()
+    time.sleep(5)
+    cpu_percents = {host: process.cpu_percent() for host, process in processes.items()}
+    assert max(cpu_percents.values()) < 15, cpu_percents
+
+
+@pytest.mark.skipif(NGINX is None, reason="needs nginx")
+def test_documented_proxy_keeps_streams_through_the_leaders_death(start_pool, tmp_path):
+    pool = start_pool(workers=2, coordinator_count=3)
+    manual = (Path(__file__).parents[2] / "docs/deployment.md").read_text(encoding="utf-8")
+    recipe = re.search(r"```nginx\n(.*?)```", manual, re.DOTALL)[1]
+    upstreams = (url.removeprefix("http://") for url in pool.urls)
+    recipe = re.sub(r"192\.168\.1\.\d+:8000", lambda _: next(upstreams), recipe)
+    with socket.create_server(("127.0.0.1", 0)) as reservation:
+        address = f"127.0.0.1:{reservation.getsockname()[1]}"
+    recipe = recipe.replace("listen 8080", f"listen {address}")
+    temporary_paths = "".join(
+        f"{module}_temp_path {tmp_path}/{module};"
+        for module in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
+    )
+    (tmp_path / "nginx.conf").write_text(
+        f"daemon off; master_process off; pid {tmp_path}/nginx.pid; events {{}}\n"
+        f"http {{ access_log off; {temporary_paths}\n{recipe} }}"
+    )
+    urls = [f"http://{address}"]
+    with subprocess.Popen([NGINX, "-e", "stderr", "-c", tmp_path / "nginx.conf"]) as nginx:
+        try:
+            admin = AdminClient(urls, pool.admin_key)
+            pool.wait_until(admin.is_ready, "nginx to listen")
+            with BackgroundLoad(urls, pool.api_key, pool.model.path, retry_refusals=True) as load:
+                pool.kill(admin.get_status().pipelines[0].leader)
+                load.wait_for_new_request()
+            assert all(admin.is_ready() for _ in pool.urls)
+        finally:
+            nginx.kill()
