@@ -1,7 +1,232 @@
-"""The coordinator commands."""
+"""The commands that run on a coordinator's machine: coordinator, token, backup and restore."""
+
+import asyncio
+from datetime import datetime
+from pathlib import Path
+from typing import Annotated
 
 import typer
 
+from layerpool.server.config import load_coordinator_config
+
+ConfigOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--config", envvar="LAYERPOOL_COORDINATOR_CONFIG", help="The coordinator's TOML file."
+    ),
+]
+DataDirectoryOption = Annotated[
+    Path | None,
+    typer.Option(
+        help="The coordinator's keys and store.", show_default="the user's data directory"
+    ),
+]
+
+
+def run_coordinator(
+    context: typer.Context,
+    config_path: ConfigOption = None,
+    name: Annotated[
+        str | None, typer.Option(help="Unique in the pool.", show_default="the host name")
+    ] = None,
+    data_directory: DataDirectoryOption = None,
+    model: Annotated[
+        str | None,
+        typer.Option(help="Model directory, checkpoint directory or Hugging Face name."),
+    ] = None,
+    host: Annotated[str | None, typer.Option(help="Listen address.", show_default="all")] = None,
+    advertise_host: Annotated[
+        str | None, typer.Option(help="Address for other nodes.", show_default="the LAN address")
+    ] = None,
+    port: Annotated[
+        int | None,
+        typer.Option(help="Port for nodes; the next three are used too.", show_default="7400"),
+    ] = None,
+    http_port: Annotated[
+        int | None, typer.Option(help="Port for clients.", show_default="8000")
+    ] = None,
+    https_certificate: Annotated[
+        Path | None, typer.Option(help="PEM certificate chain for the HTTP port.")
+    ] = None,
+    https_key: Annotated[Path | None, typer.Option(help="Its PEM private key.")] = None,
+    discovery: Annotated[
+        bool | None,
+        typer.Option("--discovery/--no-discovery", help="Announce by mDNS.", show_default="on"),
+    ] = None,
+    replicated: Annotated[
+        bool | None,
+        typer.Option("--replicated", help="Run etcd, so that more coordinators can join."),
+    ] = None,
+    join: Annotated[
+        str | None,
+        typer.Option(envvar="LAYERPOOL_COORDINATOR_TOKEN", help="Coordinator token of a pool."),
+    ] = None,
+    coordinators: Annotated[
+        list[str] | None,
+        typer.Option("--coordinator", help="HOST:PORT, tried before the token's. Repeatable."),
+    ] = None,
+    lost_coordinators: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--lost-coordinator",
+            help="Recover etcd without this coordinator and the writes only it holds. Repeatable.",
+        ),
+    ] = None,
+    etcd_endpoints: Annotated[
+        list[str] | None, typer.Option(help="Comma-separated URLs of an existing etcd cluster.")
+    ] = None,
+    etcd_authority: Annotated[
+        Path | None, typer.Option(help="PEM certificate authority of that cluster.")
+    ] = None,
+    etcd_certificate: Annotated[
+        Path | None, typer.Option(help="PEM client certificate for that cluster.")
+    ] = None,
+    etcd_key: Annotated[Path | None, typer.Option(help="Its PEM private key.")] = None,
+    pipeline_count: Annotated[
+        int | None, typer.Option(help="Copies of the model.", show_default="from measurements")
+    ] = None,
+    standby_mode: Annotated[str | None, typer.Option(help="warm, weights or off.")] = None,
+    cutover_mode: Annotated[str | None, typer.Option(help="reroute, barrier or revoke.")] = None,
+    min_worker_count: Annotated[
+        int | None, typer.Option(help="The first plan waits for this many workers.")
+    ] = None,
+    failure_timeout_s: Annotated[
+        float | None, typer.Option(help="Heartbeat silence after which a worker has failed.")
+    ] = None,
+    stall_timeout_s: Annotated[
+        float | None, typer.Option(help="Time without a token after which a stream fails.")
+    ] = None,
+    max_waiting_requests: Annotated[
+        int | None, typer.Option(help="Queue length per pipeline; beyond it requests get a 429.")
+    ] = None,
+) -> None:
+    """Create a pool or join one, and serve its API. Options take precedence over the file."""
+    options = {key: value for key, value in context.params.items() if key != "config_path"}
+    options["etcd_endpoints"] = [url for urls in etcd_endpoints or () for url in urls.split(",")]
+    config = load_coordinator_config(config_path, options)
+
+    from layerpool.server.process import run_coordinator_process
+    from layerpool.server.state import AccessFile
+
+    def print_instructions(access: AccessFile, path: Path) -> None:
+        typer.echo(f"Serving at {access.url}. Keys and join tokens are in {path}.")
+        if access.worker_token is not None:
+            typer.echo(
+                f"On each desktop, run:\n\n  layerpool worker --join {access.worker_token}\n"
+            )
+
+    run_coordinator_process(config, print_instructions)
+
+
+def _get_data_directory(config_path: Path | None, data_directory: Path | None) -> Path:
+    config = load_coordinator_config(config_path, {"data_directory": data_directory})
+    return Path(config.data_directory)
+
+
+def create_token(
+    config_path: ConfigOption = None,
+    data_directory: DataDirectoryOption = None,
+    is_coordinator: Annotated[
+        bool, typer.Option("--coordinator", help="For a coordinator: gives full control.")
+    ] = False,
+    label: Annotated[str, typer.Option(help="Shown by `layerpool token list`.")] = "",
+) -> None:
+    """Print a new join token."""
+    from layerpool.server.access import CreateToken
+    from layerpool.server.commands import call_local_coordinator
+
+    path = _get_data_directory(config_path, data_directory)
+    request = CreateToken("coordinator" if is_coordinator else "worker", label)
+    typer.echo(asyncio.run(call_local_coordinator(path, request, str)))
+
+
+def list_tokens(
+    config_path: ConfigOption = None, data_directory: DataDirectoryOption = None
+) -> None:
+    """List the join tokens, and the nodes that have enrolled."""
+    from rich.console import Console
+    from rich.table import Table
+
+    from layerpool.security.authority import get_token_id
+    from layerpool.server.access import AccessListing, ListAccess
+    from layerpool.server.commands import call_local_coordinator
+
+    path = _get_data_directory(config_path, data_directory)
+    listing = asyncio.run(call_local_coordinator(path, ListAccess(), AccessListing))
+    states = {False: "valid", True: "revoked"}
+    tokens = Table("token", "role", "created", "state", "label", box=None)
+    for token in listing.policy.tokens:
+        created = f"{datetime.fromtimestamp(token.created_at_s):%Y-%m-%d %H:%M}"
+        tokens.add_row(token.token_id, token.role, created, states[token.is_revoked], token.label)
+    nodes = Table("node", "role", "token", "state", box=None)
+    for name in listing.policy.coordinators:
+        nodes.add_row(name, "coordinator", "", "valid")
+    for worker in listing.workers:
+        state = states[listing.policy.is_revoked(worker)]
+        nodes.add_row(worker.name, worker.role, get_token_id(worker), state)
+    Console(markup=False, emoji=False).print(tokens, "", nodes)
+
+
+def revoke_token(
+    token_id: Annotated[str, typer.Argument(help="As shown by `layerpool token list`.")],
+    config_path: ConfigOption = None,
+    data_directory: DataDirectoryOption = None,
+) -> None:
+    """Refuse further enrollments with a token. Nodes that have enrolled stay in the pool."""
+    from layerpool.server.access import RevokeToken
+    from layerpool.server.commands import call_local_coordinator
+
+    path = _get_data_directory(config_path, data_directory)
+    asyncio.run(call_local_coordinator(path, RevokeToken(token_id), object))
+    typer.echo(f"Revoked token {token_id}.")
+
+
+def revoke_node(
+    name: Annotated[str, typer.Argument(help="A worker's or coordinator's name.")],
+    config_path: ConfigOption = None,
+    data_directory: DataDirectoryOption = None,
+) -> None:
+    """Remove a node from the pool. Only a token created afterwards enrolls that name again."""
+    from layerpool.server.access import RevokeNode
+    from layerpool.server.commands import call_local_coordinator
+
+    path = _get_data_directory(config_path, data_directory)
+    asyncio.run(call_local_coordinator(path, RevokeNode(name), object))
+    typer.echo(f"Revoked node {name}. Revoke its token too, or it can enroll under another name.")
+
+
+def back_up_pool(
+    backup_path: Annotated[Path, typer.Argument(metavar="FILE", help="A new file.")],
+    config_path: ConfigOption = None,
+    data_directory: DataDirectoryOption = None,
+) -> None:
+    """Save the pool's state and certificate authority, while it serves."""
+    from layerpool.server.backup import write_backup
+
+    asyncio.run(write_backup(_get_data_directory(config_path, data_directory), backup_path))
+    typer.echo(f"Wrote {backup_path}. Keep it private: it holds private keys and recent prompts.")
+
+
+def restore_pool(
+    backup_path: Annotated[Path, typer.Argument(metavar="FILE", exists=True, dir_okay=False)],
+    config_path: ConfigOption = None,
+    data_directory: DataDirectoryOption = None,
+) -> None:
+    """Restore a backup into an empty data directory. Stop all coordinators first."""
+    from layerpool.server.backup import restore_backup
+
+    path = _get_data_directory(config_path, data_directory)
+    policy = asyncio.run(restore_backup(backup_path, path))
+    typer.echo(f"Restored into {path}. Start a coordinator there with model {policy.model_name}.")
+
 
 def register_commands(app: typer.Typer) -> None:
-    pass
+    app.command("coordinator")(run_coordinator)
+    token_app = typer.Typer(no_args_is_help=True, help="Manage join tokens and revoke nodes.")
+    token_app.command("create")(create_token)
+    token_app.command("list")(list_tokens)
+    token_app.command("revoke")(revoke_token)
+    token_app.command("revoke-node")(revoke_node)
+    app.add_typer(token_app, name="token")
+    app.command("backup")(back_up_pool)
+    app.command("restore")(restore_pool)

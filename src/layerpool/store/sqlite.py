@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import itertools
 import sqlite3
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -14,7 +15,12 @@ from typing import Any, TypeVar
 
 from layerpool.errors import LayerpoolError
 from layerpool.store.interface import Entry, StoreUnavailableError
-from layerpool.store.validation import EMPTY_MAPPING, get_prefix_end, validate_commit
+from layerpool.store.validation import (
+    EMPTY_MAPPING,
+    MAX_OPERATION_COUNT,
+    get_prefix_end,
+    validate_commit,
+)
 
 SCHEMA_VERSION = 1
 OPERATION_TIMEOUT_S = 5.0
@@ -66,6 +72,12 @@ class SqliteStore:
         self._lease_ids = itertools.count(time.time_ns())
         self._is_closed = False
 
+    async def __aenter__(self) -> SqliteStore:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
+
     async def get(self, key: str) -> Entry | None:
         encoded_key = key.encode()
         return (await self._read_range(encoded_key, encoded_key + b"\0", 1)).get(key)
@@ -73,10 +85,36 @@ class SqliteStore:
     async def get_prefix(self, prefix: str, limit: int = 0) -> dict[str, Entry]:
         return await self._read_range(prefix.encode(), get_prefix_end(prefix), limit)
 
-    async def get_page(self, after_key: str, limit: int) -> dict[str, Entry]:
-        """Return the first `limit` entries without a lease whose key is above `after_key`."""
-        start = after_key.encode() + b"\0"
-        return await self._read_range(start, get_prefix_end(""), limit, include_leased=False)
+    async def read_pages(self) -> AsyncIterator[dict[str, bytes]]:
+        """Yield all values. The pages are consistent only if there are no concurrent commits."""
+        start = b""
+        while page := await self._read_range(start, get_prefix_end(""), MAX_OPERATION_COUNT):
+            yield {key: entry.value for key, entry in page.items()}
+            start = next(reversed(page)).encode() + b"\0"
+
+    async def write_snapshot(self, path: Path) -> None:
+        """Copy the store to a new file, in steps between which other operations proceed."""
+
+        def copy_database() -> None:
+            path.touch(mode=0o600, exist_ok=False)
+            with contextlib.closing(sqlite3.connect(path)) as target:
+                self._connection.backup(target, pages=256, sleep=0.005)
+
+        # SQLite applies this connection's commits to the pages that it has already copied.
+        try:
+            await asyncio.to_thread(copy_database)
+        except (OSError, sqlite3.Error) as error:
+            raise LayerpoolError(f"cannot copy store {self._path} to {path}: {error}") from error
+
+    async def check_integrity(self) -> None:
+        def run_check() -> str:
+            try:
+                return str(self._connection.execute("PRAGMA quick_check(1)").fetchone()[0])
+            except sqlite3.Error as error:
+                return str(error)
+
+        if (result := await asyncio.wrap_future(self._executor.submit(run_check))) != "ok":
+            raise LayerpoolError(f"store {self._path} is corrupt: {result}")
 
     async def commit(
         self,
@@ -135,14 +173,12 @@ class SqliteStore:
         await asyncio.wrap_future(self._executor.submit(self._connection.close))
         self._executor.shutdown()
 
-    async def _read_range(
-        self, start: bytes, end: bytes, limit: int, include_leased: bool = True
-    ) -> dict[str, Entry]:
+    async def _read_range(self, start: bytes, end: bytes, limit: int) -> dict[str, Entry]:
         def read_entries() -> dict[str, Entry]:
             rows = self._connection.execute(
                 "SELECT key, value, revision FROM entries "
-                "WHERE key >= ? AND key < ? AND (? OR lease_id = 0) ORDER BY key LIMIT ?",
-                (start, end, include_leased, limit or -1),
+                "WHERE key >= ? AND key < ? ORDER BY key LIMIT ?",
+                (start, end, limit or -1),
             )
             return {key.decode(): Entry(value, revision) for key, value, revision in rows}
 

@@ -1,0 +1,1 @@
+"""The coordinator process: its configuration, store, enrollment service and etcd member."""

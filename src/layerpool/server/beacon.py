@@ -1,0 +1,69 @@
+"""Datagrams by which a coordinator with an empty or old disk learns that its pool exists.
+
+They are unauthenticated hints: the receiver verifies each address by TLS before it relies on it.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import socket
+import struct
+from collections.abc import AsyncIterator, Iterable
+from typing import Any
+
+from layerpool.errors import LayerpoolError
+from layerpool.security.rpc import ENROLLMENT_PORT_OFFSET
+from layerpool.settings import Address
+
+BEACON_INTERVAL_S = 0.3
+LISTEN_DURATION_S = 1.0
+MAX_SENDER_COUNT = 16
+
+_MAGIC = b"layerpool-beacon-1"
+_DATAGRAM = struct.Struct(f">{len(_MAGIC)}sH")  # magic, the sender's node port
+
+
+class Beacon(asyncio.DatagramProtocol):
+    def __init__(self, node_port: int) -> None:
+        self.senders: list[Address] = []
+        self._node_port = node_port
+        self._transport: Any = None
+        self._start_time_s = asyncio.get_running_loop().time()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = transport
+
+    def datagram_received(self, data: bytes, source: tuple[Any, ...]) -> None:
+        if len(data) == _DATAGRAM.size and data.startswith(_MAGIC):
+            sender = Address(source[0], _DATAGRAM.unpack(data)[1])
+            if sender not in self.senders and sender.port < 65535:
+                self.senders = [sender, *self.senders][:MAX_SENDER_COUNT]
+
+    async def wait_for_senders(self) -> list[Address]:
+        """Return once the socket has been open long enough to hear every running coordinator."""
+        elapsed_s = asyncio.get_running_loop().time() - self._start_time_s
+        await asyncio.sleep(max(0, LISTEN_DURATION_S - elapsed_s))
+        return self.senders
+
+    async def send_datagrams(self, node_addresses: Iterable[Address]) -> None:
+        for host, port in node_addresses:
+            with contextlib.suppress(OSError):
+                ip_address = await asyncio.to_thread(socket.gethostbyname, host)
+                destination = (ip_address, port + ENROLLMENT_PORT_OFFSET)
+                self._transport.sendto(_DATAGRAM.pack(_MAGIC, self._node_port), destination)
+
+
+@contextlib.asynccontextmanager
+async def open_beacon(node_address: Address) -> AsyncIterator[Beacon]:
+    host, port = node_address.host, node_address.port + ENROLLMENT_PORT_OFFSET
+    try:
+        transport, beacon = await asyncio.get_running_loop().create_datagram_endpoint(
+            lambda: Beacon(node_address.port), local_addr=(host, port)
+        )
+    except OSError as error:
+        raise LayerpoolError(f"cannot listen on UDP {host}:{port}: {error.strerror}") from error
+    try:
+        yield beacon
+    finally:
+        transport.close()

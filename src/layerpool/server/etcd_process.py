@@ -1,0 +1,197 @@
+"""The etcd child process of a coordinator."""
+
+from __future__ import annotations
+
+import asyncio
+import collections
+import contextlib
+import ctypes
+import logging
+import os
+import shutil
+import signal
+import socket
+import ssl
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+from layerpool.errors import LayerpoolError
+from layerpool.security import certificates
+from layerpool.security.authority import CertificateAuthority
+from layerpool.security.credentials import create_tls_context
+from layerpool.security.files import sync_directory, write_private_file
+from layerpool.settings import Address
+from layerpool.store.validation import MAX_COMMIT_BYTES, MAX_OPERATION_COUNT
+
+CLIENT_PORT_OFFSET = 2
+PEER_PORT_OFFSET = 3
+ELECTION_TIMEOUT_MS = 400
+STOP_TIMEOUT_S = 2.0
+
+_PR_SET_PDEATHSIG = 1
+
+# Passed as environment variables, because etcd ignores unknown ones and the names differ between
+# its releases.
+_OPTIONS = {
+    "election-timeout": ELECTION_TIMEOUT_MS,
+    "heartbeat-interval": ELECTION_TIMEOUT_MS // 10,
+    "pre-vote": "true",
+    "initial-election-tick-advance": "false",
+    # The check would refuse a learner while any member is down or was added in the last 5 s.
+    "strict-reconfig-check": "false",
+    "client-cert-auth": "true",
+    "peer-client-cert-auth": "true",
+    # A machine with several interfaces may connect from an address that it does not advertise.
+    "experimental-peer-skip-client-san-verification": "true",
+    "peer-skip-client-san-verification": "true",
+    "auto-compaction-mode": "periodic",
+    "auto-compaction-retention": "2m",
+    "quota-backend-bytes": 8 * 2**30,
+    "snapshot-count": 10_000,
+    "max-snapshots": 2,
+    "max-wals": 2,
+    "max-txn-ops": 2 * MAX_OPERATION_COUNT,
+    "max-request-bytes": MAX_COMMIT_BYTES + 2**20,
+    "logger": "zap",
+    "log-outputs": "stderr",
+    "log-level": "error",
+}
+
+logger = logging.getLogger(__name__)
+
+
+def get_client_url(node_address: Address) -> str:
+    return f"https://{node_address.host}:{node_address.port + CLIENT_PORT_OFFSET}"
+
+
+def get_peer_url(node_address: Address) -> str:
+    return f"https://{node_address.host}:{node_address.port + PEER_PORT_OFFSET}"
+
+
+def find_etcd_binary() -> str:
+    name = os.environ.get("LAYERPOOL_ETCD", "etcd")
+    path = shutil.which(name)
+    if path is None:
+        raise LayerpoolError(
+            f"a replicated pool needs etcd 3.4 or later, but {name!r} is not an executable on "
+            "PATH; install it (Debian: etcd-server) or set LAYERPOOL_ETCD to its path"
+        )
+    return path
+
+
+class EtcdProcess:
+    def __init__(
+        self,
+        data_directory: Path,
+        name: str,
+        listen_host: str,
+        address: Address,
+        authority: CertificateAuthority,
+    ) -> None:
+        self.directory = data_directory / "etcd"
+        self._binary = find_etcd_binary()
+        self._process: asyncio.subprocess.Process | None = None
+        self._output_task: asyncio.Task[None] | None = None
+        self._output_lines: collections.deque[str] = collections.deque(maxlen=5)
+        try:
+            listen_address = Address(socket.gethostbyname(listen_host), address.port)
+        except OSError as error:
+            raise LayerpoolError(f"cannot resolve --host {listen_host}: {error}") from error
+
+        key_pem, public_key_pem = certificates.generate_key()
+        # The JSON gateway connects to the member's own listen address.
+        hosts = tuple({address.host, listen_address.host, "127.0.0.1"})
+        certificate_pem = authority.issue_certificate(
+            (name,), public_key_pem, certificates.NO_EXPIRY, hosts
+        )
+        key_path, authority_path = data_directory / "etcd.pem", data_directory / "etcd-ca.pem"
+        write_private_file(key_path, (key_pem + certificate_pem).encode())
+        write_private_file(authority_path, authority.certificate_pem.encode())
+        self.client_context = create_tls_context(authority.certificate_pem)
+        self.client_context.minimum_version = ssl.TLSVersion.TLSv1_2  # the maximum of etcd 3.4
+        self.client_context.load_cert_chain(key_path)
+
+        files = {"cert-file": key_path, "key-file": key_path, "trusted-ca-file": authority_path}
+        self._options = {
+            **_OPTIONS,
+            **files,
+            **{f"peer-{option}": path for option, path in files.items()},
+            "name": name,
+            "data-dir": self.directory,
+            "listen-client-urls": get_client_url(listen_address),
+            "listen-peer-urls": get_peer_url(listen_address),
+            "advertise-client-urls": get_client_url(address),
+            "initial-advertise-peer-urls": get_peer_url(address),
+        }
+
+    @property
+    def pid(self) -> int | None:
+        """None unless the process is running."""
+        process = self._process
+        return process.pid if process is not None and process.returncode is None else None
+
+    @property
+    def last_output(self) -> str:
+        return " | ".join(self._output_lines)
+
+    async def start_process(self, options: dict[str, str]) -> None:
+        environment = {key: value for key, value in os.environ.items() if key in ("PATH", "TZ")}
+        for option, value in {**self._options, **options}.items():
+            environment["ETCD_" + option.upper().replace("-", "_")] = str(value)
+        environment["GOMAXPROCS"] = "4"
+        self.directory.mkdir(mode=0o700, exist_ok=True)
+        self._output_lines.clear()
+        self._process = await asyncio.create_subprocess_exec(
+            self._binary,
+            env=environment,
+            stdin=asyncio.subprocess.DEVNULL,
+            stdout=asyncio.subprocess.DEVNULL,
+            stderr=asyncio.subprocess.PIPE,
+            preexec_fn=_create_parent_death_hook(),
+        )
+        assert self._process.stderr is not None
+        self._output_task = asyncio.create_task(self._read_output(self._process.stderr))
+
+    async def stop_process(self, is_graceful: bool = False) -> None:
+        """A graceful stop lets a leader hand over without an election."""
+        if self._process is None:
+            return
+        with contextlib.suppress(ProcessLookupError):
+            try:
+                if is_graceful:
+                    self._process.terminate()
+                    with contextlib.suppress(TimeoutError):
+                        await asyncio.wait_for(self._process.wait(), STOP_TIMEOUT_S)
+            finally:
+                self._process.kill()
+        await self._process.wait()
+        if self._output_task is not None:
+            await self._output_task
+        self._process = None
+
+    async def delete_data(self) -> None:
+        if self.directory.exists():
+            await asyncio.to_thread(shutil.rmtree, self.directory)
+            sync_directory(self.directory.parent)
+
+    async def _read_output(self, stream: asyncio.StreamReader) -> None:
+        while chunk := await stream.read(65536):
+            for line in chunk.decode(errors="replace").splitlines():
+                logger.debug("etcd: %s", line)
+                if not line.startswith(("\t", "WARNING")):  # stack frames and gRPC reconnections
+                    self._output_lines.append(line[:400])
+
+
+def _create_parent_death_hook() -> Callable[[], None] | None:
+    """On Linux, return a function that makes a child receive SIGKILL when this process dies."""
+    if sys.platform != "linux":
+        return None
+    prctl, parent_pid = ctypes.CDLL(None).prctl, os.getpid()
+
+    def set_parent_death_signal() -> None:
+        prctl(_PR_SET_PDEATHSIG, int(signal.SIGKILL))
+        if os.getppid() != parent_pid:
+            os._exit(1)
+
+    return set_parent_death_signal

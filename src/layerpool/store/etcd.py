@@ -1,0 +1,195 @@
+"""The replicated store."""
+
+from __future__ import annotations
+
+import asyncio
+import base64
+import itertools
+import secrets
+from collections.abc import AsyncIterator, Mapping, Sequence
+
+from layerpool.store.etcd_client import (
+    CALL_TIMEOUT_S,
+    EtcdClient,
+    EtcdError,
+    Json,
+    encode_base64,
+)
+from layerpool.store.interface import Entry, StoreUnavailableError
+from layerpool.store.validation import EMPTY_MAPPING, get_prefix_end, validate_commit
+
+MAX_CONCURRENT_COMMITS = 256
+PAGE_ENTRY_COUNT = 256
+STALE_MARKER_AGE = 100_000  # revisions
+
+_LEASE_NOT_FOUND = "requested lease not found"
+
+
+class EtcdStore:
+    """Implements `Store` under the key prefix `layerpool/<namespace>/`.
+
+    A commit may be attempted several times, and an attempt may arrive long after its caller has
+    returned. Each commit therefore also writes its sequence number and outcome to a marker key,
+    and does nothing if the marker has reached that number. One commit at a time uses a marker.
+    """
+
+    def __init__(self, client: EtcdClient, namespace: str) -> None:
+        self._client = client
+        self._data_prefix = f"layerpool/{namespace}/data/"
+        self._marker_prefix = f"layerpool/{namespace}/commits/"
+        self._sequence_numbers = itertools.count(1)
+        self._free_markers: asyncio.LifoQueue[str] = asyncio.LifoQueue()
+        client_id = secrets.token_hex(8)
+        for index in range(MAX_CONCURRENT_COMMITS):
+            marker = f"{self._marker_prefix}{client_id}/{index}"
+            self._free_markers.put_nowait(encode_base64(marker.encode()))
+
+    async def get(self, key: str) -> Entry | None:
+        response = await self._client.call("kv/range", {"key": self._encode_key(key)})
+        return self._decode_entries(response).get(key)
+
+    async def get_prefix(self, prefix: str, limit: int = 0) -> dict[str, Entry]:
+        request = {**_create_prefix_range(self._data_prefix + prefix), "limit": limit}
+        return self._decode_entries(await self._client.call("kv/range", request))
+
+    async def read_pages(self) -> AsyncIterator[dict[str, bytes]]:
+        """Yield all values without a lease, as of one revision."""
+        request: Json = {**_create_prefix_range(self._data_prefix), "limit": PAGE_ENTRY_COUNT}
+        while True:
+            response = await self._client.call("kv/range", request)
+            items = response.get("kvs", [])
+            entries = self._decode_entries({"kvs": [item for item in items if "lease" not in item]})
+            yield {key: entry.value for key, entry in entries.items()}
+            if not response.get("more"):
+                return
+            request.setdefault("revision", response["header"]["revision"])
+            request["key"] = encode_base64(base64.b64decode(items[-1]["key"]) + b"\0")
+
+    async def commit(
+        self,
+        puts: Mapping[str, bytes] = EMPTY_MAPPING,
+        deletes: Sequence[str] = (),
+        expected_revisions: Mapping[str, int] = EMPTY_MAPPING,
+        lease_id: int = 0,
+    ) -> int | None:
+        validate_commit(puts, deletes, expected_revisions)
+        conditions = [
+            {"key": self._encode_key(key), "target": "MOD", "mod_revision": revision}
+            for key, revision in expected_revisions.items()
+        ]
+        operations = [
+            *(_create_put(self._encode_key(key), value, lease_id) for key, value in puts.items()),
+            *({"request_delete_range": {"key": self._encode_key(key)}} for key in deletes),
+        ]
+        try:
+            async with asyncio.timeout(CALL_TIMEOUT_S):
+                marker = await self._free_markers.get()
+        except TimeoutError:
+            raise StoreUnavailableError(
+                f"{MAX_CONCURRENT_COMMITS} commits to etcd are unanswered"
+            ) from None
+        try:
+            return await self._commit_once(marker, conditions, operations)
+        finally:
+            self._free_markers.put_nowait(marker)
+
+    async def grant_lease(self, ttl_s: int) -> int:
+        lease_id = secrets.randbits(62) + 1  # chosen here, so that a retry grants no second lease
+        await self._call_accepting("lease/grant", {"ID": lease_id, "TTL": ttl_s}, "already exists")
+        return lease_id
+
+    async def renew_lease(self, lease_id: int) -> bool:
+        """A deposed etcd leader still renews leases, so a quorum read confirms the Raft term."""
+
+        async def renew_and_confirm(endpoint: str) -> bool:
+            post = self._client.post
+            read = {"key": self._encode_key(""), "count_only": True}
+            renewal = (await post(endpoint, "lease/keepalive", {"ID": lease_id}))["result"]
+            confirmation = await post(endpoint, "kv/range", read)
+            if renewal["header"]["raft_term"] != confirmation["header"]["raft_term"]:
+                raise EtcdError(f"{endpoint}: the leader changed during a lease renewal")
+            return int(renewal.get("TTL", 0)) > 0
+
+        return await self._client.run_attempts(renew_and_confirm)
+
+    async def revoke_lease(self, lease_id: int) -> None:
+        await self._call_accepting("lease/revoke", {"ID": lease_id}, _LEASE_NOT_FOUND)
+
+    async def remove_stale_markers(self) -> None:
+        """Delete the markers that earlier processes left. Call it once per process."""
+        request = {**_create_prefix_range(self._marker_prefix), "keys_only": True}
+        response = await self._client.call("kv/range", request)
+        min_revision = int(response["header"]["revision"]) - STALE_MARKER_AGE
+        for item in response.get("kvs", []):
+            if int(item["mod_revision"]) < min_revision:
+                condition = {"key": item["key"], "target": "MOD"}
+                transaction = {
+                    "compare": [{**condition, "mod_revision": item["mod_revision"]}],
+                    "success": [{"request_delete_range": {"key": item["key"]}}],
+                }
+                await self._client.call("kv/txn", transaction)
+
+    async def close(self) -> None:
+        await self._client.close()
+
+    async def _commit_once(
+        self, marker: str, conditions: list[Json], operations: list[Json]
+    ) -> int | None:
+        number = b"%020d" % next(self._sequence_numbers)
+        applied, conflict = number + b" applied", number + b" conflict"
+        # A comparison of the value of an absent key is false.
+        is_decided = {"target": "VALUE", "result": "GREATER", "value": encode_base64(number)}
+        first_attempt = {
+            "compare": conditions,
+            "success": [*operations, _create_put(marker, applied)],
+            "failure": [_create_put(marker, conflict)],
+        }
+        transaction = {
+            "compare": [{"key": marker, **is_decided}],
+            "success": [{"request_range": {"key": marker}}],
+            "failure": [{"request_txn": first_attempt}],
+        }
+        response = await self._call_accepting("kv/txn", transaction, _LEASE_NOT_FOUND)
+        if response is None:
+            return None  # no attempt was applied, and without the lease none can be
+        [result] = response["responses"]
+        if response.get("succeeded"):
+            [item] = result["response_range"]["kvs"]
+            return int(item["mod_revision"]) if item["value"] == encode_base64(applied) else None
+        is_applied = result["response_txn"].get("succeeded")
+        return int(response["header"]["revision"]) if is_applied else None
+
+    async def _call_accepting(self, path: str, body: Json, accepted_error: str) -> Json | None:
+        """Return None, without a retry, if etcd's error message contains `accepted_error`."""
+
+        async def post_request(endpoint: str) -> Json | None:
+            try:
+                return await self._client.post(endpoint, path, body)
+            except EtcdError as error:
+                if accepted_error in str(error):
+                    return None
+                raise
+
+        return await self._client.run_attempts(post_request)
+
+    def _encode_key(self, key: str) -> str:
+        return encode_base64((self._data_prefix + key).encode())
+
+    def _decode_entries(self, response: Json) -> dict[str, Entry]:
+        return {
+            base64.b64decode(item["key"]).decode().removeprefix(self._data_prefix): Entry(
+                base64.b64decode(item.get("value", "")), int(item["mod_revision"])
+            )
+            for item in response.get("kvs", [])
+        }
+
+
+def _create_prefix_range(prefix: str) -> Json:
+    return {
+        "key": encode_base64(prefix.encode()),
+        "range_end": encode_base64(get_prefix_end(prefix)),
+    }
+
+
+def _create_put(encoded_key: str, value: bytes, lease_id: int = 0) -> Json:
+    return {"request_put": {"key": encoded_key, "value": encode_base64(value), "lease": lease_id}}

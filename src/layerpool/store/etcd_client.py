@@ -1,0 +1,161 @@
+"""Requests to etcd's v3 JSON gateway, with failover among endpoints."""
+
+from __future__ import annotations
+
+import asyncio
+import base64
+import ipaddress
+import itertools
+import ssl
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Any, TypeVar
+from urllib.parse import urlsplit
+
+import aiohttp
+import msgspec
+
+from layerpool.errors import LayerpoolError
+from layerpool.store.interface import StoreUnavailableError
+
+CALL_TIMEOUT_S = 5.0
+RETRY_DELAY_S = 0.05
+# Time after which one more attempt starts beside the unanswered ones. The short delays span an
+# election; the last one repeats, and limits the extra load on a cluster that is merely slow.
+HEDGE_DELAYS_S = (0.25, 0.25, 0.25, 0.25, 0.25, 0.5, 1.0)
+
+_HEADERS = {"Grpc-Metadata-hasleader": "true"}  # a member without a leader fails at once
+
+T = TypeVar("T")
+Json = dict[str, Any]
+
+
+class EtcdError(StoreUnavailableError):
+    """One attempt failed. The message includes etcd's own."""
+
+
+def encode_base64(value: bytes) -> str:
+    return base64.b64encode(value).decode()
+
+
+class EtcdClient:
+    def __init__(
+        self, get_endpoints: Callable[[], Sequence[str]], context: ssl.SSLContext | None
+    ) -> None:
+        """`get_endpoints` returns base URLs, in order of preference."""
+        self._get_endpoints = get_endpoints
+        self._preferred_endpoint: str | None = None
+        connector = aiohttp.TCPConnector(ssl=context or True, limit=0, keepalive_timeout=120)
+        self._session = aiohttp.ClientSession(connector=connector)
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    async def post(
+        self,
+        endpoint: str,
+        path: str,
+        body: Json,
+        timeout_s: float = CALL_TIMEOUT_S,
+        requires_leader: bool = True,
+    ) -> Json:
+        """Make one attempt."""
+        try:
+            async with (
+                asyncio.timeout(timeout_s),
+                self._session.post(
+                    f"{endpoint}/v3/{path}",
+                    data=msgspec.json.encode(body),
+                    headers=_HEADERS if requires_leader else None,
+                    allow_redirects=False,
+                ) as response,
+            ):
+                content = await response.read()
+            if response.status != 200:
+                raise EtcdError(f"{endpoint}: {content[:300].decode(errors='replace').strip()}")
+            # A streaming call returns one document per line.
+            result: Json = msgspec.json.decode(content.partition(b"\n")[0], type=dict)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise EtcdError(f"{endpoint}: {str(error) or type(error).__name__}") from error
+        if "error" in result:
+            raise EtcdError(f"{endpoint}: {result['error']}")
+        return result
+
+    async def call(self, path: str, body: Json) -> Json:
+        """Send an idempotent request."""
+        return await self.run_attempts(lambda endpoint: self.post(endpoint, path, body))
+
+    async def run_attempts(self, attempt: Callable[[str], Awaitable[T]]) -> T:
+        """Return the first result of `attempt`, which must be idempotent, on any endpoint.
+
+        A slow attempt is not abandoned when the next one starts: a frozen member costs one hedge
+        delay, and a large response still completes.
+        """
+        endpoints = sorted(self._get_endpoints(), key=lambda url: url != self._preferred_endpoint)
+        delays_s = itertools.chain(HEDGE_DELAYS_S, itertools.repeat(HEDGE_DELAYS_S[-1]))
+        loop = asyncio.get_running_loop()
+        deadline_s = loop.time() + CALL_TIMEOUT_S
+        running: dict[asyncio.Future[T], str] = {}
+        errors: dict[str, str] = {}
+        try:
+            for index in itertools.count():
+                endpoint = endpoints[index % len(endpoints)]
+                running[asyncio.ensure_future(attempt(endpoint))] = endpoint
+                timeout_s = min(next(delays_s), deadline_s - loop.time())
+                done, _ = await asyncio.wait(
+                    running, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED
+                )
+                if done:
+                    delays_s = itertools.chain([timeout_s], delays_s)  # it did not elapse
+                for future in done:
+                    endpoint = running.pop(future)
+                    try:
+                        result = future.result()
+                    except EtcdError as error:
+                        errors[endpoint] = str(error)
+                    else:
+                        self._preferred_endpoint = endpoint
+                        return result
+                if loop.time() >= deadline_s:
+                    break
+                if done and index >= len(endpoints) - 1:
+                    await asyncio.sleep(RETRY_DELAY_S)
+        finally:
+            for future in running:
+                if not future.cancel() and not future.cancelled():
+                    future.exception()  # marks it as retrieved
+        causes = "; ".join(errors.values()) or "timeout"
+        raise StoreUnavailableError(f"etcd did not answer within {CALL_TIMEOUT_S} s: {causes}")
+
+
+def create_external_client(
+    endpoints: Sequence[str],
+    authority_path: str | None,
+    certificate_path: str | None,
+    key_path: str | None,
+) -> EtcdClient:
+    """Connect to a cluster that the pool does not manage. Plain HTTP is for loopback only."""
+    for endpoint in endpoints:
+        if not _is_secure_endpoint(endpoint):
+            raise LayerpoolError(
+                f"etcd endpoint {endpoint!r} must be https://HOST:PORT, or http:// on loopback"
+            )
+    try:
+        context = ssl.create_default_context(cafile=authority_path)
+        if certificate_path is not None:
+            context.load_cert_chain(certificate_path, key_path, password="")
+    except OSError as error:
+        raise LayerpoolError(
+            f"cannot load --etcd-authority, --etcd-certificate or --etcd-key: {error}"
+        ) from error
+    urls = [endpoint.rstrip("/") for endpoint in endpoints]
+    return EtcdClient(lambda: urls, context)
+
+
+def _is_secure_endpoint(endpoint: str) -> bool:
+    try:
+        url = urlsplit(endpoint)
+        if not url.hostname or url.scheme != "http":
+            return bool(url.hostname) and url.scheme == "https"
+        return url.hostname == "localhost" or ipaddress.ip_address(url.hostname).is_loopback
+    except ValueError:
+        return False
