@@ -1,0 +1,164 @@
+"""Decides which plan to aim for, and when to cut over to one that is already reachable."""
+
+from __future__ import annotations
+
+import math
+from dataclasses import dataclass
+
+from layerpool.planner.cost_model import Stages
+from layerpool.planner.node_order import (
+    design_order,
+    merge_order,
+    propose_relocations,
+    sort_by_layers,
+)
+from layerpool.planner.partition import FloatArray, Partition
+from layerpool.planner.snapshot import TRANSFER_PENALTY, Snapshot, get_layers
+
+MIN_STEP_GAIN = 0.01
+WARM_RESTART_TOLERANCE = 1.15  # of the cycle time, for a first plan that transfers no weights
+DRAIN_TOLERANCE = 1.15  # of the target's cycle time, for vacating a node before the target is ready
+REPLAY_PENALTY = 4.0  # for the whole model, per layer whose cache a recovery loses needlessly
+
+
+@dataclass(frozen=True)
+class Target:
+    stages: Stages
+    reason: str
+    is_urgent: bool = False
+
+
+def _select_best(partitions: list[Partition | None]) -> Stages:
+    feasible = [partition for partition in partitions if partition]
+    return min(feasible, key=lambda partition: partition.score).stages if feasible else ()
+
+
+def design_first_order(snapshot: Snapshot) -> list[str]:
+    slot_counts = snapshot.count_slots(snapshot.token_count)
+    nodes = sorted(snapshot.usable_nodes)
+    partition = snapshot.optimize(nodes, snapshot.get_move_penalties)
+    owned = get_layers(partition.stages if partition else ())
+    # The fraction ranks stages of equal length by speed.
+    sizes = {node: len(owned[node]) + 1e-9 / snapshot.model.node_factors[node] for node in owned}
+    return design_order(sizes, slot_counts)
+
+
+def find_first_plan(snapshot: Snapshot) -> Stages:
+    """Return the best plan, or a nearly as good one whose weights are already on the nodes."""
+    usable = snapshot.usable_nodes
+    stored = {
+        node: snapshot.view.nodes[node].disk_layers | snapshot.loaded_layers[node]
+        for node in usable
+    }
+    designed = merge_order(usable, design_first_order(snapshot))
+    best = _select_best([snapshot.optimize(designed, snapshot.get_move_penalties)])
+    best = best or _select_best([snapshot.optimize(usable, snapshot.get_move_penalties)])
+    if not best or not any(stored.values()):
+        return best
+    orders = [designed, usable, merge_order(usable, sort_by_layers(stored))]
+    warm = _select_best([snapshot.find_reachable(stored, order) for order in orders])
+    warm = warm or _select_best([snapshot.find_reachable(stored, usable, searches_orders=True)])
+    predict_cycle_s = snapshot.model.predict_cycle_s
+    if warm and predict_cycle_s(warm) <= WARM_RESTART_TOLERANCE * predict_cycle_s(best):
+        return warm
+    return _select_best([snapshot.find_target(o, TRANSFER_PENALTY / 4) for o in orders])
+
+
+def find_rebuild_plan(snapshot: Snapshot, standing_order: list[str]) -> Stages:
+    """Return the plan to fetch weights for when no surviving copies cover the model."""
+    speeds = {node: 1 / snapshot.model.node_factors[node] for node in snapshot.usable_nodes}
+    orders = [standing_order, *propose_relocations(standing_order, snapshot.view.stages, speeds)]
+    return _select_best([snapshot.find_target(order, 2 * TRANSFER_PENALTY) for order in orders])
+
+
+def find_failover(snapshot: Snapshot) -> Stages:
+    """Return the best plan that loses no cache, however unbalanced; empty if there is none."""
+    in_use = max(snapshot.view.cache_token_count, snapshot.manifest.max_context_tokens)
+    for nodes, token_count in (
+        (snapshot.usable_nodes, snapshot.token_count),
+        (snapshot.order, min(in_use, snapshot.token_count)),
+    ):
+        if partition := snapshot.find_reachable(
+            snapshot.warm_layers, nodes, token_count=token_count, searches_orders=True
+        ):
+            return partition.stages
+    return ()
+
+
+def find_cold_failover(snapshot: Snapshot, target: Stages) -> Stages:
+    """Return the best plan whose weights are loaded; empty if there is none."""
+    layer_count = snapshot.manifest.layer_count
+    lost = set(range(layer_count)).difference(*snapshot.warm_layers.values())
+    # A replay passes through every layer up to the last lost one, whatever cache they hold.
+    replayed = range(max(lost, default=-1) + 1)
+    weights = snapshot.create_mask(replayed, TRANSFER_PENALTY, REPLAY_PENALTY) / layer_count
+
+    def get_penalties(node: str) -> FloatArray:
+        backlogs = snapshot.view.nodes[node].cache_backlogs
+        shares = snapshot.create_mask((), 0.0, 1.0)
+        for layer, backlog in backlogs.items():
+            shares[layer] = min(backlog / max(snapshot.view.cache_token_count, 1), 1.0)
+        return weights * shares
+
+    order = merge_order(snapshot.usable_nodes, [stage.node for stage in target])
+    return _select_best(
+        [snapshot.find_reachable(snapshot.loaded_layers, order, get_penalties, None, True)]
+    )
+
+
+def revise_target(snapshot: Snapshot, target: Stages, min_gain: float) -> Stages:
+    """Return `target`, unless it is unsustainable or another plan gains at least `min_gain`."""
+    is_sustainable = snapshot.is_sustainable(target)
+    if is_sustainable and min_gain == math.inf:
+        return target
+    proposal = snapshot.find_target(snapshot.order, TRANSFER_PENALTY)
+    if proposal is None:
+        return target if is_sustainable else ()
+    if not is_sustainable:
+        return proposal.stages
+    predict_cycle_s = snapshot.model.predict_cycle_s
+    gain = predict_cycle_s(target) / predict_cycle_s(proposal.stages) - 1
+    return proposal.stages if gain >= min_gain else target
+
+
+def is_reachable(stages: Stages, available_layers: dict[str, frozenset[int]]) -> bool:
+    return bool(stages) and all(
+        available_layers.get(stage.node, frozenset()).issuperset(stage.layers) for stage in stages
+    )
+
+
+def find_step(snapshot: Snapshot, target: Stages) -> Stages:
+    """Return a warm plan that is worth a cutover on the way to `target`; empty if none is."""
+    current, warm = snapshot.view.stages, snapshot.warm_layers
+    predict_cycle_s = snapshot.model.predict_cycle_s
+    if is_reachable(target, warm):
+        return target
+    step = _select_best([snapshot.find_reachable(warm, snapshot.usable_nodes)])
+    in_use = min(snapshot.view.cache_token_count, snapshot.token_count)
+    if snapshot.exceeds_memory(current, in_use):
+        return step or find_failover(snapshot)
+    if not snapshot.is_sustainable(current):
+        is_acceptable = step and predict_cycle_s(step) <= DRAIN_TOLERANCE * predict_cycle_s(target)
+        if is_acceptable:
+            return step
+        if not step:  # a slow node must be relieved even while another one cannot be vacated
+            step = _select_best([snapshot.find_reachable(warm, snapshot.order, None, in_use or 1)])
+    if step and predict_cycle_s(current) >= (1 + MIN_STEP_GAIN) * predict_cycle_s(step):
+        return step
+    return ()
+
+
+def find_unblocking_step(snapshot: Snapshot, target: Stages) -> Stages:
+    """Return the warm plan closest to `target`, which frees memory for the next transfers."""
+    expected = get_layers(target)
+
+    def count_matches(stages: Stages) -> int:
+        return sum(layer in expected.get(s.node, ()) for s in stages for layer in s.layers)
+
+    def get_penalties(node: str) -> FloatArray:
+        mismatches = snapshot.create_mask(expected.get(node, ()), 0.0, 1.0)
+        return mismatches + snapshot.get_move_penalties(node)
+
+    warm = snapshot.warm_layers
+    step = _select_best([snapshot.find_reachable(warm, snapshot.order, get_penalties, 1)])
+    return step if count_matches(step) > count_matches(snapshot.view.stages) else ()
