@@ -15,7 +15,8 @@ from pathlib import Path
 
 import numpy as np
 
-MAX_LOGIT_ERROR = 0.1
+# For the default input_type F32. Nearly all of the error comes from the float16 cache.
+MAX_LOGIT_ERROR = 0.15
 MAX_MEAN_LOGIT_ERROR = 0.005
 MAX_RELATIVE_PERPLEXITY_ERROR = 0.005
 

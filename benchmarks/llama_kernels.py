@@ -13,7 +13,7 @@ from layerpool.models.directory import open_model
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout, SamplingParameters
 from layerpool.models.llama import create_backend
 from layerpool.models.llama.blobs import split_blob
-from layerpool.models.llama.matrices import PackedMatrix
+from layerpool.models.llama.matrices import PackedMatrix, get_matrix_format
 
 PREFILL_CHUNK_TOKEN_COUNT = 512
 
@@ -22,7 +22,7 @@ def measure_multiplication(backend, blobs, row_counts):
     """Cycle through every matrix of the model, so that the weights come from memory."""
     config = backend.config
     matrices = [
-        PackedMatrix(words, section.logical_shape[0], config.weight_type)
+        PackedMatrix(words, section.logical_shape[0], get_matrix_format(config))
         for layer_index, blob in enumerate(blobs)
         for section, words in split_blob(config, layer_index, blob).items()
         if section.is_packed

@@ -24,6 +24,7 @@ LLAMA3_SCALING = {
 }
 VARIANTS = {
     "grouped": ({}, "BF16"),
+    "bfloat16-inputs": ({"input_type": "BF16"}, "BF16"),
     "tied-float16": ({"tie_word_embeddings": True, "head_dim": 48}, "F16"),
     "llama3": ({"rope_scaling": LLAMA3_SCALING, "head_dim": 64, "num_key_value_heads": 6}, "BF16"),
     "linear-one-layer": (
@@ -46,7 +47,7 @@ def variant(request, tmp_path_factory):
     tensors = generate_tensors(settings)
     directory = tmp_path_factory.mktemp(request.param)
     source = write_checkpoint(directory / "checkpoint", settings, tensors, dtype)
-    manifest = import_checkpoint(source, directory / "model")
+    manifest = import_checkpoint(source, directory / "model", settings.get("input_type", "F32"))
     return directory / "model", manifest, settings, tensors
 
 
@@ -101,7 +102,8 @@ def test_logits_match_float64_forward_pass(variant):
     for sequence, logits in zip(SEQUENCES, run_sequences(model_path, SEQUENCES)[0], strict=True):
         expected = compute_float64_logits(settings, tensors, sequence)
         assert expected.std() > 0.5
-        np.testing.assert_allclose(logits, expected, atol=0.005)  # the cache is float16
+        tolerance = 0.05 if "input_type" in settings else 0.005  # the cache is float16
+        np.testing.assert_allclose(logits, expected, atol=tolerance)
 
 
 @pytest.mark.parametrize("instruction_set", list_instruction_sets())

@@ -8,7 +8,7 @@ import pytest
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout
 from layerpool.models.llama import kernels as kernels_module
 from layerpool.models.llama.kernels import KernelError, Kernels, list_instruction_sets
-from layerpool.models.llama.matrices import PackedMatrix, decode_weights, pack_panels
+from layerpool.models.llama.matrices import MatrixFormat, PackedMatrix, decode_weights, pack_panels
 
 
 @pytest.fixture(params=list_instruction_sets())
@@ -28,24 +28,46 @@ def store_tokens(kernels, keys, values, frequencies, start_position=0):
     return projections[:, head_size:-head_size], cache[layout.token_slots].view(np.float16)
 
 
+def create_matrix(weights, matrix_format):
+    if matrix_format is MatrixFormat.FLOAT16:
+        words = weights.astype(np.float16).view(np.uint16)
+    else:
+        words = (weights.view(np.uint32) >> 16).astype(np.uint16)
+    return PackedMatrix(pack_panels(words, matrix_format), len(words), matrix_format)
+
+
 def test_multiplication_decodes_every_finite_weight(kernels):
-    for weight_type in ("BF16", "F16"):
-        words = np.arange(1 << 16, dtype=np.uint16)
-        words = words[np.isfinite(decode_weights(words, weight_type))][:, None]
-        matrix = PackedMatrix(pack_panels(words, weight_type), len(words), weight_type)
-        actual = kernels.multiply_matrix(np.ones((1, 1), np.float32), matrix)
-        np.testing.assert_array_equal(actual, decode_weights(words, weight_type).T)
+    for weight_type, matrix_format in (
+        ("BF16", MatrixFormat.BFLOAT16),
+        ("F16", MatrixFormat.FLOAT16),
+    ):
+        weights = decode_weights(np.arange(1 << 16, dtype=np.uint16), weight_type)
+        weights = weights[np.isfinite(weights)].reshape(-1, 16)
+        matrix = create_matrix(weights, matrix_format)
+        actual = kernels.multiply_matrix(np.eye(16, dtype=np.float32), matrix)
+        np.testing.assert_array_equal(actual, weights.T)
 
 
-def test_multiplication_is_exact_on_integers_for_each_row_count(kernels):
+@pytest.mark.parametrize("matrix_format", MatrixFormat)
+def test_multiplication_is_exact_on_integers_for_each_row_count(kernels, matrix_format):
     generator = np.random.default_rng(0)
-    weights = generator.integers(-9, 9, (70, 1040)).astype(np.float16)
-    matrix = PackedMatrix(pack_panels(weights.view(np.uint16), "F16"), 70, "F16")
+    weights = generator.integers(-9, 9, (70, 1040)).astype(np.float32)
+    matrix = create_matrix(weights, matrix_format)
     for row_count in [*range(15), 191, 192, 193, 385]:
         inputs = generator.integers(-9, 9, (row_count, 1040)).astype(np.float32)
         addend = generator.integers(-9, 9, (row_count, 70)).astype(np.float32)
         actual = kernels.multiply_matrix(inputs, matrix, addend)
-        np.testing.assert_array_equal(actual, addend + inputs @ np.float32(weights.T))
+        np.testing.assert_array_equal(actual, addend + inputs @ weights.T)
+
+
+@pytest.mark.parametrize("matrix_format", MatrixFormat)
+def test_multiplication_matches_portable_code_down_to_subnormal_values(kernels, matrix_format):
+    generator = np.random.default_rng(0)
+    scales = np.geomspace(1, 1e-44, 200)[:, None]
+    inputs, weights = np.float32(generator.normal(size=(2, 200, 64)) * scales)
+    matrix = create_matrix(weights, matrix_format)
+    expected = Kernels(1, "portable").multiply_matrix(inputs, matrix)
+    assert kernels.multiply_matrix(inputs, matrix).tobytes() == expected.tobytes()
 
 
 def test_silu_matches_float64(kernels):

@@ -17,6 +17,7 @@ FORMAT_VERSION = 1
 MAX_HEAD_SIZE = 256
 
 WeightType = Literal["BF16", "F16"]
+InputType = Literal["F32", "BF16"]
 _Count = Annotated[int, msgspec.Meta(gt=0, le=1 << 24)]
 _Dimension = Annotated[int, msgspec.Meta(gt=0, le=1 << 20, multiple_of=16)]
 _Positive = Annotated[float, msgspec.Meta(gt=0)]
@@ -37,6 +38,7 @@ _FIXED_SETTINGS = {
 class LlamaConfig(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = FORMAT_VERSION
     weight_type: WeightType
+    input_type: InputType = "F32"  # of matrix multiplications
     layer_count: int
     vocabulary_size: int
     hidden_size: int

@@ -26,19 +26,26 @@ from layerpool.models.llama.blobs import EMBEDDING_TENSOR_NAME, HEAD_TENSOR_NAME
 from layerpool.models.llama.checkpoint import Checkpoint, Tensor
 from layerpool.models.llama.config import (
     CheckpointSettings,
+    InputType,
     LlamaConfig,
     WeightType,
     create_config,
     parse_settings,
 )
 from layerpool.models.llama.kernels import Kernels
-from layerpool.models.llama.matrices import PANEL_COLUMN_COUNT, pack_panels
+from layerpool.models.llama.matrices import PANEL_COLUMN_COUNT, get_matrix_format, pack_panels
 
 CHUNK_ROW_COUNT = 8 * PANEL_COLUMN_COUNT
 
 
-def import_checkpoint(source: str, directory: Path) -> ModelManifest:
-    """Write a model directory from a Hugging Face name or a local checkpoint directory."""
+def import_checkpoint(source: str, directory: Path, input_type: InputType = "F32") -> ModelManifest:
+    """Write a model directory from a Hugging Face name or a local checkpoint directory.
+
+    `input_type="BF16"` rounds the inputs of matrix multiplications to bfloat16, which is faster on
+    processors with AVX-512 BF16. It is off by default because it increases the logit error, and
+    gains nothing on other processors. Use it when most workers have that extension and throughput
+    matters more than agreement with float32. See journal/exact-kernels.md.
+    """
     from rich.console import Console
     from rich.progress import track
 
@@ -55,7 +62,10 @@ def import_checkpoint(source: str, directory: Path) -> ModelManifest:
     tensors = checkpoint.list_tensors()
     if settings.tie_word_embeddings and EMBEDDING_TENSOR_NAME in tensors:
         tensors.setdefault(HEAD_TENSOR_NAME, tensors[EMBEDDING_TENSOR_NAME])
-    config = msgspec.structs.replace(config, weight_type=_validate_tensors(config, tensors))
+    weight_type = _validate_tensors(config, tensors)
+    if input_type not in ("F32", "BF16") or (input_type, weight_type) == ("BF16", "F16"):
+        raise ModelError(f"unsupported input_type {input_type!r} for {weight_type} weights")
+    config = msgspec.structs.replace(config, weight_type=weight_type, input_type=input_type)
 
     console = Console(stderr=True)
     layer_indexes = track(
@@ -151,6 +161,7 @@ def _copy_tokenizer(checkpoint: Checkpoint, directory: Path) -> None:
 def _read_blob(
     config: LlamaConfig, layer_index: int, tensors: dict[str, Tensor]
 ) -> Iterator[bytes]:
+    matrix_format = get_matrix_format(config)
     for section in list_sections(config, layer_index):
         for start_row in range(0, section.logical_shape[0], CHUNK_ROW_COUNT):
             parts = []
@@ -158,5 +169,5 @@ def _read_blob(
                 parts.append(tensors[name].read_rows(start_row, start_row + CHUNK_ROW_COUNT))
                 start_row -= shape[0]
             rows = np.concatenate(parts)
-            yield (pack_panels(rows, config.weight_type) if section.is_packed else rows).tobytes()
+            yield (pack_panels(rows, matrix_format) if section.is_packed else rows).tobytes()
         yield bytes(section.padding_bytes)

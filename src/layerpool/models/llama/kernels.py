@@ -19,7 +19,7 @@ from layerpool.models.llama.config import MAX_HEAD_SIZE
 from layerpool.models.llama.matrices import PANEL_COLUMN_COUNT, FloatArray, PackedMatrix
 
 INSTRUCTION_SET_VARIABLE = "LAYERPOOL_INSTRUCTION_SET"
-INSTRUCTION_SETS = ("avx512", "avx2", "portable")  # fastest first
+INSTRUCTION_SETS = ("avx512_bf16", "avx512", "avx2", "portable")  # fastest first
 MAX_THREAD_COUNT = 1024
 
 _STATUS_OUT_OF_MEMORY = 1
@@ -99,6 +99,7 @@ class Kernels:
     ) -> FloatArray:
         """Return `addend + inputs @ matrix`."""
         row_count, depth = inputs.shape
+        _require_vector_multiple("depth", depth)
         output = np.empty((row_count, matrix.column_count), np.float32)
         self._call_kernel(
             self._library.multiply_matrix,
@@ -109,7 +110,7 @@ class Kernels:
             *output.shape,
             depth,
             len(matrix.panels),
-            matrix.weight_type == "F16",
+            matrix.matrix_format,
         )
         return output
 

@@ -8,7 +8,13 @@ from layerpool.models.interface import BatchLayout, ByteArray, IndexArray, Sampl
 from layerpool.models.llama.blobs import Section
 from layerpool.models.llama.config import LlamaConfig
 from layerpool.models.llama.kernels import Kernels
-from layerpool.models.llama.matrices import FloatArray, PackedMatrix, WordArray, decode_weights
+from layerpool.models.llama.matrices import (
+    FloatArray,
+    PackedMatrix,
+    WordArray,
+    decode_weights,
+    get_matrix_format,
+)
 from layerpool.models.sampling import sample_tokens
 
 
@@ -22,7 +28,7 @@ class LlamaLayer:
         self._kernels = kernels
         self._frequencies = np.array(config.rope_frequencies, np.float32)
         self._matrices = {
-            section.name: PackedMatrix(words, section.logical_shape[0], config.weight_type)
+            section.name: PackedMatrix(words, section.logical_shape[0], get_matrix_format(config))
             for section, words in sections.items()
             if section.is_packed
         }

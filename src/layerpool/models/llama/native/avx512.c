@@ -6,13 +6,24 @@
 #include <math.h>
 #include <string.h>
 
+#ifdef HAS_PAIR_INSTRUCTION
+#define INSTRUCTION_SET avx512_bf16_instruction_set
 #ifdef __clang__
-#pragma clang attribute push(__attribute__((target("avx512f,avx2,fma,f16c"))), apply_to = function)
+#pragma clang attribute push(__attribute__((target("avx512bf16,fma,f16c"))), apply_to = function)
 #else
-#pragma GCC target("avx512f,avx2,fma,f16c")
+#pragma GCC target("avx512bf16,fma,f16c")
+#endif
+#define multiply_add_pairs(left, right, addend) \
+    _mm512_dpbf16_ps(addend, (__m512bh)(left), (__m512bh)(right))
+#else
+#define INSTRUCTION_SET avx512_instruction_set
+#ifdef __clang__
+#pragma clang attribute push(__attribute__((target("avx512f,fma,f16c"))), apply_to = function)
+#else
+#pragma GCC target("avx512f,fma,f16c")
+#endif
 #endif
 
-#define INSTRUCTION_SET avx512_instruction_set
 #define LANE_COUNT 16
 #define TILE_ROW_COUNT 12
 typedef __m512 Vector;

@@ -18,6 +18,9 @@
 #define MAX_TASK_PANEL_COUNT 4
 #define MULTIPLY_SCRATCH_SIZE (MAX_TASK_PANEL_COUNT * MAX_TASK_ROW_COUNT * PANEL_COLUMN_COUNT)
 
+/* As MatrixFormat in matrices.py. */
+typedef enum { FORMAT_BFLOAT16, FORMAT_FLOAT16, FORMAT_BFLOAT16_PAIRS } MatrixFormat;
+
 typedef struct {
     const float *input;      /* [row, depth] */
     const uint16_t *panels;  /* [stored panel, depth, PANEL_COLUMN_COUNT] */
@@ -27,7 +30,7 @@ typedef struct {
     float *scratch;          /* [thread, MULTIPLY_SCRATCH_SIZE] */
     int64_t row_count, column_count, depth, panel_count, stored_panel_count;
     int64_t tile_count, row_block_count, task_panel_count;
-    bool is_float16;
+    MatrixFormat format;
 } MultiplyJob;
 
 typedef struct {
@@ -60,7 +63,8 @@ typedef struct {
     TaskFunction pack_input, multiply_panels, normalize_rows, gate_rows, store_token, attend_tokens;
 } InstructionSet;
 
-extern const InstructionSet portable_instruction_set, avx2_instruction_set, avx512_instruction_set;
+extern const InstructionSet portable_instruction_set, avx2_instruction_set, avx512_instruction_set,
+    avx512_bf16_instruction_set;
 
 static inline int64_t get_minimum(int64_t left, int64_t right) {
     return left < right ? left : right;
@@ -73,6 +77,15 @@ static inline int64_t get_maximum(int64_t left, int64_t right) {
 static inline int64_t divide_rounding_up(int64_t dividend, int64_t divisor) {
     return (dividend + divisor - 1) / divisor;
 }
+
+typedef union {
+    float value;
+    uint32_t bits;
+} FloatBits;
+
+static inline float decode_float32(uint32_t bits) { return (FloatBits){.bits = bits}.value; }
+
+static inline uint32_t encode_float32(float value) { return (FloatBits){.value = value}.bits; }
 
 #define INLINE static inline __attribute__((always_inline))
 #define UNROLL _Pragma("GCC unroll 16")

@@ -5,6 +5,10 @@
 #include <stdlib.h>
 #include <string.h>
 
+#ifdef __x86_64__
+#include <cpuid.h>
+#endif
+
 #include "jobs.h"
 
 #define EXPORT __attribute__((visibility("default")))
@@ -25,8 +29,11 @@ typedef struct {
 static const InstructionSet *find_instruction_set(const char *name) {
 #ifdef __x86_64__
     bool has_avx2 = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma");
-    if (!strcmp(name, "avx512") && has_avx2 && __builtin_cpu_supports("avx512f"))
-        return &avx512_instruction_set;
+    bool has_avx512 = has_avx2 && __builtin_cpu_supports("avx512f");
+    unsigned eax, ebx, ecx, edx;
+    bool has_bf16 = has_avx512 && __get_cpuid_count(7, 1, &eax, &ebx, &ecx, &edx) && eax >> 5 & 1;
+    if (!strcmp(name, "avx512_bf16") && has_bf16) return &avx512_bf16_instruction_set;
+    if (!strcmp(name, "avx512") && has_avx512) return &avx512_instruction_set;
     if (!strcmp(name, "avx2") && has_avx2) return &avx2_instruction_set;
 #endif
     return strcmp(name, "portable") ? NULL : &portable_instruction_set;
@@ -63,7 +70,7 @@ EXPORT void destroy_context(Context *context) {
 EXPORT Status multiply_matrix(Context *context, const float *input, const uint16_t *panels,
                               const float *addend, float *output, int64_t row_count,
                               int64_t column_count, int64_t depth, int64_t stored_panel_count,
-                              int64_t is_float16) {
+                              int64_t format) {
     if (!row_count) return STATUS_OK;
     int64_t scratch_size = context->thread_count * MULTIPLY_SCRATCH_SIZE;
     float *scratch = reserve_workspace(context, (scratch_size + row_count * depth) * sizeof(float));
@@ -74,7 +81,7 @@ EXPORT Status multiply_matrix(Context *context, const float *input, const uint16
         .packed_input = scratch + scratch_size, .scratch = scratch,
         .row_count = row_count, .column_count = column_count, .depth = depth,
         .panel_count = divide_rounding_up(column_count, PANEL_COLUMN_COUNT),
-        .stored_panel_count = stored_panel_count, .is_float16 = is_float16,
+        .stored_panel_count = stored_panel_count, .format = format,
         .tile_count = divide_rounding_up(row_count, tile_row_count),
     };
     job.row_block_count = divide_rounding_up(job.tile_count, MAX_TASK_ROW_COUNT / tile_row_count);

@@ -1,6 +1,10 @@
 /* Matrix multiplication. Included by primitives.h.
  *
  * Each output is one chain of float32 fused multiply-adds, in ascending depth index from zero.
+ *
+ * FORMAT_BFLOAT16_PAIRS rounds the inputs to bfloat16, and takes the depth indexes in the order of
+ * VDPBF16PS: 1, 0, 3, 2 and so on. That instruction equals two FMAs except that it flushes
+ * subnormal values. None occur, because inputs and weights below 2^-40 are replaced by zero.
  */
 
 #define HALF_PANEL (PANEL_COLUMN_COUNT / 2)
@@ -9,6 +13,25 @@
 /* Tiles divide the rows evenly: 16 rows are 8 + 8, because 12 + 4 would stall on FMA latency. */
 INLINE int64_t get_tile_start(const MultiplyJob *job, int64_t tile) {
     return tile * job->row_count / job->tile_count;
+}
+
+/* Returns float32 bits whose low half is zero. Rounds to nearest, ties to even. */
+INLINE uint32_t round_to_bfloat16(float value) {
+    uint32_t bits = encode_float32(value);
+    uint32_t rounded = isnan(value) ? 0x7FC00000 : (bits + 0x7FFF + (bits >> 16 & 1)) & 0xFFFF0000;
+    return fabsf(value) < 0x1p-40f ? 0 : rounded;
+}
+
+INLINE void pack_row_as_pairs(const float *input, int64_t depth, int64_t stride, float *packed) {
+    uint32_t rounded[DEPTH_BLOCK_SIZE];
+    for (int64_t index = 0; index < depth; index++) rounded[index] = round_to_bfloat16(input[index]);
+#ifdef HAS_PAIR_INSTRUCTION
+    for (int64_t pair = 0; pair < depth / 2; pair++)
+        packed[pair * stride] = decode_float32(rounded[2 * pair + 1] | rounded[2 * pair] >> 16);
+#else
+    for (int64_t index = 0; index < depth; index++)
+        packed[index * stride] = decode_float32(rounded[index ^ 1]);
+#endif
 }
 
 /* One task transposes one tile of one depth block. */
@@ -22,8 +45,11 @@ static void pack_input(const void *argument, int64_t task_index, int thread_inde
     float *packed = job->packed_input + start * job->row_count + first_row * depth;
     for (int64_t row = 0; row < row_count; row++) {
         const float *input = job->input + (first_row + row) * job->depth + start;
-        for (int64_t index = 0; index < depth; index++)
-            packed[index * row_count + row] = input[index];
+        if (job->format == FORMAT_BFLOAT16_PAIRS)
+            pack_row_as_pairs(input, depth, row_count, packed + row);
+        else
+            for (int64_t index = 0; index < depth; index++)
+                packed[index * row_count + row] = input[index];
     }
 }
 
@@ -35,8 +61,8 @@ typedef struct {
     uintptr_t prefetch_address, prefetch_step;
 } Tile;
 
-/* row_count and is_float16 are compile-time constants, so that the sums stay in registers. */
-INLINE void accumulate_tile(const Tile *tile, const int row_count, const bool is_float16) {
+/* row_count and format are compile-time constants, so that the sums stay in registers. */
+INLINE void accumulate_tile(const Tile *tile, const int row_count, const MatrixFormat format) {
     uintptr_t prefetch_address = tile->prefetch_address;
     for (int column = 0; column < HALF_PANEL; column += LANE_COUNT) {
         Vector low_sums[TILE_ROW_COUNT], high_sums[TILE_ROW_COUNT];
@@ -46,20 +72,37 @@ INLINE void accumulate_tile(const Tile *tile, const int row_count, const bool is
             high_sums[row] = load_vector(sums + row * PANEL_COLUMN_COUNT + HALF_PANEL);
         }
         const float *input = tile->input;
-        const uint16_t *weights = tile->weights + (is_float16 ? column : 2 * column);
-        _Pragma("GCC unroll 2") for (int64_t index = 0; index < tile->depth; index++) {
-            Vector low = is_float16 ? load_float16(weights) : load_even_bfloat16(weights);
-            Vector high =
-                is_float16 ? load_float16(weights + HALF_PANEL) : load_odd_bfloat16(weights);
-            __builtin_prefetch((const void *)prefetch_address, 0, 2);
-            prefetch_address += tile->prefetch_step;
-            UNROLL for (int row = 0; row < row_count; row++) {
-                Vector value = broadcast_value(input[row]);
-                low_sums[row] = multiply_add(value, low, low_sums[row]);
-                high_sums[row] = multiply_add(value, high, high_sums[row]);
+        const uint16_t *weights = tile->weights + (format == FORMAT_FLOAT16 ? column : 2 * column);
+#define ACCUMULATE(operation, low_weights, high_weights)                \
+    do {                                                                \
+        Vector low = low_weights, high = high_weights;                  \
+        UNROLL for (int row = 0; row < row_count; row++) {              \
+            Vector value = broadcast_value(*input++);                   \
+            low_sums[row] = operation(value, low, low_sums[row]);       \
+            high_sums[row] = operation(value, high, high_sums[row]);    \
+        }                                                               \
+    } while (0)
+        for (int64_t index = 0; index < tile->depth; index += 2) {
+            const uint16_t *second = weights + PANEL_COLUMN_COUNT;
+            UNROLL for (int line = 0; line < 2; line++) {
+                __builtin_prefetch((const void *)prefetch_address, 0, 2);
+                prefetch_address += tile->prefetch_step;
             }
-            input += row_count;
-            weights += PANEL_COLUMN_COUNT;
+            if (format == FORMAT_FLOAT16) {
+                ACCUMULATE(multiply_add, load_float16(weights), load_float16(weights + HALF_PANEL));
+                ACCUMULATE(multiply_add, load_float16(second), load_float16(second + HALF_PANEL));
+            } else if (format == FORMAT_BFLOAT16) {
+                ACCUMULATE(multiply_add, load_even_bfloat16(weights), load_odd_bfloat16(weights));
+                ACCUMULATE(multiply_add, load_even_bfloat16(second), load_odd_bfloat16(second));
+            } else {
+#ifdef HAS_PAIR_INSTRUCTION
+                ACCUMULATE(multiply_add_pairs, load_vector(weights), load_vector(second));
+#else
+                ACCUMULATE(multiply_add, load_odd_bfloat16(weights), load_odd_bfloat16(second));
+                ACCUMULATE(multiply_add, load_even_bfloat16(weights), load_even_bfloat16(second));
+#endif
+            }
+            weights += 2 * PANEL_COLUMN_COUNT;
         }
         UNROLL for (int row = 0; row < row_count; row++) {
             store_vector(sums + row * PANEL_COLUMN_COUNT, low_sums[row]);
@@ -68,12 +111,14 @@ INLINE void accumulate_tile(const Tile *tile, const int row_count, const bool is
     }
 }
 
-static __attribute__((noinline)) void dispatch_tile(Tile tile, int64_t row_count, bool is_float16) {
-#define TILE_CASE(count)                                                \
-    case count:                                                         \
-        if (count > TILE_ROW_COUNT) break;                              \
-        if (is_float16) accumulate_tile(&tile, count, true);            \
-        else accumulate_tile(&tile, count, false);                      \
+static __attribute__((noinline)) void dispatch_tile(Tile tile, int64_t row_count,
+                                                    MatrixFormat format) {
+#define TILE_CASE(count)                                                                    \
+    case count:                                                                             \
+        if (count > TILE_ROW_COUNT) break;                                                  \
+        if (format == FORMAT_FLOAT16) accumulate_tile(&tile, count, FORMAT_FLOAT16);        \
+        else if (format == FORMAT_BFLOAT16) accumulate_tile(&tile, count, FORMAT_BFLOAT16); \
+        else accumulate_tile(&tile, count, FORMAT_BFLOAT16_PAIRS);                          \
         break;
     switch (row_count) {
         TILE_CASE(1) TILE_CASE(2) TILE_CASE(3) TILE_CASE(4) TILE_CASE(5) TILE_CASE(6)
@@ -116,7 +161,7 @@ static void multiply_panels(const void *argument, int64_t task_index, int thread
                 int64_t row = get_tile_start(job, index);
                 tile.input = job->packed_input + start * job->row_count + row * depth;
                 tile.sums = sums + (panel * row_count + row - first_row) * PANEL_COLUMN_COUNT;
-                dispatch_tile(tile, get_tile_start(job, index + 1) - row, job->is_float16);
+                dispatch_tile(tile, get_tile_start(job, index + 1) - row, job->format);
                 tile.prefetch_address += prefetch_step * tile_pass_count * depth;
             }
         }

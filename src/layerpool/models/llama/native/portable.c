@@ -16,15 +16,6 @@ typedef struct {
     float lanes[LANE_COUNT];
 } Vector;
 
-typedef union {
-    float value;
-    uint32_t bits;
-} FloatBits;
-
-INLINE float decode_float32(uint32_t bits) { return (FloatBits){.bits = bits}.value; }
-
-INLINE uint32_t encode_float32(float value) { return (FloatBits){.value = value}.bits; }
-
 INLINE float decode_float16(uint32_t bits) {
     uint32_t sign = (bits & 0x8000) << 16, magnitude = bits & 0x7FFF;
     if (magnitude < 0x400) return decode_float32(sign | encode_float32(magnitude * 0x1p-24f));
