@@ -1,0 +1,98 @@
+"""Runs a scenario, on a pool of its own or on a running one, and writes the run directory."""
+
+from __future__ import annotations
+
+import contextlib
+import tempfile
+from collections.abc import Callable
+from dataclasses import asdict
+from pathlib import Path
+
+import uvloop
+
+from layerpool import __version__
+from layerpool.errors import LayerpoolError
+from layerpool.models.directory import read_manifest
+from layerpool.protocol.status import PoolStatus
+from layerpool.testbed.admin import Cluster
+from layerpool.testbed.ceiling import Ceiling
+from layerpool.testbed.launcher import list_limitations, raise_file_limit
+from layerpool.testbed.model_cache import get_cache_directory, get_cached_model
+from layerpool.testbed.options import PoolOptions
+from layerpool.testbed.pool import LocalPool
+from layerpool.testbed.progress import show_progress
+from layerpool.testbed.report import Report, write_report
+from layerpool.testbed.run import Run, RunOptions
+from layerpool.testbed.scenario import Scenario, read_scenario
+from layerpool.testbed.spec import create_pool_spec
+from layerpool.testbed.workload import Workload
+
+
+def run_bench(
+    scenario_path: Path,
+    output_directory: Path,
+    pool_options: PoolOptions,
+    run_options: RunOptions,
+    cluster: Cluster | None = None,
+    observe_status: Callable[[PoolStatus, float | None], None] | None = None,
+) -> Report:
+    """Return the report, not yet verified. With `cluster`, only generate load and record.
+
+    `observe_status` receives each status and the measurement's start on the monotonic clock.
+    """
+    scenario = read_scenario(scenario_path)
+    _create_run_directory(output_directory, scenario_path)
+    raise_file_limit()
+    with show_progress("Preparing the model"):
+        model_path = _find_model(scenario, pool_options.scale, cluster)
+        manifest = read_manifest(model_path)
+        stream_count = Ceiling(scenario).estimate_stream_count()
+    workload = Workload(
+        scenario.load, manifest.max_context_tokens, manifest.vocabulary_size, scenario.seed
+    )
+    facts: Report = {"version": __version__, "model_path": str(model_path), "network": "external"}
+    warnings = []
+    with contextlib.ExitStack() as stack:
+        pool = None
+        if cluster is None:
+            pool = LocalPool(
+                create_pool_spec(scenario, model_path, pool_options),
+                Path(tempfile.mkdtemp(prefix="run-", dir=get_cache_directory())),
+                log_directory=output_directory / "logs",
+                is_temporary=True,
+            )
+            with show_progress("Starting the hosts"):
+                cluster = stack.enter_context(pool).get_cluster()
+            facts |= asdict(pool.spec.options)
+            facts |= {"network": pool.network.kind, "throttle_method": pool.throttle_method}
+            warnings = list_limitations(pool)
+        run = Run(scenario, cluster, pool, workload, stream_count, run_options)
+        if observe_status:
+            run.monitor.observers.append(lambda status: observe_status(status, run.start_s))
+        try:
+            uvloop.run(run.execute())
+            facts |= run.collect_facts()
+        finally:
+            stack.close()
+            run.write_records(output_directory)
+    facts["warnings"] += warnings
+    with show_progress("Writing the report"):
+        return write_report(output_directory, facts)
+
+
+def _create_run_directory(directory: Path, scenario_path: Path) -> None:
+    if (directory / "streams.jsonl").exists():
+        raise LayerpoolError(f"{directory} already holds a run; choose another --output-directory")
+    try:
+        directory.mkdir(parents=True, exist_ok=True)
+        # Without a byte order mark, which TOML parsers refuse.
+        text = scenario_path.read_text("utf-8-sig")
+        (directory / "scenario.toml").write_text(text, "utf-8")
+    except OSError as error:
+        raise LayerpoolError(f"cannot write {error.filename}: {error.strerror}") from error
+
+
+def _find_model(scenario: Scenario, scale: int, cluster: Cluster | None) -> Path:
+    if cluster is not None and Path(cluster.model_path).is_dir():
+        return Path(cluster.model_path)
+    return get_cached_model(scenario.model, scale)

@@ -1,0 +1,475 @@
+"""A pool of real processes on this machine, with a method for each fault."""
+
+from __future__ import annotations
+
+import contextlib
+import logging
+import os
+import shutil
+import signal
+import sys
+import threading
+import time
+import zlib
+from collections.abc import Callable, Collection, Iterable
+from pathlib import Path
+from typing import Literal, Self
+
+import msgspec
+from filelock import FileLock, Timeout
+
+from layerpool.desktop.overrides import write_overrides
+from layerpool.desktop.state_files import read_state, write_state
+from layerpool.errors import LayerpoolError
+from layerpool.models.directory import open_model
+from layerpool.protocol.status import PoolStatus
+from layerpool.testbed.admin import AdminClient, AdminError, Cluster, CoordinatorEntry, WorkerEntry
+from layerpool.testbed.cleanup import CleanupProcess
+from layerpool.testbed.model_cache import copy_without_layers, link_or_copy
+from layerpool.testbed.namespaces import NamespaceNetwork, NamespacesUnavailableError
+from layerpool.testbed.network import Endpoint, LoopbackNetwork, Network
+from layerpool.testbed.processes import ProcessGroup
+from layerpool.testbed.scenario import LOAD_GENERATOR, ORIGIN
+from layerpool.testbed.spec import PoolSpec
+from layerpool.testbed.throttle import Throttle, select_throttle_method
+
+logger = logging.getLogger(__name__)
+
+START_TIMEOUT_S = 180.0
+STOP_TIMEOUT_S = 3.0
+POLL_INTERVAL_S = 0.1
+LOG_TAIL_CHARACTERS = 1500
+
+
+class Access(msgspec.Struct):
+    """A coordinator's access.json."""
+
+    api_key: str | None = None
+    admin_key: str | None = None
+    worker_token: str = ""
+    coordinator_token: str = ""
+
+
+class _SavedState(msgspec.Struct):
+    format_version: Literal[1] = 1
+    network_kind: str | None = None
+    endpoints: dict[str, Endpoint] = {}
+    access: Access | None = None
+    joined_coordinators: set[str] = set()
+
+
+class _Profile(msgspec.Struct):
+    speed: float
+    speed_noise: float
+    noise_seed: int
+    cost_scale: float
+
+
+class LocalPool:
+    """Use it as a context manager, or call `start` and `stop`. All methods block.
+
+    With `network`, `local_hosts` and `access`, it is the part of a pool that runs on this machine.
+    Links start unlimited; `set_links_limited` applies the rates of `spec`.
+    """
+
+    def __init__(
+        self,
+        spec: PoolSpec,
+        state_directory: Path,
+        *,
+        log_directory: Path | None = None,
+        is_temporary: bool = False,
+        network: Network | None = None,
+        local_hosts: Collection[str] | None = None,
+        access: Access | None = None,
+    ) -> None:
+        self.spec = spec
+        self.state_directory = state_directory.absolute()
+        self.log_directory = log_directory or self.state_directory / "logs"
+        self.model = open_model(spec.model_path.absolute(), derive_weights=True)
+        self.throttle_method = select_throttle_method(spec.options.throttle_method)
+        self.local_hosts = [h for h in spec.host_names if local_hosts is None or h in local_hosts]
+        self.network = network or Network({})
+        self._is_temporary = is_temporary
+        self._external_access = access
+        self._workers = {worker.name: worker for worker in spec.workers}
+        self._processes: dict[str, ProcessGroup] = {}
+        self._throttle_factors: dict[str, float] = {}
+        self._throttles: dict[str, Throttle] = {}
+        self._paused_hosts: set[str] = set()
+        self._blocked_pairs: set[tuple[str, str]] = set()
+        self._lock = threading.RLock()
+        self._resources = contextlib.ExitStack()
+
+    def __enter__(self) -> Self:
+        self.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.stop()
+
+    # Life cycle
+
+    def start(self) -> None:
+        """Start every online host. The pool serves once `wait_until_ready` returns."""
+        try:
+            self._prepare_directory()
+            self._create_network()
+            self.set_cost_scale(1.0)
+            self._start_coordinators()
+            self.admin = AdminClient(self.urls, self.admin_key)
+            for host in self.local_hosts:
+                if host == ORIGIN or (host in self._workers and self._workers[host].is_online):
+                    self.start_host(host)
+        except BaseException:
+            self.stop()
+            raise
+
+    def stop(self) -> None:
+        """Stop all processes and remove namespaces and cgroups. Idempotent."""
+        with self._lock, self._resources:
+            for throttle in self._throttles.values():
+                throttle.remove()
+            self._throttles.clear()
+            # A terminated worker would first try to hand its layers over; its disk is crash-safe.
+            for host in set(self._processes) - set(self.spec.coordinator_names):
+                self._processes[host].send_signal(signal.SIGKILL)
+            for process in self._processes.values():
+                process.send_signal(signal.SIGTERM)
+                process.send_signal(signal.SIGCONT)
+            deadline_s = time.monotonic() + (0 if self._is_temporary else STOP_TIMEOUT_S)
+            while self._processes:
+                self._processes.popitem()[1].kill(deadline_s - time.monotonic())
+
+    def _prepare_directory(self) -> None:
+        lock = FileLock(self.state_directory / "launcher.lock", thread_local=False)
+        try:
+            self.state_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            self.log_directory.mkdir(parents=True, exist_ok=True)
+            self._resources.enter_context(lock.acquire(timeout=0))
+        except Timeout as error:
+            raise LayerpoolError(f"another pool runs in {self.state_directory}") from error
+        except OSError as error:
+            raise LayerpoolError(f"cannot create {error.filename}: {error.strerror}") from error
+        self.cluster_path.unlink(missing_ok=True)
+        self._cleanup = CleanupProcess()
+        self._resources.callback(self._cleanup.close)
+        if self._is_temporary:
+            self._cleanup.register("directory", str(self.state_directory))
+        self._state = read_state(self.state_directory / "launcher.json", _SavedState)
+        self._state.access = self._external_access or self._state.access
+        copy_without_layers(self.model.path, self.state_directory / "coordinator-model")
+
+    def _save_state(self) -> None:
+        write_state(self.state_directory / "launcher.json", self._state)
+
+    def _create_network(self) -> None:
+        """Coordinators and their store know each other by address, so a restart keeps them."""
+        spec, state = self.spec, self._state
+        is_limited = spec.link_bytes_per_s is not None and spec.options.use_namespaces
+        kind = state.network_kind or ("namespaces" if is_limited else "loopback")
+        if not self.network.endpoints and kind == "namespaces":
+            rates = {host: self._get_link_rate(host) or 125e6 for host in spec.host_names}
+            try:
+                self.network = NamespaceNetwork(rates, state.endpoints, self._cleanup)
+            except NamespacesUnavailableError as error:
+                if state.network_kind:
+                    raise
+                logger.warning("using loopback, without link limits or partitions: %s", error)
+        if not self.network.endpoints:
+            self.network = LoopbackNetwork(
+                spec.host_names, state.endpoints, spec.preferred_http_port
+            )
+        self._resources.callback(self.network.close)
+        state.network_kind = self.network.kind
+        state.endpoints |= self.network.endpoints
+        self._save_state()
+
+    def _start_coordinators(self) -> None:
+        """Members that joined earlier start together, for a quorum. New ones join one by one."""
+        hosts = [host for host in self.spec.coordinator_names if host in self.local_hosts]
+        for host in sorted(hosts, key=lambda name: name not in self._state.joined_coordinators):
+            self.start_host(host)
+            if host not in self._state.joined_coordinators:
+                path = self.get_data_directory(host) / "access.json"
+                self.wait_until(path.exists, f"{host} to listen")
+                self._state.access = self._state.access or read_state(path, Access)
+                self._state.joined_coordinators.add(host)
+                self._save_state()
+
+    def start_host(self, host: str) -> None:
+        """Start an offline or killed host on its present disk; no effect on a running one."""
+        with self._lock:
+            if self.is_running(host):
+                return
+            self.kill(host)
+            endpoint = self.network.endpoints[host]
+            is_coordinator = host in self.spec.coordinator_names
+            command = [
+                *self.network.get_command_prefix(host),
+                *(sys.executable, "-m", "layerpool", "coordinator" if is_coordinator else "worker"),
+                *("--name", host, "--data-directory", str(self.get_data_directory(host))),
+                *("--host", self.network.get_listen_address(host)),
+                *("--advertise-host", endpoint.address, "--port", str(endpoint.pool_port)),
+                *(
+                    self._get_coordinator_arguments
+                    if is_coordinator
+                    else self._get_worker_arguments
+                )(host),
+            ]
+            self._processes[host] = ProcessGroup(
+                command, self._cleanup, self.get_log_path(host), self._get_environment(host)
+            )
+            self._apply_cpu_limits(host)
+
+    def _get_coordinator_arguments(self, host: str) -> list[str]:
+        spec, options = self.spec, self.spec.options
+        values = {
+            "--model": self.state_directory / "coordinator-model",
+            "--http-port": self.network.endpoints[host].first_port,
+            "--min-worker-count": sum(worker.is_online for worker in spec.workers),
+            "--pipeline-count": options.pipeline_count,
+            "--standby-mode": options.standby_mode,
+            "--cutover-mode": options.cutover_mode,
+        }
+        if spec.coordinator_count > 1 and self._state.access:
+            has_pool = (self.get_data_directory(host) / "access.json").exists()
+            if host != spec.coordinator_names[0] or not has_pool:
+                values["--join"] = self._get_coordinator_token(host)
+        arguments = [str(part) for item in values.items() if item[1] for part in item]
+        replication = ["--replicated"] if spec.coordinator_count > 1 else []
+        return [*arguments, *replication, *spec.coordinator_arguments]
+
+    def _get_coordinator_token(self, host: str) -> str:
+        """Prefer the token of another running coordinator, which names a reachable address."""
+        for other in self.spec.coordinator_names:
+            path = self.get_data_directory(other) / "access.json"
+            if other != host and self.is_running(other) and path.exists():
+                return read_state(path, Access).coordinator_token
+        return self._get_access().coordinator_token
+
+    def _get_worker_arguments(self, host: str) -> list[str]:
+        arguments = ["--join", self._get_access().worker_token, "--no-discovery"]
+        for name in self.spec.coordinator_names:
+            endpoint = self.network.endpoints[name]
+            arguments += ["--coordinator", f"{endpoint.address}:{endpoint.pool_port}"]
+        if host == ORIGIN:
+            return [*arguments, "--origin", str(self.model.path)]
+        if memory_bytes := self._workers[host].memory_bytes:
+            arguments += ["--memory-gb", str(memory_bytes / 1e9)]
+        return [*arguments, "--threads", str(self.spec.options.thread_count)]
+
+    def _get_environment(self, host: str) -> dict[str, str]:
+        environment = {**os.environ, "OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+        environment.pop("LAYERPOOL_LOG_FILE", None)
+        if host in self._workers:
+            environment["LAYERPOOL_SYNTHETIC_PROFILE"] = str(self._get_profile_path(host))
+            environment |= self._workers[host].environment
+        return environment
+
+    # Observation
+
+    @property
+    def urls(self) -> list[str]:
+        return [self.network.endpoints[host].url for host in self.spec.coordinator_names]
+
+    @property
+    def api_key(self) -> str:
+        return self._get_access().api_key or ""
+
+    @property
+    def admin_key(self) -> str:
+        return self._get_access().admin_key or ""
+
+    @property
+    def cluster_path(self) -> Path:
+        return self.state_directory / "cluster.json"
+
+    def _get_access(self) -> Access:
+        assert self._state.access is not None
+        return self._state.access
+
+    def get_data_directory(self, host: str) -> Path:
+        return self.state_directory / "hosts" / host
+
+    def get_log_path(self, host: str) -> Path:
+        return self.log_directory / f"{host}.log"
+
+    def _get_profile_path(self, host: str) -> Path:
+        return self.state_directory / "profiles" / f"{host}.json"
+
+    def is_running(self, host: str) -> bool:
+        process = self._processes.get(host)
+        return process is not None and process.get_exit_code() is None
+
+    def get_pid(self, host: str) -> int | None:
+        return process.pid if (process := self._processes.get(host)) else None
+
+    def get_status(self) -> PoolStatus:
+        return self.admin.get_status()
+
+    def get_cluster(self) -> Cluster:
+        return Cluster(
+            model=self.model.manifest.name,
+            model_path=str(self.model.path),
+            api_key=self.api_key,
+            admin_key=self.admin_key,
+            coordinators={
+                host: CoordinatorEntry(pid=self.get_pid(host), url=url)
+                for host, url in zip(self.spec.coordinator_names, self.urls, strict=True)
+            },
+            workers={
+                host: WorkerEntry(pid=pid, data_directory=str(self.get_data_directory(host)))
+                for host in self._workers
+                if (pid := self.get_pid(host))
+            },
+            worker_token=self._get_access().worker_token,
+            coordinator_token=self._get_access().coordinator_token,
+        )
+
+    def write_cluster(self) -> None:
+        write_state(self.cluster_path, self.get_cluster())
+
+    def collect_exits(self) -> dict[str, int]:
+        """Return the exit code of each host that ended since the last call, except by `kill`."""
+        with self._lock:
+            exit_codes = {
+                host: exit_code
+                for host, process in self._processes.items()
+                if (exit_code := process.get_exit_code()) is not None
+            }
+            for host in exit_codes:
+                self.kill(host)
+            return exit_codes
+
+    def check_processes(self) -> None:
+        """Raise `LayerpoolError` if a host has exited unexpectedly."""
+        for host, exit_code in self.collect_exits().items():
+            path = self.get_log_path(host)
+            tail = path.read_text(errors="replace")[-LOG_TAIL_CHARACTERS:]
+            raise LayerpoolError(f"{host} exited with code {exit_code}; {path} ends with:\n{tail}")
+
+    def wait_until(
+        self, condition: Callable[[], object], description: str, timeout_s: float = START_TIMEOUT_S
+    ) -> None:
+        """Poll `condition`, which may raise `AdminError`. Fails early if a host exits."""
+        deadline_s = time.monotonic() + timeout_s
+        while True:
+            with contextlib.suppress(AdminError):
+                if condition():
+                    return
+            self.check_processes()
+            if time.monotonic() > deadline_s:
+                raise LayerpoolError(
+                    f"timeout after {timeout_s:g} s waiting for {description}; "
+                    f"see the logs in {self.log_directory}"
+                )
+            time.sleep(POLL_INTERVAL_S)
+
+    def wait_until_ready(self, timeout_s: float = START_TIMEOUT_S) -> None:
+        self.wait_until(self.admin.is_ready, "the pool to become ready", timeout_s)
+
+    # Conditions and faults
+
+    def set_cost_scale(self, cost_scale: float) -> None:
+        """Multiply the CPU cost of a synthetic model on every local worker."""
+        for host in self._workers.keys() & self.local_hosts:
+            noise_seed = zlib.crc32(f"{self.spec.seed}/{host}".encode())
+            speed = self._workers[host].speed
+            profile = _Profile(speed, self.spec.speed_noise, noise_seed, cost_scale)
+            write_state(self._get_profile_path(host), profile)
+
+    def _get_link_rate(self, host: str) -> float | None:
+        worker = self._workers.get(host)
+        return (worker.link_bytes_per_s if worker else None) or self.spec.link_bytes_per_s
+
+    def set_links_limited(self, is_limited: bool) -> None:
+        """Apply or lift the link rates of the spec; no effect without namespaces."""
+        if self.network.has_link_control:
+            self.network.set_link_rates(
+                {h: self._get_link_rate(h) if is_limited else None for h in self.spec.host_names}
+            )
+
+    def limit_link(self, host: str, bytes_per_s: float | None) -> None:
+        """None restores the rate of the spec."""
+        self.network.set_link_rates({host: bytes_per_s or self._get_link_rate(host)})
+
+    def list_partition_pairs(
+        self, host: str, peers: Iterable[str] | None = None, is_one_way: bool = False
+    ) -> set[tuple[str, str]]:
+        """`peers` defaults to every other host and the clients. One-way: `host` cannot send."""
+        peers = [*self.spec.host_names, LOAD_GENERATOR] if peers is None else peers
+        pairs = {(host, peer) for peer in peers if peer != host}
+        return pairs if is_one_way else pairs | {(peer, host) for _, peer in pairs}
+
+    def set_blocked_pairs(self, pairs: set[tuple[str, str]]) -> None:
+        with self._lock:
+            self.network.set_blocked_pairs(pairs)
+            self._blocked_pairs = pairs
+
+    def partition(
+        self, host: str, peers: Iterable[str] | None = None, is_one_way: bool = False
+    ) -> None:
+        pairs = self.list_partition_pairs(host, peers, is_one_way)
+        self.set_blocked_pairs(self._blocked_pairs | pairs)
+
+    def heal(self) -> None:
+        self.set_blocked_pairs(set())
+
+    def throttle(self, host: str, factor: float) -> None:
+        """Limit `host` to `factor` of one core, also across restarts. 1 removes the limit."""
+        with self._lock:
+            self._throttle_factors[host] = factor
+            self._apply_cpu_limits(host)
+
+    def pause(self, host: str) -> None:
+        with self._lock:
+            self._paused_hosts.add(host)
+            self._apply_cpu_limits(host)
+
+    def resume(self, host: str) -> None:
+        with self._lock:
+            self._paused_hosts.discard(host)
+            if process := self._processes.get(host):
+                process.send_signal(signal.SIGCONT)
+            self._apply_cpu_limits(host)
+
+    def _apply_cpu_limits(self, host: str) -> None:
+        if throttle := self._throttles.pop(host, None):
+            throttle.remove()
+        if not self.is_running(host):
+            return
+        process, factor = self._processes[host], self._throttle_factors.get(host, 1.0)
+        if host in self._paused_hosts:
+            process.send_signal(signal.SIGSTOP)
+        elif factor < 1:
+            self._throttles[host] = Throttle(self.throttle_method, process, factor, self._cleanup)
+
+    def kill(self, host: str, disk: Literal["keep", "empty", "old"] = "keep") -> None:
+        """SIGKILL `host`. `disk="old"` restores the copy that `snapshot_disk` made."""
+        with self._lock:
+            if process := self._processes.pop(host, None):
+                process.kill()
+                self._paused_hosts.discard(host)
+                self._apply_cpu_limits(host)
+        if disk != "keep":
+            shutil.rmtree(self.get_data_directory(host), ignore_errors=True)
+        if disk == "old":
+            _copy_disk(self.state_directory / "snapshots" / host, self.get_data_directory(host))
+
+    def snapshot_disk(self, host: str) -> None:
+        snapshot = self.state_directory / "snapshots" / host
+        shutil.rmtree(snapshot, ignore_errors=True)
+        self.get_data_directory(host).mkdir(mode=0o700, parents=True, exist_ok=True)
+        _copy_disk(self.get_data_directory(host), snapshot)
+
+    def limit_memory(self, host: str, memory_bytes: int | None) -> None:
+        """None restores the limit of the spec."""
+        write_overrides(self.get_data_directory(host), memory_bytes=memory_bytes)
+
+    def drain(self, host: str, is_drained: bool = True) -> None:
+        self.admin.set_drained(host, is_drained)
+
+
+def _copy_disk(source: Path, destination: Path) -> None:
+    shutil.copytree(source, destination, copy_function=link_or_copy)

@@ -1,0 +1,44 @@
+"""Fills each worker's disk with the layers of its first assignment, and no others."""
+
+from __future__ import annotations
+
+from concurrent.futures import Future, ThreadPoolExecutor
+
+from layerpool.protocol.status import PoolStatus
+from layerpool.testbed.model_cache import get_cache_directory, preload_layer
+from layerpool.testbed.pool import LocalPool
+
+THREAD_COUNT = 8
+
+
+class Preloader:
+    """`use_cache` hard-links cached files, which is safe only if nobody edits the disks."""
+
+    def __init__(self, pool: LocalPool, use_cache: bool) -> None:
+        self._pool = pool
+        device = pool.state_directory.stat().st_dev
+        self._use_cache = use_cache and device == get_cache_directory().stat().st_dev
+        self._remaining_hosts = {w.name for w in pool.spec.workers if w.is_online}
+        self._remaining_hosts &= set(pool.local_hosts)
+        self._executor = ThreadPoolExecutor(THREAD_COUNT)
+        self._futures: list[Future[None]] = []
+
+    def observe_status(self, status: PoolStatus) -> None:
+        tasks = []
+        for node in status.nodes:
+            if node.name in self._remaining_hosts and node.assigned_layers:
+                self._remaining_hosts.remove(node.name)
+                directory = self._pool.get_data_directory(node.name)
+                tasks += [(i not in node.owned_layers, i, directory) for i in node.assigned_layers]
+        self._futures += [
+            self._executor.submit(preload_layer, self._pool.model, layer, path, self._use_cache)
+            for _, layer, path in sorted(tasks)
+        ]
+
+    def close(self) -> None:
+        """Stop preloading, and raise the first error that occurred."""
+        self._remaining_hosts.clear()
+        self._executor.shutdown(cancel_futures=True)
+        for future in self._futures:
+            if not future.cancelled():
+                future.result()

@@ -1,0 +1,65 @@
+"""Resolves an event's selectors to host names."""
+
+from __future__ import annotations
+
+import random
+from collections.abc import Collection, Mapping
+
+from layerpool.protocol.status import PoolStatus
+from layerpool.testbed.scenario import SELECTORS, parse_layer_selector
+
+
+def is_host_name(selector: str) -> bool:
+    return selector not in SELECTORS and parse_layer_selector(selector) is None
+
+
+def resolve_selector(
+    selector: str,
+    status: PoolStatus,
+    unavailable_hosts: Collection[str],
+    connection_counts: Mapping[str, int],
+    generator: random.Random,
+) -> str | None:
+    """Return the selected host, or None if there is none at present."""
+    if is_host_name(selector):
+        return selector
+    if selector == "gateway":
+        hosts = sorted(set(connection_counts) - set(unavailable_hosts))
+        return max(hosts, key=connection_counts.__getitem__, default=None)
+    if selector in ("migration_source", "migration_destination"):
+        return _find_transfer_end(status, unavailable_hosts, selector == "migration_source")
+    first_pipeline = min(status.pipelines, key=lambda item: item.pipeline_id, default=None)
+    if first_pipeline is None:
+        return None
+    if selector == "leader":
+        return first_pipeline.leader or None
+    if (layer := parse_layer_selector(selector)) is not None:
+        return next((stage.node for stage in first_pipeline.stages if layer in stage.layers), None)
+
+    dead_hosts = {*unavailable_hosts, *(n.name for n in status.nodes if n.state == "unreachable")}
+    stages = [
+        s for pipeline in status.pipelines for s in pipeline.stages if s.node not in dead_hosts
+    ]
+    if not stages:
+        return None
+    if selector == "random":
+        return generator.choice(sorted(stage.node for stage in stages))
+    return min(stages, key=lambda stage: (-len(stage.layers), stage.start_layer, stage.node)).node
+
+
+def _find_transfer_end(
+    status: PoolStatus, unavailable_hosts: Collection[str], is_source: bool
+) -> str | None:
+    """Take the transfer with the most bytes left, which is least likely to end before the fault."""
+    transfers = [
+        (transfer.total_bytes - transfer.completed_bytes, transfer.source, node.name)
+        for node in status.nodes
+        for transfer in node.transfers
+        if transfer.source
+        and transfer.source not in unavailable_hosts
+        and node.name not in unavailable_hosts
+    ]
+    if not transfers:
+        return None
+    _, source, destination = max(transfers)
+    return source if is_source else destination

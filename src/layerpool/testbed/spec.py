@@ -1,0 +1,77 @@
+"""What a `LocalPool` starts."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field, replace
+from pathlib import Path
+
+from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
+from layerpool.testbed.options import PoolOptions
+from layerpool.testbed.scenario import ORIGIN, Scenario, list_coordinator_names
+
+
+@dataclass(frozen=True)
+class WorkerSpec:
+    name: str
+    memory_bytes: int | None = None  # resident limit; None: the worker's default
+    speed: float = 1.0  # affects synthetic models only
+    link_bytes_per_s: float | None = None  # None: that of the pool
+    is_online: bool = True
+    environment: Mapping[str, str] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class PoolSpec:
+    model_path: Path
+    workers: tuple[WorkerSpec, ...]
+    coordinator_count: int = 1
+    link_bytes_per_s: float | None = None  # None: loopback; else namespaces where available
+    speed_noise: float = 0.0
+    seed: int = 0
+    options: PoolOptions = field(default_factory=PoolOptions)
+    coordinator_arguments: tuple[str, ...] = ()
+    preferred_http_port: int | None = None  # of the first coordinator on loopback, if it is free
+
+    @property
+    def coordinator_names(self) -> list[str]:
+        return list_coordinator_names(self.coordinator_count)
+
+    @property
+    def host_names(self) -> list[str]:
+        return [*self.coordinator_names, ORIGIN, *(worker.name for worker in self.workers)]
+
+
+def scale_link_rate(link_mbit_s: float, scale: int) -> float:
+    """Return bytes per second."""
+    return link_mbit_s * 1e6 / 8 / scale
+
+
+def scale_memory(memory_gb: float, scale: int) -> int:
+    """Return the worker's resident memory limit in bytes."""
+    return round(memory_gb * 1e9 / scale) + RUNTIME_ALLOWANCE_BYTES
+
+
+def create_pool_spec(scenario: Scenario, model_path: Path, options: PoolOptions) -> PoolSpec:
+    link_mbit_s = scenario.network.link_mbit_s
+    if options.pipeline_count is None:
+        options = replace(options, pipeline_count=scenario.pool.pipeline_count)
+    workers = tuple(
+        WorkerSpec(
+            node.name,
+            scale_memory(node.memory_gb, options.scale),
+            node.speed,
+            scale_link_rate(node.link_mbit_s or link_mbit_s, options.scale),
+            node.online,
+        )
+        for node in scenario.expand_nodes()
+    )
+    return PoolSpec(
+        model_path,
+        workers,
+        scenario.pool.coordinator_count,
+        scale_link_rate(link_mbit_s, options.scale),
+        scenario.pool.speed_noise,
+        scenario.seed,
+        options,
+    )
