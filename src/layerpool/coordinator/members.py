@@ -32,7 +32,6 @@ class Member:
     sent_serial: int = 0
     sent_revocation_epoch: int = 0
     probe_index: int = 0
-    probe_requested_s: float = 0.0
 
     @property
     def memory_bytes(self) -> int:

@@ -45,8 +45,6 @@ COLD_FAILOVER_DELAY_S = 3.0
 """An owner gets this long to return before a failover that needs minutes of replay."""
 FENCE_TIMEOUT_S = 30.0
 SETTLE_TIMEOUT_S = 30.0
-PROBE_REQUEST_INTERVAL_S = 1.0
-SPARE_PROBE_INTERVAL_S = 30.0
 FINISHED_RETENTION_S = 60.0
 BARRIER_MICROBATCH_OFFSET = 10_000
 
@@ -197,7 +195,6 @@ class PipelineController:
             member = self.members.connected[name] = Member(
                 name, incarnation, address, report, now_s
             )
-            member.probe_requested_s = now_s
         member.report, member.last_report_s = report, now_s
         stamp, planner = report.stamp, self.placement.planner
         is_in_pipeline = stamp is not None and stamp.pipeline_id == self._identity.pipeline_id
@@ -208,10 +205,12 @@ class PipelineController:
             member.is_silent = False  # what it reports is no longer from before its silence
         if is_in_pipeline and not member.is_silent and report.revocation_epoch >= self._base_epoch:
             member.has_valid_cache = True
+        is_measuring = self.placement.is_rebalancing_enabled
         if report.probe.probe_index != member.probe_index:
+            if is_measuring or not member.probe_index:
+                planner.record_probe(now_s, name, report.probe)
             member.probe_index = report.probe.probe_index
-            planner.record_probe(now_s, name, report.probe)
-        if report.samples and self.placement.is_rebalancing_enabled:
+        if report.samples and is_measuring:
             planner.record_samples(now_s, name, report.samples)
 
     def handle_disconnect(self, now_s: float, name: str) -> None:
@@ -351,12 +350,7 @@ class PipelineController:
 
     def _apply_decision(self, now_s: float, decision: Decision, healthy: dict[str, Member]) -> None:
         for name, member in healthy.items():
-            idle_s = now_s - member.probe_requested_s
-            is_spare = not member.report.owned_layers and not member.report.is_paused
-            if (name in decision.probe_nodes and idle_s > PROBE_REQUEST_INTERVAL_S) or (
-                is_spare and idle_s > SPARE_PROBE_INTERVAL_S and self.scheduler.admitted
-            ):
-                member.probe_requested_s = now_s
+            if name in decision.probe_nodes and not member.report.is_paused:
                 self._port.send_to_worker(name, ProbeRequest())
         if not decision.stages or not self._port.is_lease_valid():
             return
