@@ -7,9 +7,11 @@ import time
 from pathlib import Path
 
 from layerpool.errors import LayerpoolError
+from layerpool.models.directory import open_model
 from layerpool.protocol.status import PoolStatus
 from layerpool.testbed.bench import run_bench
 from layerpool.testbed.options import PoolOptions, ThrottleMethod
+from layerpool.testbed.records import StreamRecord, read_lines
 from layerpool.testbed.report import Report, verify_run
 from layerpool.testbed.run import RunOptions
 
@@ -87,6 +89,18 @@ def run_demo(output_directory: Path | None) -> Report:
             observe_status=_OwnershipPrinter().print_status,
         )
         report = verify_run(directory, None, None)
-    if not report["verification"]["token_count"]:
-        raise LayerpoolError("the pool generated no token")
+        _print_completion(directory, report)
+    if not report["phases"][-1]["moved_layer_count"]:
+        raise LayerpoolError("no layer moved after the throttle; is this machine overloaded?")
     return report
+
+
+def _print_completion(run_directory: Path, report: Report) -> None:
+    """Show a completion that was streaming while the throttle began."""
+    throttle_s = report["phases"][-1]["start_s"]
+    for stream in read_lines(run_directory / "streams.jsonl", StreamRecord):
+        if stream.token_ids and stream.sent_s < throttle_s < stream.end_s:
+            detokenizer = open_model(Path(report["model_path"])).tokenizer.create_detokenizer()
+            text = "".join(map(detokenizer.decode_next, stream.token_ids))
+            print(f"\nOne of the completions (the weights are random): {text[:160]!a}\n")
+            return

@@ -3,21 +3,19 @@
 from __future__ import annotations
 
 import contextlib
-import logging
 import resource
 import signal
 from collections.abc import Iterator
 
 from layerpool.models.parallel import get_core_count
 from layerpool.testbed.pool import LocalPool
-
-logger = logging.getLogger(__name__)
+from layerpool.testbed.progress import console
 
 MAX_FILE_COUNT = 1_000_000
 
 
 def list_limitations(pool: LocalPool) -> list[str]:
-    """Log and return the reasons why this machine cannot give the scenario's true figures."""
+    """Print and return the reasons why this machine cannot give the scenario's true figures."""
     worker_count = sum(worker.name in pool.local_hosts for worker in pool.spec.workers)
     limitations = []
     if (core_count := get_core_count()) < worker_count:
@@ -25,9 +23,9 @@ def list_limitations(pool: LocalPool) -> list[str]:
             f"{worker_count} workers share {core_count} cores: speed figures are not meaningful"
         )
     if pool.network.kind == "loopback":
-        limitations.append("the hosts ran on loopback, without link limits")
+        limitations.append("the hosts use loopback, without link limits")
     for limitation in limitations:
-        logger.warning("%s", limitation)
+        console.print(f"Warning: {limitation}")
     return limitations
 
 

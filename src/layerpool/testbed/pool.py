@@ -232,27 +232,26 @@ class LocalPool:
             "--standby-mode": options.standby_mode,
             "--cutover-mode": options.cutover_mode,
         }
-        if spec.coordinator_count > 1 and self._state.access:
-            has_pool = (self.get_data_directory(host) / "access.json").exists()
-            if host != spec.coordinator_names[0] or not has_pool:
-                values["--join"] = self._get_coordinator_token(host)
         arguments = [str(part) for item in values.items() if item[1] for part in item]
-        replication = ["--replicated"] if spec.coordinator_count > 1 else []
-        return [*arguments, *replication, *spec.coordinator_arguments]
+        if spec.coordinator_count > 1:
+            arguments.append("--replicated")
+            has_pool = (self.get_data_directory(host) / "access.json").exists()
+            if self._state.access and (host != spec.coordinator_names[0] or not has_pool):
+                arguments += ["--join", self._state.access.coordinator_token]
+                arguments += self._get_address_arguments(host)
+        return [*arguments, "--no-discovery", *spec.coordinator_arguments]
 
-    def _get_coordinator_token(self, host: str) -> str:
-        """Prefer the token of another running coordinator, which names a reachable address."""
-        for other in self.spec.coordinator_names:
-            path = self.get_data_directory(other) / "access.json"
-            if other != host and self.is_running(other) and path.exists():
-                return read_state(path, Access).coordinator_token
-        return self._get_access().coordinator_token
+    def _get_address_arguments(self, host: str) -> list[str]:
+        arguments = []
+        for name in self.spec.coordinator_names:
+            if name != host:
+                endpoint = self.network.endpoints[name]
+                arguments += ["--coordinator", f"{endpoint.address}:{endpoint.pool_port}"]
+        return arguments
 
     def _get_worker_arguments(self, host: str) -> list[str]:
         arguments = ["--join", self._get_access().worker_token, "--no-discovery"]
-        for name in self.spec.coordinator_names:
-            endpoint = self.network.endpoints[name]
-            arguments += ["--coordinator", f"{endpoint.address}:{endpoint.pool_port}"]
+        arguments += self._get_address_arguments(host)
         if host == ORIGIN:
             return [*arguments, "--origin", str(self.model.path)]
         if memory_bytes := self._workers[host].memory_bytes:

@@ -114,6 +114,9 @@ class Throttle:
             competitor = psutil.Process(self._start_script("-c", "while True: pass").pid)
             competitor.cpu_affinity([core])
             competitor.nice(min(19, niceness + increment))
+            # With autogrouping, the scheduler weighs sessions instead of processes.
+            with contextlib.suppress(OSError):
+                Path(f"/proc/{competitor.pid}/autogroup").write_text(str(increment))
             weight -= 1
 
     def _set_affinity(self, cores: set[int]) -> None:
