@@ -8,6 +8,10 @@ TEST_WORKER_COUNT ?= $(shell $(PYTHON) -c "import os; \
 	core_count = len(os.sched_getaffinity(0)) if hasattr(os, 'sched_getaffinity') else os.cpu_count(); \
 	print(min(8, max(1, core_count // 4)))")
 
+# `test,clients` adds the tests of third-party clients and of the dashboard in a browser.
+TEST_EXTRAS ?= test
+TEST_STAMP := .venv/.installed-$(TEST_EXTRAS)
+
 export PATH := $(PATH):$(CURDIR)/.tools/bin
 
 .PHONY: install demo test lint constraints
@@ -17,18 +21,18 @@ install: .venv/.installed
 demo: .venv/.installed
 	$(BIN)/layerpool demo
 
-test: .venv/.installed-test
+test: $(TEST_STAMP)
 	scripts/install-etcd.sh
 	$(BIN)/pytest --numprocesses $(TEST_WORKER_COUNT) --dist worksteal -ra $(PYTEST_ARGUMENTS)
 
-lint: .venv/.installed-test
+lint: $(TEST_STAMP)
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
 # Pins every dependency. Existing pins are kept; delete a line first to upgrade that package.
-constraints: .venv/.installed-test
+constraints: $(TEST_STAMP)
 	$(BIN)/uv pip compile pyproject.toml --all-extras --universal --python-version 3.11 \
 		--no-annotate --no-header --quiet --output-file constraints.txt
 
@@ -42,7 +46,7 @@ $(BIN)/python:
 	@$(PIP_INSTALL) --editable .
 	@touch $@
 
-.venv/.installed-test: $(BUILD_INPUTS) | $(BIN)/python
+$(TEST_STAMP): $(BUILD_INPUTS) | $(BIN)/python
 	@echo "Installing layerpool and its test dependencies into .venv"
-	@$(PIP_INSTALL) --editable '.[test]'
+	@$(PIP_INSTALL) --editable '.[$(TEST_EXTRAS)]'
 	@touch .venv/.installed $@
