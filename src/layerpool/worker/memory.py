@@ -24,7 +24,9 @@ class MemoryGuard:
         self._within_limit_s = 0.0
 
     def has_memory_for(self, layer: int) -> bool:
-        return self._layer_sizes[layer] <= self._get_free_bytes()
+        cache = self._node.cache
+        cache_bytes = cache.resident_bytes_per_layer * self._node.holdings[layer].has_cache
+        return self._layer_sizes[layer] + cache_bytes <= self._get_free_bytes()
 
     def enforce_limit(self, now_s: float) -> bool:
         """Evict standbys, and later owned layers, while over the limit. Returns whether it did."""
@@ -32,6 +34,9 @@ class MemoryGuard:
         is_tight = self._get_free_bytes() < 0.02 * self.limit_bytes
         slack = 0 if is_tight else cache.used_block_count // 4
         cache.trim_memory(max(slack, MIN_TRIMMED_BLOCK_COUNT))
+        missing_layers = node.holdings.keys() - node.layers.keys() - self._loader.downloads.keys()
+        if self._get_free_bytes() < 0 or not all(map(self.has_memory_for, missing_layers)):
+            cache.trim_memory(0)
         if self._get_free_bytes() >= 0:
             self._within_limit_s = now_s
             return False
