@@ -40,6 +40,8 @@ def decode_prefix(prefix: bytes) -> tuple[int, int]:
             f"frame has a header of {header_bytes} and a payload of {payload_bytes} bytes; "
             f"the limits are {MAX_HEADER_BYTES} and {MAX_PAYLOAD_BYTES}"
         )
+    if payload_bytes and not header_bytes:
+        raise ProtocolError(f"frame has a payload of {payload_bytes} bytes, but no header")
     return header_bytes, payload_bytes
 
 
