@@ -45,7 +45,7 @@ def lock_data_directory(data_directory: Path) -> Iterator[None]:
         lock.acquire(timeout=2.0)  # a killed predecessor may still be releasing its memory
     except Timeout as error:
         raise LayerpoolError(
-            f"data directory {data_directory} is in use by another worker"
+            f"data directory {data_directory} is in use by another process"
         ) from error
     except OSError as error:
         raise LayerpoolError(

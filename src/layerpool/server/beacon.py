@@ -66,4 +66,5 @@ async def open_beacon(node_address: Address) -> AsyncIterator[Beacon]:
     try:
         yield beacon
     finally:
-        transport.close()
+        transport.abort()
+        await asyncio.sleep(0)  # the socket closes in the next iteration of the event loop

@@ -8,6 +8,7 @@ import contextlib
 import ctypes
 import logging
 import os
+import re
 import shutil
 import signal
 import socket
@@ -30,6 +31,7 @@ ELECTION_TIMEOUT_MS = 400
 STOP_TIMEOUT_S = 2.0
 
 _PR_SET_PDEATHSIG = 1
+_NOISE_PATTERN = re.compile(r"^\t|^WARNING|environment variable")  # hides the cause of an exit
 
 # Passed as environment variables, because etcd ignores unknown ones and the names differ between
 # its releases.
@@ -179,7 +181,7 @@ class EtcdProcess:
         while chunk := await stream.read(65536):
             for line in chunk.decode(errors="replace").splitlines():
                 logger.debug("etcd: %s", line)
-                if not line.startswith(("\t", "WARNING")):  # stack frames and gRPC reconnections
+                if not _NOISE_PATTERN.search(line):
                     self._output_lines.append(line[:400])
 
 

@@ -77,6 +77,8 @@ class RpcServer:
                 await reader.read(1)  # the client disconnects once it has the response
         except (OSError, EOFError) as error:
             logger.debug("enrollment connection failed: %r", error)
+        except asyncio.CancelledError:
+            pass  # at shutdown; Python 3.11 would log a cancelled handler as an error
         finally:
             writer.transport.abort()
 

@@ -10,6 +10,7 @@ from collections.abc import AsyncIterator, Mapping, Sequence
 
 from layerpool.store.etcd_client import (
     CALL_TIMEOUT_S,
+    WRITE_HEDGE_DELAYS_S,
     EtcdClient,
     EtcdError,
     Json,
@@ -18,7 +19,7 @@ from layerpool.store.etcd_client import (
 from layerpool.store.interface import Entry, StoreUnavailableError
 from layerpool.store.validation import EMPTY_MAPPING, get_prefix_end, validate_commit
 
-MAX_CONCURRENT_COMMITS = 256
+MAX_CONCURRENT_COMMITS = 16  # each needs a connection, and a burst of handshakes delays renewals
 PAGE_ENTRY_COUNT = 256
 STALE_MARKER_AGE = 100_000  # revisions
 
@@ -170,7 +171,7 @@ class EtcdStore:
                     return None
                 raise
 
-        return await self._client.run_attempts(post_request)
+        return await self._client.run_attempts(post_request, WRITE_HEDGE_DELAYS_S)
 
     def _encode_key(self, key: str) -> str:
         return encode_base64((self._data_prefix + key).encode())

@@ -19,9 +19,10 @@ from layerpool.store.interface import StoreUnavailableError
 
 CALL_TIMEOUT_S = 5.0
 RETRY_DELAY_S = 0.05
-# Time after which one more attempt starts beside the unanswered ones. The short delays span an
-# election; the last one repeats, and limits the extra load on a cluster that is merely slow.
-HEDGE_DELAYS_S = (0.25, 0.25, 0.25, 0.25, 0.25, 0.5, 1.0)
+# Times after which one more attempt starts beside the unanswered ones. The short delays span an
+# election. The last one repeats, and limits the extra load on a cluster that is merely slow.
+READ_HEDGE_DELAYS_S = (0.25, 0.25, 0.25, 0.25, 0.25, 0.5, 1.0)
+WRITE_HEDGE_DELAYS_S = (0.6, 0.6, 2.0)
 
 _HEADERS = {"Grpc-Metadata-hasleader": "true"}  # a member without a leader fails at once
 
@@ -84,14 +85,18 @@ class EtcdClient:
         """Send an idempotent request."""
         return await self.run_attempts(lambda endpoint: self.post(endpoint, path, body))
 
-    async def run_attempts(self, attempt: Callable[[str], Awaitable[T]]) -> T:
+    async def run_attempts(
+        self,
+        attempt: Callable[[str], Awaitable[T]],
+        hedge_delays_s: Sequence[float] = READ_HEDGE_DELAYS_S,
+    ) -> T:
         """Return the first result of `attempt`, which must be idempotent, on any endpoint.
 
         A slow attempt is not abandoned when the next one starts: a frozen member costs one hedge
         delay, and a large response still completes.
         """
         endpoints = sorted(self._get_endpoints(), key=lambda url: url != self._preferred_endpoint)
-        delays_s = itertools.chain(HEDGE_DELAYS_S, itertools.repeat(HEDGE_DELAYS_S[-1]))
+        delays_s = itertools.chain(hedge_delays_s, itertools.repeat(hedge_delays_s[-1]))
         loop = asyncio.get_running_loop()
         deadline_s = loop.time() + CALL_TIMEOUT_S
         running: dict[asyncio.Future[T], str] = {}

@@ -1,0 +1,164 @@
+"""The contract of `Store`, on SQLite and on a real etcd."""
+
+import asyncio
+import sqlite3
+import stat
+
+import pytest
+
+from layerpool.errors import LayerpoolError
+from layerpool.store.etcd import EtcdStore
+from layerpool.store.etcd_client import EtcdClient, EtcdError, create_external_client
+from layerpool.store.etcd_log import CorruptLogError, commit_whole_log, read_log_position
+from layerpool.store.interface import Entry
+from layerpool.store.sqlite import SqliteStore
+from tests.server.cluster import Cluster
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    cluster = Cluster(tmp_path)
+    try:
+        await cluster.create_pool(1)
+        yield cluster
+    finally:
+        await cluster.close()
+
+
+@pytest.fixture(params=["sqlite", "etcd"])
+async def store(request, tmp_path):
+    if request.param == "sqlite":
+        async with SqliteStore(tmp_path / "store.sqlite") as store:
+            yield store
+        return
+    cluster = Cluster(tmp_path)
+    try:
+        await cluster.create_pool(1)
+        yield EtcdStore(cluster.client, "test")
+    finally:
+        await cluster.close()
+
+
+async def test_commits_are_atomic_and_conditional(store):
+    first = await store.commit({"a/2": b"", "a/1": b"\0\xff", "a/é": b"e", "a0": b"x"})
+    assert await store.get("a/1") == Entry(b"\0\xff", first)
+    assert await store.get("a/") is None
+    assert list(await store.get_prefix("a/")) == ["a/1", "a/2", "a/é"]
+    assert await store.get_prefix("a/", 2) == {"a/1": (b"\0\xff", first), "a/2": (b"", first)}
+    assert await store.commit({"b": b"1"}, ["a/1"], {"a/1": first, "a/2": 0}) is None
+    assert await store.get("b") is None
+    second = await store.commit({"b": b"1"}, ["a/1"], {"a/1": first, "b": 0})
+    assert await store.get("a/1") is None
+    assert await store.commit(deletes=["absent"]) > second > first
+
+    commits = [store.commit({"once": b"%d" % index}, (), {"once": 0}) for index in range(300)]
+    [(index, revision)] = [item for item in enumerate(await asyncio.gather(*commits)) if item[1]]
+    assert await store.get("once") == (b"%d" % index, revision)
+
+    puts = {f"large/{index:03}": bytes(50_000) for index in range(128)}
+    assert await store.commit(puts, expected_revisions=dict.fromkeys(puts, 0))
+    assert await store.commit({f"{key}+": b"" for key in puts})
+    pages = [page async for page in store.read_pages()]
+    assert len(pages) > 1
+    assert [key for page in pages for key in page] == list(await store.get_prefix(""))
+    with pytest.raises(ValueError, match="129 operations"):
+        await store.commit(puts, ["b"])
+
+
+async def test_keys_end_with_their_lease(store):
+    renewed, expiring = await store.grant_lease(5), await store.grant_lease(1)
+    await store.commit({"renewed": b""}, lease_id=renewed)
+    await store.commit({"expiring": b""}, lease_id=expiring)
+    while await store.get("expiring"):
+        assert await store.renew_lease(renewed)
+        await asyncio.sleep(0.1)
+    assert not await store.renew_lease(expiring)
+    assert await store.commit({"late": b""}, lease_id=expiring) is None
+    assert list(await store.get_prefix("")) == ["renewed"]
+    await store.revoke_lease(renewed)
+    await store.revoke_lease(renewed)
+    assert await store.get_prefix("") == {}
+
+
+async def test_sqlite_is_private_exclusive_and_versioned(tmp_path):
+    path = tmp_path / "store.sqlite"
+    async with SqliteStore(path) as store:
+        revision = await store.commit({"durable": b"1"})
+        lease_id = await store.grant_lease(60)
+        await store.commit({"leased": b"1"}, lease_id=lease_id)
+        assert {stat.S_IMODE(file.stat().st_mode) for file in tmp_path.iterdir()} == {0o600}
+        with pytest.raises(LayerpoolError, match="another process"):
+            SqliteStore(path)
+    async with SqliteStore(path) as store:
+        assert await store.get_prefix("") == {"durable": (b"1", revision)}
+        assert not await store.renew_lease(lease_id)
+        for index in range(50):
+            await store.commit({f"{index}": bytes(500_000)}, [f"{index - 1}"])
+    assert path.stat().st_size < 2_000_000
+    connection = sqlite3.connect(path)
+    connection.execute("PRAGMA user_version = 9")
+    connection.close()
+    with pytest.raises(LayerpoolError, match="version is 9; expected 1"):
+        SqliteStore(path)
+
+
+async def test_sqlite_snapshot_is_consistent_during_commits(tmp_path):
+    async with SqliteStore(tmp_path / "store.sqlite") as store:
+        await store.commit({f"m{index}": bytes(100_000) for index in range(100)})
+        await store.commit({"a": b"", "z": b""})
+        snapshot_task = asyncio.create_task(store.write_snapshot(tmp_path / "snapshot.sqlite"))
+        while not snapshot_task.done():
+            await store.commit({"a": bytes(5000), "z": bytes(5000)})
+        await snapshot_task
+    async with SqliteStore(tmp_path / "snapshot.sqlite") as snapshot:
+        await snapshot.check_integrity()
+        assert len(await snapshot.get_prefix("")) == 102
+        assert await snapshot.get("a") == await snapshot.get("z")
+
+
+async def test_repeated_etcd_attempts_apply_a_commit_once(cluster):
+    requests = []
+
+    class ResponseLosingClient(EtcdClient):
+        async def post(self, endpoint, path, body):
+            response = await super().post(endpoint, path, body)
+            if body not in requests:
+                requests.append(body)
+                raise EtcdError("the response was lost")
+            return response
+
+    client = ResponseLosingClient(lambda: [cluster.get_url(0)], cluster.context)
+    cluster.clients.append(client)
+    store = EtcdStore(client, cluster.authority.pool_id)
+    revision = await store.commit({"key": b"1"}, expected_revisions={"key": 0})
+    assert await cluster.store.get("key") == (b"1", revision)
+    assert await store.commit({"key": b"2"}, expected_revisions={"key": 0}) is None
+    await store.commit({"key": b"3"})
+    await cluster.store.commit(deletes=["key"])
+    for request in requests:  # as from a frozen member that resumes
+        await cluster.client.call("kv/txn", request)
+    assert await cluster.store.get("key") is None
+
+
+async def test_etcd_log_tolerates_a_torn_tail_but_not_corruption(cluster):
+    await cluster.store.commit({"key": b"value" * 1000})
+    last_index = int((await cluster.client.call("maintenance/status", {}))["raftIndex"])
+    await cluster.store.commit({"torn": b"torn" * 1000})
+    cluster.kill_nodes(0)
+    directory = cluster.get_directory(0) / "etcd"
+    assert read_log_position(directory).entry_index == last_index + 1
+    [path] = directory.glob("member/wal/*.wal")
+    content = path.read_bytes()[:100_000]
+    path.write_bytes(content[: content.index(b"torntorn") + 100] + bytes(10_000))
+    assert read_log_position(directory).entry_index == last_index
+    commit_whole_log(directory)
+    assert read_log_position(directory).entry_index == last_index
+    path.write_bytes(content.replace(b"valuevalue", b"valuevalve", 1))
+    with pytest.raises(CorruptLogError, match="invalid record"):
+        read_log_position(directory)
+
+
+@pytest.mark.parametrize("endpoint", ["http://192.0.2.1:2379", "127.0.0.1:2379", "https://"])
+def test_insecure_or_malformed_etcd_endpoint_is_refused(endpoint):
+    with pytest.raises(LayerpoolError, match="must be https"):
+        create_external_client([endpoint], None, None, None)
