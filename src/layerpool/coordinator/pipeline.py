@@ -239,7 +239,7 @@ class PipelineController:
             return
         if isinstance(message, MicrobatchResult):
             self.scheduler.record_result(
-                message.microbatch_id, message.end_layer, message.token_ids
+                now_s, message.microbatch_id, message.end_layer, message.token_ids
             )
         elif self.phase is Phase.FENCING:
             self._record_fence_report(now_s, message)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import statistics
 from collections import deque
 from collections.abc import Collection
 
@@ -22,6 +23,8 @@ PREEMPTION_DELAY_S = 6.0
 """A lower capacity preempts only after this time, in which layers can leave instead."""
 
 WARM_BACKLOG_RATIO = 0.02
+TYPICAL_LINK_RATIO = 1.3
+SLOW_LINK_RATIO = 3.0
 
 
 class Placement:
@@ -39,6 +42,7 @@ class Placement:
         self._scheduler = scheduler
         self._epochs = epochs
         self._views: dict[str, NodeView] = {}
+        self._typical_link_rate = 0.0
         self._committed_counts: deque[tuple[float, int]] = deque()
         self._capacities: deque[tuple[float, int]] = deque()
 
@@ -49,8 +53,10 @@ class Placement:
         scheduler = self._scheduler
         recent_count = self._count_recent_entries(now_s)
         expected_counts = [count - recent_count for count in scheduler.count_trusted_entries()]
+        link_rates = self._round_link_rates(healthy)
         self._views = {
-            name: self._create_view(member, expected_counts) for name, member in healthy.items()
+            name: self._create_view(member, expected_counts, link_rates[name])
+            for name, member in healthy.items()
         }
         is_unsettled = len(self._epochs.live_plans) > 1 and not needs_recovery
         decision = self.planner.decide(
@@ -139,12 +145,32 @@ class Placement:
             counts.popleft()
         return counts[-1][1] - counts[0][1]
 
-    def _create_view(self, member: Member, expected_counts: list[int]) -> NodeView:
+    def _round_link_rates(self, healthy: dict[str, Member]) -> dict[str, float]:
+        """Report one steady rate for all ordinary links, because probes compete with traffic."""
+        rates = {name: member.report.link_bytes_per_s for name, member in healthy.items()}
+        if measured_rates := [rate for rate in rates.values() if rate]:
+            median_rate = statistics.median(measured_rates)
+            if (
+                not 1 / TYPICAL_LINK_RATIO
+                < self._typical_link_rate / median_rate
+                < TYPICAL_LINK_RATIO
+            ):
+                self._typical_link_rate = median_rate
+        return {
+            name: rate
+            if rate * SLOW_LINK_RATIO < self._typical_link_rate
+            else self._typical_link_rate
+            for name, rate in rates.items()
+        }
+
+    def _create_view(
+        self, member: Member, expected_counts: list[int], link_rate: float
+    ) -> NodeView:
         report = member.report
         return NodeView(
             name=member.name,
             memory_bytes=member.memory_bytes,
-            link_bytes_per_s=report.link_bytes_per_s,
+            link_bytes_per_s=link_rate,
             is_leaving=report.is_paused or member.name in self.leaving_nodes,
             loaded_layers=report.loaded_layers,
             disk_layers=report.disk_layers,

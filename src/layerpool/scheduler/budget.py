@@ -16,8 +16,10 @@ MAX_GAP_LIMIT_S = 2.2
 
 TARGET_WAITING_RATIO = 0.02
 MIN_TARGET_WAITING_COUNT = 3
-MIN_PREFILL_FACTOR, MAX_PREFILL_FACTOR = 0.65, 1.25
-LONG_WAIT_S = 28.0
+MIN_PREFILL_FACTOR, MAX_PREFILL_FACTOR = 0.7, 1.2
+LONG_WAIT_S = 35.0
+MIN_GAP_RATIO, MAX_GAP_RATIO = 0.05, 3.0
+GAP_RATIO_ADAPTATION_S = 1.5
 RATIO_ADAPTATION_S = 60.0
 
 
@@ -46,6 +48,14 @@ class BudgetPolicy:
     def __init__(self) -> None:
         self._prefill_ratio = 1.0  # learned prefill tokens per decode token
         self._microbatch_count = 1
+        self._gap_ratio = 1.0  # measured over predicted
+
+    def record_round_trip(self, duration_s: float, budget: Budget) -> None:
+        """Correct the gap limits for what the timing misses, such as an undetected slowdown."""
+        ratio = duration_s / max(budget.predicted_gap_s, 1e-6)
+        ratio = min(max(ratio, MIN_GAP_RATIO), MAX_GAP_RATIO)
+        weight = min(duration_s / budget.microbatch_count / GAP_RATIO_ADAPTATION_S, 0.5)
+        self._gap_ratio += weight * (ratio - self._gap_ratio)
 
     def compute_budget(
         self, timing: PipelineTiming, demand: Demand, elapsed_s: float, allows_prefill: bool
@@ -55,7 +65,7 @@ class BudgetPolicy:
 
         def predict_gap_s(prefill_count: float) -> float:
             attended_count = demand.running_token_count + prefill_count * position
-            return self._tune_microbatch_count(
+            return self._gap_ratio * self._tune_microbatch_count(
                 timing, running_count + prefill_count, attended_count
             )
 
@@ -73,7 +83,7 @@ class BudgetPolicy:
             limit_s = min(max(1.5 * predict_gap_s(0), NORMAL_GAP_LIMIT_S), MAX_GAP_LIMIT_S)
             if demand.has_replay:
                 limit_s = MAX_GAP_LIMIT_S
-            limit_s = max(limit_s, 1.5 * timing.predict_cycle_s(1, 1, 0))
+            limit_s = max(limit_s, 1.5 * self._gap_ratio * timing.predict_cycle_s(1, 1, 0))
             prefill_count = find_prefill_count(limit_s)
             if running_count and not demand.has_replay:
                 free_count = find_prefill_count(FREE_PREFILL_GAP_S)
@@ -81,7 +91,7 @@ class BudgetPolicy:
                 prefill_count = min(prefill_count, max(free_count, smooth_count))
             prefill_count = max(prefill_count, float(not running_count))
 
-        gap_s = predict_gap_s(prefill_count)
+        gap_s = predict_gap_s(prefill_count) / self._gap_ratio
         count = self._microbatch_count
         duration_s = timing.cost.predict_duration_s(
             (running_count + prefill_count) / count,

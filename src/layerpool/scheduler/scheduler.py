@@ -37,6 +37,8 @@ DESIRED_CACHE_DECAY_S = 600.0
 @dataclass(eq=False)
 class IssuedMicrobatch:
     microbatch_id: int
+    issued_s: float
+    budget: Budget
     rows: list[Row] = field(default_factory=list)
     sequences: list[Sequence] = field(default_factory=list)
     token_ids: list[int] = field(default_factory=list)
@@ -185,7 +187,7 @@ class Scheduler:
             self.refresh_budget(now_s)
         if self.timing is None or self._awaited_count >= self.budget.microbatch_count:
             return None
-        batch = IssuedMicrobatch(self.next_microbatch_id)
+        batch = IssuedMicrobatch(self.next_microbatch_id, now_s, self.budget)
         attended_count = 0
         while self._ready and len(batch.rows) < self.budget.decode_row_count:
             sequence = next(iter(self._ready))
@@ -216,7 +218,9 @@ class Scheduler:
         self._awaited_count += 1
         return batch
 
-    def record_result(self, microbatch_id: int, end_layer: int, token_ids: list[int]) -> None:
+    def record_result(
+        self, now_s: float, microbatch_id: int, end_layer: int, token_ids: list[int]
+    ) -> None:
         """Ignore a result that is unknown, repeated or incomplete."""
         batch = self.in_flight.get(microbatch_id)
         if (
@@ -226,6 +230,8 @@ class Scheduler:
             and len(token_ids) == sum(row.sampling is not None for row in batch.rows)
         ):
             batch.sampled_token_ids = token_ids
+            if end_layer == self._manifest.layer_count and self._is_saturated(batch):
+                self._policy.record_round_trip(now_s - batch.issued_s, batch.budget)
             self._awaited_count -= 1
 
     def commit_results(self) -> tuple[list[TokenRun], list[Sequence]]:
@@ -298,6 +304,10 @@ class Scheduler:
             self.budget = self._policy.compute_budget(
                 self.timing, demand, elapsed_s, allows_prefill
             )
+
+    def _is_saturated(self, batch: IssuedMicrobatch) -> bool:
+        """Only in a full pipeline does a round trip equal the predicted gap."""
+        return self._awaited_count >= batch.budget.microbatch_count - 1
 
     def _add_row(self, batch: IssuedMicrobatch, sequence: Sequence, token_count: int) -> None:
         row = sequence.issue_row(token_count, self._manifest.layer_count, batch.token_ids)

@@ -7,7 +7,7 @@ from itertools import count
 
 from layerpool.scheduler.sequences import Sequence
 
-AGING_TOKENS_PER_S = 400.0
+AGING_TOKENS_PER_S = 600.0
 REQUEST_OVERHEAD_TOKENS = 200
 
 

@@ -52,6 +52,7 @@ class PagedCache:
         self._free_blocks: list[int] = []  # a heap: reusing low blocks keeps few pages resident
         self._resident_free_blocks: set[int] = set()
         self._next_block = 0
+        self.index_limit = 1  # no sequence index has reached it
 
     @property
     def used_block_count(self) -> int:
@@ -60,6 +61,9 @@ class PagedCache:
     @property
     def resident_bytes_per_layer(self) -> int:
         return (self.used_block_count + len(self._resident_free_blocks)) * self._block_bytes
+
+    def count_entries(self, layer: int) -> int:
+        return int(self.layers[layer].lengths[: self.index_limit].sum())
 
     def add_layer(self, layer: int) -> None:
         memory = map_memory(self._max_block_count * self._block_bytes)
@@ -74,6 +78,7 @@ class PagedCache:
             if index is None:
                 index = self.indexes[sequence_id] = heapq.heappop(self._free_indexes)
                 self.sequence_ids[index] = sequence_id
+                self.index_limit = max(self.index_limit, index + 1)
             indexes.append(index)
         return np.array(indexes, np.int64)
 

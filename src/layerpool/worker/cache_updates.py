@@ -33,8 +33,8 @@ class Subscription:
 
     def count_backlogs(self) -> dict[int, int]:
         return {
-            layer: int(np.maximum(self._cache.layers[layer].lengths - sent_lengths, 0).sum())
-            for layer, sent_lengths in self._sent_lengths.items()
+            layer: int(np.maximum(self._get_deficits(layer), 0).sum())
+            for layer in self._sent_lengths
             if layer in self._cache.layers
         }
 
@@ -59,12 +59,16 @@ class Subscription:
         token_budget = max(1, max_bytes // self._cache.entry_bytes)
         for layer in layers:
             if token_budget and layer in self._sent_lengths and layer in self._cache.layers:
-                deficits = self._cache.layers[layer].lengths - self._sent_lengths[layer]
+                deficits = self._get_deficits(layer)
                 indexes = (deficits > 0).nonzero()[0]
                 counts = np.diff(np.minimum(np.cumsum(deficits[indexes]), token_budget), prepend=0)
                 self._take_entries(entries, [layer], indexes[counts > 0], counts[counts > 0])
                 token_budget -= int(counts.sum())
         return entries
+
+    def _get_deficits(self, layer: int) -> IndexArray:
+        limit = self._cache.index_limit
+        return self._cache.layers[layer].lengths[:limit] - self._sent_lengths[layer][:limit]
 
     def _take_entries(
         self, entries: Entries, layers: list[int], indexes: IndexArray, counts: IndexArray

@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import queue
 import statistics
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -16,6 +17,7 @@ from layerpool.models.interface import BLOCK_TOKEN_COUNT, Backend, BatchLayout, 
 from layerpool.protocol.measurements import LayerCost, ProbeResult
 from layerpool.worker.jobs import Job, run_job
 
+GIL_SWITCH_INTERVAL_S = 0.0005
 PROBE_DURATION_S = 0.5
 PROBE_ROW_COUNT = 16
 PROBE_CONTEXT_TOKENS = 2048
@@ -85,6 +87,7 @@ class Executor:
         self._on_error = on_error
         self._loop = asyncio.get_running_loop()
         self._queue: queue.SimpleQueue[Job | str] = queue.SimpleQueue()
+        sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
         threading.Thread(target=self._run_thread, name="compute", daemon=True).start()
 
     def start_job(self, job: Job) -> None:

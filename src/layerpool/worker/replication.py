@@ -125,7 +125,7 @@ class CacheFollower:
         for source in self._sources.values():
             for layer, backlog in source.backlogs.items():
                 if backlog * cache.entry_bytes > 4 * MIN_CHUNK_BYTES and layer in cache.layers:
-                    present = int(cache.layers[layer].lengths.sum()) * cache.entry_bytes
+                    present = cache.count_entries(layer) * cache.entry_bytes
                     total = present + backlog * cache.entry_bytes
                     transfers.append(Transfer(layer, "cache", source.name, present, total))
         return transfers

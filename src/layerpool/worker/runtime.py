@@ -120,7 +120,7 @@ class WorkerRuntime:
             loaded_layers=frozenset(node.layers),
             disk_layers=self._files.layers,
             owned_layers=node.owned_layers.intersection(node.layers),
-            cached_token_counts={k: int(c.lengths.sum()) for k, c in node.cache.layers.items()},
+            cached_token_counts={key: node.cache.count_entries(key) for key in node.cache.layers},
             transfers=self.loader.get_transfers() + self._follower.get_transfers(),
             statistics={
                 **self._backend.get_statistics(),
