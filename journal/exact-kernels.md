@@ -57,6 +57,10 @@ every product and sum is a multiple of 2^-94 and never subnormal. All four instr
 bit for bit. If another processor implements the instruction differently, it fails the known-answer
 test, and `LAYERPOOL_INSTRUCTION_SET=avx512` avoids the instruction.
 
+The gain, in one pair of consecutive runs on 8 threads: 421 tokens/s prefill and 347 decode, against
+368 and 250 for native llama.cpp. The best float32 run, earlier, had 297 and 249. Three alternating
+rounds are still to be run.
+
 The cost on the 135M model: the mean logit error grows from 0.0023 to 0.042, 12 of 3,171 greedy tokens
 differ from float32 instead of none, and perplexity grows by 0.07%. Many desktops lack the instruction
 and would pay that without a gain, so `input_type="BF16"` is off by default.
