@@ -1,0 +1,250 @@
+import pytest
+
+from layerpool.models.interface import (
+    BLOCK_TOKEN_COUNT,
+    LayerFile,
+    ModelManifest,
+    SamplingParameters,
+)
+from layerpool.planner.interface import PipelineTiming
+from layerpool.protocol.measurements import LayerCost
+from layerpool.protocol.messages import LogEntry, TrustedCache
+from layerpool.protocol.requests import GenerationRequest
+from layerpool.scheduler.scheduler import DETACHED_GRACE_S, OVERSIZED_TIMEOUT_S, Scheduler
+
+LAYER_COUNT = 6
+MANIFEST = ModelManifest(
+    name="test",
+    backend="test",
+    digest="",
+    layers=(LayerFile(1, ""),) * LAYER_COUNT,
+    activation_bytes=8,
+    cache_bytes_per_token=8,
+    max_context_tokens=8192,
+    vocabulary_size=2**20,
+    end_token_ids=(),
+    known_answer="",
+    config={},
+)
+STEP_S = 0.25
+
+
+def create_request(request_id, prompt_length=10, max_tokens=5, api_key_id="key"):
+    return GenerationRequest(
+        request_id=request_id,
+        api_key_id=api_key_id,
+        prompt_token_ids=list(range(prompt_length)),
+        max_tokens=max_tokens,
+        ignore_eos=False,
+        sampling=SamplingParameters(seed=0),
+    )
+
+
+class Pipeline:
+    """Answers each microbatch with its rows' token indexes as token ids."""
+
+    def __init__(self, capacity=10**6):
+        self.scheduler = Scheduler(MANIFEST)
+        self.scheduler.timing = PipelineTiming(LayerCost(0.002, 0.001, 0.0), 2, 6, 0, 0, 0)
+        self.set_capacity(capacity)
+        self.now_s = 0.0
+        self.rows = []
+        self.outputs = {}  # by request id, in order of the first token
+
+    def set_capacity(self, capacity):
+        self.scheduler.admission_capacity = self.scheduler.preemption_capacity = capacity
+
+    def submit_request(self, request_id, **fields):
+        return self.scheduler.attach_request(self.now_s, create_request(request_id, **fields), [])
+
+    def issue_microbatches(self):
+        self.now_s += STEP_S
+        batches = list(iter(lambda: self.scheduler.create_microbatch(self.now_s), None))
+        self.rows += [row for batch in batches for row in batch.rows]
+        return batches
+
+    def return_result(self, batch):
+        token_ids = [row.token_index for row in batch.rows if row.sampling]
+        self.scheduler.record_result(batch.microbatch_id, LAYER_COUNT, token_ids)
+
+    def run_step(self):
+        for batch in self.issue_microbatches():
+            self.return_result(batch)
+        for run in self.scheduler.commit_results()[0]:
+            output = self.outputs.setdefault(run.request_id, [])
+            assert run.first_token_index == len(output)
+            output += run.token_ids
+
+    def run_until(self, condition):
+        for _ in range(5000):
+            if condition():
+                return
+            self.run_step()
+        pytest.fail("the scheduler makes no progress")
+
+    def run_until_idle(self):
+        self.run_until(lambda: not self.scheduler.sequences)
+
+
+def test_long_prompt_is_prefilled_in_contiguous_chunks():
+    pipeline = Pipeline()
+    pipeline.submit_request("a", prompt_length=3000, max_tokens=2)
+    pipeline.run_until_idle()
+    ends = [row.start_position + row.token_count for row in pipeline.rows]
+    assert len(ends) > 3
+    assert [row.start_position for row in pipeline.rows] == [0, *ends[:-1]]
+    assert [end for end, row in zip(ends, pipeline.rows, strict=True) if row.sampling] == [
+        3000,
+        3001,
+    ]
+
+
+def test_running_stream_gets_a_token_in_each_cycle_during_a_long_prefill():
+    pipeline = Pipeline()
+    pipeline.submit_request("running", max_tokens=1000)
+    pipeline.run_until(lambda: pipeline.outputs)
+    pipeline.submit_request("long", prompt_length=4000)
+    for _ in range(10):
+        pipeline.run_step()
+    assert pipeline.outputs == {"running": list(range(11))}
+
+
+def test_results_are_committed_in_issue_order():
+    pipeline = Pipeline()
+    for index in range(20):
+        pipeline.submit_request(str(index), prompt_length=20)
+    first, *others = pipeline.issue_microbatches()
+    assert others
+    for batch in others:
+        pipeline.return_result(batch)
+    assert pipeline.scheduler.commit_results() == ([], [])
+    pipeline.return_result(first)
+    assert pipeline.scheduler.commit_results()[0]
+    assert not pipeline.scheduler.in_flight
+
+
+def test_incomplete_unknown_and_repeated_results_are_ignored():
+    pipeline = Pipeline()
+    pipeline.submit_request("a", prompt_length=1)
+    [batch], scheduler = pipeline.issue_microbatches(), pipeline.scheduler
+    scheduler.record_result(batch.microbatch_id, LAYER_COUNT - 1, [1])
+    scheduler.record_result(batch.microbatch_id, LAYER_COUNT, [])
+    scheduler.record_result(batch.microbatch_id + 1, LAYER_COUNT, [2])
+    scheduler.record_result(batch.microbatch_id, LAYER_COUNT, [3])
+    scheduler.record_result(batch.microbatch_id, LAYER_COUNT, [4])
+    assert [run.token_ids for run in scheduler.commit_results()[0]] == [[3]]
+
+
+def test_backlog_of_one_key_does_not_delay_another_key():
+    pipeline = Pipeline(capacity=BLOCK_TOKEN_COUNT)
+    for index in range(40):
+        pipeline.submit_request(f"burst-{index}", api_key_id="burst")
+    pipeline.run_until(lambda: len(pipeline.outputs) == 5)
+    for index in range(3):
+        pipeline.submit_request(f"other-{index}", api_key_id="other")
+    pipeline.run_until_idle()
+    assert list(pipeline.outputs).index("other-2") <= 5 + 2 * 3 + 1
+    assert len(pipeline.outputs) == 43
+
+
+def test_long_prompt_is_not_starved_by_short_ones():
+    pipeline = Pipeline(capacity=2048)
+    pipeline.submit_request("long", prompt_length=2000)
+    for index in range(200):
+        pipeline.submit_request(str(index), api_key_id=str(index))
+        pipeline.run_step()
+    assert 0 < list(pipeline.outputs).index("long") < 100
+
+
+def test_large_max_tokens_does_not_reserve_a_whole_context():
+    pipeline = Pipeline(capacity=MANIFEST.max_context_tokens)
+    for index in range(20):
+        pipeline.submit_request(str(index), max_tokens=8000)
+    pipeline.run_until(lambda: len(pipeline.outputs) == 20)
+    assert pipeline.scheduler.preemption_count == 0
+
+
+def test_newest_sequence_is_preempted_and_continues_at_its_next_index():
+    pipeline = Pipeline()
+    older, newer = (pipeline.submit_request(name, max_tokens=40) for name in ("older", "newer"))
+    pipeline.run_until(lambda: len(newer.output_token_ids) == 5)
+    previous_id = newer.sequence_id
+    pipeline.set_capacity(2 * BLOCK_TOKEN_COUNT)
+    pipeline.run_until(lambda: pipeline.scheduler.preemption_count)
+    assert list(pipeline.scheduler.admitted.values()) == [older]
+    pipeline.run_until_idle()
+    assert pipeline.outputs == {"older": list(range(40)), "newer": list(range(40))}
+    assert newer.sequence_id > previous_id
+    assert pipeline.scheduler.preemption_count == 1
+
+
+def test_request_larger_than_the_cache_fails_and_unblocks_the_queue():
+    pipeline = Pipeline(capacity=64)
+    pipeline.submit_request("large", prompt_length=100)
+    pipeline.submit_request("small")
+    pipeline.run_step()
+    assert pipeline.scheduler.expire_sequences(pipeline.now_s, is_serving=True) == []
+    pipeline.now_s += OVERSIZED_TIMEOUT_S
+    assert pipeline.scheduler.expire_sequences(pipeline.now_s, is_serving=False) == []
+    [failure] = pipeline.scheduler.expire_sequences(pipeline.now_s, is_serving=True)
+    assert failure.request_id == "large"
+    assert "100" in failure.reason and "64" in failure.reason
+    pipeline.run_until_idle()
+    assert list(pipeline.outputs) == ["small"]
+
+
+@pytest.mark.parametrize(
+    ("retained_fractions", "expected_exit_layer"),
+    [((0, 1, 1), 2), ((1, 0, 1), 4), ((0, 1, 0), 6), ((0, 0, 0), 6)],
+)
+def test_replay_exits_after_the_last_layer_that_lost_cache(retained_fractions, expected_exit_layer):
+    pipeline = Pipeline()
+    sequence = pipeline.submit_request("a", prompt_length=3000, max_tokens=10)
+    pipeline.run_until(lambda: len(sequence.output_token_ids) == 3)
+    lengths = [{sequence.sequence_id: 3002 * fraction} for fraction in retained_fractions]
+    pipeline.scheduler.discard_microbatches()
+    pipeline.scheduler.resume_sequences(pipeline.now_s, list(zip((2, 4, 6), lengths, strict=True)))
+    pipeline.rows.clear()
+    pipeline.run_until_idle()
+    assert pipeline.rows[0].start_position == 0
+    assert {row.exit_layer for row in pipeline.rows if not row.sampling} == {expected_exit_layer}
+    assert {row.exit_layer for row in pipeline.rows if row.sampling} == {LAYER_COUNT}
+    assert pipeline.outputs == {"a": list(range(10))}
+
+
+def test_revocation_with_complete_cache_reissues_one_token():
+    pipeline = Pipeline()
+    sequence = pipeline.submit_request("a", prompt_length=100)
+    pipeline.run_until(lambda: len(sequence.output_token_ids) == 2)
+    [revoked] = pipeline.issue_microbatches()
+    pipeline.scheduler.discard_microbatches()
+    pipeline.scheduler.resume_sequences(pipeline.now_s, [(6, {sequence.sequence_id: 101})])
+    [reissued] = pipeline.issue_microbatches()
+    assert reissued.rows == revoked.rows
+    pipeline.return_result(revoked)
+    assert pipeline.scheduler.commit_results() == ([], [])
+
+
+def test_detached_sequence_keeps_its_cache_for_the_grace_period():
+    pipeline = Pipeline()
+    scheduler, sequence = pipeline.scheduler, pipeline.submit_request("a", max_tokens=50)
+    pipeline.run_until(lambda: sequence.output_token_ids)
+    scheduler.detach_request(pipeline.now_s, "a")
+    assert pipeline.issue_microbatches() == []
+    scheduler.expire_sequences(pipeline.now_s, is_serving=True)
+    assert scheduler.get_live_sequence_ids() == {sequence.sequence_id}
+    scheduler.expire_sequences(pipeline.now_s + DETACHED_GRACE_S, is_serving=True)
+    assert scheduler.get_live_sequence_ids() == set()
+
+
+def test_adopted_sequence_continues_from_the_client_cursor():
+    pipeline = Pipeline()
+    scheduler = pipeline.scheduler
+    scheduler.adopt_sequences(0.0, [LogEntry(TrustedCache(7, 11, ()), "a", 0, [100, 101])])
+    scheduler.resume_sequences(0.0, [(LAYER_COUNT, {7: 11})])
+    assert pipeline.issue_microbatches() == []
+    scheduler.attach_request(pipeline.now_s, create_request("a"), [100, 101, 102])
+    [batch] = pipeline.issue_microbatches()
+    [row] = batch.rows
+    assert (row.sequence_id, row.start_position, row.token_index) == (7, 11, 3)
+    assert batch.token_ids == [101, 102]

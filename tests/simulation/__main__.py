@@ -1,0 +1,63 @@
+"""Runs many seeds, or prints the events of one: `python -m tests.simulation --help`."""
+
+import argparse
+import gc
+import multiprocessing
+import sys
+import time
+import traceback
+from collections import Counter
+
+from tests.simulation.loop import InvariantError
+from tests.simulation.pool import SimulatedPool
+
+
+def run_seed(seed):
+    """Return the seed, its failure or None, and its counters."""
+    pool, failure = SimulatedPool(seed), None
+    try:
+        pool.run()
+    except InvariantError as error:
+        failure = str(error)
+    except Exception as error:
+        frame = traceback.extract_tb(error.__traceback__)[-1]
+        failure = f"crash: {error!r} in {frame.name}, {frame.filename}:{frame.lineno}"
+    pool.counts["simulated_s"] = round(pool.simulator.now_s)
+    return seed, failure, pool.counts
+
+
+def print_events(seed):
+    pool = SimulatedPool(seed)
+    try:
+        pool.run()
+    finally:
+        print("\n".join(pool.events), flush=True)
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="python -m tests.simulation")
+    parser.add_argument("--seeds", type=int, default=100, help="number of seeds to run")
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--jobs", type=int, default=1, help="number of processes")
+    parser.add_argument("--replay", type=int, metavar="SEED", help="print the events of one seed")
+    arguments = parser.parse_args()
+    if arguments.replay is not None:
+        print_events(arguments.replay)
+        return 0
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
+    totals, failure_count, start_s = Counter(), 0, time.monotonic()
+    gc.freeze()
+    with multiprocessing.Pool(arguments.jobs) as processes:
+        for seed, failure, counts in processes.imap_unordered(run_seed, seeds):
+            totals.update(counts)
+            if failure:
+                failure_count += 1
+                print(f"seed {seed}: {failure}", flush=True)
+    print(", ".join(f"{name} {count}" for name, count in sorted(totals.items())))
+    duration_s = time.monotonic() - start_s
+    print(f"{len(seeds) - failure_count} of {len(seeds)} seeds passed in {duration_s:.0f} s")
+    return 1 if failure_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,96 @@
+"""Clients that check each event of their stream, disconnect, resume and cancel."""
+
+import contextlib
+import json
+from types import SimpleNamespace
+
+from layerpool.errors import LayerpoolError
+from layerpool.gateway.completions import _generate_events
+from layerpool.gateway.http import ApiError
+from layerpool.gateway.parameters import CompletionBody
+from tests.simulation.model import MAX_CONTEXT_TOKENS, VOCABULARY_SIZE, generate_reference
+
+POLL_INTERVAL_S = 0.7
+MAX_PROMPT_TOKEN_COUNT = MAX_CONTEXT_TOKENS - 45
+
+
+class Client:
+    """Its connection is a task in a coordinator's process, as an HTTP handler would be."""
+
+    def __init__(self, pool, generator, max_tokens):
+        self.request_id = None  # set by the HTTP 200
+        self.token_count = 0
+        self.is_done = False
+        self.may_be_unknown = False  # a restoration of the store has discarded the request
+        self._pool = pool
+        self._random = generator
+        self._key = SimpleNamespace(id=f"key-{generator.randrange(3)}")
+        prompt_length = generator.randint(1, generator.choice([10, 35, MAX_PROMPT_TOKEN_COUNT]))
+        prompt = [generator.randrange(VOCABULARY_SIZE) for _ in range(prompt_length)]
+        seed, layer_count = generator.getrandbits(32), pool.model.manifest.layer_count
+        self._body = CompletionBody(
+            prompt=prompt, seed=seed, max_tokens=max_tokens, stream=True, return_token_ids=True
+        )
+        self.expected_token_ids = generate_reference(layer_count, prompt, seed, max_tokens)
+        self._task = None
+        self._poll_connection()
+
+    def disconnect(self):
+        if self._task:
+            self._task.cancel()
+        self._task = None
+
+    def cancel_request(self):
+        self.is_done = True
+        self.disconnect()
+
+    def _poll_connection(self):
+        if self.is_done:
+            return
+        if self._task and (self._task.done() or self._task.get_loop().is_frozen):
+            self.disconnect()
+        machines = [m for m in self._pool.coordinators if m.is_alive and not m.process.is_frozen]
+        if self._task is None and machines:
+            machine = self._random.choice(machines)
+            self._task = machine.process.create_task(self._read_stream(machine.registry))
+        self._pool.simulator.driver.call_later(POLL_INTERVAL_S, self._poll_connection)
+
+    async def _read_stream(self, registry):
+        try:
+            if self.request_id is None:
+                generation = await registry.admit("completion", self._body, self._key)
+                self.request_id = generation.request_id
+                self._pool.checker.check_durability(self.request_id)
+            else:
+                generation = await registry.find(self.request_id, self._key, ("completion",))
+                self._pool.counts["resumed_stream"] += 1
+        except ApiError as error:
+            if not self.may_be_unknown:
+                self._pool.simulator.fail("durability", str(error))
+            self.is_done = True
+            return
+        except LayerpoolError:
+            self._pool.counts["refusal"] += 1
+            return
+        with registry.attach_reader(generation):
+            events = _generate_events(generation, self.token_count - 1)
+            async with contextlib.aclosing(events):
+                async for data in events:
+                    for line in data.decode().splitlines():
+                        if line.startswith("data: {"):
+                            self._check_event(json.loads(line.removeprefix("data: ")))
+
+    def _check_event(self, event):
+        pool = self._pool
+        if "error" in event:
+            pool.counts["explicit_error"] += 1
+            return
+        index, token_ids = event["choices"][0]["token_index"], event["choices"][0]["token_ids"]
+        if index != self.token_count:
+            pool.simulator.fail("contiguity", f"got index {index}, expected {self.token_count}")
+        elif token_ids != self.expected_token_ids[index : index + 1]:
+            pool.simulator.fail("exactness", f"token {index} of {self.request_id} is wrong")
+        self.token_count += 1
+        self.is_done |= self.token_count == len(self.expected_token_ids)
+        pool.counts["token"] += 1
+        pool.record_event(f"{self.request_id} token {index}")

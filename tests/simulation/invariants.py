@@ -1,0 +1,196 @@
+"""Checks the promises against the true state of all processes and of the store."""
+
+import contextlib
+from collections import defaultdict
+from unittest import mock
+
+import msgspec
+
+from layerpool.coordinator.control_state import LEADER_PREFIX
+from layerpool.coordinator.pipeline import Phase, PipelineController
+from layerpool.gateway.request_store import REQUEST_PREFIX
+from layerpool.models.interface import BLOCK_TOKEN_COUNT
+from layerpool.protocol.plans import Plan
+from layerpool.scheduler.scheduler import Scheduler
+from layerpool.worker import memory
+from layerpool.worker.node import WorkerNode
+from tests.simulation.model import ENTRY_BYTES, LAYER_BYTES
+
+MAX_MEMORY_EXCESS_S = memory.OWNED_EVICTION_DELAY_S + 1.5
+
+
+def get_term(plan):
+    """Identify the plans from one revocation to the next, also after a restored store."""
+    return plan.pipeline_id, plan.leader_incarnation, plan.revocation_epoch
+
+
+class InvariantChecker:
+    def __init__(self, pool):
+        self._pool = pool
+        self._fail = pool.simulator.fail
+        self._stored_plans = []
+        self._current_terms = {}  # by pipeline id
+        self._commit_epochs = {}  # by pipeline id
+        self._provenance = defaultdict(list)  # (term, microbatch id) -> (node, incarnation, layers)
+        self._evictions = set()  # (term, node)
+        self._excess_durations_s = defaultdict(float)
+
+    @contextlib.contextmanager
+    def observe_production_code(self):
+        commit_results, handle_tick = Scheduler.commit_results, PipelineController.handle_tick
+        evict_layer = WorkerNode.evict_layer
+
+        def observe_commit(scheduler):
+            batches = list(scheduler.in_flight.values())
+            result = commit_results(scheduler)
+            for batch in batches[: len(batches) - len(scheduler.in_flight)]:
+                self._check_commit(scheduler, batch)
+            return result
+
+        def observe_tick(controller, now_s):
+            handle_tick(controller, now_s)
+            self._check_ownership(controller)
+
+        def observe_eviction(node, layer):
+            if layer in node.owned_layers:
+                self._evictions.add((get_term(node.plans[-1]), node.name))
+            self._pool.counts["eviction"] += 1
+            self._pool.record_event(f"{node.name} evicts layer {layer}")
+            evict_layer(node, layer)
+
+        with (
+            mock.patch.object(Scheduler, "commit_results", observe_commit),
+            mock.patch.object(PipelineController, "handle_tick", observe_tick),
+            mock.patch.object(WorkerNode, "evict_layer", observe_eviction),
+        ):
+            yield
+
+    def record_put(self, key, value):
+        if not key.endswith("/plan"):
+            return
+        plan = msgspec.json.decode(value, type=Plan)
+        if plan not in self._stored_plans[-20:]:
+            self._stored_plans.append(plan)
+            self._pool.counts[
+                "revocation" if plan.epoch == plan.revocation_epoch else "cutover"
+            ] += 1
+        self._current_terms[plan.pipeline_id] = get_term(plan)
+
+    def record_restoration(self):
+        """Epochs that only the lost part of the store and absent workers know may be reused."""
+        self._commit_epochs.clear()
+
+    def is_revoked(self, plan):
+        return self._current_terms.get(plan.pipeline_id) != get_term(plan)
+
+    def record_job(self, machine, plan, job):
+        if plan not in reversed(self._stored_plans):
+            self._fail("provenance", f"{machine.name} ran epoch {plan.epoch}, which is not stored")
+        if (stamp := job.microbatch.stamp).epoch < plan.revocation_epoch:
+            self._fail("fencing", f"{machine.name} in epoch {plan.epoch} used input of {stamp}")
+        self._pool.counts["stale_job"] += self.is_revoked(plan)
+        layers = range(job.microbatch.next_layer, job.end_layer)
+        key = (get_term(plan), job.microbatch.microbatch_id)
+        self._provenance[key].append((machine.name, machine.incarnation, layers))
+
+    def check_durability(self, request_id):
+        if not self._pool.store.get(REQUEST_PREFIX + request_id):
+            self._fail("durability", f"{request_id} was admitted before it was stored")
+
+    def check_memory(self, elapsed_s):
+        for machine in self._pool.workers:
+            if not machine.node or machine.process.is_frozen:
+                continue
+            node, cache = machine.node, machine.node.cache
+            layer_count = len(node.layers.keys() | machine.runtime.loader.downloads.keys())
+            entry_count = len(cache.layers) * cache.used_block_count * BLOCK_TOKEN_COUNT
+            used_bytes = layer_count * LAYER_BYTES + entry_count * ENTRY_BYTES
+            if used_bytes <= machine.memory_bytes:
+                self._excess_durations_s.pop(node, None)
+                continue
+            self._excess_durations_s[node] += elapsed_s
+            description = f"{machine.name} uses {used_bytes} of {machine.memory_bytes} bytes"
+            self._pool.record_event(description)
+            if machine.memory_bytes == machine.base_memory_bytes:
+                self._pool.counts["memory_excess"] += 1
+            if self._excess_durations_s[node] > MAX_MEMORY_EXCESS_S:
+                self._fail("memory", description)
+
+    def find_leak(self):
+        """Describe state that an idle pool should have released, or return None."""
+        for machine in self._pool.workers:
+            node = machine.node
+            if node.cache.indexes or node.cache.used_block_count:
+                return f"{machine.name} has cache of sequences {list(node.cache.indexes)}"
+            if node.oldest_microbatch_id is not None:
+                return f"{machine.name} has microbatch {node.oldest_microbatch_id}"
+            if not machine.runtime.loader.weights.keys() <= node.holdings.keys():
+                return f"{machine.name} has weights outside its holdings"
+        for leader in self._pool.leaders:
+            if leader.controller.scheduler.sequences or leader.controller.scheduler.in_flight:
+                return f"the leader of pipeline {leader.pipeline_id} has sequences"
+        return None
+
+    def _check_commit(self, scheduler, batch):
+        """P3: the lease holder commits what the owners of unrevoked, stored plans computed."""
+        machine = self._pool.simulator.process.machine
+        leader = next((x for x in machine.leaders if x.controller.scheduler is scheduler), None)
+        if not self._pool.simulator.process.is_alive:
+            return
+        claim = leader and self._pool.store.get(f"{LEADER_PREFIX}{leader.pipeline_id}")
+        if not claim or claim.revision != leader.revision:
+            self._fail("leadership", f"{machine.name} committed without leadership")
+            return
+        plans = leader.controller.epochs.live_plans
+        plan = plans[-1]
+        if self.is_revoked(plan) or plan.epoch < self._commit_epochs.get(plan.pipeline_id, 0):
+            self._fail("commit epoch", f"{machine.name} committed in revoked epoch {plan.epoch}")
+        self._commit_epochs[plan.pipeline_id] = plan.epoch
+        computed_layers = []
+        for node, incarnation, layers in self._provenance.pop(
+            (get_term(plan), batch.microbatch_id), ()
+        ):
+            computed_layers += layers
+            owned_layers = {
+                layer
+                for live_plan in plans
+                for stage in live_plan.stages
+                if stage.node == node and live_plan.incarnations[node] == incarnation
+                for layer in stage.layers
+            }
+            if not owned_layers.issuperset(layers):
+                self._fail("provenance", f"{node} computed {layers} but owns {owned_layers}")
+        layer_count = max(len(computed_layers), *(row.exit_layer for row in batch.rows))
+        if computed_layers != list(range(layer_count)):
+            self._fail("provenance", f"microbatch {batch.microbatch_id} ran {computed_layers}")
+
+    def _check_ownership(self, controller):
+        """P6: unless an owner has failed, the live owners hold all weights and committed cache."""
+        plans = controller.epochs.live_plans
+        if controller.phase is not Phase.RUNNING or self.is_revoked(plans[-1]):
+            return
+        term, holders = get_term(plans[-1]), defaultdict(list)
+        for plan in plans:
+            for stage in plan.stages:
+                machine = self._pool.machines[stage.node]
+                node = machine.node
+                if not node or machine.incarnation != plan.incarnations[stage.node]:
+                    return
+                if get_term(node.plans[-1]) != term or (term, stage.node) in self._evictions:
+                    return
+                for layer in stage.layers:
+                    holders[layer].append(node)
+        sequences = [s for s in controller.scheduler.admitted.values() if s.committed_length]
+        for layer, nodes in holders.items():
+            caches = [node.cache for node in nodes if layer in node.cache.layers]
+            if not caches:
+                self._fail("make-before-break", f"no owner of layer {layer} has its weights")
+            for sequence in sequences:
+                for cache in caches:
+                    index = cache.indexes.get(sequence.sequence_id)
+                    lengths = cache.layers[layer].lengths
+                    if index is not None and lengths[index] >= sequence.committed_length:
+                        break
+                else:
+                    description = f"layer {layer} lacks cache of sequence {sequence.sequence_id}"
+                    self._fail("make-before-break", description)

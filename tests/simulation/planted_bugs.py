@@ -1,0 +1,72 @@
+"""Bugs that the simulation must detect. Each function applies one through `monkeypatch`."""
+
+import asyncio
+import inspect
+import textwrap
+
+from layerpool.coordinator.epochs import EpochManager
+from layerpool.coordinator.leader import PipelineLeader
+from layerpool.coordinator.router import Router
+from layerpool.gateway.registry import GenerationRegistry
+from layerpool.protocol import epochs
+from layerpool.protocol.epochs import Verdict
+from layerpool.worker.cache import PagedCache
+from layerpool.worker.node import WorkerNode
+
+
+def replace_source(monkeypatch, owner, method_name, old_text, new_text):
+    method = getattr(owner, method_name)
+    source, definitions = textwrap.dedent(inspect.getsource(method)), {}
+    assert source.count(old_text) == 1, f"{method.__qualname__} no longer contains {old_text!r}"
+    exec(source.replace(old_text, new_text), method.__globals__, definitions)
+    monkeypatch.setattr(owner, method_name, definitions[method_name])
+
+
+def remove_epoch_check(monkeypatch):
+    validate_stamp = epochs.validate_stamp
+
+    def accept_stale_stamp(*arguments):
+        return Verdict.WAIT if validate_stamp(*arguments) is Verdict.WAIT else Verdict.ACCEPT
+
+    monkeypatch.setattr(epochs, "validate_stamp", accept_stale_stamp)
+
+
+def run_rows_before_catch_up(monkeypatch):
+    replace_source(monkeypatch, WorkerNode, "_create_job", "(lengths < starts).any()", "False")
+
+
+def retire_plans_before_handoff(monkeypatch):
+    def settle_plans(self, *arguments):
+        self.live_plans = self.live_plans[-1:]
+
+    monkeypatch.setattr(EpochManager, "settle_plans", settle_plans)
+
+
+def shift_resume_index(monkeypatch):
+    open_stream = Router.open_stream
+
+    def open_shifted_stream(self, request, known_token_ids, pipeline_id):
+        return open_stream(self, request, known_token_ids + known_token_ids[-1:], pipeline_id)
+
+    monkeypatch.setattr(Router, "open_stream", open_shifted_stream)
+
+
+def answer_before_durability(monkeypatch):
+    save_now = GenerationRegistry._save_now
+
+    async def save_later(self, *arguments, **options):
+        asyncio.ensure_future(save_now(self, *arguments, **options))  # noqa: RUF006
+
+    monkeypatch.setattr(GenerationRegistry, "_save_now", save_later)
+
+
+def keep_uncommitted_cache(monkeypatch):
+    monkeypatch.setattr(PagedCache, "truncate_sequences", lambda self, trusted: None)
+
+
+def ignore_lease(monkeypatch):
+    monkeypatch.setattr(PipelineLeader, "is_lease_valid", lambda self: True)
+
+
+def keep_finished_sequences(monkeypatch):
+    monkeypatch.setattr(WorkerNode, "is_sequence_live", lambda self, sequence_id: True)

@@ -1,0 +1,173 @@
+"""One seed: a random pool under load and faults, and then its recovery."""
+
+import contextlib
+import logging
+import random
+from collections import Counter
+
+from layerpool.coordinator.lease import LEASE_TTL_S
+from layerpool.protocol.measurements import LayerCost
+from layerpool.settings import PoolSettings
+from tests.simulation.clients import Client
+from tests.simulation.environment import patch_environment
+from tests.simulation.faults import FaultInjector
+from tests.simulation.invariants import InvariantChecker
+from tests.simulation.loop import Simulator
+from tests.simulation.machines import CoordinatorMachine, WorkerMachine
+from tests.simulation.model import ENTRY_BYTES, LAYER_BYTES, MAX_CONTEXT_TOKENS, Model
+from tests.simulation.network import Network
+from tests.simulation.store import StoreServer
+
+STEP_S = 0.25
+START_TIMEOUT_S = 30.0
+LIVENESS_TIMEOUT_S = 240.0  # twice the longest quarantine
+LEAK_TIMEOUT_S = 30.0  # adopted sequences wait 20 s for their clients
+
+
+class SimulatedPool:
+    def __init__(self, seed):
+        self.seed = seed
+        self.events = []
+        self.counts = Counter()
+        self.clients = []
+        self.simulator = Simulator()
+        self._random = generator = random.Random(seed)
+        pipeline_count = generator.choice([1, 1, 1, 1, 1, 1, 2, 3])
+        node_count = generator.randint(2, 5 if pipeline_count == 1 else 3)
+        layer_count = generator.randint(4, 8)
+        self.settings = PoolSettings(
+            pipeline_count=pipeline_count,
+            standby_mode=generator.choice(["warm", "warm", "weights", "off"]),
+            cutover_mode=generator.choice(["reroute", "reroute", "barrier", "revoke"]),
+            min_worker_count=generator.choice([1, node_count * pipeline_count]),
+        )
+        self.model = Model(layer_count)
+        batch_s = generator.choice([0.1, 0.25, 0.4]) / layer_count
+        self.layer_cost = LayerCost(batch_s, batch_s / generator.choice([10, 40]), 0.0)
+        self.store_latency_s = generator.choice([0.002, 0.03])
+        self.network = Network(self.simulator, seed, generator.choice([0.0003, 0.003, 0.01]))
+        self.checker = InvariantChecker(self)
+        self.store = StoreServer(self.simulator, self.checker.record_put)
+        self.coordinators = [
+            CoordinatorMachine(self, f"coordinator-{index}")
+            for index in range(generator.choice([1, 2, 2, 3]))
+        ]
+        # The smallest pools hold one copy of the model with the cache of one context.
+        stage_bytes = -(-layer_count // node_count) * (
+            LAYER_BYTES + MAX_CONTEXT_TOKENS * ENTRY_BYTES
+        )
+        max_ratio = generator.choice([1.5, 4, 8, 8])
+        self.workers = [
+            WorkerMachine(
+                self,
+                f"worker-{index}",
+                generator.uniform(0.6, 1.6),
+                int(stage_bytes * generator.uniform(max(1, max_ratio / 2), max_ratio)),
+            )
+            for index in range(node_count * pipeline_count)
+        ]
+        self.machines = {machine.name: machine for machine in self.coordinators + self.workers}
+        self._client_count = generator.randint(2, 5) * pipeline_count
+
+    @property
+    def leaders(self):
+        return [leader for machine in self.coordinators for leader in machine.leaders]
+
+    def record_event(self, description):
+        self.events.append(f"{self.simulator.now_s:8.3f} {description}")
+
+    def run(self):
+        """Raise `InvariantError`, or the exception with which a process crashed."""
+        self.record_event(f"{self.settings} {self.model.manifest.layer_count} layers")
+        self.record_event(" ".join(f"{m.name}:{m.memory_bytes}" for m in self.workers))
+        with (
+            patch_environment(self.seed),
+            self.checker.observe_production_code(),
+            self._capture_logs(),
+        ):
+            try:
+                self._start_pool()
+                self._inject_faults()
+                self._check_recovery()
+            finally:
+                self._stop_pool()
+
+    def _start_pool(self):
+        for machine in self.machines.values():
+            machine.start_process()
+        self._add_clients()
+        if self._random.random() < 0.9:
+            self._wait_until("liveness", START_TIMEOUT_S, self._find_start_delay)
+
+    def _inject_faults(self):
+        generator, simulator = self._random, self.simulator
+        faults = FaultInjector(self, generator)
+        self.network.spike_probability = generator.choice([0, 0, 0.002, 0.02])
+        self.store.lost_answer_probability = generator.choice([0, 0, 0, 0.03])
+        time_s = simulator.now_s
+        for _ in range(generator.randint(2, 6)):
+            time_s += generator.choice([0.05, 1, 3, 6]) * generator.random()
+            simulator.driver.call_at(time_s, faults.inject_fault)
+        end_s = time_s + LEASE_TTL_S + generator.choice([0.2, 0.2, 3, 9])
+        while simulator.now_s < end_s:
+            self._add_clients()
+            self._advance_clock()
+        self.network.spike_probability = self.store.lost_answer_probability = 0.0
+        faults.heal_faults()
+        self.record_event("all faults are healed")
+
+    def _check_recovery(self):
+        self.clients.append(Client(self, random.Random(self._random.random()), 3))
+        self._wait_until("liveness", LIVENESS_TIMEOUT_S, self._find_unfinished_stream)
+        self._wait_until("leak", LEAK_TIMEOUT_S, self.checker.find_leak)
+
+    def _stop_pool(self):
+        self.simulator.after_step = self.simulator.error = None
+        for machine in self.machines.values():
+            machine.process.kill()
+        self.simulator.timers.clear()
+        self.simulator.run_until(self.simulator.now_s)
+
+    def _add_clients(self):
+        for _ in range(self._client_count - sum(not client.is_done for client in self.clients)):
+            max_tokens = self._random.randint(1, self._random.choice([5, 20, 40]))
+            self.clients.append(Client(self, random.Random(self._random.random()), max_tokens))
+
+    def _advance_clock(self):
+        self.simulator.run_until(self.simulator.now_s + STEP_S)
+        self.checker.check_memory(STEP_S)
+
+    def _wait_until(self, invariant, timeout_s, find_problem):
+        deadline_s = self.simulator.now_s + timeout_s
+        self._advance_clock()
+        while problem := find_problem():
+            if self.simulator.now_s > deadline_s:
+                self.simulator.fail(invariant, problem)
+            self._advance_clock()
+
+    def _find_start_delay(self):
+        return None if self.counts["token"] else "a pool without faults generated no token"
+
+    def _find_unfinished_stream(self):
+        for client in self.clients:
+            if not client.is_done:
+                return f"request {client.request_id} stays at token {client.token_count}"
+        return None
+
+    @contextlib.contextmanager
+    def _capture_logs(self):
+        def record_log(record):
+            if self.simulator.process.is_alive:
+                self.record_event(f"{self.simulator.process.name}: {record.getMessage()}")
+
+        logger, handler = logging.getLogger("layerpool"), logging.Handler()
+        handler.emit, previous = record_log, (logger.level, logger.propagate)
+        logger.addHandler(handler)
+        logger.setLevel(logging.INFO)
+        logger.propagate = False
+        try:
+            yield
+        finally:
+            logger.removeHandler(handler)
+            logger.setLevel(previous[0])
+            logger.propagate = previous[1]

@@ -1,0 +1,55 @@
+"""The quick set. `python -m tests.simulation --seeds 10000 --jobs N` runs the full one."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.simulation import planted_bugs
+from tests.simulation.__main__ import run_seed
+from tests.simulation.pool import SimulatedPool
+
+QUICK_SEED_COUNT = 30
+MAX_DETECTION_SEED_COUNT = 200
+
+
+@pytest.mark.parametrize("seed", range(QUICK_SEED_COUNT))
+def test_invariants_hold(seed):
+    pool = SimulatedPool(seed)
+    pool.run()
+    assert pool.counts["token"]
+
+
+@pytest.mark.parametrize(
+    ("plant_bug", "invariant"),
+    [
+        (planted_bugs.remove_epoch_check, "fencing"),
+        (planted_bugs.run_rows_before_catch_up, "exactness"),
+        (planted_bugs.retire_plans_before_handoff, "make-before-break"),
+        (planted_bugs.shift_resume_index, "exactness"),
+        (planted_bugs.answer_before_durability, "durability"),
+        (planted_bugs.keep_uncommitted_cache, "exactness"),
+        (planted_bugs.ignore_lease, "leadership"),
+        (planted_bugs.keep_finished_sequences, "leak"),
+    ],
+)
+def test_planted_bug_is_detected(monkeypatch, plant_bug, invariant):
+    plant_bug(monkeypatch)
+    failures = (run_seed(seed)[1] or "" for seed in range(MAX_DETECTION_SEED_COUNT))
+    assert any(failure.startswith(f"{invariant}:") for failure in failures)
+
+
+def test_seed_reproduces_its_events_in_another_process():
+    pool = SimulatedPool(2)
+    pool.run()
+    result = subprocess.run(
+        [sys.executable, "-m", "tests.simulation", "--replay", "2"],
+        cwd=Path(__file__).parents[2],
+        env=os.environ | {"PYTHONHASHSEED": "12345"},
+        capture_output=True,
+        text=True,
+        check=True,
+    )
+    assert result.stdout.splitlines() == pool.events

@@ -1,0 +1,178 @@
+"""Real TLS connections on loopback, to a listener that the test starts."""
+
+import asyncio
+import contextlib
+
+import pytest
+from msgspec.structs import replace
+
+from layerpool import __version__
+from layerpool.protocol.epochs import Stamp
+from layerpool.protocol.messages import PROTOCOL_VERSION, FenceReport, Hello, LocateWeights
+from layerpool.security.authority import create_identity, create_pool_authority
+from layerpool.security.credentials import create_tls_context, issue_credentials
+from layerpool.settings import Address
+from layerpool.transport import connection as connection_module
+from layerpool.transport.connection import CONNECTION_ERRORS, RefusedError
+from layerpool.transport.endpoint import Endpoint
+from layerpool.transport.frames import (
+    MAX_HEADER_BYTES,
+    MAX_PAYLOAD_BYTES,
+    PREFIX,
+    decode_header,
+    decode_prefix,
+    encode_frame,
+)
+
+TIMEOUT_S = 20
+
+
+def create_credentials(directory, authority, name, role):
+    (directory / name).mkdir()
+    return issue_credentials(directory / name, authority, create_identity(name, role, "token"))
+
+
+class EchoServer:
+    def __init__(self, directory):
+        authority = create_pool_authority()
+        self.credentials = create_credentials(directory, authority, "desk", "worker")
+        self.client = Endpoint("desk", self.credentials)
+        self.endpoint = Endpoint(
+            "server", create_credentials(directory, authority, "server", "coordinator")
+        )
+        self.hello = Hello(PROTOCOL_VERSION, __version__, authority.pool_id, "desk", 1, "control")
+        self.address = None
+        self.messages = []
+
+    async def echo_messages(self, connection):
+        while True:
+            message, payload = await connection.receive()
+            self.messages.append(message)
+            connection.send(message, [payload])
+
+    async def exchange_bytes(self, data, context):
+        """Send `data`, and return the messages that arrive until the server disconnects."""
+        received = bytearray()
+        async with asyncio.timeout(TIMEOUT_S):
+            with contextlib.suppress(OSError):
+                reader, writer = await asyncio.open_connection(*self.address, ssl=context)
+                with contextlib.closing(writer):
+                    writer.write(data)
+                    while part := await reader.read(2**16):
+                        received += part
+        messages = []
+        while received and context:
+            header_bytes, _ = decode_prefix(received[: PREFIX.size])
+            if header_bytes:
+                messages.append(decode_header(received[PREFIX.size :][:header_bytes]))
+            del received[: PREFIX.size + header_bytes]
+        return messages
+
+    async def check_unaffected(self):
+        assert self.messages == []
+        async with self.client.connect(self.address, "control") as connection:
+            connection.send(LocateWeights(1))
+            assert (await connection.receive())[0] == LocateWeights(1)
+
+
+@pytest.fixture
+async def server(tmp_path):
+    server, errors = EchoServer(tmp_path), []
+    asyncio.get_running_loop().set_exception_handler(lambda _, context: errors.append(context))
+    handlers = {"control": server.echo_messages}
+    async with server.endpoint.listen(Address("127.0.0.1", 0), handlers) as port:
+        server.address = Address("127.0.0.1", port)
+        yield server
+    assert errors == []
+
+
+def encode_messages(*messages):
+    return b"".join(part for message in messages for part in encode_frame(message))
+
+
+async def test_frames_arrive_in_order_with_their_payloads(server):
+    payloads = [b"", b"x", bytes(range(256)) * 40_000]
+    async with server.client.connect(server.address, "control", "coordinator") as connection:
+        assert connection.peer.name == "server"
+        assert connection.peer_incarnation == server.endpoint.incarnation
+        for index, payload in enumerate(payloads):
+            connection.send(LocateWeights(index), [payload])
+        for index, payload in enumerate(payloads):
+            message, received = await connection.receive()
+            assert (message, bytes(received)) == (LocateWeights(index), payload)
+
+
+@pytest.mark.parametrize("kind", ["plain text", "no certificate", "other authority"])
+async def test_peer_without_pool_credentials_is_refused(server, tmp_path, kind):
+    context = None if kind == "plain text" else create_tls_context(None)
+    if kind == "other authority":
+        create_credentials(tmp_path, create_pool_authority(), "foreign", "worker")
+        context.load_cert_chain(tmp_path / "foreign" / "node.pem")
+    data = encode_messages(server.hello, LocateWeights(1))
+    assert await server.exchange_bytes(data, context) == []
+    await server.check_unaffected()
+
+
+async def test_client_refuses_a_server_of_another_pool(server, tmp_path):
+    credentials = create_credentials(tmp_path, create_pool_authority(), "foreign", "worker")
+    with pytest.raises(OSError, match="certificate"):
+        async with Endpoint("foreign", credentials).connect(server.address, "control"):
+            pass
+
+
+@pytest.mark.parametrize("is_after_hello", [False, True])
+@pytest.mark.parametrize(
+    "frame",
+    [
+        PREFIX.pack(MAX_HEADER_BYTES + 1, 0),
+        PREFIX.pack(1, MAX_PAYLOAD_BYTES + 1),
+        PREFIX.pack(3, 0) + b"\xc1\xc1\xc1",
+        PREFIX.pack(5, 0) + b"\x91\xa3Bad",
+        PREFIX.pack(0, 8) + bytes(8),
+        b"GET / HTTP/1.1\r\n\r\n",
+    ],
+    ids=["large header", "large payload", "no MessagePack", "unknown tag", "no header", "HTTP"],
+)
+async def test_bad_frame_ends_only_its_connection(server, frame, is_after_hello):
+    data = encode_messages(server.hello) * is_after_hello + frame
+    data += encode_messages(LocateWeights(2))
+    await server.exchange_bytes(data, server.credentials.client_context)
+    await server.check_unaffected()
+
+
+async def test_version_mismatch_names_both_versions(server):
+    hello = replace(server.hello, protocol_version=987, software_version="65.4")
+    data = encode_messages(hello, LocateWeights(2))
+    [refusal] = await server.exchange_bytes(data, server.credentials.client_context)
+    for expected in ("65.4", "protocol 987", __version__, f"protocol {PROTOCOL_VERSION}"):
+        assert expected in refusal.reason
+    await server.check_unaffected()
+
+
+@pytest.mark.parametrize("changes", [{"node": "other"}, {"pool_id": "other"}, {"channel": "other"}])
+async def test_invalid_hello_is_refused_by_value(server, changes):
+    data = encode_messages(replace(server.hello, **changes), LocateWeights(2))
+    [refusal] = await server.exchange_bytes(data, server.credentials.client_context)
+    assert "'other'" in refusal.reason
+    await server.check_unaffected()
+
+
+async def test_unexpected_role_is_refused(server):
+    with pytest.raises(RefusedError, match="is a coordinator, not a worker"):
+        async with server.client.connect(server.address, "control", "worker"):
+            pass
+
+
+async def test_worker_cannot_use_the_stamp_of_another_node(server):
+    async with server.client.connect(server.address, "control") as connection:
+        connection.send(FenceReport(Stamp(server.client.pool_id, 0, 1, "other", 1), {}))
+        with pytest.raises(CONNECTION_ERRORS):
+            await connection.receive()
+    await server.check_unaffected()
+
+
+async def test_silent_peer_is_disconnected(server, monkeypatch):
+    monkeypatch.setattr(connection_module, "KEEP_ALIVE_INTERVAL_S", 0.05)
+    data = encode_messages(server.hello)
+    [hello] = await server.exchange_bytes(data, server.credentials.client_context)
+    assert hello.node == "server"
