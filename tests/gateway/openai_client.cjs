@@ -1,9 +1,9 @@
 // Streams a chat completion with the openai package for Node, and prints the text or the error.
 const OpenAI = require("openai");
 
-async function streamChat(baseURL, apiKey, maxTokens) {
+async function streamChat(baseURL, apiKey, model, maxTokens) {
   const stream = await new OpenAI({ baseURL, apiKey, maxRetries: 0 }).chat.completions.create({
-    model: "fake",
+    model,
     messages: [{ role: "user", content: "hi" }],
     max_completion_tokens: Number(maxTokens),
     stream: true,

@@ -1,6 +1,7 @@
 """Unmodified clients. Install the `clients` extra, and `openai` from npm on NODE_PATH."""
 
 import asyncio
+import contextlib
 import json
 import os
 import shutil
@@ -27,48 +28,48 @@ def run_program(*arguments):
     return result.stdout
 
 
-def stream_with_openai(url, key, max_tokens):
+def stream_with_openai(url, key, model_name, max_tokens):
     with openai.OpenAI(base_url=url, api_key=key, max_retries=0) as client:
         stream = client.chat.completions.create(
-            model="fake", messages=MESSAGES, max_completion_tokens=max_tokens, stream=True
+            model=model_name, messages=MESSAGES, max_completion_tokens=max_tokens, stream=True
         )
         return "".join(chunk.choices[0].delta.content for chunk in stream)
 
 
-def stream_with_openai_helper(url, key, max_tokens):
+def stream_with_openai_helper(url, key, model_name, max_tokens):
     with (
         openai.OpenAI(base_url=url, api_key=key, max_retries=0) as client,
         client.chat.completions.stream(
-            model="fake", messages=MESSAGES, max_tokens=max_tokens
+            model=model_name, messages=MESSAGES, max_tokens=max_tokens
         ) as stream,
     ):
         return "".join(event.delta for event in stream if event.type == "content.delta")
 
 
-def create_langchain_model(url, key, max_tokens, **options):
+def create_langchain_model(url, key, model_name, max_tokens, **options):
     return pytest.importorskip("langchain_openai").ChatOpenAI(
-        base_url=url, api_key=key, model="fake", max_tokens=max_tokens, max_retries=0, **options
+        base_url=url, api_key=key, model=model_name, max_tokens=max_tokens, max_retries=0, **options
     )
 
 
-def stream_with_langchain(url, key, max_tokens):
-    model = create_langchain_model(url, key, max_tokens, stream_usage=True)
+def stream_with_langchain(url, key, model_name, max_tokens):
+    model = create_langchain_model(url, key, model_name, max_tokens, stream_usage=True)
     return "".join(chunk.content for chunk in model.stream("hi"))
 
 
-def invoke_with_langchain(url, key, max_tokens):
-    return create_langchain_model(url, key, max_tokens).invoke("hi").content
+def invoke_with_langchain(url, key, model_name, max_tokens):
+    return create_langchain_model(url, key, model_name, max_tokens).invoke("hi").content
 
 
-def stream_with_langchain_responses(url, key, max_tokens):
-    model = create_langchain_model(url, key, max_tokens, use_responses_api=True)
+def stream_with_langchain_responses(url, key, model_name, max_tokens):
+    model = create_langchain_model(url, key, model_name, max_tokens, use_responses_api=True)
     return "".join(chunk.text for chunk in model.stream("hi"))
 
 
-def stream_with_litellm(url, key, max_tokens):
+def stream_with_litellm(url, key, model_name, max_tokens):
     os.environ["LITELLM_LOCAL_MODEL_COST_MAP"] = "True"  # otherwise the import downloads it
     stream = pytest.importorskip("litellm").completion(
-        "openai/fake",
+        f"openai/{model_name}",
         MESSAGES,
         api_base=url,
         api_key=key,
@@ -79,42 +80,42 @@ def stream_with_litellm(url, key, max_tokens):
     return "".join(chunk.choices[0].delta.content or "" for chunk in stream)
 
 
-def stream_with_node(url, key, max_tokens):
+def stream_with_node(url, key, model_name, max_tokens):
     try:
         run_program("node", "--eval", "require.resolve('openai')")
     except (FileNotFoundError, CommandError):
         pytest.skip("node or its openai package is not installed")
     script = Path(__file__).with_name("openai_client.cjs")
-    return run_program("node", script, url, key, str(max_tokens))
+    return run_program("node", script, url, key, model_name, str(max_tokens))
 
 
-def post_with_curl(url, key, max_tokens):
+def post_with_curl(url, key, model_name, max_tokens):
     if not shutil.which("curl"):
         pytest.skip("curl is not installed")
-    body = json.dumps({"messages": MESSAGES, "max_tokens": max_tokens})
+    body = json.dumps({"model": model_name, "messages": MESSAGES, "max_tokens": max_tokens})
     options = ["-sS", "--fail-with-body", "--noproxy", "*", "-H", f"Authorization: Bearer {key}"]
     output = run_program("curl", *options, "-d", body, f"{url}/chat/completions")
     return json.loads(output)["choices"][0]["message"]["content"]
 
 
-@pytest.mark.parametrize(
-    "get_answer",
-    [
-        stream_with_openai,
-        stream_with_openai_helper,
-        stream_with_langchain,
-        invoke_with_langchain,
-        stream_with_langchain_responses,
-        stream_with_litellm,
-        stream_with_node,
-        post_with_curl,
-    ],
-)
+CLIENTS = [
+    stream_with_openai,
+    stream_with_openai_helper,
+    stream_with_langchain,
+    invoke_with_langchain,
+    stream_with_langchain_responses,
+    stream_with_litellm,
+    stream_with_node,
+    post_with_curl,
+]
+
+
+@pytest.mark.parametrize("get_answer", CLIENTS)
 async def test_answers_and_errors_reach_the_caller(gateway, api_key, get_answer):
     backend = gateway.backend
 
     def call(max_tokens):
-        return asyncio.to_thread(get_answer, f"{gateway.url}/v1", api_key, max_tokens)
+        return asyncio.to_thread(get_answer, f"{gateway.url}/v1", api_key, "fake", max_tokens)
 
     backend.script = ANSWER
     assert await call(3) == "né"
@@ -131,3 +132,12 @@ async def test_answers_and_errors_reach_the_caller(gateway, api_key, get_answer)
     backend.token_limit, backend.failure = 3, "the pool lost its memory"
     with pytest.raises(Exception, match="the pool lost its memory"):
         await call(100)
+
+
+def test_installed_clients_on_a_real_pool(local_pool):
+    arguments = (f"{local_pool.urls[0]}/v1", local_pool.api_key, local_pool.model.manifest.name)
+    for get_answer in CLIENTS:
+        with contextlib.suppress(pytest.skip.Exception):
+            assert get_answer(*arguments, 20)
+            with pytest.raises(Exception, match="the context holds 4096 tokens"):
+                get_answer(*arguments, 5000)
