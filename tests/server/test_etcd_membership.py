@@ -72,6 +72,18 @@ async def test_pool_recovers_from_the_loss_of_all_or_most_members(cluster):
             await writer.wait_for_writes()
 
 
+async def test_write_just_before_all_members_die_survives(cluster):
+    """Its commit index is on no disk yet, and the members have not flushed their databases."""
+    await cluster.create_pool(3)
+    processes = [process for index in range(3) for process in cluster.get_process_tree(index)]
+    revision = await cluster.store.commit({"last": b"value"})
+    for process in reversed(processes):
+        process.kill()
+    cluster.kill_nodes(0, 1, 2)
+    await cluster.start_voters(0, 1, 2)
+    assert await cluster.store.get("last") == (b"value", revision)
+
+
 async def test_lost_coordinator_is_abandoned_and_revoked(cluster):
     await cluster.create_pool(3)
     async with RecordingWriter(cluster.store) as writer:

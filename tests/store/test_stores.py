@@ -60,6 +60,7 @@ async def test_commits_are_atomic_and_conditional(store):
     assert await store.commit({f"{key}+": b"" for key in puts})
     pages = [page async for page in store.read_pages()]
     assert len(pages) > 1
+    assert len(await store.get_prefix("", 258)) == 258
     assert [key for page in pages for key in page] == list(await store.get_prefix(""))
     with pytest.raises(ValueError, match="129 operations"):
         await store.commit(puts, ["b"])

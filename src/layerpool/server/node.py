@@ -118,6 +118,9 @@ async def open_node(
         stack.push_async_callback(store.close)
         node = CoordinatorNode(state, address, credentials, store, policies, member)
 
+        for path in data_directory.glob("snapshot-*"):  # left by an interrupted backup
+            path.unlink()
+
         async def write_snapshot(_: WriteSnapshot, peer: object) -> str:
             return str(await _write_snapshot(store, data_directory))
 

@@ -6,6 +6,7 @@ import asyncio
 import base64
 import itertools
 import secrets
+import sys
 from collections.abc import AsyncIterator, Mapping, Sequence
 
 from layerpool.store.etcd_client import (
@@ -47,24 +48,19 @@ class EtcdStore:
 
     async def get(self, key: str) -> Entry | None:
         response = await self._client.call("kv/range", {"key": self._encode_key(key)})
-        return self._decode_entries(response).get(key)
+        return self._decode_entries(response.get("kvs", [])).get(key)
 
     async def get_prefix(self, prefix: str, limit: int = 0) -> dict[str, Entry]:
-        request = {**_create_prefix_range(self._data_prefix + prefix), "limit": limit}
-        return self._decode_entries(await self._client.call("kv/range", request))
+        entries: dict[str, Entry] = {}
+        async for items in self._read_range_pages(prefix, limit):
+            entries.update(self._decode_entries(items))
+        return entries
 
     async def read_pages(self) -> AsyncIterator[dict[str, bytes]]:
         """Yield all values without a lease, as of one revision."""
-        request: Json = {**_create_prefix_range(self._data_prefix), "limit": PAGE_ENTRY_COUNT}
-        while True:
-            response = await self._client.call("kv/range", request)
-            items = response.get("kvs", [])
-            entries = self._decode_entries({"kvs": [item for item in items if "lease" not in item]})
+        async for items in self._read_range_pages("", 0):
+            entries = self._decode_entries([item for item in items if "lease" not in item])
             yield {key: entry.value for key, entry in entries.items()}
-            if not response.get("more"):
-                return
-            request.setdefault("revision", response["header"]["revision"])
-            request["key"] = encode_base64(base64.b64decode(items[-1]["key"]) + b"\0")
 
     async def commit(
         self,
@@ -133,6 +129,21 @@ class EtcdStore:
     async def close(self) -> None:
         await self._client.close()
 
+    async def _read_range_pages(self, prefix: str, limit: int) -> AsyncIterator[list[Json]]:
+        """Read at one revision, in pages, so that a hedged attempt repeats only one page."""
+        request = _create_prefix_range(self._data_prefix + prefix)
+        remaining_count = limit or sys.maxsize
+        while remaining_count:
+            request["limit"] = min(remaining_count, PAGE_ENTRY_COUNT)
+            response = await self._client.call("kv/range", request)
+            items = response.get("kvs", [])
+            yield items
+            if not response.get("more"):
+                return
+            remaining_count -= len(items)
+            request.setdefault("revision", response["header"]["revision"])
+            request["key"] = encode_base64(base64.b64decode(items[-1]["key"]) + b"\0")
+
     async def _commit_once(
         self, marker: str, conditions: list[Json], operations: list[Json]
     ) -> int | None:
@@ -176,12 +187,12 @@ class EtcdStore:
     def _encode_key(self, key: str) -> str:
         return encode_base64((self._data_prefix + key).encode())
 
-    def _decode_entries(self, response: Json) -> dict[str, Entry]:
+    def _decode_entries(self, items: list[Json]) -> dict[str, Entry]:
         return {
             base64.b64decode(item["key"]).decode().removeprefix(self._data_prefix): Entry(
                 base64.b64decode(item.get("value", "")), int(item["mod_revision"])
             )
-            for item in response.get("kvs", [])
+            for item in items
         }
 
 
