@@ -175,6 +175,7 @@ def verify_run(directory: Path, model_path: Path | None, process_count: int | No
         if index is not None
     ]
     report["malformed_stream_count"] = sum(stream.is_malformed for stream in streams)
+    report["outcome_counts"] = Counter(stream.outcome for stream in streams)
     report["verification"] = {
         "token_count": sum(len(stream.token_ids) for stream in streams),
         "wrong_stream_count": len(wrong_streams),

@@ -163,14 +163,11 @@ class Run:
         max_waiting_count = max(2, BACKLOG_FRACTION * self._stream_count)
         await self._wait_in_warm_up(
             "emptying the queue",
-            lambda: (
-                (
-                    load.count_waiting_streams() <= max_waiting_count
-                    and is_settled(self.monitor.status)
-                )
-                or None
-            ),
+            lambda: load.count_waiting_streams() <= max_waiting_count or None,
             BACKLOG_TIMEOUT_S,
+        )
+        await self._wait_in_warm_up(
+            "filling standbys", lambda: is_settled(self.monitor.status) or None, BACKLOG_TIMEOUT_S
         )
 
     async def _settle(self, load: LoadGenerator) -> float:
@@ -248,7 +245,7 @@ class Run:
     def _record_event(self, record: EventRecord) -> None:
         self._events.append(record)
         time_s = record.unix_time_s - self._unix_offset_s - (self.start_s or 0)
-        console.print(f"{time_s:6.1f} s  {record.action} {', '.join(record.hosts)}")
+        console.print(f"{time_s:6.1f} s  {record.action} {', '.join(record.hosts)}".rstrip())
 
     async def _send_bursts(self, load: LoadGenerator, start_s: float) -> None:
         for index, event in sorted(enumerate(self._scenario.events), key=lambda item: item[1].at_s):

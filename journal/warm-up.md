@@ -1,0 +1,59 @@
+# Warm-up of a benchmark run
+
+## Problem
+
+A stream lives for about ten minutes and a run for four to eight, so the start decides the score. If 400
+clients begin with fresh requests, caches are small, nobody finishes for minutes and there is almost no
+prefill: the run measures an easier workload than the ceiling assumes. Reaching steady state by waiting
+takes several stream lifetimes, and prefilling a steady state at true cost takes over five minutes.
+
+## Design
+
+1. **Calibrate**: true cost, unlimited links, short requests for 12 s. The planner needs real samples
+   before its plan is frozen. Contexts are tiny, so moves are cheap here.
+2. **Prefill**: rebalancing off, cost scaled to 2%. Each client's first request is drawn with probability
+   proportional to its output length, with a uniform share of that output moved into the prompt. With
+   rebalancing on, the planner would act on speeds that are mostly runtime overhead.
+3. **Settle**: true cost and links for 30 s.
+
+Streams also decode quickly in step 2. That is harmless, because a client that starts in its stationary
+distribution stays in it. The risk is the queue: with all first requests sent at once, every replacement
+would wait behind them, and many clients would restart together when it empties. So only an eighth of the
+first requests wait at a time, and replacements bypass that window. This was chosen by reasoning; sending
+everything at once was not measured.
+
+An open loop has no client count. Little's law gives one: the smallest number of streams at which the
+ceiling, at 90% utilization, covers the offered tokens (60 for daytime.toml). These run as a closed loop in
+step 2, and Poisson arrivals take over in step 3. Poisson arrivals at 2% cost would leave the pool empty.
+The estimate is low if the pool's token gap is above the ideal one.
+
+On several machines, the rebalancing switch doubles as the signal for steps 2 and 3, so hosts need no
+command channel. With two launchers on one machine, events fired 0.33 s after their scheduled time.
+
+## Measurements
+
+render.toml at `--scale 16`, 24 workers on 32 cores, one run on the first complete version:
+
+| Time (s) | Streaming | Mean context (tokens; steady state is 1,094) | First requests still running |
+| --- | --- | --- | --- |
+| -30 | 397 | 1,062 | 147 |
+| 0 | 395 | 1,077 | 139 |
+| 60 | 391 | 1,086 | 121 |
+| 120 | 385 | 1,066 | 106 |
+
+Start-up took 50 s, calibration and standby placement 28 s, and prefill 64 s (21 s in a later run).
+
+## What went wrong
+
+- One step waited for both an empty queue and warm standbys, and hit its 30 s bound. Its name blamed the
+  queue, which had emptied after 7 s. Standbys were the cause: 12 layers were still pending, and 18 at
+  time 0. They are now two steps, so the warning names the right one.
+- Partitions were meant to use `tc` drop actions or a dummy device; the development kernel has neither. A
+  blackhole route returns an error to the sender. A permanent neighbour entry that points at the bridge
+  drops silently, and works in one direction.
+- Busy processes gave a worker 25% of its core instead of 30%. Each competitor has its own session, and
+  the scheduler's autogrouping then ignores its nice value, so the autogroup's value is set too. A cgroup
+  quota and the duty cycle both gave 29.7%.
+- A burst that fits a 64 KB offload packet would let a scaled microbatch cross a link in no time. The burst
+  is 2 ms of the rate instead, with smaller offload packets. A 62.5 Mbit/s link carries 7.47 MB/s of TCP
+  payload, 95.7% of its rate.
