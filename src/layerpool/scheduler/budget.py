@@ -16,8 +16,9 @@ MAX_GAP_LIMIT_S = 2.2
 
 TARGET_WAITING_RATIO = 0.02
 MIN_TARGET_WAITING_COUNT = 3
-MIN_PREFILL_FACTOR, MAX_PREFILL_FACTOR = 0.7, 1.2
-LONG_WAIT_S = 35.0
+MIN_PREFILL_FACTOR, MAX_PREFILL_FACTOR = 0.75, 1.15
+TARGET_WAIT_S = 18.0
+LONG_WAIT_S = 50.0
 MIN_GAP_RATIO, MAX_GAP_RATIO = 0.05, 3.0
 GAP_RATIO_ADAPTATION_S = 1.5
 RATIO_ADAPTATION_S = 60.0
@@ -105,7 +106,8 @@ class BudgetPolicy:
     ) -> float:
         target_count = max(TARGET_WAITING_RATIO * demand.running_count, MIN_TARGET_WAITING_COUNT)
         pressure = demand.waiting_count / target_count
-        factor = min(max(math.sqrt(pressure), MIN_PREFILL_FACTOR), MAX_PREFILL_FACTOR)
+        factor = math.sqrt(max(pressure, demand.longest_wait_s / TARGET_WAIT_S))
+        factor = min(max(factor, MIN_PREFILL_FACTOR), MAX_PREFILL_FACTOR)
         count = self._prefill_ratio * demand.running_count * factor
         if (count > free_count) if factor < 1 else (count < max_count):
             self._prefill_ratio *= factor ** (min(elapsed_s, 1.0) / RATIO_ADAPTATION_S)
