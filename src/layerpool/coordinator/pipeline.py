@@ -413,7 +413,8 @@ class PipelineController:
         owners = {stage.node for plan in plans for stage in plan.stages}
         addresses = {name: m.address for name, m in connected.items() if name in owners}
         degraded_nodes = frozenset(filter(self.placement.planner.is_degraded, addresses))
-        state = (plans, holdings, addresses, degraded_nodes, self.epochs.handoff_serial)
+        is_stopped = self.phase is Phase.RECOVERING
+        state = (plans, holdings, addresses, degraded_nodes, is_stopped, self.epochs.handoff_serial)
         if (self._layout_version, state) == member.sent_state:
             return
         fence = None
@@ -433,6 +434,7 @@ class PipelineController:
             addresses,
             degraded_nodes,
             fence,
+            is_stopped,
         )
         self._port.send_to_worker(member.name, assignment)
 

@@ -93,6 +93,7 @@ class Assignment(Message, frozen=True):
     addresses: dict[str, Address]
     degraded_nodes: frozenset[str]
     fence: Fence | None
+    is_stopped: bool = False  # no tokens flow, so transfers may fill the links
 
 
 class LiveSequences(Message, frozen=True):

@@ -4,10 +4,13 @@ from __future__ import annotations
 
 import math
 
+from layerpool.protocol.messages import Assignment
+
 MIN_CHUNK_BYTES = 16 * 2**10
 MAX_CHUNK_BYTES = 8 * 2**20
 
 URGENT_DELAY_S = 0.012
+STOPPED_PIPELINE_DELAY_S = 0.05
 BACKGROUND_DELAY_S = 0.005
 BACKGROUND_IDLE_RATIO = 0.7
 # A throttled source runs only for a part of each scheduler period. Chunks that outlast the period
@@ -23,13 +26,21 @@ class ChunkPacer:
         self._round_trip_s = math.inf
 
     def record_chunk(
-        self, size_bytes: int, duration_s: float, is_urgent: bool, is_source_throttled: bool
+        self,
+        size_bytes: int,
+        duration_s: float,
+        is_urgent: bool,
+        source: str,
+        assignment: Assignment,
     ) -> float:
         """Adapt `chunk_bytes` to the last chunk, and return the delay before the next."""
         self._round_trip_s = min(self._round_trip_s, duration_s)
-        delay_s = URGENT_DELAY_S if is_urgent else BACKGROUND_DELAY_S
-        if is_source_throttled and is_urgent:
+        if not is_urgent:
+            delay_s = BACKGROUND_DELAY_S
+        elif source in assignment.degraded_nodes:
             delay_s = THROTTLED_SOURCE_DELAY_S
+        else:
+            delay_s = STOPPED_PIPELINE_DELAY_S if assignment.is_stopped else URGENT_DELAY_S
         if size_bytes >= self.chunk_bytes // 2:
             ratio = min(max((self._round_trip_s + delay_s) / max(duration_s, 1e-6), 0.7), 1.25)
             self.chunk_bytes = int(

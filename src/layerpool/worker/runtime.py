@@ -197,6 +197,8 @@ class WorkerRuntime:
             if self._memory.enforce_limit(time.monotonic()):
                 self.loader.update_layers()
                 self._follower.update_sources()
+            if self.loader.downloads:  # an administrator may copy weight files in meanwhile
+                await asyncio.to_thread(self._files.scan_directory)
             self._resident_bytes = process.memory_info().rss
             self._peak_resident_bytes = max(self._peak_resident_bytes, self._resident_bytes)
             await asyncio.sleep(MAINTENANCE_INTERVAL_S)

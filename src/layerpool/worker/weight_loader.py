@@ -168,14 +168,14 @@ class WeightLoader:
         pacer, holdings = ChunkPacer(), self._node.holdings
         first_missing = self._get_missing_layers()[:1]
         while (offset := download.completed_bytes) < len(download.weights):
-            if self.downloads.get(layer) is not download or not self._node.assignment:
+            assignment, is_on_disk = self._node.assignment, layer in self._files.layers
+            if self.downloads.get(layer) is not download or is_on_disk or not assignment:
                 return "interrupted"
             if holdings is not self._node.holdings:
                 holdings = self._node.holdings
                 if self._get_missing_layers()[:1] not in (first_missing, [layer]):
                     return "interrupted"
             is_urgent = holdings[layer].is_urgent
-            is_throttled = connection.peer.name in self._node.assignment.degraded_nodes
             size_bytes = min(pacer.chunk_bytes, len(download.weights) - offset)
             start_s = time.perf_counter()
             connection.send(WeightRequest(layer, offset, size_bytes, is_urgent))
@@ -186,5 +186,8 @@ class WeightLoader:
             download.weights.data[offset : offset + size_bytes] = payload
             download.completed_bytes += size_bytes
             self.received_bytes += size_bytes
-            await asyncio.sleep(pacer.record_chunk(size_bytes, duration_s, is_urgent, is_throttled))
+            name = connection.peer.name
+            await asyncio.sleep(
+                pacer.record_chunk(size_bytes, duration_s, is_urgent, name, assignment)
+            )
         return "complete"
