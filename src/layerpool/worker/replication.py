@@ -134,7 +134,7 @@ class CacheFollower:
         expected = self._node.get_cache_sources()
         for name in list(self._sources):
             if is_new_revocation or name not in expected:
-                del self._sources[name]
+                self._sources.pop(name).layers = []  # its tasks may take one more step
                 self._source_tasks.pop(name).cancel()
         for name, layers in expected.items():
             if name not in self._sources:
