@@ -115,6 +115,9 @@ class PipelineController:
     # Configuration and status.
 
     def set_members(self, now_s: float, layout_version: int, names: Collection[str]) -> None:
+        for member in self.members.connected.values():
+            if layout_version != self._layout_version and not member.is_following:
+                member.sent_revocation_epoch = 0  # it may have refused the fence for its version
         self._layout_version, self._member_names = layout_version, names
         for name in sorted(self.members.connected.keys() - names):
             if self.epochs.live_plans:
