@@ -65,7 +65,7 @@ class Pipeline:
 
     def return_result(self, batch):
         token_ids = [row.token_index for row in batch.rows if row.sampling]
-        self.scheduler.record_result(batch.microbatch_id, LAYER_COUNT, token_ids)
+        self.scheduler.record_result(self.now_s, batch.microbatch_id, LAYER_COUNT, token_ids)
 
     def run_step(self):
         for batch in self.issue_microbatches():
@@ -127,11 +127,11 @@ def test_incomplete_unknown_and_repeated_results_are_ignored():
     pipeline = Pipeline()
     pipeline.submit_request("a", prompt_length=1)
     [batch], scheduler = pipeline.issue_microbatches(), pipeline.scheduler
-    scheduler.record_result(batch.microbatch_id, LAYER_COUNT - 1, [1])
-    scheduler.record_result(batch.microbatch_id, LAYER_COUNT, [])
-    scheduler.record_result(batch.microbatch_id + 1, LAYER_COUNT, [2])
-    scheduler.record_result(batch.microbatch_id, LAYER_COUNT, [3])
-    scheduler.record_result(batch.microbatch_id, LAYER_COUNT, [4])
+    scheduler.record_result(pipeline.now_s, batch.microbatch_id, LAYER_COUNT - 1, [1])
+    scheduler.record_result(pipeline.now_s, batch.microbatch_id, LAYER_COUNT, [])
+    scheduler.record_result(pipeline.now_s, batch.microbatch_id + 1, LAYER_COUNT, [2])
+    scheduler.record_result(pipeline.now_s, batch.microbatch_id, LAYER_COUNT, [3])
+    scheduler.record_result(pipeline.now_s, batch.microbatch_id, LAYER_COUNT, [4])
     assert [run.token_ids for run in scheduler.commit_results()[0]] == [[3]]
 
 

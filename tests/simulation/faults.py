@@ -6,7 +6,7 @@ from layerpool.coordinator.control_state import DRAINED_PREFIX
 from layerpool.coordinator.lease import LEASE_TTL_S
 from layerpool.gateway.request_store import REQUEST_PREFIX
 from layerpool.protocol.plans import get_owners
-from tests.simulation.model import LAYER_BYTES
+from tests.simulation.model import FULL_LAYER_BYTES, LAYER_BYTES
 from tests.simulation.store import STORE_HOST
 
 DURATIONS_S = (0.05, 0.4, 0.8, 1.5, 3.0, 4.5, 8.0, 12.0)
@@ -42,6 +42,27 @@ class FaultInjector:
         self._backups.append(self._pool.store.create_backup())
         [fault] = self._random.choices(list(self._weights), list(self._weights.values()))
         self._start_fault(fault)
+
+    def inject_permanent_fault(self):
+        """Remove a machine or a link that the pool can serve without. Healing does not undo it."""
+        pool = self._pool
+        slot_counts = {m: m.base_memory_bytes // FULL_LAYER_BYTES for m in pool.workers}
+        spare_count = sum(slot_counts.values()) - pool.model.manifest.layer_count
+        workers = [machine for machine in pool.workers if slot_counts[machine] <= spare_count]
+        if pool.settings.min_worker_count == len(pool.workers):
+            workers = []  # a new or emptied store needs all of them for its first plan
+        coordinators = pool.coordinators if len(pool.coordinators) > 1 else []
+        if not workers + coordinators:
+            return
+        machine = self._random.choice(workers + coordinators)
+        peers = [other for other in workers if other is not machine]
+        pool.counts["permanent_fault"] += 1
+        pool.record_event(f"permanent fault of {machine.name}")
+        if machine in workers and peers and self._random.random() < 0.4:
+            self._block_links([machine.name], [self._random.choice(peers).name])
+        else:
+            machine.is_removed = True
+            machine.process.kill(resets_connections=self._random.random() < 0.5)
 
     def heal_faults(self):
         self._pool.simulator.after_step = None

@@ -8,6 +8,9 @@ import msgspec
 
 from layerpool.coordinator.control_state import LEADER_PREFIX
 from layerpool.coordinator.pipeline import Phase, PipelineController
+from layerpool.coordinator.router import LEADERLESS_TIMEOUT_S
+from layerpool.coordinator.service import WORKER_RECONNECT_S
+from layerpool.errors import PoolUnavailableError
 from layerpool.gateway.request_store import REQUEST_PREFIX
 from layerpool.models.interface import BLOCK_TOKEN_COUNT
 from layerpool.protocol.plans import Plan
@@ -17,6 +20,7 @@ from layerpool.worker.node import WorkerNode
 from tests.simulation.model import ENTRY_BYTES, LAYER_BYTES
 
 MAX_MEMORY_EXCESS_S = memory.OWNED_EVICTION_DELAY_S + 1.5
+MAX_REFUSAL_DELAY_S = 2.5  # failure detection, a brief quarantine and two reports
 
 
 def get_term(plan):
@@ -34,6 +38,7 @@ class InvariantChecker:
         self._provenance = defaultdict(list)  # (term, microbatch id) -> (node, incarnation, layers)
         self._evictions = set()  # (term, node)
         self._excess_durations_s = defaultdict(float)
+        self._refusal_deadline_s = WORKER_RECONNECT_S + MAX_REFUSAL_DELAY_S
 
     @contextlib.contextmanager
     def observe_production_code(self):
@@ -111,15 +116,39 @@ class InvariantChecker:
             self._excess_durations_s[node] += elapsed_s
             description = f"{machine.name} uses {used_bytes} of {machine.memory_bytes} bytes"
             self._pool.record_event(description)
-            if machine.memory_bytes == machine.base_memory_bytes:
-                self._pool.counts["memory_excess"] += 1
+            self._pool.counts["memory_excess"] += machine.memory_bytes == machine.base_memory_bytes
+            if layer_count * LAYER_BYTES > machine.max_memory_bytes:
+                self._fail("memory", f"{description}, for {layer_count} layers")
             if self._excess_durations_s[node] > MAX_MEMORY_EXCESS_S:
                 self._fail("memory", description)
+
+    def check_refusal(self):
+        """P4: while the coordinators are healthy, too little memory leads to refusals."""
+        pool, now_s = self._pool, self._pool.simulator.now_s
+        if pool.has_control_fault:
+            self._refusal_deadline_s = now_s + LEADERLESS_TIMEOUT_S + MAX_REFUSAL_DELAY_S
+        layer_count = sum(
+            max(machine.memory_bytes // LAYER_BYTES, len(machine.node.layers))
+            for machine in pool.workers
+            if machine.node
+        )
+        if layer_count >= pool.model.manifest.layer_count:
+            self._refusal_deadline_s = max(self._refusal_deadline_s, now_s + MAX_REFUSAL_DELAY_S)
+        elif now_s > self._refusal_deadline_s:
+            pool.counts["refusal_check"] += 1
+            for machine in pool.coordinators:
+                machine.process.call_soon(self._expect_refusal, machine)
+
+    def _expect_refusal(self, machine):
+        with contextlib.suppress(PoolUnavailableError):
+            machine.service.select_pipeline("key")
+            self._fail("refusal", f"{machine.name} admits requests, but the model does not fit")
 
     def find_leak(self):
         """Describe state that an idle pool should have released, or return None."""
         for machine in self._pool.workers:
-            node = machine.node
+            if not (node := machine.node):
+                continue
             if node.cache.indexes or node.cache.used_block_count:
                 return f"{machine.name} has cache of sequences {list(node.cache.indexes)}"
             if node.oldest_microbatch_id is not None:

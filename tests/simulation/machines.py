@@ -35,6 +35,7 @@ class Machine:
         self.pool = pool
         self.name = name
         self.random = random.Random(f"{pool.seed} {name}")
+        self.is_removed = False
         self.process = None
         self.service = None
 
@@ -43,7 +44,7 @@ class Machine:
         return self.service is not None and self.process.is_alive
 
     def start_process(self):
-        if self.process is None or not self.process.is_alive:
+        if not self.is_removed and not (self.process and self.process.is_alive):
             clock_offset_s = self.random.uniform(5, 1e5)
             self.service = None
             self.process = Process(
@@ -68,7 +69,7 @@ class WorkerMachine(Machine):
     def __init__(self, pool, name, speed, memory_bytes):
         super().__init__(pool, name)
         self.speed = self.base_speed = speed
-        self.memory_bytes = self.base_memory_bytes = memory_bytes
+        self.memory_bytes = self.base_memory_bytes = self.max_memory_bytes = memory_bytes
         self.is_paused = False
         self.disk = {}
 
@@ -85,6 +86,7 @@ class WorkerMachine(Machine):
         return self.service._endpoint.incarnation
 
     def apply_limits(self):
+        self.max_memory_bytes = max(self.max_memory_bytes, self.memory_bytes)
         if self.is_alive:
             self.process.call_soon(self.service.set_limits, self._create_limits())
 

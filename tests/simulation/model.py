@@ -13,6 +13,7 @@ from layerpool.models.interface import BLOCK_TOKEN_COUNT, LayerFile, ModelManife
 LAYER_BYTES = 24_000  # more than one transfer chunk
 ENTRY_BYTES = 64
 MAX_CONTEXT_TOKENS = 128
+FULL_LAYER_BYTES = LAYER_BYTES + MAX_CONTEXT_TOKENS * ENTRY_BYTES
 VOCABULARY_SIZE = 2**20
 KNOWN_ANSWER = "simulated"
 

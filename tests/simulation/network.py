@@ -164,7 +164,9 @@ class Network:
                 far.start_protocol(server_factory())
 
         def complete_connection():
-            if not near.is_closing() and not connected.done():
+            if connected.cancelled():
+                near.close()
+            elif not near.is_closing():
                 near.start_protocol(protocol)
                 connected.set_result(None)
 

@@ -14,7 +14,7 @@ from tests.simulation.faults import FaultInjector
 from tests.simulation.invariants import InvariantChecker
 from tests.simulation.loop import Simulator
 from tests.simulation.machines import CoordinatorMachine, WorkerMachine
-from tests.simulation.model import ENTRY_BYTES, LAYER_BYTES, MAX_CONTEXT_TOKENS, Model
+from tests.simulation.model import FULL_LAYER_BYTES, Model
 from tests.simulation.network import Network
 from tests.simulation.store import StoreServer
 
@@ -30,6 +30,7 @@ class SimulatedPool:
         self.events = []
         self.counts = Counter()
         self.clients = []
+        self.recovery_duration_s = 0.0  # from the healing of all faults to the last token
         self.simulator = Simulator()
         self._random = generator = random.Random(seed)
         pipeline_count = generator.choice([1, 1, 1, 1, 1, 1, 2, 3])
@@ -53,9 +54,7 @@ class SimulatedPool:
             for index in range(generator.choice([1, 2, 2, 3]))
         ]
         # The smallest pools hold one copy of the model with the cache of one context.
-        stage_bytes = -(-layer_count // node_count) * (
-            LAYER_BYTES + MAX_CONTEXT_TOKENS * ENTRY_BYTES
-        )
+        stage_bytes = -(-layer_count // node_count) * FULL_LAYER_BYTES
         max_ratio = generator.choice([1.5, 4, 8, 8])
         self.workers = [
             WorkerMachine(
@@ -72,6 +71,16 @@ class SimulatedPool:
     @property
     def leaders(self):
         return [leader for machine in self.coordinators for leader in machine.leaders]
+
+    @property
+    def has_control_fault(self):
+        return bool(
+            self.store.outage_count
+            or self.store.lost_answer_probability
+            or self.network.spike_probability
+            or any(self.network.blocked_links.values())
+            or any(not m.is_alive or m.process.is_frozen for m in self.coordinators)
+        )
 
     def record_event(self, description):
         self.events.append(f"{self.simulator.now_s:8.3f} {description}")
@@ -108,6 +117,13 @@ class SimulatedPool:
         for _ in range(generator.randint(2, 6)):
             time_s += generator.choice([0.05, 1, 3, 6]) * generator.random()
             simulator.driver.call_at(time_s, faults.inject_fault)
+        extra_generator = random.Random(f"extra faults {self.seed}")
+        for _ in range(extra_generator.choice([0, 0, 3, 10])):
+            extra_time_s = extra_generator.uniform(simulator.now_s, time_s)
+            simulator.driver.call_at(extra_time_s, faults.inject_fault)
+        if extra_generator.random() < 0.5:
+            extra_time_s = extra_generator.uniform(simulator.now_s, time_s + LEASE_TTL_S)
+            simulator.driver.call_at(extra_time_s, faults.inject_permanent_fault)
         end_s = time_s + LEASE_TTL_S + generator.choice([0.2, 0.2, 3, 9])
         while simulator.now_s < end_s:
             self._add_clients()
@@ -118,7 +134,9 @@ class SimulatedPool:
 
     def _check_recovery(self):
         self.clients.append(Client(self, random.Random(self._random.random()), 3))
+        healed_s = self.simulator.now_s
         self._wait_until("liveness", LIVENESS_TIMEOUT_S, self._find_unfinished_stream)
+        self.recovery_duration_s = self.simulator.now_s - healed_s
         self._wait_until("leak", LEAK_TIMEOUT_S, self.checker.find_leak)
 
     def _stop_pool(self):
@@ -136,6 +154,7 @@ class SimulatedPool:
     def _advance_clock(self):
         self.simulator.run_until(self.simulator.now_s + STEP_S)
         self.checker.check_memory(STEP_S)
+        self.checker.check_refusal()
 
     def _wait_until(self, invariant, timeout_s, find_problem):
         deadline_s = self.simulator.now_s + timeout_s
