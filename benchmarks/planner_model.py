@@ -80,7 +80,7 @@ def report_scenarios() -> None:
 
 
 def report_office_day() -> None:
-    results = measure_runs([load_scenario("office-day", seed=seed) for seed in range(12)])
+    results = measure_runs([load_scenario("office-day", seed=seed) for seed in range(6)])
     print_summary("office-day", results, ["ratio", "pause_s", "moved", "transfer_gb"])
 
 

@@ -196,7 +196,7 @@ class Estimator:
         for layer, duration_s in enumerate(durations_s, sample.start_layer):
             ratios = self._factor_samples[layer]
             ratios.append(duration_s / typical_s)
-            if len(ratios) < FACTOR_SAMPLE_COUNT:
+            if len(ratios) < FACTOR_SAMPLE_COUNT // (1 if layer in self.measured_layers else 3):
                 continue
             factor = max(median(ratios), 0.05 if len(durations_s) > 1 else 1.0)
             ratios.clear()

@@ -5,7 +5,6 @@ from __future__ import annotations
 from layerpool.planner.cost_model import Stages
 from layerpool.planner.interface import StandbyMode
 from layerpool.planner.memory import fit_holdings
-from layerpool.planner.policy import Target
 from layerpool.planner.snapshot import Snapshot, get_layers
 from layerpool.planner.standbys import Standbys, get_distance
 from layerpool.protocol.plans import Holding
@@ -16,7 +15,7 @@ Holdings = dict[str, tuple[Holding, ...]]
 def compose_holdings(
     snapshot: Snapshot,
     cutover: Stages,
-    target: Target,
+    target: Stages,
     standbys: Standbys,
     standby_mode: StandbyMode,
     keeps_surplus_cache: bool,
@@ -28,7 +27,7 @@ def compose_holdings(
     `releases_owned` lets the layers of `view.stages` compete for memory with the target's.
     """
     view = snapshot.view
-    next_layers, target_layers = get_layers(cutover), get_layers(target.stages)
+    next_layers, target_layers = get_layers(cutover), get_layers(target)
     holdings = {}
     for name, node in view.nodes.items():
         owned = snapshot.owned_layers.get(name, range(0))
@@ -38,7 +37,7 @@ def compose_holdings(
         expected = target_layers.get(name, range(0))
         anchor = next_layers.get(name) or owned or expected
         candidates = [
-            Holding(layer, is_urgent=target.is_urgent)
+            Holding(layer, is_urgent=True)
             for layer in sorted(expected, key=lambda layer: get_distance(layer, anchor))
         ]
         if releases_owned:

@@ -27,7 +27,7 @@ FORBIDDEN = 1e6
 """The penalty of a layer that a node must not own."""
 
 # Limits on the slowest stage that are tried, as multiples of the smallest feasible one.
-LIMIT_RATIOS = (1, 1.01, 1.025, 1.04, 1.06, 1.08, 1.11, 1.15, 1.2, 1.27, 1.36, 1.5, 1.8, 3)
+LIMIT_RATIOS = (1, 1.01, 1.025, 1.04, 1.06, 1.08, 1.11, 1.15, 1.2, 1.27, 1.36, 1.5)
 
 
 @dataclass(frozen=True)
@@ -119,17 +119,23 @@ def optimize_partition(
     memory_bytes: dict[str, int],
     get_penalties: Callable[[str], FloatArray],
     convexity: float = 0.0,
+    budgets: Sequence[tuple[FloatArray, FloatArray]] = (),
 ) -> Partition | None:
     """Return the partition with the least score, or None if there is no feasible one.
 
     `get_penalties(node)` prices each layer on `node` as a fraction of the cycle time. A stage
-    whose layers sum to `p` is charged `p + convexity * p**2`.
+    whose layers sum to `p` is charged `p + convexity * p**2`. For each pair in `budgets`, a
+    stage's sum of `usage[node, layer]` must not exceed `limit[node]`.
     """
     if not order:
         return None
     times = tabulate_times(model, order, layer_bytes, (memory_bytes[node] for node in order))
     penalties = sum_stages(np.array([get_penalties(node) for node in order]), times.shape[1] - 1)
     times[penalties >= FORBIDDEN / 2] = np.inf
+    for usage, limit in budgets:
+        times[sum_stages(usage, times.shape[1] - 1) > limit[:, None, None] + 1e-6] = np.inf
+    length_count = max(_count_lengths(times < np.inf))
+    times, penalties = times[:, :length_count], penalties[:, :length_count]
     bottleneck = find_min_bottleneck(times)
     if bottleneck == np.inf:
         return None

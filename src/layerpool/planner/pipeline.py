@@ -34,10 +34,12 @@ SETTLING_DURATION_S = 240.0  # after a fault or a join, smaller gains are pursue
 SMALL_GAIN = 0.007
 ROUTINE_GAIN = 0.02
 NOISE_GAIN_RATIO = 0.6  # gain required in addition, per unit of speed noise
-URGENT_GAIN = 0.04
+UNCALIBRATED_GAIN = 0.5  # before the first calibration
+SHARP_GAIN_RATIO = 1.1
+TARGET_TIMEOUT_S = 100.0  # a target that is not reached yet is revised after this time
 SHED_TIMEOUT_S = 7.0  # owned weights beyond a node's memory are released after this time
 STALL_TIMEOUT_S = 3.0  # a recovery stops waiting for cache copies that make no progress
-PLACEMENT_INTERVAL_S = 60.0
+PLACEMENT_INTERVAL_S = 900.0
 PLACEMENT_STEP_COUNT = 6  # dynamic programs per call of `decide`
 MAX_ABSENT_NODE_COUNT = 100  # whose index in the node order is remembered
 
@@ -204,10 +206,10 @@ class PipelinePlanner:
         if len(self._order) > len(view.nodes) + len(owners) + MAX_ABSENT_NODE_COUNT:
             self._order = [node for node in self._order if node in view.nodes or node in owners]
 
-    def _set_target(self, stages: Stages, reason: str, is_urgent: bool) -> None:
+    def _set_target(self, stages: Stages, reason: str) -> None:
         if stages != self._target.stages:
             self._is_blocked = False
-        self._target = Target(stages, reason, is_urgent)
+        self._target = Target(stages, reason)
         self._order = merge_order(self._order, [stage.node for stage in stages])
 
     def _describe_event(self, members: dict[str, tuple[int, bool]], stages: Stages) -> str:
@@ -266,7 +268,7 @@ class PipelinePlanner:
         is_stale = bool(event) or not snapshot.is_sustainable(self._target.stages)
         if not view.stages:
             if is_stale:
-                self._set_target(policy.find_first_plan(snapshot), "First plan", True)
+                self._set_target(policy.find_first_plan(snapshot), "First plan")
             if not policy.is_reachable(self._target.stages, snapshot.loaded_layers):
                 return (), False
             is_warm = policy.is_reachable(self._target.stages, snapshot.warm_layers)
@@ -282,11 +284,11 @@ class PipelinePlanner:
         else:
             failover = policy.find_failover(snapshot)
         if failover:
-            self._set_target(failover, reason, True)
+            self._set_target(failover, reason)
             self._revised_at_s = -math.inf
             return failover, False
         if is_stale or self._recovery_progress[0] == math.inf:
-            self._set_target(policy.find_rebuild_plan(snapshot, self._order), reason, True)
+            self._set_target(policy.find_rebuild_plan(snapshot, self._order), reason)
         target = self._target.stages
         if not target:
             return (), False
@@ -305,49 +307,58 @@ class PipelinePlanner:
         self._order = merge_order(self._order, [stage.node for stage in failover])
         return failover, bool(failover)
 
-    def _get_min_gain(self, now_s: float, view: PipelineView, event: str) -> float:
-        """Return the gain for which the target is replaced."""
+    def _revise_target(self, now_s: float, snapshot: Snapshot, event: str) -> Stages:
+        """Return the target, replaced if that is due and gains enough."""
+        view, target = snapshot.view, self._target.stages or snapshot.view.stages
         if not view.is_rebalancing_enabled:
-            return math.inf
+            target = view.stages if snapshot.is_sustainable(view.stages) else target
         sampled_s = self._estimator.sampled_duration_s
         calibration_count = sum(time_s <= sampled_s for time_s in CALIBRATION_TIMES_S)
         is_calibrating = calibration_count > self._calibration_count
         self._calibration_count = calibration_count
-        if event or is_calibrating:
-            return SMALL_GAIN
+        is_valid = not event and snapshot.is_sustainable(target)
+        interval_s = SETTLED_INTERVAL_S if target == view.stages else TARGET_TIMEOUT_S
+        if is_valid and not is_calibrating and now_s - self._revised_at_s < interval_s:
+            return target
+        self._revised_at_s = now_s
         noise_gain = NOISE_GAIN_RATIO * self._estimator.get_noise()
-        if now_s < self._settled_at_s:
-            return SMALL_GAIN + noise_gain / 3
-        return ROUTINE_GAIN + noise_gain if calibration_count else 0.3
+        is_settling = now_s < self._settled_at_s
+        if not view.is_rebalancing_enabled:
+            min_gain = math.inf
+        elif event or is_calibrating or is_settling:
+            min_gain = SMALL_GAIN + noise_gain / 4
+        else:
+            min_gain = ROUTINE_GAIN + noise_gain if calibration_count else UNCALIBRATED_GAIN
+        # The last calibration only uses standbys, so that the plan is final when it ends.
+        is_final = is_calibrating and calibration_count == len(CALIBRATION_TIMES_S)
+        may_copy = not (is_final and is_valid and target == view.stages and not is_settling)
+        if is_final and may_copy and is_valid:
+            return target
+        return policy.revise_target(snapshot, min_gain, may_copy)
 
     def _rebalance(self, now_s: float, snapshot: Snapshot, event: str) -> Stages:
-        """Revise the target if that is due, and return the plan to cut over to, if any."""
-        view, target = snapshot.view, self._target.stages or snapshot.view.stages
-        if not view.is_rebalancing_enabled and snapshot.is_sustainable(view.stages):
-            target = view.stages
-        is_due = event or now_s - self._revised_at_s >= SETTLED_INTERVAL_S
-        if is_due or not snapshot.is_sustainable(target):
-            self._revised_at_s = now_s
-            target = policy.revise_target(snapshot, target, self._get_min_gain(now_s, view, event))
-        if not target:
-            self._set_target((), "", False)
-            return ()
+        """Revise the target, and return the plan to cut over to, if any."""
+        view, previous = snapshot.view, self._target
         predict_cycle_s = snapshot.model.predict_cycle_s
-        gain = predict_cycle_s(view.stages) / predict_cycle_s(target) - 1
         is_forced = not snapshot.is_sustainable(view.stages)
+        if event and view.is_rebalancing_enabled and not is_forced:
+            # Relieve a slow node first; the next evaluation plans the transfers.
+            step = policy.find_step(snapshot, ())
+            if step and predict_cycle_s(view.stages) > SHARP_GAIN_RATIO * predict_cycle_s(step):
+                self._set_target(step, event)
+                self._revised_at_s = -math.inf
+                return step
+        target = self._revise_target(now_s, snapshot, event)
+        if not target:
+            self._set_target((), "")
+            return ()
+        gain = predict_cycle_s(view.stages) / predict_cycle_s(target) - 1
         if gain < 0 and not is_forced:
             target = view.stages  # the transfers no longer pay
-        reason = self._target.reason
-        if event:
-            reason, self._is_blocked = event, False
-        elif target != self._target.stages and self._target.stages in (view.stages, ()):
-            reason = (
-                "The cache needs more memory"
-                if is_forced
-                else f"Rebalanced for {gain:.1%} more throughput"
-            )
-        was_urgent = self._target.is_urgent and target == self._target.stages
-        self._set_target(target, reason, is_forced or was_urgent or gain >= URGENT_GAIN)
+        if event or target != previous.stages:
+            cause = "The cache needs more memory" if is_forced else "Speeds changed"
+            reason = event or f"{cause}: rebalanced for {gain:+.1%} throughput"
+            self._set_target(target, reason)
         if target == view.stages:
             return ()
         if not self._is_blocked and (step := policy.find_step(snapshot, target)):
@@ -412,7 +423,7 @@ class PipelinePlanner:
         return compose_holdings(
             snapshot,
             cutover,
-            self._target,
+            target,
             # Background transfers would delay the ones that service waits for.
             self._get_loaded_standbys(view)
             if view.needs_recovery and view.stages and not cutover

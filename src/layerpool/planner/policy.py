@@ -16,6 +16,8 @@ from layerpool.planner.partition import FloatArray, Partition
 from layerpool.planner.snapshot import TRANSFER_PENALTY, Snapshot, get_layers
 
 MIN_STEP_GAIN = 0.01
+NEAR_COPY_COUNTS = (1.0, 2.0)  # per node
+NEAR_GAIN_SHARE = 0.4  # of the best plan's gain
 WARM_RESTART_TOLERANCE = 1.15  # of the cycle time, for a first plan that transfers no weights
 DRAIN_TOLERANCE = 1.15  # of the target's cycle time, for vacating a node before the target is ready
 REPLAY_PENALTY = 4.0  # for the whole model, per layer whose cache a recovery loses needlessly
@@ -25,7 +27,6 @@ REPLAY_PENALTY = 4.0  # for the whole model, per layer whose cache a recovery lo
 class Target:
     stages: Stages
     reason: str
-    is_urgent: bool = False
 
 
 def _select_best(partitions: list[Partition | None]) -> Stages:
@@ -106,19 +107,51 @@ def find_cold_failover(snapshot: Snapshot, target: Stages) -> Stages:
     )
 
 
-def revise_target(snapshot: Snapshot, target: Stages, min_gain: float) -> Stages:
-    """Return `target`, unless it is unsustainable or another plan gains at least `min_gain`."""
-    is_sustainable = snapshot.is_sustainable(target)
+def _relocate_spare_node(snapshot: Snapshot) -> list[str] | None:
+    """Return the order with the fastest node that owns nothing next to the slowest stage."""
+    model = snapshot.model
+    spare_nodes = [node for node in snapshot.usable_nodes if node not in snapshot.owned_layers]
+    if not spare_nodes:
+        return None
+    spare = min(spare_nodes, key=model.node_factors.__getitem__)
+    order = [node for node in snapshot.order if node != spare]
+    order.insert(order.index(max(snapshot.view.stages, key=model.get_stage_factor).node), spare)
+    return order
+
+
+def revise_target(snapshot: Snapshot, min_gain: float, may_copy: bool) -> Stages:
+    """Return the next plan to aim for: the running one unless another gains at least `min_gain`.
+
+    A distant optimum pays only when its last copy arrives. So a plan that needs few copies per
+    node is preferred if it has a fair part of the gain. The result is empty if nothing fits.
+    """
+    current, order = snapshot.view.stages, snapshot.order
+    is_sustainable = snapshot.is_sustainable(current)
     if is_sustainable and min_gain == math.inf:
-        return target
-    proposal = snapshot.find_target(snapshot.order, TRANSFER_PENALTY)
-    if proposal is None:
-        return target if is_sustainable else ()
-    if not is_sustainable:
-        return proposal.stages
-    predict_cycle_s = snapshot.model.predict_cycle_s
-    gain = predict_cycle_s(target) / predict_cycle_s(proposal.stages) - 1
-    return proposal.stages if gain >= min_gain else target
+        return current
+    best = snapshot.find_target(order, TRANSFER_PENALTY, None if may_copy else 0)
+    if may_copy and (other_order := _relocate_spare_node(snapshot)):
+        other = snapshot.find_target(other_order, TRANSFER_PENALTY)
+        if other and (best is None or other.score * (1 + MIN_STEP_GAIN) < best.score):
+            best, order = other, other_order
+    if best is None:
+        return current if is_sustainable else ()
+
+    def compute_gain(stages: Stages) -> float:
+        return snapshot.model.predict_cycle_s(current) / snapshot.model.predict_cycle_s(stages) - 1
+
+    best_gain = compute_gain(best.stages)
+    if is_sustainable and best_gain < min_gain:
+        return current
+    if is_sustainable:
+        required_gain = max(min_gain, NEAR_GAIN_SHARE * best_gain)
+    else:
+        required_gain = (1 + best_gain) / DRAIN_TOLERANCE - 1
+    for copy_count in NEAR_COPY_COUNTS if may_copy else ():
+        near = snapshot.find_target(order, TRANSFER_PENALTY, copy_count)
+        if near and compute_gain(near.stages) >= required_gain:
+            return near.stages
+    return best.stages
 
 
 def is_reachable(stages: Stages, available_layers: dict[str, frozenset[int]]) -> bool:

@@ -94,7 +94,7 @@ class Snapshot:
         return shares
 
     def create_mask(self, layers: Iterable[int], inside: float, outside: float) -> FloatArray:
-        mask = np.full(self.manifest.layer_count, outside)
+        mask = np.full(self.manifest.layer_count, outside, dtype=float)
         mask[list(layers)] = inside
         return mask
 
@@ -123,18 +123,18 @@ class Snapshot:
         self,
         order: Sequence[str],
         get_penalties: Callable[[str], FloatArray],
-        convexity: float = 0.0,
         token_count: int | None = None,
     ) -> Partition | None:
         sizes = get_layer_bytes(self.manifest, token_count or self.token_count)
-        return optimize_partition(
-            self.model, order, sizes, self.memory_bytes, get_penalties, convexity
-        )
+        return optimize_partition(self.model, order, sizes, self.memory_bytes, get_penalties)
 
-    def find_target(self, order: Sequence[str], transfer_penalty: float) -> Partition | None:
+    def find_target(
+        self, order: Sequence[str], transfer_penalty: float, max_copy_count: float | None = None
+    ) -> Partition | None:
         """Return the plan that is best after paying for its transfers.
 
         A node copies one layer at a time, so several copies to one node cost more than their sum.
+        With `max_copy_count`, no node copies more, and each has room for its old and new layers.
         """
         penalty = transfer_penalty / self.manifest.layer_count
 
@@ -142,7 +142,26 @@ class Snapshot:
             return penalty * self.transfer_shares[node] + self.get_move_penalties(node)
 
         nodes = [node for node in order if node in self.usable_nodes]
-        return self.optimize(nodes, get_penalties, TRANSFER_CONVEXITY / transfer_penalty)
+        budgets = []
+        if max_copy_count is not None and nodes:
+            shares = np.array([self.transfer_shares[node] for node in nodes])
+            is_new = np.array([self.create_mask(self.owned_layers.get(n, ()), 0, 1) for n in nodes])
+            memory_bytes = np.array([self.memory_bytes[node] for node in nodes])
+            free_bytes = np.maximum(memory_bytes - (1 - is_new) @ self.layer_bytes, 0)
+            budgets = [
+                (shares, np.full(len(nodes), max_copy_count)),
+                (is_new * self.layer_bytes, free_bytes + 1),
+            ]
+        convexity = TRANSFER_CONVEXITY / transfer_penalty
+        return optimize_partition(
+            self.model,
+            nodes,
+            self.layer_bytes,
+            self.memory_bytes,
+            get_penalties,
+            convexity,
+            budgets,
+        )
 
     def find_reachable(
         self,

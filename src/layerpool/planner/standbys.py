@@ -8,6 +8,7 @@ that slows down needs the same copies as one that fails. See journal/standby-pla
 from __future__ import annotations
 
 from collections.abc import Generator, Mapping
+from copy import deepcopy
 from dataclasses import replace
 
 import numpy as np
@@ -69,10 +70,7 @@ class StandbyPlacement:
             bottlenecks[index] = find_min_bottleneck(self._exclude_node(index))
             yield
         bottlenecks = {index: value for index, value in bottlenecks.items() if value < np.inf}
-        # In pipeline order, a node's left neighbour has no later use for its spare memory.
-        for index in sorted(bottlenecks):
-            self._add_plan(self._exclude_node(index), bottlenecks[index], np.inf)
-            yield
+        yield from self._cover_layers(bottlenecks)
         for ratio in LIMIT_RATIOS:
             for index, bottleneck in bottlenecks.items():
                 self._add_plan(self._exclude_node(index), bottleneck, ratio)
@@ -82,6 +80,30 @@ class StandbyPlacement:
                 yield
         self._add_depth()
         return self._standbys
+
+    def _cover_layers(self, bottlenecks: Mapping[int, float]) -> Generator[None, None, None]:
+        """Give every node's layers a second copy, as far as memory allows.
+
+        If an even split between both neighbours leaves gaps, fill the memory of the preceding
+        nodes first: in pipeline order they have no later use for it.
+        """
+        initial = deepcopy((self._standbys, self._is_missing, self._link_slots, self._budget))
+        best, best_count = initial, -1
+        for following_cost in (0.0, 2.0):
+            self._standbys, self._is_missing, self._link_slots, self._budget = deepcopy(initial)
+            covered_count = 0
+            for index in sorted(bottlenecks):
+                node_costs = np.zeros((len(self._order), 1))
+                node_costs[index:] = following_cost
+                times = self._exclude_node(index)
+                covered_count += self._add_plan(times, bottlenecks[index], np.inf, node_costs)
+                yield
+            if covered_count > best_count:
+                best = self._standbys, self._is_missing, self._link_slots, self._budget
+                best_count = covered_count
+            if covered_count == len(bottlenecks):
+                break
+        self._standbys, self._is_missing, self._link_slots, self._budget = best
 
     def _exclude_node(self, index: int) -> FloatArray:
         times = self._times.copy()
@@ -99,11 +121,20 @@ class StandbyPlacement:
         free_bytes: FloatArray = self._memory - (1 - self._is_missing) @ self._snapshot.layer_bytes
         return free_bytes
 
-    def _add_plan(self, times: FloatArray, bottleneck: float, limit_ratio: float) -> None:
-        """Add the cheapest copies that allow a plan within `limit_ratio * bottleneck`."""
+    def _add_plan(
+        self,
+        times: FloatArray,
+        bottleneck: float,
+        limit_ratio: float,
+        extra_costs: FloatArray | float = 0.0,
+    ) -> bool:
+        """Add the cheapest copies that allow a plan within `limit_ratio * bottleneck`.
+
+        Return whether there is such a plan.
+        """
         is_optional = limit_ratio < np.inf
         if is_optional and self._budget <= 0:
-            return
+            return False
         limit = bottleneck * limit_ratio
         max_count = int((times <= min(limit, 1e300)).any(axis=(0, 2)).sum()) - 1
         times = times[:, : max_count + 1]
@@ -113,7 +144,7 @@ class StandbyPlacement:
             link_bytes = np.maximum(self._link_slots, 0) * self._snapshot.layer_bytes.mean()
             free_bytes = np.minimum(free_bytes, link_bytes)
         times[sizes > np.maximum(free_bytes, 0)[:, None, None] + 1] = np.inf
-        costs = sum_stages(self._is_missing * self._copy_costs, max_count)
+        costs = sum_stages(self._is_missing * (self._copy_costs + extra_costs), max_count)
         costs += BALANCE_WEIGHT * (times / bottleneck) ** 2
         for stages, _ in minimize_sum(self._order, times, costs, [limit]):
             copies = [
@@ -126,6 +157,8 @@ class StandbyPlacement:
             if not is_optional or len(copies) <= self._budget:
                 for _, index, layer in sorted(copies):
                     self._add_copy(index, layer, self._has_cache)
+                return True
+        return False
 
     def _add_copy(self, index: int, layer: int, has_cache: bool) -> None:
         self._standbys[self._order[index]].append(Holding(layer, bool(has_cache)))
