@@ -33,6 +33,7 @@ from layerpool.protocol.messages import (
     LedPipeline,
     LocateWeights,
     Message,
+    Release,
     RequestFailure,
     StatusReply,
     StatusRequest,
@@ -57,6 +58,8 @@ WORKER_RECONNECT_S = 3.0
 """After its start, a coordinator gives the workers this long to connect before it judges them."""
 MEMBER_WAIT_S = 0.3
 ISOLATION_TIMEOUT_S = 3.0
+RELEASE_DELAY_S = 5.0
+"""Within this time each leader has either seen a new layout or lost its lease."""
 
 logger = logging.getLogger(__name__)
 
@@ -89,7 +92,7 @@ class Coordinator:
         self._leaders: dict[int, PipelineLeader] = {}
         self._leader_ids: dict[str, int] = {}  # pipeline id by node
         self._gateways: set[Gateway] = set()
-        self._started_s = self._eligible_s = time.monotonic()
+        self._started_s = self._eligible_s = self._layout_changed_s = time.monotonic()
 
     async def run(self) -> None:
         origin_model = self._model if self._model.has_weights else None
@@ -258,7 +261,10 @@ class Coordinator:
         while True:
             with contextlib.suppress(StoreUnavailableError):
                 lease_id = self._lease.lease_id
-                self._state = state = await read_control_state(self._store)
+                state = await read_control_state(self._store)
+                if state.layout != self._state.layout:
+                    self._layout_changed_s = time.monotonic()
+                self._state = state
                 self._apply_control_state(state)
                 if self._lease.is_valid(lease_id):
                     await self._update_leaderships(state, lease_id)
@@ -269,6 +275,10 @@ class Coordinator:
         self._leader_ids = {name: key for key, p in pipelines.items() for name in p.nodes}
         self._peers.update_peers(state.coordinators)
         self._workers.announce_coordinators(state.coordinators.values())
+        if pipelines and time.monotonic() - self._layout_changed_s > RELEASE_DELAY_S:
+            for name, session in self._workers.sessions.items():
+                if name not in self._leader_ids and session.report and session.report.stamp:
+                    session.connection.send(Release(state.layout.version))
         for pipeline_id, leader in list(self._leaders.items()):
             if state.leaders.get(pipeline_id, ("", 0))[1] != leader.revision:
                 logger.warning("no longer the leader of pipeline %d", pipeline_id)

@@ -120,6 +120,12 @@ class SequenceLog(Message, frozen=True):
     entries: list[LogEntry]
 
 
+class Release(Message, frozen=True):
+    """The worker is in no pipeline of this layout, so no leader will free its memory."""
+
+    layout_version: int
+
+
 class LogRequest(Message, frozen=True):
     pass
 

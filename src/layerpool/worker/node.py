@@ -184,6 +184,17 @@ class WorkerNode:
             subscription.reset_sequences(indexes)
         self.sequence_log.prune_entries(self.is_sequence_live)
 
+    def release_holdings(self, layout_version: int) -> None:
+        is_removed = self.assignment and self.assignment.layout_version <= layout_version
+        if is_removed and not self.job and (self.holdings or self.cache.indexes or self._queue):
+            self.holdings = {}
+            self._align_layers()
+            self._queue.clear()
+            self.cache.truncate_sequences([])
+            self.subscriptions.clear()
+            self.sequence_log = SequenceLogReplica()
+            self._port.handle_assignment(is_new_revocation=True)
+
     # Weights.
 
     def add_layer(self, layer_index: int, layer: Layer) -> None:

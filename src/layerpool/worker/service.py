@@ -19,6 +19,7 @@ from layerpool.protocol.messages import (
     OriginReport,
     ProbeRequest,
     Registration,
+    Release,
     WeightSources,
     Welcome,
 )
@@ -205,6 +206,8 @@ class Worker:
             self._save_addresses(message.addresses)
         elif isinstance(message, WeightSources):
             self._weight_sources.put_nowait(message)
+        elif isinstance(message, Release):
+            self._get_runtime().node.release_holdings(message.layout_version)
         elif isinstance(message, ProbeRequest):
             self._get_runtime().executor.start_probe()
         elif isinstance(message, LogRequest):
