@@ -151,6 +151,10 @@ class Router:
 
     def handle_coordinator_report(self, link: LeaderLink, report: CoordinatorReport) -> None:
         now_s = time.monotonic()
+        led_ids = {led.pipeline_id for led in report.pipelines}
+        for previous in self.routes.values():
+            if previous.link == link and previous.pipeline_id not in led_ids:
+                previous.revision = 0  # a restored store may give the next term a lower revision
         for led in report.pipelines:
             route = self.routes.get(led.pipeline_id)
             if route and route.link and led.leadership_revision < route.revision:

@@ -280,7 +280,8 @@ class Coordinator:
                 if name not in self._leader_ids and session.report and session.report.stamp:
                     session.connection.send(Release(state.layout.version))
         for pipeline_id, leader in list(self._leaders.items()):
-            if state.leaders.get(pipeline_id, ("", 0))[1] != leader.revision:
+            claim = f"{self._settings.name} {leader.lease_id}"
+            if state.leaders.get(pipeline_id) != (claim, leader.revision):
                 logger.warning("no longer the leader of pipeline %d", pipeline_id)
                 self._leaders.pop(pipeline_id).close()
             else:
