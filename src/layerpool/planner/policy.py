@@ -183,6 +183,8 @@ def find_step(snapshot: Snapshot, target: Stages) -> Stages:
 
 def find_unblocking_step(snapshot: Snapshot, target: Stages) -> Stages:
     """Return the warm plan closest to `target`, which frees memory for the next transfers."""
+    if is_reachable(target, snapshot.warm_layers):
+        return target
     expected = get_layers(target)
 
     def count_matches(stages: Stages) -> int:
