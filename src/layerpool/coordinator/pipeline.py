@@ -417,7 +417,9 @@ class PipelineController:
         addresses = {name: m.address for name, m in connected.items() if name in owners}
         degraded_nodes = frozenset(filter(self.placement.planner.is_degraded, addresses))
         is_stopped = self.phase is Phase.RECOVERING
-        state = (plans, holdings, addresses, degraded_nodes, is_stopped, self.epochs.handoff_serial)
+        link_rate = self.placement.get_link_rate(member)
+        pacing = (degraded_nodes, is_stopped, link_rate)
+        state = (plans, holdings, addresses, pacing, self.epochs.handoff_serial)
         if (self._layout_version, state) == member.sent_state:
             return
         fence = None
@@ -438,6 +440,7 @@ class PipelineController:
             degraded_nodes,
             fence,
             is_stopped,
+            link_rate,
         )
         self._port.send_to_worker(member.name, assignment)
 

@@ -95,6 +95,9 @@ class Placement:
             *(holding for holding in holdings if holding.layer not in missing_layers),
         )
 
+    def get_link_rate(self, member: Member) -> float:
+        return view.link_bytes_per_s if (view := self._views.get(member.name)) else 0.0
+
     def update_scheduler(self, now_s: float, healthy: dict[str, Member]) -> None:
         """Give the scheduler the timing of the current stages and the cache that memory allows."""
         capacities = []

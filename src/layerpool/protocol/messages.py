@@ -94,6 +94,7 @@ class Assignment(Message, frozen=True):
     degraded_nodes: frozenset[str]
     fence: Fence | None
     is_stopped: bool = False  # no tokens flow, so transfers may fill the links
+    link_bytes_per_s: float = 0.0
 
 
 class LiveSequences(Message, frozen=True):

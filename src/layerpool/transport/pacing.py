@@ -11,8 +11,8 @@ MAX_CHUNK_BYTES = 8 * 2**20
 
 URGENT_DELAY_S = 0.012
 STOPPED_PIPELINE_DELAY_S = 0.05
-BACKGROUND_DELAY_S = 0.005
-BACKGROUND_IDLE_RATIO = 0.7
+BACKGROUND_DELAY_S = 0.007
+BACKGROUND_IDLE_RATIO = 0.4
 # A throttled source runs only for a part of each scheduler period. Chunks that outlast the period
 # keep its link busy while it is descheduled.
 THROTTLED_SOURCE_DELAY_S = 0.15
@@ -43,7 +43,8 @@ class ChunkPacer:
             delay_s = STOPPED_PIPELINE_DELAY_S if assignment.is_stopped else URGENT_DELAY_S
         if size_bytes >= self.chunk_bytes // 2:
             ratio = min(max((self._round_trip_s + delay_s) / max(duration_s, 1e-6), 0.7), 1.25)
-            self.chunk_bytes = int(
-                min(max(self.chunk_bytes * ratio, MIN_CHUNK_BYTES), MAX_CHUNK_BYTES)
-            )
+            # Other traffic also delays a chunk; the floor keeps it from starving the transfer.
+            floor_bytes = assignment.link_bytes_per_s * min(delay_s, URGENT_DELAY_S)
+            chunk_bytes = max(self.chunk_bytes * ratio, floor_bytes, MIN_CHUNK_BYTES)
+            self.chunk_bytes = int(min(chunk_bytes, MAX_CHUNK_BYTES))
         return 0.0 if is_urgent else min(duration_s, 4 * delay_s) * BACKGROUND_IDLE_RATIO
