@@ -1,0 +1,1 @@
+"""Records clients while nodes fail, and checks the record against docs/guarantees.md."""

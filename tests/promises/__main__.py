@@ -1,0 +1,168 @@
+"""Usage: python -m tests.promises {run,record,check} --help. See docs/guarantees.md."""
+
+import argparse
+import json
+import math
+import os
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from layerpool.models.directory import open_model
+from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
+from layerpool.testbed.admin import read_cluster
+from layerpool.testbed.launcher import raise_file_limit
+from layerpool.testbed.model_cache import create_synthetic_model
+from layerpool.testbed.options import PoolOptions
+from layerpool.testbed.scenario import ModelTable
+from layerpool.testbed.spec import PoolSpec, WorkerSpec
+from tests.promises.checker import check_history, summarize_history
+from tests.promises.driver import (
+    RECOVERY_TIMEOUT_S,
+    Driver,
+    describe_outage,
+    get_newest_status,
+    poll_until,
+)
+from tests.promises.history import History, get_time_s, read_history, write_history
+from tests.promises.pool import FaultyPool
+from tests.promises.recorder import Recorder
+
+DEFAULT_MODEL = ModelTable(
+    layer_count=16,
+    layer_weight_bytes=20_000_000,
+    cache_bytes_per_token=256,
+    activation_bytes=1024,
+    max_context_tokens=2048,
+    batch_cost_ms=0.8,
+    token_cost_ms=0.05,
+    context_cost_ms=0.01,
+)
+MIN_WORKER_COUNT = 3
+WORKER_MODEL_SHARE = 0.48  # of the model's size: two workers cannot hold it, and three can
+CACHE_RELEASE_TIMEOUT_S = 30.0
+MAX_PRINTED_VIOLATIONS = 20
+
+
+def create_recorder(cluster, history, options):
+    return Recorder(cluster, history, options.seed, options.concurrency, options.max_output_tokens)
+
+
+def check_cache_release(recorder, history):
+    def count_held():
+        loads = [pipeline["load"] for pipeline in get_newest_status(recorder)["pipelines"]]
+        return sum(x["running_count"] + x["waiting_count"] + x["cache_token_count"] for x in loads)
+
+    if not poll_until(lambda: not count_held(), CACHE_RELEASE_TIMEOUT_S):
+        history.add_violation("memory", f"the idle pool holds {count_held()} requests and tokens")
+
+
+def create_pool(options, state_directory):
+    sizes = [layer.size_bytes for layer in open_model(options.model).manifest.layers]
+    memory_bytes = RUNTIME_ALLOWANCE_BYTES + math.ceil(sum(sizes) * WORKER_MODEL_SHARE)
+    is_isolated = os.geteuid() == 0 and not options.loopback
+    spec = PoolSpec(
+        options.model,
+        tuple(
+            WorkerSpec(f"desk-{index}", memory_bytes, speed=(1.0, 0.7, 0.5)[index % 3])
+            for index in range(options.workers)
+        ),
+        options.coordinators,
+        link_bytes_per_s=50e6 if is_isolated else None,
+        seed=options.seed,
+        options=PoolOptions(
+            pipeline_count=options.pipelines,
+            standby_mode=options.standby_mode,
+            cutover_mode=options.cutover_mode,
+        ),
+    )
+    disk_bytes = sum(sizes) + 500_000_000 if is_isolated else None
+    return FaultyPool(spec, state_directory, options.output_directory / "logs", disk_bytes)
+
+
+def run_local_pool(options, history):
+    with tempfile.TemporaryDirectory() as directory, create_pool(options, Path(directory)) as pool:
+        pool.wait_until_ready()
+        pool.set_links_limited(True)
+        with create_recorder(pool.get_cluster(), history, options) as recorder:
+            driver = Driver(pool, recorder, history, MIN_WORKER_COUNT)
+            driver.run_faults(options.seed, options.fault_count, options.kinds)
+            recorder.finish_requests()
+            check_cache_release(recorder, history)
+            for action in (pool.kill, pool.start_host):  # the audit must read from the disks
+                for host in pool.spec.coordinator_names:
+                    action(host)
+            recorder.audit_requests()
+    for path in pool.log_directory.glob("*.log"):
+        if count := path.read_text(errors="replace").count("Traceback (most recent call last)"):
+            history.add_violation("crash", f"{path.name} has {count} tracebacks")
+
+
+def record_attached_pool(options, history):
+    cluster = read_cluster(options.cluster)
+    with create_recorder(cluster, history, options) as recorder:
+        try:
+            time.sleep(options.duration_s)
+        except KeyboardInterrupt:
+            print("finishing the open requests", flush=True)
+        arguments = recorder, history, cluster.urls, get_time_s()
+        if not poll_until(lambda: not describe_outage(*arguments), RECOVERY_TIMEOUT_S):
+            history.add_violation("recovery", describe_outage(*arguments))
+        recorder.finish_requests()
+        check_cache_release(recorder, history)
+        recorder.audit_requests()
+
+
+def parse_arguments(arguments):
+    parser = argparse.ArgumentParser(prog="python -m tests.promises")
+    commands = parser.add_subparsers(dest="command", required=True)
+    run = commands.add_parser("run", help="start a local pool, inject faults, record and check")
+    record = commands.add_parser("record", help="record and check a pool whose faults are external")
+    check = commands.add_parser("check", help="check a recorded history again")
+    for command in (run, record, check):
+        command.add_argument("output_directory", type=Path)
+        command.add_argument("--model", type=Path, help="default: a 320 MB synthetic model")
+    for command in (run, record):
+        command.add_argument("--seed", type=int, default=0)
+        command.add_argument("--concurrency", type=int, default=32)
+        command.add_argument("--max-output-tokens", type=int, default=400)
+    run.add_argument("--fault-count", type=int, default=50)
+    run.add_argument("--kinds", nargs="+", default=[], help="default: every kind of fault")
+    run.add_argument("--workers", type=int, default=6, help="at least 4")
+    run.add_argument("--coordinators", type=int, default=3)
+    run.add_argument("--pipelines", type=int, default=1, help="0: the pool chooses")
+    run.add_argument("--standby-mode")
+    run.add_argument("--cutover-mode")
+    run.add_argument("--loopback", action="store_true", help="no link faults and no full disks")
+    record.add_argument("--cluster", type=Path, required=True, help="the pool's cluster.json")
+    record.add_argument("--duration-s", type=float, default=300, help="SIGINT ends it early")
+    return parser.parse_args(arguments)
+
+
+def main(arguments=None):
+    options = parse_arguments(arguments)
+    options.output_directory.mkdir(parents=True, exist_ok=True)
+    if options.model is None:
+        options.model = options.output_directory / "model"
+        if not options.model.exists():
+            create_synthetic_model(options.model, DEFAULT_MODEL)
+    if options.command != "check":
+        raise_file_limit()
+        history = History()
+        try:
+            (run_local_pool if options.command == "run" else record_attached_pool)(options, history)
+        finally:
+            write_history(history, options.output_directory)
+    history = read_history(options.output_directory)
+    violations = check_history(history, options.model)
+    summary = summarize_history(history) | {"violation_count": len(violations)}
+    (options.output_directory / "summary.json").write_text(json.dumps(summary, indent=1))
+    print(json.dumps(summary))
+    for violation in violations[:MAX_PRINTED_VIOLATIONS]:
+        print(f"{violation.time_s:.1f} BROKEN {violation.promise}: {violation.message}")
+    return 1 if violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

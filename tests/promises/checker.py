@@ -1,0 +1,214 @@
+"""Compares a history with the promises. Each check yields `Violation`s."""
+
+import bisect
+import itertools
+from collections import Counter, defaultdict
+
+from layerpool.models.reference import verify_streams
+from tests.promises.history import Violation
+
+REFUSAL_TIME_S = 1.0
+MAX_PLANNED_PAUSE_S = 3.0
+PLAN_PROPAGATION_S = 1.0  # until a plan that was stored before a fault appears in the status
+
+
+def check_history(history, model_path):
+    checks = [
+        history.violations,
+        check_tokens(history, model_path),
+        check_indexes(history),
+        check_durability(history),
+        check_endings(history),
+        check_epochs(history),
+        check_refusals(history),
+        check_planned_moves(history),
+    ]
+    return sorted(itertools.chain(*checks), key=lambda violation: violation.time_s)
+
+
+def list_admitted(history):
+    return [request for request in history.requests if request.request_id]
+
+
+def list_windows(history, kind):
+    return [window for window in history.windows if window.kind == kind]
+
+
+def get_first_chunks(exchanges):
+    """Return the first chunk that arrived for each index."""
+    chunks = {}
+    for exchange in exchanges:
+        for chunk in exchange.chunks:
+            chunks.setdefault(chunk.index, chunk)
+    return chunks
+
+
+def check_tokens(history, model_path):
+    requests, streams = list_admitted(history), []
+    for request in requests:
+        chunks = get_first_chunks(request.exchanges + request.audit)
+        indexes = itertools.takewhile(chunks.__contains__, itertools.count())
+        streams.append(request.body | {"token_ids": [chunks[i].token_id for i in indexes]})
+    for request, index in zip(requests, verify_streams(model_path, streams), strict=True):
+        if index is not None:
+            time_s = get_first_chunks(request.exchanges + request.audit)[index].time_s
+            yield Violation("P1", time_s, f"{request.request_id}: token {index} is wrong")
+
+
+def check_indexes(history):
+    for request in list_admitted(history):
+        exchanges, name = request.exchanges + request.audit, request.request_id
+        first_chunks, max_tokens = get_first_chunks(exchanges), request.body["max_tokens"]
+        for exchange in exchanges:
+            for expected, chunk in enumerate(exchange.chunks, exchange.starting_after + 1):
+                first = first_chunks[chunk.index]
+                if chunk.index != expected:
+                    problem = f"index {chunk.index}; expected {expected}"
+                elif (chunk.token_id, chunk.text) != (first.token_id, first.text):
+                    problem = f"token {chunk.index} differs from its first delivery"
+                elif chunk.finish_reason != ("length" if expected == max_tokens - 1 else None):
+                    problem = f"finish_reason {chunk.finish_reason!r} at index {expected}"
+                else:
+                    continue
+                yield Violation("P2", chunk.time_s, f"{name}: {problem}")
+                break
+            token_count = exchange.starting_after + 1 + len(exchange.chunks)
+            if exchange.ending == "done" and token_count != max_tokens:
+                message = f"{name}: [DONE] after {token_count} of {max_tokens} tokens"
+                yield Violation("P2", exchange.ended_s, message)
+
+
+def is_rolled_back(history, request):
+    """Return whether the only copy of the store was replaced by one from before `request`."""
+    first = request.exchanges[0]
+    windows = list_windows(history, "rollback")
+    return any(first.answered_s >= item.start_s and first.sent_s <= item.end_s for item in windows)
+
+
+def check_durability(history):
+    for request in list_admitted(history):
+        name = request.request_id
+        for exchange in request.exchanges[1:] + request.audit:
+            if exchange.status == 404 and is_rolled_back(history, request):
+                break
+            if exchange.status not in (None, 200, 503):
+                message = f"{name} had a 200, but its resume got {exchange.status}"
+                yield Violation("durability", exchange.sent_s, message)
+                break
+        else:
+            if not (request.audit and request.audit[-1].chunks):
+                message = f"{name} returned no token when it was resumed after the last fault"
+                yield Violation("durability", request.exchanges[0].sent_s, message)
+
+
+def check_endings(history):
+    for request in history.requests:
+        first = request.exchanges[0]
+        if request.request_id and request.outcome == "open":
+            message = f"{request.request_id} neither completed nor got an error"
+            yield Violation("P4", first.sent_s, message)
+        elif first.ending == "refused" and not (
+            first.status in (429, 503) and first.has_retry_after
+        ):
+            message = f"a valid request got {first.status} {first.error_code}"
+            yield Violation("P4", first.sent_s, f"{message}; expected 429 or 503 with Retry-After")
+
+
+def check_epochs(history):
+    plans, last_epochs = {}, {}
+    rollback_times = sorted(window.end_s for window in list_windows(history, "rollback"))
+    for item in history.observations:
+        name = f"pipeline {item.pipeline_id}, epoch {item.epoch}"
+        if not item.stages:
+            continue
+        layers = [layer for _, start, end in item.stages for layer in range(start, end)]
+        if layers != list(range(history.layer_count)):
+            yield Violation("P3", item.time_s, f"{name} has the stages {item.stages}")
+        key = bisect.bisect(rollback_times, item.time_s), item.pipeline_id
+        if (stages := plans.setdefault((key, item.epoch), item.stages)) != item.stages:
+            yield Violation("P3", item.time_s, f"{name} has both {stages} and {item.stages}")
+        if item.epoch < (last_epoch := last_epochs.get((key, item.url, item.leader), 0)):
+            yield Violation("P3", item.time_s, f"{name} follows epoch {last_epoch}")
+        last_epochs[key, item.url, item.leader] = item.epoch
+    for window in list_windows(history, "no_majority"):
+        known_epochs = defaultdict(int)
+        for item in history.observations:
+            if item.time_s < window.start_s + PLAN_PROPAGATION_S:
+                known_epochs[item.pipeline_id] = max(known_epochs[item.pipeline_id], item.epoch)
+            elif item.time_s < window.end_s and item.epoch > known_epochs[item.pipeline_id]:
+                yield Violation("P3", item.time_s, f"epoch {item.epoch} began without a majority")
+
+
+def list_first_exchanges(history, start_s, end_s):
+    exchanges = (request.exchanges[0] for request in history.requests)
+    return [exchange for exchange in exchanges if start_s <= exchange.sent_s <= end_s]
+
+
+def check_refusals(history):
+    for window in list_windows(history, "no_memory"):
+        start_s, end_s = window.start_s + REFUSAL_TIME_S, window.end_s - REFUSAL_TIME_S
+        exchanges = list_first_exchanges(history, start_s, end_s)
+        failures = [
+            item
+            for item in exchanges
+            if item.status != 503 or item.answered_s - item.sent_s > REFUSAL_TIME_S
+        ]
+        if failures or not exchanges:
+            last_s = max((item.sent_s - window.start_s for item in failures), default=0)
+            message = (
+                f"{len(failures)} of {len(exchanges)} requests got no 503 within "
+                f"{REFUSAL_TIME_S:g} s; the last was sent {last_s:.2f} s after memory was lost"
+            )
+            yield Violation("P4", window.start_s, message)
+    for window in list_windows(history, "no_majority"):
+        exchanges = list_first_exchanges(history, window.start_s, window.end_s)
+        statuses = {x.status for x in exchanges if x.status and x.answered_s < window.end_s}
+        if statuses != {503}:
+            message = f"statuses without a majority: {sorted(statuses)}; expected only 503"
+            yield Violation("P4", window.start_s, message)
+
+
+def list_pauses(history):
+    """Return (start_s, end_s) for each gap above 0.2 s between consecutive tokens."""
+    pauses = []
+    for request in history.requests:
+        times = [chunk.time_s for chunk in get_first_chunks(request.exchanges).values()]
+        pauses += [(start, end) for start, end in itertools.pairwise(times) if end - start > 0.2]
+    return pauses
+
+
+def get_longest_pause_s(pauses, start_s, end_s):
+    return max((end - start for start, end in pauses if start < end_s and end > start_s), default=0)
+
+
+def check_planned_moves(history):
+    pauses = list_pauses(history)
+    for window in list_windows(history, "planned_move"):
+        pause_s = get_longest_pause_s(pauses, window.start_s, window.end_s)
+        if pause_s > MAX_PLANNED_PAUSE_S:
+            yield Violation("P5/P6", window.start_s, f"a stream paused for {pause_s:.1f} s")
+        if any(
+            x.status != 200 for x in list_first_exchanges(history, window.start_s, window.end_s)
+        ):
+            yield Violation("P5/P6", window.start_s, "a request was refused during a planned move")
+
+
+def summarize_history(history):
+    """Return counts, and the longest pause of each fault that overlapped no other one."""
+    pauses, pauses_by_kind = list_pauses(history), defaultdict(list)
+    for fault in history.faults:
+        if sum(x.start_s <= fault.end_s and x.end_s >= fault.start_s for x in history.faults) == 1:
+            pause_s = get_longest_pause_s(pauses, fault.start_s, fault.end_s)
+            pauses_by_kind[fault.kind].append(round(pause_s, 1))
+    exchanges = [item for request in history.requests for item in request.exchanges]
+    return {
+        "fault_count": len(history.faults),
+        "faults": Counter(fault.kind for fault in history.faults),
+        "outcomes": Counter(request.outcome for request in history.requests),
+        "error_codes": Counter(item.error_code for item in exchanges if item.error_code),
+        "token_count": sum(len(item.chunks) for item in exchanges),
+        "resume_count": sum(x.status == 200 for r in history.requests for x in r.exchanges[1:]),
+        "epoch_count": len({(item.pipeline_id, item.epoch) for item in history.observations}),
+        "longest_pause_s": round(max((end - start for start, end in pauses), default=0), 1),
+        "single_fault_pauses_s": pauses_by_kind,
+    }

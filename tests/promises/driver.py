@@ -1,0 +1,240 @@
+"""Runs rounds of random faults. After each round the pool must recover by itself."""
+
+import contextlib
+import json
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from layerpool.testbed.admin import AdminError
+from tests.promises.faults import list_faults
+from tests.promises.history import Fault, Window, get_time_s
+
+RECOVERY_TIMEOUT_S = 60.0
+TRANSFER_TIMEOUT_S = 15.0
+MAX_HOLD_S = 7.0
+MAX_OFFSET_S = 2.0
+
+
+class NoTargetError(Exception):
+    """The fault does not apply now. It is not counted."""
+
+
+def poll_until(condition, timeout_s):
+    deadline_s = time.monotonic() + timeout_s
+    while not (result := condition()) and time.monotonic() < deadline_s:
+        time.sleep(0.05)
+    return result
+
+
+def get_newest_status(recorder):
+    return max(recorder.statuses.values(), key=lambda entry: entry[0])[1]
+
+
+def describe_outage(recorder, history, urls, since_s):
+    """Return why the pool has not recovered since `since_s`, or None."""
+    for url in urls:
+        time_s, status = recorder.statuses.get(url, (0, None))
+        if time_s < since_s or not status["is_ready"]:
+            return f"{url} is not ready"
+        if len(status["coordinators"]) < len(urls):
+            return f"{url} lists the coordinators {status['coordinators']}"
+        for node in status["nodes"]:
+            if node["state"] in ("unreachable", "draining", "drained"):
+                return f"{node['name']} is {node['state']} at {url}"
+    served_urls = set()
+    for request in list(history.requests):
+        first, last = request.exchanges[0], request.exchanges[-1]
+        if first.sent_s > since_s and first.chunks:
+            served_urls.add(first.url)
+        is_waiting = not last.chunks or last.chunks[-1].time_s < since_s
+        if request.outcome == "open" and first.sent_s < since_s and is_waiting:
+            return f"{request.request_id} has no new token from {last.url}"
+    missing_urls = set(urls) - served_urls
+    return f"no new request was served by {missing_urls}" if missing_urls else None
+
+
+class Injection:
+    """One fault's access to the pool. Two faults of a round never claim the same host."""
+
+    def __init__(self, driver, fault, seed, claims):
+        self.pool, self.history = driver.pool, driver.history
+        self.generator = random.Random(seed)
+        self.workers, self.coordinators = driver.workers, self.pool.spec.coordinator_names
+        self.layer_bytes = max(layer.size_bytes for layer in self.pool.model.manifest.layers)
+        self.min_worker_count = driver.min_worker_count
+        self._driver, self._fault, self._claims = driver, fault, claims
+
+    def add_detail(self, detail):
+        self._fault.detail += f"{detail} "
+
+    def hold_fault(self):
+        time.sleep(self.generator.uniform(0.1, MAX_HOLD_S))
+
+    def choose_method(self, *methods):
+        partition = ["partition"] if self.pool.network.has_link_control else []
+        return self.generator.choice([*methods, *partition])
+
+    def list_hosts(self, role):
+        pipelines = get_newest_status(self._driver.recorder)["pipelines"]
+        return {
+            "owner": [stage["node"] for item in pipelines for stage in item["stages"]],
+            "leader": [item["leader"] for item in pipelines],
+            "worker": self.workers,
+            "gateway": self.coordinators,
+        }.get(role, [role])
+
+    def list_neighbors(self, host):
+        owners = self.list_hosts("owner")
+        index = owners.index(host) if host in owners else 0
+        return owners[max(index - 1, 0) : index + 2]
+
+    def claim_host(self, role):
+        """`role` is owner, leader, worker, gateway or a host's name."""
+        with self._driver.lock:
+            if not (hosts := sorted(set(self.list_hosts(role)) - self._claims)):
+                raise NoTargetError(role)
+            self._claims.add(host := self.generator.choice(hosts))
+        self._fault.hosts.append(host)
+        return host
+
+    def release_host(self, host):
+        self._claims.discard(host)
+
+    def claim_store_copy(self):
+        """Losing the disks of a majority at once is outside the promises."""
+        with self._driver.lock:
+            if "store copy" in self._claims:
+                raise NoTargetError("store copy")
+            self._claims.add("store copy")
+
+    @contextlib.contextmanager
+    def record_window(self, kind):
+        start_s = get_time_s()
+        yield
+        self.history.windows.append(Window(kind, start_s, get_time_s()))
+
+    @contextlib.contextmanager
+    def block_pairs(self, pairs):
+        self._driver.set_blocked_pairs(self, pairs)
+        try:
+            yield
+        finally:
+            self._driver.set_blocked_pairs(self, set())
+
+    @contextlib.contextmanager
+    def drain_host(self, host):
+        def set_drained(is_drained):
+            with contextlib.suppress(AdminError):
+                self.pool.drain(host, is_drained)
+                return True
+
+        try:
+            if not poll_until(lambda: set_drained(True), RECOVERY_TIMEOUT_S):
+                raise NoTargetError(host)
+            yield
+        finally:
+            poll_until(lambda: set_drained(False), RECOVERY_TIMEOUT_S)
+
+    def wait_until_vacated(self, host, timeout_s):
+        def is_vacated():
+            return (owners := self.list_hosts("owner")) and host not in owners
+
+        if not (result := poll_until(is_vacated, timeout_s)):
+            self.history.add_violation("recovery", f"{host} owns layers after {timeout_s:g} s")
+        return result
+
+    def wait_for_transfer(self):
+        def list_transfers():
+            return [
+                (node["name"], transfer)
+                for node in get_newest_status(self._driver.recorder)["nodes"]
+                for transfer in node["transfers"]
+                if transfer["source"] in self.workers
+            ]
+
+        if not (transfers := poll_until(list_transfers, TRANSFER_TIMEOUT_S)):
+            raise NoTargetError("transfer")
+        return self.generator.choice(transfers)
+
+
+class Driver:
+    """The seed fixes the order, timing and parameters of faults; targets depend on the pool."""
+
+    def __init__(self, pool, recorder, history, min_worker_count):
+        self.pool, self.recorder, self.history = pool, recorder, history
+        self.min_worker_count = min_worker_count
+        self.workers = [worker.name for worker in pool.spec.workers]
+        self.lock = threading.Lock()
+        self._blocked_pairs = {}
+
+    def set_blocked_pairs(self, owner, pairs):
+        with self.lock:
+            self._blocked_pairs[owner] = pairs
+            self.pool.set_blocked_pairs(set().union(*self._blocked_pairs.values()))
+
+    def run_faults(self, seed, fault_count, kinds):
+        """Return False if the pool did not recover. `kinds` restricts the faults if not empty."""
+        generator = random.Random(seed)
+        shared, exclusive = list_faults(self.pool)
+        functions = shared | exclusive
+        if unknown_kinds := set(kinds) - functions.keys():
+            raise SystemExit(f"kinds {sorted(unknown_kinds)} are not in {sorted(functions)}")
+        if not self.wait_for_recovery():
+            return False
+        for host in self.pool.spec.host_names:
+            self.pool.snapshot_disk(host)
+        queue = []
+        while len(self.history.faults) < fault_count:
+            queue = queue or generator.sample(kinds or list(functions), len(kinds or functions))
+            names = [queue.pop()]
+            if names[0] in shared:
+                candidates = [name for name in kinds or shared if name in shared]
+                names += generator.choices(candidates, k=generator.choice([0, 1, 1, 2, 3]))
+            claims = set()
+            with ThreadPoolExecutor(len(names)) as executor:
+                futures = [
+                    executor.submit(self._inject, name, functions[name], generator.random(), claims)
+                    for name in names
+                ]
+            for future in futures:
+                future.result()
+            if not self.wait_for_recovery():
+                return False
+        return True
+
+    def _inject(self, name, function, seed, claims):
+        time.sleep(seed * MAX_OFFSET_S)
+        fault = Fault(name, get_time_s())
+        with contextlib.suppress(NoTargetError):
+            function(Injection(self, fault, seed, claims))
+            self.history.faults.append(fault)
+        fault.end_s = get_time_s()
+        state = "" if fault in self.history.faults else "(no target)"
+        interval = f"{fault.start_s:.1f} +{fault.end_s - fault.start_s:.1f}"
+        print(interval, name, *fault.hosts, fault.detail, state, flush=True)
+
+    def wait_for_recovery(self):
+        since_s = get_time_s()
+
+        def get_outage():
+            for host, exit_code in self.pool.collect_exits().items():
+                self.history.add_violation("crash", f"{host} exited with code {exit_code}")
+                self.pool.start_host(host)
+            return describe_outage(self.recorder, self.history, self.pool.urls, since_s)
+
+        if not poll_until(lambda: not get_outage(), RECOVERY_TIMEOUT_S):
+            message = f"{RECOVERY_TIMEOUT_S:g} s after the last fault: {get_outage()}"
+            self.history.add_violation("recovery", message)
+            (self.pool.log_directory / "status.json").write_text(json.dumps(self.recorder.statuses))
+            return False
+        print(f"{get_time_s():.1f} recovered in {get_time_s() - since_s:.1f} s", flush=True)
+        for node in get_newest_status(self.recorder)["nodes"]:
+            if node["name"] in self.workers and node["memory_used_bytes"] > self._get_limit(node):
+                message = f"{node['name']} uses {node['memory_used_bytes']} bytes"
+                self.history.add_violation("memory", message)
+        return True
+
+    def _get_limit(self, node):
+        return self.pool.spec.workers[self.workers.index(node["name"])].memory_bytes

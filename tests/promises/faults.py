@@ -1,0 +1,263 @@
+"""Each function injects one fault, holds it and undoes it."""
+
+import contextlib
+import os
+import time
+from functools import partial
+
+import psutil
+
+from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
+from layerpool.testbed.scenario import LOAD_GENERATOR
+
+MEMORY_RELEASE_TIMEOUT_S = 10.0
+DRAIN_TIMEOUT_S = 60.0
+FAILOVER_TIMEOUT_S = 30.0
+
+
+@contextlib.contextmanager
+def disable_hosts(injection, hosts, method):
+    """`method` is freeze, partition, or the disk with which the killed hosts restart."""
+    pool = injection.pool
+    injection.add_detail(method)
+    with contextlib.ExitStack() as stack:
+        if method == "partition":
+            others = [host for host in pool.spec.host_names if host not in hosts]
+            pairs = set().union(*(pool.list_partition_pairs(host, others) for host in hosts))
+            stack.enter_context(injection.block_pairs(pairs))
+        elif method == "freeze":
+            for host in hosts:
+                pool.pause(host)
+                stack.callback(pool.resume, host)
+        else:
+            for host in hosts:
+                pool.pause(host)  # all stop at once, although replacing a disk takes time
+            for host in hosts:
+                pool.kill(host, method)
+                stack.callback(pool.start_host, host)
+        yield
+
+
+def disable_host(injection, role, method):
+    host = injection.claim_host(role)
+    if host in injection.coordinators and method in ("empty", "old"):
+        injection.claim_store_copy()
+    with disable_hosts(injection, [host], method):
+        injection.hold_fault()
+
+
+def cut_links(injection, role, is_partial, is_one_way):
+    pool, generator = injection.pool, injection.generator
+    host = injection.claim_host(role)
+    peers = [name for name in [*pool.spec.host_names, LOAD_GENERATOR] if name != host]
+    if is_partial:
+        groups = [injection.workers, injection.coordinators, injection.list_neighbors(host)]
+        groups += [generator.sample(peers, 2), injection.list_hosts("leader")]
+        peers = generator.choice([group for group in groups if set(group) - {host}])
+    pairs = pool.list_partition_pairs(host, peers, is_one_way)
+    if is_one_way and generator.random() < 0.5:
+        pairs = {(destination, source) for source, destination in pairs}
+        injection.add_detail("inbound")
+    injection.add_detail(",".join(peers) if is_partial else "all")
+    with injection.block_pairs(pairs):
+        injection.hold_fault()
+
+
+def limit_link(injection):
+    host = injection.claim_host(injection.generator.choice(["owner", "owner", "leader"]))
+    injection.add_detail(bytes_per_s := injection.generator.choice([2e4, 2e5, 2e6]))
+    injection.pool.limit_link(host, bytes_per_s)
+    injection.hold_fault()
+    injection.pool.limit_link(host, None)
+
+
+def throttle_host(injection):
+    host = injection.claim_host(injection.generator.choice(["owner", "owner", "leader"]))
+    injection.add_detail(factor := injection.generator.choice([0.03, 0.1, 0.3]))
+    injection.pool.throttle(host, factor)
+    injection.hold_fault()
+    injection.pool.throttle(host, 1.0)
+
+
+def drain_worker(injection):
+    with injection.drain_host(injection.claim_host("owner")):
+        injection.hold_fault()
+
+
+def limit_memory(injection):
+    pool, host = injection.pool, injection.claim_host("owner")
+    layer_count = injection.generator.choice([0.0, 1.5, 2.5])
+    memory_bytes = round(RUNTIME_ALLOWANCE_BYTES + layer_count * injection.layer_bytes)
+    injection.add_detail(memory_bytes)
+    pool.limit_memory(host, memory_bytes)
+    time.sleep(MEMORY_RELEASE_TIMEOUT_S)
+    if (resident_bytes := psutil.Process(pool.get_pid(host)).memory_info().rss) > memory_bytes:
+        message = f"{host} uses {resident_bytes} bytes 10 s after a limit of {memory_bytes}"
+        injection.history.add_violation("memory", message)
+    pool.limit_memory(host, None)
+
+
+def damage_weights(injection, is_truncated):
+    host = injection.claim_host("owner")
+    with disable_hosts(injection, [host], "keep"):
+        for path in injection.pool.get_data_directory(host).glob("layers/*.bin"):
+            size_bytes = path.stat().st_size
+            if is_truncated:
+                os.truncate(path, size_bytes // 2)
+            else:  # many bytes, so that using the file would change tokens
+                with path.open("r+b") as file:
+                    file.seek(size_bytes // 2)
+                    file.write(injection.generator.randbytes(size_bytes // 4))
+
+
+def fill_disk(injection, role):
+    pool, host = injection.pool, injection.claim_host(role)
+    if role == "owner":
+        pool.kill(host)
+        for path in pool.get_data_directory(host).glob("layers/*"):
+            path.unlink()
+    with pool.fill_disk(host):
+        pool.start_host(host)
+        time.sleep(3)
+        injection.hold_fault()
+
+
+def duplicate_worker(injection):
+    host, generator = injection.claim_host("owner"), injection.generator
+    injection.add_detail("clone" if (is_clone := generator.random() < 0.5) else "empty disk")
+    with injection.pool.run_duplicate(host, is_clone):
+        time.sleep(2)
+        with disable_hosts(injection, [host], generator.choice(["freeze", "partition"])):
+            injection.hold_fault()
+        time.sleep(2)
+
+
+def interrupt_migration(injection, victim):
+    """A drain and a worker with an empty disk cause transfers."""
+    with disable_hosts(injection, [injection.claim_host("owner")], "empty"):
+        pass
+    with injection.drain_host(drained_host := injection.claim_host("owner")):
+        injection.release_host(drained_host)
+        destination, transfer = injection.wait_for_transfer()
+        injection.add_detail(f"{transfer['kind']} {transfer['source']}>{destination}")
+        time.sleep(injection.generator.uniform(0, 0.3))
+        names = {"source": transfer["source"], "destination": destination, "leader": "leader"}
+        injection.release_host(destination)
+        host = injection.claim_host(names[victim])
+        with disable_hosts(injection, [host], injection.generator.choice(["keep", "freeze"])):
+            injection.hold_fault()
+
+
+def move_layers(injection, is_drain):
+    """Alone, a drain or a throttle to 30% must not pause a stream for more than 3 s."""
+    host = injection.claim_host("owner")
+    time.sleep(1)
+    with injection.record_window("planned_move"):
+        if is_drain:
+            with injection.drain_host(host):
+                injection.wait_until_vacated(host, DRAIN_TIMEOUT_S)
+        else:
+            injection.pool.throttle(host, 0.3)
+            time.sleep(6)
+            injection.pool.throttle(host, 1.0)
+
+
+def wake_wrong_node(injection):
+    """A frozen owner wakes with work in its queues, and computes wrong values from then on."""
+    pool, host = injection.pool, injection.claim_host("owner")
+    pool.pause(host)
+    is_vacated = injection.wait_until_vacated(host, FAILOVER_TIMEOUT_S)
+    with injection.drain_host(host):  # a wrong node that owns layers is outside the promises
+        time.sleep(1)
+        if is_vacated:
+            pool.get_wrong_values_flag(host).touch()
+        pool.resume(host)
+        time.sleep(2)
+        with disable_hosts(injection, [host], "keep"):
+            pool.get_wrong_values_flag(host).unlink(missing_ok=True)
+
+
+def remove_workers(injection, is_model_too_large):
+    worker_count = len(injection.workers)
+    kept_count = injection.min_worker_count - 1 if is_model_too_large else worker_count // 2
+    hosts = [injection.claim_host("worker") for _ in range(worker_count - kept_count)]
+    with disable_hosts(injection, hosts, injection.choose_method("keep", "empty", "freeze")):
+        if is_model_too_large:
+            with injection.record_window("no_memory"):
+                time.sleep(injection.generator.uniform(4, 8))
+        else:
+            time.sleep(injection.generator.uniform(4, 15))
+
+
+def remove_majority(injection):
+    hosts = [injection.claim_host("gateway") for _ in range(len(injection.coordinators) // 2 + 1)]
+    with contextlib.ExitStack() as stack:
+        for host in hosts:  # one by one, so that they cannot reach each other either
+            method = injection.choose_method("keep", "freeze")
+            stack.enter_context(disable_hosts(injection, [host], method))
+        with injection.record_window("no_majority"):
+            time.sleep(1.5)
+            stack.enter_context(disable_hosts(injection, [injection.claim_host("owner")], "keep"))
+            time.sleep(7)
+
+
+def restart_hosts(injection, has_workers):
+    names = injection.coordinators + (injection.workers if has_workers else [])
+    with disable_hosts(injection, [injection.claim_host(name) for name in names], "keep"):
+        time.sleep(1)
+
+
+def roll_back_store(injection):
+    """The only coordinator returns with an old disk, while the workers are in later epochs."""
+    host = injection.claim_host("leader")
+    with injection.record_window("rollback"):
+        injection.pool.snapshot_disk(host)
+        with disable_hosts(injection, [injection.claim_host("owner")], "keep"):
+            time.sleep(2)
+        time.sleep(2)
+        injection.pool.kill(host, "old")
+    injection.pool.start_host(host)
+
+
+def list_faults(pool):
+    """Return the faults that may overlap and those that run alone, each by name."""
+    is_replicated = pool.spec.coordinator_count > 1
+    roles = ["owner", "leader", *(["gateway"] if is_replicated else [])]
+    shared = {
+        "throttle": throttle_host,
+        "drain": drain_worker,
+        "limit_memory": limit_memory,
+        "corrupt_weights": partial(damage_weights, is_truncated=False),
+        "truncate_weights": partial(damage_weights, is_truncated=True),
+    }
+    for role in roles:
+        shared[f"freeze_{role}"] = partial(disable_host, role=role, method="freeze")
+        for disk in ["keep", "empty", "old"] if role == "owner" or is_replicated else ["keep"]:
+            shared[f"kill_{role}_{disk}"] = partial(disable_host, role=role, method=disk)
+    for role in ("owner", "leader") if pool.disk_bytes else ():
+        shared[f"full_disk_{role}"] = partial(fill_disk, role=role)
+    exclusive = {
+        "planned_drain": partial(move_layers, is_drain=True),
+        "planned_throttle": partial(move_layers, is_drain=False),
+        "shrink": partial(remove_workers, is_model_too_large=True),
+        "half_leaves": partial(remove_workers, is_model_too_large=False),
+        "restart_coordinators": partial(restart_hosts, has_workers=False),
+        "restart_pool": partial(restart_hosts, has_workers=True),
+    }
+    if pool.is_synthetic:
+        exclusive["wrong_stale_node"] = wake_wrong_node
+    if is_replicated:
+        exclusive["no_majority"] = remove_majority
+    else:
+        exclusive["store_rollback"] = roll_back_store
+    if pool.network.has_link_control:
+        shared |= {"slow_link": limit_link, "duplicate_name": duplicate_worker}
+        for role in ("owner", "leader"):
+            cut = partial(cut_links, role=role)
+            shared[f"partition_{role}"] = partial(cut, is_partial=False, is_one_way=False)
+            shared[f"one_way_{role}"] = partial(cut, is_partial=False, is_one_way=True)
+            shared[f"partial_{role}"] = partial(cut, is_partial=True, is_one_way=False)
+            shared[f"partial_one_way_{role}"] = partial(cut, is_partial=True, is_one_way=True)
+        for victim in ("source", "destination", "leader"):
+            exclusive[f"migration_{victim}"] = partial(interrupt_migration, victim=victim)
+    return shared, exclusive

@@ -1,0 +1,103 @@
+"""What clients sent and received, and what was done to the pool meanwhile."""
+
+import time
+from pathlib import Path
+
+import msgspec
+
+FILE_NAME = "history.json"
+_UNIX_OFFSET_S = time.time() - time.monotonic()
+
+
+def get_time_s():
+    """Return a monotonic time that approximates Unix time, for comparison with logs."""
+    return time.monotonic() + _UNIX_OFFSET_S
+
+
+class Chunk(msgspec.Struct, array_like=True):
+    index: int
+    token_id: int
+    text: str
+    finish_reason: str | None
+    time_s: float
+
+
+class Exchange(msgspec.Struct):
+    """One HTTP request. `ending` is done, error, closed (by the client), broken or refused."""
+
+    url: str
+    sent_s: float
+    starting_after: int = -1
+    status: int | None = None
+    answered_s: float | None = None
+    has_retry_after: bool = False
+    error_code: str | None = None
+    chunks: list[Chunk] = []
+    ending: str = "broken"
+    ended_s: float = 0.0
+
+
+class Request(msgspec.Struct):
+    """`outcome` is open, unanswered, refused, completed, cancelled, error or lost."""
+
+    body: dict
+    request_id: str | None = None
+    exchanges: list[Exchange] = []
+    outcome: str = "open"
+    audit: list[Exchange] = []  # resumes after the last fault
+
+
+class Observation(msgspec.Struct):
+    """One pipeline in one answer of /admin/status."""
+
+    time_s: float
+    url: str
+    pipeline_id: int
+    epoch: int
+    leader: str
+    state: str
+    stages: list[tuple[str, int, int]]
+
+
+class Fault(msgspec.Struct):
+    kind: str
+    start_s: float
+    end_s: float = 0.0
+    hosts: list[str] = []
+    detail: str = ""
+
+
+class Window(msgspec.Struct):
+    """An interval with an additional rule: no_memory, no_majority, planned_move or rollback."""
+
+    kind: str
+    start_s: float
+    end_s: float
+
+
+class Violation(msgspec.Struct):
+    promise: str
+    time_s: float
+    message: str
+
+
+class History(msgspec.Struct):
+    format_version: int = 1
+    layer_count: int = 0
+    requests: list[Request] = []
+    observations: list[Observation] = []
+    faults: list[Fault] = []
+    windows: list[Window] = []
+    violations: list[Violation] = []  # those that only the running pool shows
+
+    def add_violation(self, promise, message):
+        print(f"{get_time_s():.1f} VIOLATION {promise}: {message}", flush=True)
+        self.violations.append(Violation(promise, get_time_s(), message))
+
+
+def write_history(history, output_directory: Path):
+    (output_directory / FILE_NAME).write_bytes(msgspec.json.encode(history))
+
+
+def read_history(output_directory: Path):
+    return msgspec.json.decode((output_directory / FILE_NAME).read_bytes(), type=History)

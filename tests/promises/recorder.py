@@ -1,0 +1,238 @@
+"""Load on plain HTTP. Every chunk is recorded as it arrives; none is filtered or reordered."""
+
+import asyncio
+import contextlib
+import json
+import random
+import threading
+
+import aiohttp
+
+from tests.promises.history import Chunk, Exchange, Observation, Request, get_time_s
+
+SILENCE_TIMEOUT_S = 3.0  # the gateway sends a keep-alive comment every second
+ANSWER_TIMEOUT_S = 10.0
+PROBE_INTERVAL_S = 0.25
+STATUS_INTERVAL_S = 0.2
+FINISH_TIMEOUT_S = 120.0
+AUDIT_TIMEOUT_S = 180.0
+AUDIT_CONCURRENCY = 48
+CONNECTION_ERRORS = (aiohttp.ClientError, TimeoutError)
+
+
+class Recorder:
+    """Runs its event loop on a thread. The public methods block."""
+
+    def __init__(self, cluster, history, seed, concurrency, max_output_tokens):
+        self.statuses = {}  # url -> (time_s, the last /admin/status)
+        self._cluster = cluster
+        self._history = history
+        self._seed = seed
+        self._concurrency = concurrency
+        self._max_output_tokens = max_output_tokens
+        self._is_sending = True
+        self._request_tasks = set()
+        self._loop = asyncio.new_event_loop()
+
+    def __enter__(self):
+        self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
+        self._thread.start()
+        self._run_coroutine(self._start())
+        return self
+
+    def __exit__(self, *_):
+        self._run_coroutine(self._close())
+        self._loop.call_soon_threadsafe(self._loop.stop)
+        self._thread.join()
+        self._loop.close()
+
+    def finish_requests(self):
+        """Stop sending, and wait for the open requests. Those that remain stay `open`."""
+        self._run_coroutine(self._finish_requests())
+
+    def audit_requests(self):
+        """Resume each admitted request once more, before the last token that it received."""
+        self._run_coroutine(self._audit_requests())
+
+    def _run_coroutine(self, coroutine):
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
+
+    async def _start(self):
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0, force_close=True),
+            timeout=aiohttp.ClientTimeout(total=None, sock_connect=1.0),
+        )
+        for index in range(self._concurrency):
+            self._start_request_task(self._run_client(random.Random(f"{self._seed}/{index}")))
+        self._start_request_task(self._send_probes())
+        self._observers = [asyncio.create_task(self._observe(url)) for url in self._cluster.urls]
+
+    def _start_request_task(self, coroutine):
+        self._request_tasks.add(task := asyncio.create_task(coroutine))
+        task.add_done_callback(self._finish_task)
+
+    def _finish_task(self, task):
+        self._request_tasks.discard(task)
+        if not task.cancelled() and task.exception():
+            self._history.add_violation("protocol", f"the client raised {task.exception()!r}")
+
+    async def _close(self):
+        tasks = [*self._request_tasks, *self._observers]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+        await self._session.close()
+
+    async def _finish_requests(self):
+        self._is_sending = False
+        await asyncio.wait(self._request_tasks, timeout=FINISH_TIMEOUT_S)
+        for task in self._request_tasks:
+            task.cancel()
+
+    async def _run_client(self, generator):
+        while self._is_sending:
+            prompt_length = min(1 + int(generator.lognormvariate(3.5, 1.0)), 600)
+            max_tokens = generator.randint(1, self._max_output_tokens)
+            request = await self._send_request(generator, prompt_length, max_tokens)
+            if request.request_id is None:
+                await asyncio.sleep(0.3)
+
+    async def _send_probes(self):
+        """Open loop: admission is also tested while every client waits for its stream."""
+        generator = random.Random(f"{self._seed}/probes")
+        while self._is_sending:
+            self._start_request_task(self._send_request(random.Random(generator.random()), 4, 2))
+            await asyncio.sleep(PROBE_INTERVAL_S)
+
+    async def _send_request(self, generator, prompt_length, max_tokens):
+        request = Request(
+            {
+                "prompt": [generator.randrange(10, 250) for _ in range(prompt_length)],
+                "max_tokens": max_tokens,
+                "seed": generator.getrandbits(62),
+                "temperature": generator.choice([0.0, 0.7, 1.0, 1.0]),
+                "top_p": generator.choice([1.0, 1.0, 0.9]),
+                "ignore_eos": True,
+                "return_token_ids": True,
+                "stream": True,
+            }
+        )
+        # 0 closes the connection right after the 200, and so tests durability on another gateway.
+        disconnect_count = generator.choice([*[None] * 8, 0, generator.randrange(max_tokens)])
+        is_cancelled = generator.random() < 0.3
+        urls = generator.sample(self._cluster.urls, len(self._cluster.urls))
+        exchange = Exchange(urls[0], get_time_s())
+        request.exchanges.append(exchange)
+        self._history.requests.append(request)
+        await self._run_exchange(request, exchange, disconnect_count)
+        if request.request_id is None:
+            request.outcome = "unanswered" if exchange.status is None else "refused"
+        elif exchange.ending == "closed" and is_cancelled:
+            request.outcome = "cancelled"
+        else:
+            request.outcome = await self._resume_until_end(request, urls, generator)
+        return request
+
+    async def _resume_until_end(self, request, urls, generator):
+        while True:
+            exchange = request.exchanges[-1]
+            if exchange.ending in ("done", "error"):
+                return "completed" if exchange.ending == "done" else "error"
+            if exchange.status not in (None, 200, 503):
+                return "lost"
+            if exchange.status != 200:
+                await asyncio.sleep(0.2)
+            # An earlier cursor makes the pool send tokens again, which exposes a retraction.
+            cursor = max(get_last_index(request) - generator.choice([0, 0, 5]), -1)
+            exchange = Exchange(urls[len(request.exchanges) % len(urls)], get_time_s(), cursor)
+            request.exchanges.append(exchange)
+            await self._run_exchange(request, exchange, None)
+
+    async def _audit_requests(self):
+        requests = iter([request for request in self._history.requests if request.request_id])
+        urls = self._cluster.urls
+
+        async def audit_next_requests(offset):
+            for request in requests:
+                while not request.audit or request.audit[-1].status in (None, 503):
+                    await asyncio.sleep(0.2 if request.audit else 0)
+                    url = urls[(offset + len(request.audit)) % len(urls)]
+                    cursor = max(get_last_index(request) - 1, -1)
+                    request.audit.append(Exchange(url, get_time_s(), cursor))
+                    await self._run_exchange(request, request.audit[-1], 1)
+
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(AUDIT_TIMEOUT_S):
+                await asyncio.gather(*map(audit_next_requests, range(AUDIT_CONCURRENCY)))
+
+    async def _run_exchange(self, request, exchange, max_chunk_count):
+        headers = {"Authorization": f"Bearer {self._cluster.api_key}"}
+        if request.request_id is None:
+            url = f"{exchange.url}/v1/completions"
+            pending = self._session.post(url, json=request.body, headers=headers)
+        else:
+            url = f"{exchange.url}/v1/streams/{request.request_id}"
+            parameters = {"starting_after": exchange.starting_after}
+            pending = self._session.get(url, params=parameters, headers=headers)
+        with contextlib.suppress(*CONNECTION_ERRORS):
+            async with await asyncio.wait_for(pending, ANSWER_TIMEOUT_S) as response:
+                exchange.status, exchange.answered_s = response.status, get_time_s()
+                if response.status == 200:
+                    request.request_id = response.headers["X-Request-Id"]
+                    await _read_events(response, exchange, max_chunk_count)
+                else:
+                    exchange.ending = "refused"
+                    exchange.has_retry_after = "Retry-After" in response.headers
+                    body = await asyncio.wait_for(response.json(), SILENCE_TIMEOUT_S)
+                    exchange.error_code = body["error"]["code"]
+        exchange.ended_s = get_time_s()
+
+    async def _observe(self, url):
+        headers = {"Authorization": f"Bearer {self._cluster.admin_key}"}
+        previous = {}
+        while True:
+            await asyncio.sleep(STATUS_INTERVAL_S)
+            sent_s = get_time_s()
+            try:
+                async with (
+                    asyncio.timeout(SILENCE_TIMEOUT_S),
+                    self._session.get(f"{url}/admin/status", headers=headers) as response,
+                ):
+                    response.raise_for_status()
+                    status = await response.json()
+            except CONNECTION_ERRORS:
+                continue
+            self.statuses[url] = sent_s, status
+            self._history.layer_count = status["layer_count"]
+            for pipeline in status["pipelines"]:
+                stages = [(s["node"], s["start_layer"], s["end_layer"]) for s in pipeline["stages"]]
+                fields = pipeline["epoch"], pipeline["leader"], pipeline["load"]["state"], stages
+                if previous.get(pipeline["pipeline_id"]) != fields:
+                    previous[pipeline["pipeline_id"]] = fields
+                    observation = Observation(get_time_s(), url, pipeline["pipeline_id"], *fields)
+                    self._history.observations.append(observation)
+
+
+def get_last_index(request):
+    return max((item.chunks[-1].index for item in request.exchanges if item.chunks), default=-1)
+
+
+async def _read_events(response, exchange, max_chunk_count):
+    while len(exchange.chunks) != max_chunk_count:
+        async with asyncio.timeout(SILENCE_TIMEOUT_S):
+            line = await response.content.readline()
+        if not line.endswith(b"\n"):
+            return
+        if line.startswith(b"data: [DONE]"):
+            exchange.ending = "done"
+            return
+        if line.startswith(b"data: "):
+            event = json.loads(line[6:])
+            if "error" in event:
+                exchange.ending, exchange.error_code = "error", event["error"]["code"]
+                return
+            (choice,) = event["choices"]
+            (token_id,) = choice["token_ids"]
+            fields = choice["token_index"], token_id, choice["text"], choice["finish_reason"]
+            exchange.chunks.append(Chunk(*fields, get_time_s()))
+    exchange.ending = "closed"

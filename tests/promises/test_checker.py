@@ -1,0 +1,103 @@
+import copy
+
+import pytest
+
+from layerpool.models.reference import generate_reference
+from tests.promises.checker import check_history
+from tests.promises.history import Chunk, Exchange, History, Observation, Request, Window
+
+BODY = {"prompt": [11, 12, 13], "max_tokens": 6, "seed": 5, "ignore_eos": True}
+STAGES = [("a", 0, 4), ("b", 4, 8)]
+
+
+@pytest.fixture
+def history(tiny_model_path):
+    """One correct stream that broke after index 2 and was resumed after index 1."""
+    (token_ids,) = generate_reference(tiny_model_path, [BODY])
+    chunks = [
+        Chunk(index, token_id, "x", "length" if index == 5 else None, 10 + index / 10)
+        for index, token_id in enumerate(token_ids)
+    ]
+
+    def create_exchange(start, end, ending):
+        sent_chunks = copy.deepcopy(chunks[start:end])
+        return Exchange("url", 9.0, start - 1, 200, 9.1, chunks=sent_chunks, ending=ending)
+
+    exchanges = [create_exchange(0, 3, "broken"), create_exchange(2, 6, "done")]
+    request = Request(BODY, "cmpl-1", exchanges, "completed", [create_exchange(5, 6, "closed")])
+    observation = Observation(1.0, "url", 0, 3, "leader", "serving", STAGES)
+    return History(layer_count=8, requests=[request], observations=[observation])
+
+
+@pytest.fixture
+def list_broken_promises(history, tiny_model_path):
+    return lambda: {violation.promise for violation in check_history(history, tiny_model_path)}
+
+
+def test_correct_history_passes(list_broken_promises):
+    assert list_broken_promises() == set()
+
+
+def test_wrong_token(history, list_broken_promises):
+    history.requests[0].exchanges[1].chunks[2].token_id ^= 1
+    assert list_broken_promises() == {"P1"}
+
+
+def test_retracted_token(history, list_broken_promises):
+    history.requests[0].exchanges[1].chunks[0].token_id ^= 1
+    assert list_broken_promises() == {"P2"}
+
+
+def test_repeated_token(history, list_broken_promises):
+    chunks = history.requests[0].exchanges[0].chunks
+    chunks.append(chunks[-1])
+    assert list_broken_promises() == {"P2"}
+
+
+@pytest.mark.parametrize("chunk_index", [0, 1, -1])
+def test_skipped_token(history, list_broken_promises, chunk_index):
+    del history.requests[0].exchanges[1].chunks[chunk_index]
+    assert list_broken_promises() == {"P2"}
+
+
+def test_request_that_was_not_durable(history, list_broken_promises):
+    history.requests[0].audit = [Exchange("url", 20.0, 4, 404, 20.1, ending="refused")]
+    assert list_broken_promises() == {"durability"}
+    history.windows = [Window("rollback", 10.0, 15.0)]  # the restored copy holds the request
+    assert list_broken_promises() == {"durability"}
+    history.windows = [Window("rollback", 5.0, 15.0)]
+    assert list_broken_promises() == set()
+
+
+def test_stream_that_hangs(history, list_broken_promises):
+    history.requests[0].outcome = "open"
+    assert list_broken_promises() == {"P4"}
+
+
+@pytest.mark.parametrize("kind", ["no_memory", "no_majority"])
+def test_admission_that_must_be_refused(history, list_broken_promises, kind):
+    history.windows = [Window(kind, 5.0, 15.0)]
+    assert list_broken_promises() == {"P4"}
+
+
+@pytest.mark.parametrize(
+    "epoch, stages", [(3, [("a", 0, 8)]), (2, STAGES), (4, [("a", 0, 5), ("b", 4, 8)])]
+)
+def test_inconsistent_epoch(history, list_broken_promises, epoch, stages):
+    history.observations.append(Observation(2.0, "url", 0, epoch, "leader", "serving", stages))
+    assert list_broken_promises() == {"P3"}
+
+
+def test_new_epoch_without_majority(history, list_broken_promises):
+    history.requests.append(Request(BODY, exchanges=[Exchange("url", 21.0, -1, 503, 21.1)]))
+    history.windows = [Window("no_majority", 20.0, 30.0)]
+    assert list_broken_promises() == set()
+    history.observations.append(Observation(25.0, "url", 0, 4, "leader", "serving", STAGES))
+    assert list_broken_promises() == {"P3"}
+
+
+def test_pause_in_planned_move(history, list_broken_promises):
+    history.windows = [Window("planned_move", 5.0, 15.0)]
+    assert list_broken_promises() == set()
+    history.requests[0].exchanges[1].chunks[-1].time_s += 4
+    assert list_broken_promises() == {"P5/P6"}
