@@ -60,6 +60,9 @@ class FaultInjector:
         pool.record_event(f"permanent fault of {machine.name}")
         if machine in workers and peers and self._random.random() < 0.4:
             self._block_links([machine.name], [self._random.choice(peers).name])
+        elif machine in workers and self._random.random() < 0.4:
+            machine.is_always_paused = True
+            machine.apply_limits()
         else:
             machine.is_removed = True
             machine.process.kill(resets_connections=self._random.random() < 0.5)

@@ -17,7 +17,7 @@ from layerpool.protocol.plans import Plan
 from layerpool.scheduler.scheduler import Scheduler
 from layerpool.worker import memory
 from layerpool.worker.node import WorkerNode
-from tests.simulation.model import ENTRY_BYTES, LAYER_BYTES
+from tests.simulation.model import ENTRY_BYTES, FULL_LAYER_BYTES, LAYER_BYTES
 
 MAX_MEMORY_EXCESS_S = memory.OWNED_EVICTION_DELAY_S + 1.5
 MAX_REFUSAL_DELAY_S = 2.5  # failure detection, a brief quarantine and two reports
@@ -143,6 +143,23 @@ class InvariantChecker:
         with contextlib.suppress(PoolUnavailableError):
             machine.service.select_pipeline("key")
             self._fail("refusal", f"{machine.name} admits requests, but the model does not fit")
+
+    def find_unfinished_drain(self):
+        """Describe a leaving worker that owns layers which the rest of its pipeline could hold."""
+        pool = self._pool
+        if any(pool.network.blocked_links.values()):
+            return None
+        for leader in pool.leaders:
+            controller = leader.controller
+            members = [pool.machines[name] for name in controller.members.connected]
+            leaving_names = controller.placement.leaving_nodes
+            staying = [m for m in members if not m.is_always_paused and m.name not in leaving_names]
+            slot_count = sum(machine.memory_bytes // FULL_LAYER_BYTES for machine in staying)
+            if slot_count >= pool.model.manifest.layer_count:
+                for machine in members:
+                    if machine not in staying and machine.is_alive and machine.service.owns_layers:
+                        return f"{machine.name} still owns layers"
+        return None
 
     def find_leak(self):
         """Describe state that an idle pool should have released, or return None."""

@@ -70,7 +70,7 @@ class WorkerMachine(Machine):
         super().__init__(pool, name)
         self.speed = self.base_speed = speed
         self.memory_bytes = self.base_memory_bytes = self.max_memory_bytes = memory_bytes
-        self.is_paused = False
+        self.is_paused = self.is_always_paused = False
         self.disk = {}
 
     @property
@@ -91,7 +91,8 @@ class WorkerMachine(Machine):
             self.process.call_soon(self.service.set_limits, self._create_limits())
 
     def _create_limits(self):
-        return WorkerLimits(RUNTIME_ALLOWANCE_BYTES + self.memory_bytes, 10**9, 1.0, self.is_paused)
+        is_paused = self.is_paused or self.is_always_paused
+        return WorkerLimits(RUNTIME_ALLOWANCE_BYTES + self.memory_bytes, 10**9, 1.0, is_paused)
 
     async def _run_service(self):
         addresses = tuple(Address(machine.name, PORT) for machine in self.pool.coordinators)

@@ -137,6 +137,7 @@ class SimulatedPool:
         healed_s = self.simulator.now_s
         self._wait_until("liveness", LIVENESS_TIMEOUT_S, self._find_unfinished_stream)
         self.recovery_duration_s = self.simulator.now_s - healed_s
+        self._wait_until("drain", LIVENESS_TIMEOUT_S, self.checker.find_unfinished_drain)
         self._wait_until("leak", LEAK_TIMEOUT_S, self.checker.find_leak)
 
     def _stop_pool(self):
