@@ -27,6 +27,7 @@ class Member:
     is_following: bool = False  # it has accepted an assignment of this leader
     is_silent: bool = False
     has_valid_cache: bool = False
+    required_freed_count: int = 0
     holdings: tuple[Holding, ...] | None = None  # None until this leader has decided them
     sent_state: object = None
     sent_serial: int = 0

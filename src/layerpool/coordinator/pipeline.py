@@ -108,7 +108,8 @@ class PipelineController:
         self._failure_reason = ""
         self._fits = True
         self._last_tick_s = math.inf
-        self._sent_finished_count: int | None = None  # changes whenever a sequence id is freed
+        self._freed_count = 0  # of sequence ids, as last sent to the workers
+        self._needs_live_sequences = True
         self._early_requests: dict[str, tuple[GenerationRequest, list[int]]] = {}
         self._finished_outputs: dict[str, tuple[float, list[int]]] = {}
 
@@ -206,8 +207,12 @@ class PipelineController:
         )
         if not member.is_following or report.assignment_serial >= member.sent_serial:
             member.is_silent = False  # what it reports is no longer from before its silence
+        # Until it has freed finished sequences, its entry counts make an outdated cache look full.
+        if member.is_silent or not member.probe_index:
+            member.required_freed_count = self._freed_count
+        is_current = report.freed_sequence_count >= member.required_freed_count
         if is_in_pipeline and not member.is_silent and report.revocation_epoch >= self._base_epoch:
-            member.has_valid_cache = True
+            member.has_valid_cache |= is_current
         is_measuring = self.placement.is_rebalancing_enabled
         if report.probe.probe_index != member.probe_index:
             if is_measuring or not member.probe_index:
@@ -391,7 +396,7 @@ class PipelineController:
         if len(self._fence_reports) < len(plan.stages) or self.epochs.find_failed_owner(healthy):
             return
         self.phase, self._phase_start_s, self._base_epoch = Phase.RUNNING, now_s, plan.epoch
-        self._sent_finished_count = None
+        self._needs_live_sequences = True
         self._stalls.reset_deadline(now_s)
         self.placement.update_scheduler(now_s, healthy)
         self.scheduler.resume_sequences(
@@ -426,7 +431,7 @@ class PipelineController:
         if needs_fence:
             sequences = [sequence.trusted_cache for sequence in self.scheduler.admitted.values()]
             fence = Fence(self._base_epoch, sequences)
-            self._sent_finished_count = None
+            self._needs_live_sequences = True
         self._serial += 1
         member.sent_state, member.sent_serial = (self._layout_version, state), self._serial
         member.sent_revocation_epoch = plans[-1].revocation_epoch
@@ -472,9 +477,9 @@ class PipelineController:
             ):
                 self._port.send_to_worker(member.name, update)
         live_ids = self.scheduler.get_live_sequence_ids()
-        finished_count = self.scheduler.next_sequence_id - len(live_ids)
-        if finished_count != self._sent_finished_count:
-            self._sent_finished_count = finished_count
+        freed_count = self.scheduler.next_sequence_id - len(live_ids)
+        if freed_count != self._freed_count or self._needs_live_sequences:
+            self._freed_count, self._needs_live_sequences = freed_count, False
             message = LiveSequences(stamp, sorted(live_ids), self.scheduler.next_sequence_id)
             for member in members:
                 self._port.send_to_worker(member.name, message)

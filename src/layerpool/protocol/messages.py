@@ -176,6 +176,7 @@ class WorkerReport(Message, frozen=True):
     oldest_microbatch_id: int | None  # queued or running
     forwarded_microbatch_id: int
     compute_duration_s: float  # of the running microbatch so far
+    freed_sequence_count: int = 0  # by the last `LiveSequences`
 
 
 class OriginReport(Message, frozen=True):

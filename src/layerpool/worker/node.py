@@ -96,6 +96,10 @@ class WorkerNode:
         running_ids = [self.job.microbatch.microbatch_id] if self.job else []
         return min([*self._queue, *running_ids], default=None)
 
+    @property
+    def freed_sequence_count(self) -> int:
+        return self._next_sequence_id - len(self._live_sequence_ids)
+
     def validate_stamp(self, stamp: Stamp, layers: list[int]) -> Verdict:
         verdict = epochs.validate_stamp(stamp, self._pool_id, self.plans, layers)
         self.rejected_frame_count += verdict is Verdict.REJECT

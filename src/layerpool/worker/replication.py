@@ -24,6 +24,7 @@ RETRY_DELAY_S = 0.1
 EPOCH_POLL_INTERVAL_S = 0.005
 EPOCH_TIMEOUT_S = 2.0
 CONGESTED_ROUND_TRIP_S = 0.4
+NEARLY_COMPLETE_RATIO = 0.1
 MAX_UNSENT_LIVE_BYTES = 4 * 2**20
 
 logger = logging.getLogger(__name__)
@@ -151,6 +152,16 @@ class CacheFollower:
         stages = map(self._node.plans[-1].get_stage, source.layers)
         return any(stage and stage.node == self._node.name for stage in stages)
 
+    def _sort_layers(self, source: Source) -> list[int]:
+        """Owned layers go first; then nearly complete ones, so that they stay warm."""
+
+        def get_rank(layer: int) -> tuple[bool, bool]:
+            backlog = source.backlogs.get(layer, 0)
+            is_cold = backlog > NEARLY_COMPLETE_RATIO * self._node.cache.count_entries(layer)
+            return layer not in self._node.owned_layers, is_cold
+
+        return sorted(source.layers, key=get_rank)
+
     def _get_next_holding_layer(self) -> int | None:
         lagging = {key for s in self._sources.values() for key, n in s.backlogs.items() if n}
         return next((layer for layer in self._node.holdings if layer in lagging), None)
@@ -199,10 +210,9 @@ class CacheFollower:
             if source.needs_subscription:
                 source.needs_subscription = False
                 connection.send(self._node.create_subscribe(source.layers))
-            owned_first = sorted(source.layers, key=lambda key: key not in self._node.owned_layers)
             start_s = time.perf_counter()
             is_congested = duration_s > CONGESTED_ROUND_TRIP_S and not self._is_handoff(source)
-            connection.send(CachePull(owned_first, pacer.chunk_bytes, is_congested))
+            connection.send(CachePull(self._sort_layers(source), pacer.chunk_bytes, is_congested))
             size_bytes = await answers.get()
             duration_s = time.perf_counter() - start_s
             lagging = [layer for layer in source.layers if source.backlogs.get(layer)]

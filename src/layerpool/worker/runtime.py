@@ -139,6 +139,7 @@ class WorkerRuntime:
             oldest_microbatch_id=node.oldest_microbatch_id,
             forwarded_microbatch_id=node.forwarded_microbatch_id,
             compute_duration_s=time.monotonic() - self._job_start_s if node.job else 0.0,
+            freed_sequence_count=node.freed_sequence_count,
         )
 
     async def receive_activations(self, connection: Connection) -> None:
