@@ -26,6 +26,7 @@ from layerpool.worker.weight_files import WeightFiles
 
 RETRY_DELAY_S = 0.5
 CORRUPT_SOURCE_DELAY_S = 60.0
+UNREACHABLE_SOURCE_DELAY_S = 60.0
 
 Outcome = Literal["complete", "busy", "absent", "interrupted"]
 
@@ -67,6 +68,7 @@ class WeightLoader:
         self._on_layer_loaded = on_layer_loaded
         self._changed = asyncio.Event()
         self._corrupt_until_s: dict[tuple[str, int], float] = {}
+        self._unreachable_until_s: dict[str, float] = {}
         self._disk_writer = ThreadPoolExecutor(1, "weight-writer")
 
     def get_transfers(self) -> list[Transfer]:
@@ -131,7 +133,12 @@ class WeightLoader:
     async def _download_layer(self, layer: int, download: Download) -> Outcome:
         """Use the origin only if no peer can supply the layer, now or later."""
         sources = await self._locate_weights(layer)
-        for group in (sources.peers, sources.fallbacks) if sources else ():
+        if sources is None:
+            return "absent"
+        now_s = time.monotonic()
+        unreachable = [p for p in sources.peers if now_s < self._unreachable_until_s.get(p[0], 0)]
+        reachable = [peer for peer in sources.peers if peer not in unreachable]
+        for group in (reachable, sources.fallbacks, unreachable):
             outcomes = set()
             for name, address in group:
                 if time.monotonic() >= self._corrupt_until_s.get((name, layer), 0):
@@ -152,6 +159,7 @@ class WeightLoader:
                 outcome = await self._receive_chunks(connection, layer, download)
         except CONNECTION_ERRORS as error:
             logger.info("transfer of layer %d from %r failed: %r", layer, name, error)
+            self._unreachable_until_s[name] = time.monotonic() + UNREACHABLE_SOURCE_DELAY_S
             return "absent"
         if outcome == "complete":
             if await asyncio.to_thread(self._files.is_valid, layer, download.weights):
