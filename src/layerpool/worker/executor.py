@@ -122,6 +122,7 @@ class Executor:
                 duration_s = sum(item.layer_durations_s)
                 item.layer_durations_s = [d / self.cpu_fraction for d in item.layer_durations_s]
                 self._loop.call_soon_threadsafe(self._on_job_finished, item)
+                del item  # it would keep the weights of released layers resident until the next job
                 self._yield_cpu(duration_s)
             elif item == "probe":
                 probe = probe or SpeedProbe(self._backend, self._manifest)
