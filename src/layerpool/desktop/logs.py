@@ -58,6 +58,13 @@ class RateLimitFilter(logging.Filter):
         return record_count < MAX_RECORDS_PER_WINDOW
 
 
+def _is_reportable(record: logging.LogRecord) -> bool:
+    """uvloop logs an error if it writes to a TLS connection that the peer has just reset."""
+    error = record.exc_info[1] if record.exc_info else None
+    is_closed_handle = isinstance(error, RuntimeError) and "the handler is closed" in str(error)
+    return not (is_closed_handle and record.getMessage().startswith("Fatal error on SSL protocol"))
+
+
 def _create_handler(log_file: Path | None) -> logging.Handler:
     if log_file is None:
         return logging.StreamHandler(sys.stderr)
@@ -78,5 +85,6 @@ def configure_logging(level: LogLevel, log_file: Path | None) -> None:
         handler.setFormatter(JsonFormatter())
     handler.addFilter(RateLimitFilter())
     logging.basicConfig(level=level.upper(), handlers=[handler], force=True)
+    logging.getLogger("asyncio").addFilter(_is_reportable)
     for name in _QUIET_LOGGERS:
         logging.getLogger(name).setLevel(logging.WARNING)
