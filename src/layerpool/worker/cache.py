@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import heapq
 import mmap
 import sys
@@ -18,7 +19,16 @@ def map_memory(size_bytes: int) -> mmap.mmap:
     """Return zeroed pages that become resident when written, and are returned when dropped."""
     if sys.platform == "win32":
         return mmap.mmap(-1, size_bytes)
-    return mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE)
+    memory = mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE)
+    set_huge_pages(memory, True)
+    return memory
+
+
+def set_huge_pages(memory: mmap.mmap, is_enabled: bool) -> None:
+    """Huge pages are filled and unmapped over 10 times faster; see journal/real-size.md."""
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError):  # the kernel has no transparent huge pages
+            memory.madvise(mmap.MADV_HUGEPAGE if is_enabled else mmap.MADV_NOHUGEPAGE)
 
 
 def create_length_table() -> IndexArray:
@@ -52,6 +62,7 @@ class PagedCache:
         self._free_blocks: list[int] = []  # a heap: reusing low blocks keeps few pages resident
         self._resident_free_blocks: set[int] = set()
         self._next_block = 0
+        self._uses_huge_pages = True
         self.index_limit = 1  # no sequence index has reached it
 
     @property
@@ -67,6 +78,7 @@ class PagedCache:
 
     def add_layer(self, layer: int) -> None:
         memory = map_memory(self._max_block_count * self._block_bytes)
+        set_huge_pages(memory, self._uses_huge_pages)
         entries = np.frombuffer(memory, np.uint8).reshape(-1, self.entry_bytes)
         self.layers[layer] = LayerCache(memory, entries, create_length_table())
 
@@ -121,7 +133,9 @@ class PagedCache:
     def trim_memory(self, max_free_block_count: int) -> None:
         """Return the pages of free blocks to the system if there are more than the given count."""
         if len(self._resident_free_blocks) <= max_free_block_count or sys.platform == "win32":
+            self._set_huge_pages(len(self._resident_free_blocks) == len(self._free_blocks))
             return
+        self._set_huge_pages(False)  # they would make the returned blocks resident again
         self._resident_free_blocks.clear()
         blocks = np.sort(self._free_blocks)
         for run in np.split(blocks, (np.diff(blocks) > 1).nonzero()[0] + 1):
@@ -130,6 +144,12 @@ class PagedCache:
             if start < end:
                 for layer_cache in self.layers.values():
                     layer_cache.memory.madvise(mmap.MADV_DONTNEED, start, end - start)
+
+    def _set_huge_pages(self, is_enabled: bool) -> None:
+        if is_enabled != self._uses_huge_pages:
+            self._uses_huge_pages = is_enabled
+            for layer_cache in self.layers.values():
+                set_huge_pages(layer_cache.memory, is_enabled)
 
     def _allocate_block(self) -> int:
         if self._free_blocks:
