@@ -58,14 +58,16 @@ class StatusMonitor:
 
     def _add_worker_figures(self, node: NodeStatus) -> None:
         figures = self._workers.setdefault(node.name, {"peak_memory_bytes": 0, "statistics": {}})
-        figures["peak_memory_bytes"] = max(figures["peak_memory_bytes"], node.memory_used_bytes)
+        counters = dict(node.statistics)
+        peak_bytes = max(node.memory_used_bytes, int(counters.pop("peak_memory_bytes", 0)))
+        figures["peak_memory_bytes"] = max(figures["peak_memory_bytes"], peak_bytes)
         figures["measured_link_bytes_per_s"] = node.link_bytes_per_s
         previous = self._previous_statistics.setdefault(node.name, {})
-        for name, value in node.statistics.items():
+        for name, value in counters.items():
             # A counter that decreases belongs to a restarted process.
             increase = value - previous.get(name, 0) if value >= previous.get(name, 0) else value
             figures["statistics"][name] = figures["statistics"].get(name, 0) + increase
-        previous.update(node.statistics)
+        previous.update(counters)
 
     def reset_counters(self) -> None:
         """Exclude the warm-up from the workers' counters."""

@@ -1,4 +1,4 @@
-"""Fills each worker's disk with the layers of its first assignment, and no others."""
+"""Fills each worker's disk with the layers, owned and standby, of its pipeline's first plan."""
 
 from __future__ import annotations
 
@@ -20,16 +20,22 @@ class Preloader:
         self._use_cache = use_cache and device == get_cache_directory().stat().st_dev
         self._remaining_hosts = {w.name for w in pool.spec.workers if w.is_online}
         self._remaining_hosts &= set(pool.local_hosts)
+        self._submitted: set[tuple[str, int]] = set()  # host and layer
         self._executor = ThreadPoolExecutor(THREAD_COUNT)
         self._futures: list[Future[None]] = []
 
     def observe_status(self, status: PoolStatus) -> None:
+        """Standbys are assigned later than owners, so follow a node until its first plan exists."""
+        planned_ids = {pipeline.pipeline_id for pipeline in status.pipelines if pipeline.stages}
         tasks = []
         for node in status.nodes:
             if node.name in self._remaining_hosts and node.assigned_layers:
-                self._remaining_hosts.remove(node.name)
+                if node.pipeline_id in planned_ids:
+                    self._remaining_hosts.remove(node.name)
                 directory = self._pool.get_data_directory(node.name)
-                tasks += [(i not in node.owned_layers, i, directory) for i in node.assigned_layers]
+                layers = [i for i in node.assigned_layers if (node.name, i) not in self._submitted]
+                self._submitted.update((node.name, i) for i in layers)
+                tasks += [(i not in node.owned_layers, i, directory) for i in layers]
         self._futures += [
             self._executor.submit(preload_layer, self._pool.model, layer, path, self._use_cache)
             for _, layer, path in sorted(tasks)
