@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import math
 import time
 from collections import deque
 
@@ -18,7 +19,9 @@ from layerpool.worker.node import MAX_QUEUED_MICROBATCH_COUNT
 RETRY_DELAY_S = 0.2
 MIN_PROBE_BYTES = 32 * 2**10
 MAX_PROBE_BYTES = 2 * 2**20
-MIN_PROBE_DURATION_S = 0.010
+MIN_PROBE_DURATION_S = 0.006
+REPEAT_COUNT = 3
+REPEAT_DELAY_S = 0.013
 
 logger = logging.getLogger(__name__)
 
@@ -69,7 +72,12 @@ async def measure_link_rate(endpoint: Endpoint, address: Address) -> float:
         round_trip_s = min([await time_download(0) for _ in range(3)])
         size_bytes = MIN_PROBE_BYTES
         while True:
-            duration_s = await time_download(size_bytes)
+            duration_s = math.inf
+            for _ in range(REPEAT_COUNT):  # the fastest repetition met the least other traffic
+                duration_s = min(duration_s, await time_download(size_bytes))
+                if duration_s - round_trip_s < MIN_PROBE_DURATION_S:
+                    break
+                await asyncio.sleep(REPEAT_DELAY_S)
             if duration_s - round_trip_s >= MIN_PROBE_DURATION_S or size_bytes >= MAX_PROBE_BYTES:
                 return size_bytes / max(duration_s - round_trip_s, duration_s / 2)
             size_bytes *= 2

@@ -210,7 +210,7 @@ class WorkerRuntime:
             await asyncio.sleep(LINK_PROBE_INTERVAL_S * random.uniform(0.5, 1.5))
             peers = [a for name, a in self._get_addresses().items() if name != self.node.name]
             is_due = time.monotonic() - last_probe_s > IDLE_LINK_PROBE_INTERVAL_S
-            if peers and (is_due or self.is_busy or len(self._link_rates) < 3):
+            if peers and (is_due or self.node.cache.indexes or len(self._link_rates) < 3):
                 last_probe_s = time.monotonic()
                 with contextlib.suppress(*CONNECTION_ERRORS):
                     rate = await measure_link_rate(self._endpoint, random.choice(peers))
