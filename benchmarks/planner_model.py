@@ -49,6 +49,7 @@ def measure_run(scenario: Scenario, mode: StandbyMode) -> dict[str, float]:
         "transfer_gb": run.transferred_bytes / 1e9,
         "decide_p50_ms": 1e3 * median(durations_s),
         "decide_max_ms": 1e3 * durations_s[-1],
+        "exposed": mean(len(nodes) for _, nodes in run.exposures),
         "tokens_per_s": mean(run.rates),
     }
     if run.replays:
@@ -73,7 +74,7 @@ def print_summary(label: str, results: list[dict[str, float]], keys: Iterable[st
 
 
 def report_scenarios() -> None:
-    keys = ["ratio", "final", "pause_s", "moved", "last_move_s", "transfer_gb"]
+    keys = ["ratio", "final", "pause_s", "moved", "last_move_s", "transfer_gb", "exposed"]
     keys += ["decide_p50_ms", "decide_max_ms", "replay_start_s", "replay_end_s"]
     for name in ("steady", "noise", "render", "crash", "crash-cold", "office-day", "real-size"):
         print_summary(name, measure_runs([load_scenario(name, seed=s) for s in range(6)]), keys)
@@ -81,7 +82,7 @@ def report_scenarios() -> None:
 
 def report_office_day() -> None:
     results = measure_runs([load_scenario("office-day", seed=seed) for seed in range(6)])
-    print_summary("office-day", results, ["ratio", "pause_s", "moved", "transfer_gb"])
+    print_summary("office-day", results, ["ratio", "pause_s", "moved", "transfer_gb", "exposed"])
 
 
 def report_faults(label: str, bases: list[Scenario], mode: StandbyMode, faults: list[str]) -> None:
@@ -117,7 +118,7 @@ def report_random_pools() -> None:
     generator = random.Random(0)
     for node_count in (12, 24):
         bases = []
-        for seed in range(72 // node_count):
+        for seed in range(24 // node_count):
             nodes = [
                 {
                     "name": f"node-{index}",
@@ -173,7 +174,7 @@ def report_pipeline_sizes() -> None:
             parts = divide_scenario(load_scenario(name, duration_s=45, events=[]), count)
             rate = sum(result["tokens_per_s"] for result in measure_runs(parts))
             print(f"{name}: {count} pipelines deliver {rate:.0f} tokens/s")
-            report_faults(f"{name}/{count}", [parts[0], parts[-1]][:count], "warm", ["crash"])
+            report_faults(f"{name}/{count}", parts[-1:], "warm", ["crash"])
 
 
 REPORTS: dict[str, Callable[[], None]] = {

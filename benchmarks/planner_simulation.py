@@ -17,8 +17,10 @@ from layerpool.models.interface import LayerFile, ModelManifest
 from layerpool.planner.cost_model import CostModel, Stages, scale_cost
 from layerpool.planner.interface import Decision, NodeView, PipelineView, StandbyMode
 from layerpool.planner.memory import get_layer_bytes
+from layerpool.planner.node_order import search_covering_order
 from layerpool.planner.partition import optimize_partition
 from layerpool.planner.pipeline import PipelinePlanner
+from layerpool.planner.snapshot import find_warm_layers
 from layerpool.protocol.measurements import LayerCost, ProbeResult, StageSample
 from layerpool.protocol.plans import Holding, get_owners
 
@@ -111,6 +113,7 @@ class Simulation:
         self.replays: list[tuple[float, float]] = []  # time, fraction still to recompute
         self.decide_durations_s: list[float] = []
         self.transferred_bytes = 0.0
+        self.exposures: list[tuple[float, list[str]]] = []  # time, owners without a warm failover
         self._sample_credits: Counter[str] = Counter()
         self._probes: dict[str, float] = {}
         self._events = [(e["at_s"], False, dict(e)) for e in scenario.get("events", [])]
@@ -336,6 +339,19 @@ class Simulation:
             return 0.0
         return self.concurrency / cycle_s
 
+    def find_exposed_nodes(self) -> list[str]:
+        """Return the owners whose crash would need a replay."""
+        warm_layers = find_warm_layers(self.create_view())
+        layer_count = self.manifest.layer_count
+        slot_counts = dict.fromkeys(warm_layers, layer_count)
+        return [
+            stage.node
+            for stage in self.stages
+            if not search_covering_order(
+                warm_layers | {stage.node: frozenset()}, slot_counts, layer_count
+            )
+        ]
+
     def step(self) -> None:
         for entry in [entry for entry in self._events if entry[0] <= self.now_s + 1e-6]:
             self._events.remove(entry)
@@ -349,6 +365,8 @@ class Simulation:
         if self.now_s >= 0:
             self.rates.append(rate)
             self.ceilings.append(self.ceiling)
+        if self.now_s >= 0 and self.now_s % 10 == 9:
+            self.exposures.append((self.now_s, self.find_exposed_nodes()))
         self.decide()
         self.now_s = round(self.now_s + STEP_S, 1)
 

@@ -46,7 +46,15 @@ def compose_holdings(
         if is_retained and standby_mode != "off":
             warm = snapshot.warm_layers[name] if keeps_surplus_cache else frozenset()
             surplus = sorted(node.loaded_layers, key=lambda i: (get_distance(i, anchor), i))
-            candidates += standbys.get(name, ())
+            cover = snapshot.cover.get(name, frozenset()) & snapshot.warm_layers[name]
+            candidates += [Holding(layer) for layer in surplus if layer in cover]
+            # In a recovery, new standbys would delay the transfers that service waits for.
+            is_halted = view.needs_recovery and view.stages and not cutover
+            candidates += [
+                holding
+                for holding in standbys.holdings.get(name, ())
+                if holding.layer in node.loaded_layers or not is_halted
+            ]
             candidates += [Holding(layer) for layer in surplus if layer in warm]
             candidates += [Holding(layer, has_cache=False) for layer in surplus]
         holdings[name] = fit_holdings(

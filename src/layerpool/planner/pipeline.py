@@ -55,7 +55,7 @@ class PipelinePlanner:
         self._order: list[str] = []  # includes absent nodes, which return to their index
         self._target = Target((), "")
         self._is_blocked = False  # memory does not allow the target's transfers all at once
-        self._standbys: Standbys = {}
+        self._standbys = Standbys()
         self._placement: Generator[None, None, Standbys] | None = None
         self._placement_key: object = None
         self._placed_at_s = -math.inf
@@ -66,6 +66,7 @@ class PipelinePlanner:
         self._evaluate_at_s = -math.inf
         self._revised_at_s = -math.inf
         self._settled_at_s = -math.inf
+        self._settling_cause = ""
         self._calibration_count = 0
         self._overfull_since_s = math.inf
         self._recovery_progress = (math.inf, 0.0)  # remaining transfers, and when they changed
@@ -193,7 +194,16 @@ class PipelinePlanner:
             usable_nodes, memory_bytes = order, [view.nodes[node].memory_bytes for node in order]
         token_count = limit_token_count(self._manifest, memory_bytes, token_count)
         holdings = {node: {h.layer for h in held} for node, held in self._decision.holdings.items()}
-        return Snapshot(self._manifest, view, model, order, usable_nodes, token_count, holdings)
+        return Snapshot(
+            self._manifest,
+            view,
+            model,
+            order,
+            usable_nodes,
+            token_count,
+            holdings,
+            self._standbys.cover,
+        )
 
     def _update_order(self, view: PipelineView, model: CostModel) -> None:
         owners = [stage.node for stage in view.stages]
@@ -212,11 +222,10 @@ class PipelinePlanner:
         self._target = Target(stages, reason)
         self._order = merge_order(self._order, [stage.node for stage in stages])
 
-    def _describe_event(self, members: dict[str, tuple[int, bool]], stages: Stages) -> str:
+    def _describe_event(self, members: dict[str, tuple[int, bool]]) -> str:
         """Return what changed since the last evaluation, or an empty string."""
         previous, self._members = self._members, members
-        events = [f"{s.node} was lost" for s in stages if s.node not in members]
-        events = events if members != previous or self._view_key is None else []
+        events = []
         if self._estimator.event_count != self._event_count:
             self._event_count = self._estimator.event_count
             events.append(self._estimator.last_event)
@@ -238,9 +247,9 @@ class PipelinePlanner:
     ) -> Decision:
         if not view.stages or any(stage.node not in view.nodes for stage in view.stages):
             view = replace(view, needs_recovery=True)
-        event = self._describe_event(members, view.stages)
+        event = self._describe_event(members)
         if event and view.stages:
-            self._settled_at_s = now_s + SETTLING_DURATION_S
+            self._settled_at_s, self._settling_cause = now_s + SETTLING_DURATION_S, event
         snapshot = self._create_snapshot(view, token_count)
         loses_cache = False
         if view.needs_recovery:
@@ -276,6 +285,8 @@ class PipelinePlanner:
 
         lost_nodes = [stage.node for stage in view.stages if stage.node not in view.nodes]
         reason = f"Lost {', '.join(lost_nodes)}" if lost_nodes else "Resumed after an interruption"
+        if lost_nodes:
+            self._settled_at_s, self._settling_cause = now_s + SETTLING_DURATION_S, reason
         if not lost_nodes and policy.is_reachable(view.stages, snapshot.warm_layers):
             is_running_plan_valid = not snapshot.exceeds_memory(
                 view.stages, self._manifest.max_context_tokens
@@ -285,7 +296,7 @@ class PipelinePlanner:
             failover = policy.find_failover(snapshot)
         if failover:
             self._set_target(failover, reason)
-            self._revised_at_s = -math.inf
+            self._revised_at_s, self._recovery_progress = -math.inf, (math.inf, now_s)
             return failover, False
         if is_stale or self._recovery_progress[0] == math.inf:
             self._set_target(policy.find_rebuild_plan(snapshot, self._order), reason)
@@ -356,7 +367,8 @@ class PipelinePlanner:
         if gain < 0 and not is_forced:
             target = view.stages  # the transfers no longer pay
         if event or target != previous.stages:
-            cause = "The cache needs more memory" if is_forced else "Speeds changed"
+            cause = "The cache needs more memory" if is_forced else "Measurements changed"
+            cause = self._settling_cause if now_s < self._settled_at_s else cause
             reason = event or f"{cause}: rebalanced for {gain:+.1%} throughput"
             self._set_target(target, reason)
         if target == view.stages:
@@ -424,18 +436,9 @@ class PipelinePlanner:
             snapshot,
             cutover,
             target,
-            # Background transfers would delay the ones that service waits for.
-            self._get_loaded_standbys(view)
-            if view.needs_recovery and view.stages and not cutover
-            else self._standbys,
+            self._standbys,
             self._standby_mode,
             keeps_surplus_cache=view.needs_recovery
             or (self._standby_mode == "warm" and (is_incomplete or target != view.stages)),
             releases_owned=view.needs_recovery or now_s - self._overfull_since_s >= SHED_TIMEOUT_S,
         )
-
-    def _get_loaded_standbys(self, view: PipelineView) -> Standbys:
-        return {
-            name: [h for h in self._standbys.get(name, ()) if h.layer in node.loaded_layers]
-            for name, node in view.nodes.items()
-        }

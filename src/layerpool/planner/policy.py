@@ -16,6 +16,7 @@ from layerpool.planner.partition import FloatArray, Partition
 from layerpool.planner.snapshot import TRANSFER_PENALTY, Snapshot, get_layers
 
 MIN_STEP_GAIN = 0.01
+COVER_TOLERANCE = 1.08  # of the cycle time, for a plan that evicts no copy that a failover needs
 NEAR_COPY_COUNTS = (1.0, 2.0)  # per node
 NEAR_GAIN_SHARE = 0.4  # of the best plan's gain
 WARM_RESTART_TOLERANCE = 1.15  # of the cycle time, for a first plan that transfers no weights
@@ -129,11 +130,17 @@ def revise_target(snapshot: Snapshot, min_gain: float, may_copy: bool) -> Stages
     is_sustainable = snapshot.is_sustainable(current)
     if is_sustainable and min_gain == math.inf:
         return current
-    best = snapshot.find_target(order, TRANSFER_PENALTY, None if may_copy else 0)
+    max_copy_count = None if may_copy else 0
+    best = snapshot.find_target(order, TRANSFER_PENALTY, max_copy_count)
+    keeps_cover = False
+    if best and best.stages != current and snapshot.cover:
+        covered = snapshot.find_target(order, TRANSFER_PENALTY, max_copy_count, keeps_cover=True)
+        if covered and covered.score <= COVER_TOLERANCE * best.score:
+            best, keeps_cover = covered, True
     if may_copy and (other_order := _relocate_spare_node(snapshot)):
-        other = snapshot.find_target(other_order, TRANSFER_PENALTY)
+        other = snapshot.find_target(other_order, TRANSFER_PENALTY, keeps_cover=True)
         if other and (best is None or other.score * (1 + MIN_STEP_GAIN) < best.score):
-            best, order = other, other_order
+            best, order, keeps_cover = other, other_order, True
     if best is None:
         return current if is_sustainable else ()
 
@@ -148,7 +155,7 @@ def revise_target(snapshot: Snapshot, min_gain: float, may_copy: bool) -> Stages
     else:
         required_gain = (1 + best_gain) / DRAIN_TOLERANCE - 1
     for copy_count in NEAR_COPY_COUNTS if may_copy else ():
-        near = snapshot.find_target(order, TRANSFER_PENALTY, copy_count)
+        near = snapshot.find_target(order, TRANSFER_PENALTY, copy_count, keeps_cover)
         if near and compute_gain(near.stages) >= required_gain:
             return near.stages
     return best.stages

@@ -107,6 +107,9 @@ class _PoolPlanner:
         self, idle_pipeline_ids: frozenset[int], absent_durations_s: dict[str, float]
     ) -> None:
         """Remove the dissolved pipelines, and those that cannot hold the model."""
+        for pipeline_id in idle_pipeline_ids & self.pipelines.keys():
+            if self.pipelines[pipeline_id].is_dissolving:
+                del self.pipelines[pipeline_id]
         failed_ids = [i for i, p in self.pipelines.items() if not self.can_serve(p.nodes)]
         unassigned = self.get_unassigned_nodes() if failed_ids else []
         for pipeline_id in list(failed_ids):
@@ -124,11 +127,6 @@ class _PoolPlanner:
             )
         for pipeline_id in failed_ids:
             del self.pipelines[pipeline_id]
-        if self.pipelines and not self.active:
-            next(iter(self.pipelines.values())).is_dissolving = False
-        for pipeline_id in idle_pipeline_ids & self.pipelines.keys():
-            if self.pipelines[pipeline_id].is_dissolving:
-                del self.pipelines[pipeline_id]
 
     def deal_nodes(self, names: list[str], pipelines: list[_Pipeline]) -> None:
         """Give each node, fastest first, to a pipeline with little speed that lacks its layers."""

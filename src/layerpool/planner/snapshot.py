@@ -59,6 +59,7 @@ class Snapshot:
     usable_nodes: list[str]  # `order` without the leaving nodes, unless the model needs them
     token_count: int  # cache entries per layer to leave room for
     holdings: Mapping[str, Set[int]]  # requested so far, perhaps still in transfer
+    cover: Mapping[str, Set[int]]  # the copies on which failovers depend
 
     @cached_property
     def layer_bytes(self) -> FloatArray:
@@ -129,12 +130,17 @@ class Snapshot:
         return optimize_partition(self.model, order, sizes, self.memory_bytes, get_penalties)
 
     def find_target(
-        self, order: Sequence[str], transfer_penalty: float, max_copy_count: float | None = None
+        self,
+        order: Sequence[str],
+        transfer_penalty: float,
+        max_copy_count: float | None = None,
+        keeps_cover: bool = False,
     ) -> Partition | None:
         """Return the plan that is best after paying for its transfers.
 
         A node copies one layer at a time, so several copies to one node cost more than their sum.
         With `max_copy_count`, no node copies more, and each has room for its old and new layers.
+        With `keeps_cover`, each also has room for the copies on which failovers depend.
         """
         penalty = transfer_penalty / self.manifest.layer_count
 
@@ -143,15 +149,16 @@ class Snapshot:
 
         nodes = [node for node in order if node in self.usable_nodes]
         budgets = []
-        if max_copy_count is not None and nodes:
+        if nodes and max_copy_count is not None:
             shares = np.array([self.transfer_shares[node] for node in nodes])
-            is_new = np.array([self.create_mask(self.owned_layers.get(n, ()), 0, 1) for n in nodes])
+            budgets.append((shares, np.full(len(nodes), max_copy_count)))
+        if nodes and (max_copy_count is not None or keeps_cover):
+            cover = self.cover if keeps_cover else {}
+            kept = ((*self.owned_layers.get(node, ()), *cover.get(node, ())) for node in nodes)
+            is_new = np.array([self.create_mask(layers, 0, 1) for layers in kept])
             memory_bytes = np.array([self.memory_bytes[node] for node in nodes])
             free_bytes = np.maximum(memory_bytes - (1 - is_new) @ self.layer_bytes, 0)
-            budgets = [
-                (shares, np.full(len(nodes), max_copy_count)),
-                (is_new * self.layer_bytes, free_bytes + 1),
-            ]
+            budgets.append((is_new * self.layer_bytes, free_bytes + 1))
         convexity = TRANSFER_CONVEXITY / transfer_penalty
         return optimize_partition(
             self.model,

@@ -9,12 +9,13 @@ from __future__ import annotations
 
 from collections.abc import Generator, Mapping
 from copy import deepcopy
-from dataclasses import replace
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 
 from layerpool.planner.cost_model import Stages
 from layerpool.planner.partition import (
+    FORBIDDEN,
     FloatArray,
     find_min_bottleneck,
     minimize_sum,
@@ -24,14 +25,19 @@ from layerpool.planner.partition import (
 from layerpool.planner.snapshot import Snapshot, get_layers
 from layerpool.protocol.plans import Holding
 
-STANDBYS_PER_LAYER = 1.75  # bounds the traffic of cache replication
+STANDBYS_PER_LAYER = 1.5  # bounds the traffic of cache replication
 LIMIT_RATIOS = (1.6, 1.3, 1.15, 1.07)  # of the slowest stage, to the best without the failed node
 MAX_LINK_SHARE = 0.5  # of a node's link, for the cache of its standbys at peak load
 EXISTING_COPY_COST = 0.05  # a new copy costs 1 more
 BALANCE_WEIGHT = 0.02
 MAX_DEPTH = 3
+DEPTH_RESERVE = 0.25  # standbys per layer that are not spent on new copies for depth alone
 
-Standbys = dict[str, list[Holding]]  # most important first
+
+@dataclass(frozen=True)
+class Standbys:
+    holdings: dict[str, list[Holding]] = field(default_factory=dict)  # most important first
+    cover: dict[str, frozenset[int]] = field(default_factory=dict)  # enough for any one failover
 
 
 def get_distance(layer: int, layers: range) -> int:
@@ -43,7 +49,7 @@ class StandbyPlacement:
         self._snapshot, self._target, self._has_cache = snapshot, target, has_cache
         self._order = snapshot.usable_nodes
         self._owned = get_layers(target)
-        self._standbys: Standbys = {node: [] for node in self._order}
+        self._standbys: dict[str, list[Holding]] = {node: [] for node in self._order}
         self._budget = int(STANDBYS_PER_LAYER * snapshot.manifest.layer_count)
         self._memory = np.array([snapshot.memory_bytes[node] for node in self._order], dtype=float)
         self._times = tabulate_times(
@@ -71,6 +77,14 @@ class StandbyPlacement:
             yield
         bottlenecks = {index: value for index, value in bottlenecks.items() if value < np.inf}
         yield from self._cover_layers(bottlenecks)
+        cover = {
+            node: frozenset((*self._owned.get(node, ()), *(holding.layer for holding in holdings)))
+            for node, holdings in self._standbys.items()
+            if self._has_cache
+        }
+        if self._snapshot.view.running_count:
+            for standbys in self._standbys.values():
+                standbys[:] = [Holding(h.layer, h.has_cache, self._has_cache) for h in standbys]
         for ratio in LIMIT_RATIOS:
             for index, bottleneck in bottlenecks.items():
                 self._add_plan(self._exclude_node(index), bottleneck, ratio)
@@ -79,7 +93,7 @@ class StandbyPlacement:
                 self._prepare_restoration(healthy_factors)
                 yield
         self._add_depth()
-        return self._standbys
+        return Standbys(self._standbys, cover)
 
     def _cover_layers(self, bottlenecks: Mapping[int, float]) -> Generator[None, None, None]:
         """Give every node's layers a second copy, as far as memory allows.
@@ -87,12 +101,21 @@ class StandbyPlacement:
         If an even split between both neighbours leaves gaps, fill the memory of the preceding
         nodes first: in pipeline order they have no later use for it.
         """
+        # Working failovers come first, so that no new copy evicts one of their layers.
+        exposed = []
+        cold_costs = np.where(self._copy_costs > EXISTING_COPY_COST, FORBIDDEN, 0.0)
+        for index in sorted(bottlenecks):
+            if not self._add_plan(
+                self._exclude_node(index), bottlenecks[index], np.inf, cold_costs
+            ):
+                exposed.append(index)
+            yield
         initial = deepcopy((self._standbys, self._is_missing, self._link_slots, self._budget))
         best, best_count = initial, -1
         for following_cost in (0.0, 2.0):
             self._standbys, self._is_missing, self._link_slots, self._budget = deepcopy(initial)
             covered_count = 0
-            for index in sorted(bottlenecks):
+            for index in exposed:
                 node_costs = np.zeros((len(self._order), 1))
                 node_costs[index:] = following_cost
                 times = self._exclude_node(index)
@@ -101,7 +124,7 @@ class StandbyPlacement:
             if covered_count > best_count:
                 best = self._standbys, self._is_missing, self._link_slots, self._budget
                 best_count = covered_count
-            if covered_count == len(bottlenecks):
+            if covered_count == len(exposed):
                 break
         self._standbys, self._is_missing, self._link_slots, self._budget = best
 
@@ -145,6 +168,7 @@ class StandbyPlacement:
             free_bytes = np.minimum(free_bytes, link_bytes)
         times[sizes > np.maximum(free_bytes, 0)[:, None, None] + 1] = np.inf
         costs = sum_stages(self._is_missing * (self._copy_costs + extra_costs), max_count)
+        times[costs >= FORBIDDEN] = np.inf
         costs += BALANCE_WEIGHT * (times / bottleneck) ** 2
         for stages, _ in minimize_sum(self._order, times, costs, [limit]):
             copies = [
@@ -177,7 +201,9 @@ class StandbyPlacement:
             if 0 <= layer < len(layer_bytes) and self._is_missing[index, layer]
         ]
         free_bytes = self._get_free_bytes()
-        for _, _, index, layer in sorted(candidates):
+        for is_new, _, index, layer in sorted(candidates):
+            if is_new and self._budget <= DEPTH_RESERVE * len(layer_bytes):
+                break
             if self._budget > 0 and free_bytes[index] > 0:
                 fits = layer_bytes[layer] <= free_bytes[index] and self._link_slots[index] >= 1
                 self._add_copy(index, layer, self._has_cache and fits)

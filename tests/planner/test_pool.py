@@ -1,0 +1,110 @@
+"""The division of a pool into pipelines."""
+
+from dataclasses import replace
+
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from benchmarks.planner_model import load_scenario
+from benchmarks.planner_simulation import create_manifest, create_nodes
+from layerpool.planner.interface import PoolNodeView
+from layerpool.planner.pool import PIPELINE_NODE_COUNT, plan_pool
+from layerpool.protocol.measurements import LayerCost
+from layerpool.protocol.plans import PoolLayout
+
+COMPANY = load_scenario("company")
+MANIFEST = create_manifest(COMPANY["model"])
+NODES = {
+    name: PoolNodeView(name, LayerCost(1 / n.speed, 0, 0), n.memory_bytes, 1e8, frozenset(), True)
+    for name, n in create_nodes(COMPANY).items()
+}
+
+
+def select_nodes(count):
+    names = list(NODES)
+    return {name: NODES[name] for name in (names[i * 300 // count] for i in range(count))}
+
+
+def get_memberships(layout):
+    pairs = [(node, i) for i, members in layout.pipelines.items() for node in members.nodes]
+    assert len(pairs) == len(dict(pairs))
+    return dict(pairs)
+
+
+def converge_layout(layout, nodes, absent_s=1000.0, pipeline_count=None):
+    """Vacate leaving nodes and finish dissolving pipelines until the layout is stable."""
+    for _ in range(200):
+        before = get_memberships(layout)
+        vacated = {node for members in layout.pipelines.values() for node in members.leaving_nodes}
+        views = {n: replace(view, owns_layers=n not in vacated) for n, view in nodes.items()}
+        absent = dict.fromkeys(before.keys() - nodes.keys(), absent_s)
+        idle_ids = frozenset(i for i, members in layout.pipelines.items() if members.is_dissolving)
+        following = plan_pool(layout, views, absent, idle_ids, MANIFEST, pipeline_count)
+        if following is layout:
+            return layout
+        assert following.version == layout.version + 1
+        for node, pipeline_id in get_memberships(following).items():
+            if before.get(node, pipeline_id) != pipeline_id:
+                assert node in vacated or before[node] not in following.pipelines
+        layout = following
+    raise AssertionError("The layout did not converge in 200 calls")
+
+
+def test_300_nodes_form_pipelines_of_even_speed():
+    layout = converge_layout(PoolLayout(), NODES)
+    speeds = [sum(1 / NODES[n].cost.batch_s for n in m.nodes) for m in layout.pipelines.values()]
+    assert (layout.version, len(speeds)) == (1, 300 // PIPELINE_NODE_COUNT)
+    assert max(speeds) < 1.1 * min(speeds)
+
+
+def test_a_pool_that_cannot_hold_the_model_has_one_pipeline():
+    for nodes in ({}, select_nodes(1)):
+        layout = converge_layout(PoolLayout(), nodes, pipeline_count=3)
+        assert [members.nodes for members in layout.pipelines.values()] == [tuple(nodes)]
+
+
+def test_little_memory_means_fewer_pipelines():
+    nodes = {
+        name: replace(view, memory_bytes=30 * 10**9) for name, view in select_nodes(36).items()
+    }
+    assert len(converge_layout(PoolLayout(), nodes).pipelines) == 1
+
+
+def test_a_brief_absence_keeps_the_membership():
+    layout = converge_layout(PoolLayout(), NODES)
+    nodes = {name: view for name, view in NODES.items() if not name.startswith("legacy")}
+    assert converge_layout(layout, nodes, absent_s=30.0) is layout
+    assert get_memberships(converge_layout(layout, nodes)).keys() == nodes.keys()
+
+
+def test_nodes_that_join_one_by_one_form_new_pipelines():
+    layout, nodes = PoolLayout(), {}
+    for name, view in select_nodes(4 * PIPELINE_NODE_COUNT).items():
+        nodes[name] = view
+        layout = converge_layout(layout, nodes)
+    assert len(layout.pipelines) == 4
+
+
+def test_a_restart_groups_nodes_whose_disks_complement_each_other():
+    halves = frozenset(range(40)), frozenset(range(40, 80))
+    nodes = {
+        name: PoolNodeView(name, LayerCost(1, 0, 0), 10**11, 1e8, halves[index % 2], False)
+        for index, name in enumerate("abcd")
+    }
+    for members in converge_layout(PoolLayout(), nodes, pipeline_count=2).pipelines.values():
+        assert {nodes[name].disk_layers for name in members.nodes} == set(halves)
+
+
+@settings(deadline=None, max_examples=25)
+@given(st.lists(st.integers(1, 300), min_size=2, max_size=4), st.sampled_from([None, 1, 3]))
+def test_layout_converges_and_assigns_every_node(node_counts, pipeline_count):
+    layout = PoolLayout()
+    for count in node_counts:
+        nodes = select_nodes(count)
+        layout = converge_layout(layout, nodes, pipeline_count=pipeline_count)
+        assert get_memberships(layout).keys() == nodes.keys()
+        assert not any(m.leaving_nodes or m.is_dissolving for m in layout.pipelines.values())
+        if pipeline_count is None and count >= 24:
+            assert 8 <= count / len(layout.pipelines) < 2 * PIPELINE_NODE_COUNT + 4
+        if pipeline_count and count >= 24:
+            assert len(layout.pipelines) == pipeline_count
