@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 from layerpool.models.directory import open_model
-from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
+from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, PoolSettings
 from layerpool.testbed.admin import read_cluster
 from layerpool.testbed.launcher import raise_file_limit
 from layerpool.testbed.model_cache import create_synthetic_model
@@ -71,6 +71,7 @@ def create_pool(options, state_directory):
         options.coordinators,
         link_bytes_per_s=50e6 if is_isolated else None,
         seed=options.seed,
+        coordinator_arguments=("--stall-timeout-s", str(options.stall_timeout_s)),
         options=PoolOptions(
             pipeline_count=options.pipelines,
             standby_mode=options.standby_mode,
@@ -127,6 +128,7 @@ def parse_arguments(arguments):
         command.add_argument("--seed", type=int, default=0)
         command.add_argument("--concurrency", type=int, default=32)
         command.add_argument("--max-output-tokens", type=int, default=400)
+        command.add_argument("--stall-timeout-s", type=float, default=PoolSettings.stall_timeout_s)
     run.add_argument("--fault-count", type=int, default=50)
     run.add_argument("--kinds", nargs="+", default=[], help="default: every kind of fault")
     run.add_argument("--workers", type=int, default=6, help="at least 4")
@@ -149,7 +151,7 @@ def main(arguments=None):
             create_synthetic_model(options.model, DEFAULT_MODEL)
     if options.command != "check":
         raise_file_limit()
-        history = History()
+        history = History(stall_timeout_s=options.stall_timeout_s)
         try:
             (run_local_pool if options.command == "run" else record_attached_pool)(options, history)
         finally:

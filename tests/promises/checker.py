@@ -9,6 +9,7 @@ from tests.promises.history import Violation
 
 REFUSAL_TIME_S = 1.0
 MAX_PLANNED_PAUSE_S = 3.0
+STALL_TOLERANCE_S = 4.0  # a frozen gateway sends no error, and the client leaves it after 3 s
 PLAN_PROPAGATION_S = 1.0  # until a plan that was stored before a fault appears in the status
 
 
@@ -19,6 +20,7 @@ def check_history(history, model_path):
         check_indexes(history),
         check_durability(history),
         check_endings(history),
+        check_stalls(history),
         check_epochs(history),
         check_refusals(history),
         check_planned_moves(history),
@@ -112,6 +114,16 @@ def check_endings(history):
         ):
             message = f"a valid request got {first.status} {first.error_code}"
             yield Violation("P4", first.sent_s, f"{message}; expected 429 or 503 with Retry-After")
+
+
+def check_stalls(history):
+    for request in list_admitted(history):
+        for exchange in (item for item in request.exchanges if item.status == 200):
+            times = [exchange.answered_s, *(x.time_s for x in exchange.chunks), exchange.ended_s]
+            for start_s, end_s in itertools.pairwise(times):
+                if end_s - start_s > history.stall_timeout_s + STALL_TOLERANCE_S:
+                    message = f"{request.request_id}: no token or error for {end_s - start_s:.0f} s"
+                    yield Violation("P4", start_s, message)
 
 
 def check_epochs(history):

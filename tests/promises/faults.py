@@ -13,6 +13,7 @@ from layerpool.testbed.scenario import LOAD_GENERATOR
 MEMORY_RELEASE_TIMEOUT_S = 10.0
 DRAIN_TIMEOUT_S = 60.0
 FAILOVER_TIMEOUT_S = 30.0
+MAX_REPLICATION_LAG_S = 0.1
 
 
 @contextlib.contextmanager
@@ -84,17 +85,34 @@ def drain_worker(injection):
         injection.hold_fault()
 
 
-def limit_memory(injection):
-    pool, host = injection.pool, injection.claim_host("owner")
-    layer_count = injection.generator.choice([0.0, 1.5, 2.5])
+@contextlib.contextmanager
+def take_memory(injection, hosts, layer_count):
+    pool = injection.pool
     memory_bytes = round(RUNTIME_ALLOWANCE_BYTES + layer_count * injection.layer_bytes)
     injection.add_detail(memory_bytes)
-    pool.limit_memory(host, memory_bytes)
+    for host in hosts:
+        pool.limit_memory(host, memory_bytes)
     time.sleep(MEMORY_RELEASE_TIMEOUT_S)
-    if (resident_bytes := psutil.Process(pool.get_pid(host)).memory_info().rss) > memory_bytes:
-        message = f"{host} uses {resident_bytes} bytes 10 s after a limit of {memory_bytes}"
-        injection.history.add_violation("memory", message)
-    pool.limit_memory(host, None)
+    for host in hosts:
+        if (resident_bytes := psutil.Process(pool.get_pid(host)).memory_info().rss) > memory_bytes:
+            message = f"{host} uses {resident_bytes} bytes 10 s after a limit of {memory_bytes}"
+            injection.history.add_violation("memory", message)
+    yield
+    for host in hosts:
+        pool.limit_memory(host, None)
+
+
+def limit_memory(injection):
+    host = injection.claim_host("owner")
+    with take_memory(injection, [host], injection.generator.choice([0.0, 1.5, 2.5])):
+        pass
+
+
+def shrink_memory(injection):
+    host_count = len(injection.workers) - injection.min_worker_count + 1
+    hosts = [injection.claim_host("worker") for _ in range(host_count)]
+    with take_memory(injection, hosts, 0), injection.record_window("no_memory"):
+        time.sleep(3)
 
 
 def damage_weights(injection, is_truncated):
@@ -201,6 +219,20 @@ def remove_majority(injection):
             time.sleep(7)
 
 
+def lose_majority_disks(injection):
+    """Only the writes that the remaining members had not received yet may be lost."""
+    hosts = [injection.claim_host("gateway") for _ in range(len(injection.coordinators) // 2 + 1)]
+    with contextlib.ExitStack() as stack:
+        with injection.record_window("rollback"):
+            time.sleep(MAX_REPLICATION_LAG_S)
+            for host in hosts:
+                injection.pool.pause(host)
+        for host in hosts:
+            disk = injection.generator.choice(["empty", "old"])
+            stack.enter_context(disable_hosts(injection, [host], disk))
+        injection.hold_fault()
+
+
 def restart_hosts(injection, has_workers):
     names = injection.coordinators + (injection.workers if has_workers else [])
     with disable_hosts(injection, [injection.claim_host(name) for name in names], "keep"):
@@ -240,6 +272,7 @@ def list_faults(pool):
         "planned_drain": partial(move_layers, is_drain=True),
         "planned_throttle": partial(move_layers, is_drain=False),
         "shrink": partial(remove_workers, is_model_too_large=True),
+        "shrink_memory": shrink_memory,
         "half_leaves": partial(remove_workers, is_model_too_large=False),
         "restart_coordinators": partial(restart_hosts, has_workers=False),
         "restart_pool": partial(restart_hosts, has_workers=True),
@@ -248,6 +281,7 @@ def list_faults(pool):
         exclusive["wrong_stale_node"] = wake_wrong_node
     if is_replicated:
         exclusive["no_majority"] = remove_majority
+        exclusive["majority_disks_lost"] = lose_majority_disks
     else:
         exclusive["store_rollback"] = roll_back_store
     if pool.network.has_link_control:

@@ -84,6 +84,7 @@ class Violation(msgspec.Struct):
 class History(msgspec.Struct):
     format_version: int = 1
     layer_count: int = 0
+    stall_timeout_s: float = 600.0
     requests: list[Request] = []
     observations: list[Observation] = []
     faults: list[Fault] = []

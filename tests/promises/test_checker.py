@@ -74,6 +74,11 @@ def test_stream_that_hangs(history, list_broken_promises):
     assert list_broken_promises() == {"P4"}
 
 
+def test_silence_past_the_stall_timeout(history, list_broken_promises):
+    history.requests[0].exchanges[0].ended_s = 700.0
+    assert list_broken_promises() == {"P4"}
+
+
 @pytest.mark.parametrize("kind", ["no_memory", "no_majority"])
 def test_admission_that_must_be_refused(history, list_broken_promises, kind):
     history.windows = [Window(kind, 5.0, 15.0)]
