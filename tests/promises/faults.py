@@ -208,6 +208,7 @@ def remove_workers(injection, is_model_too_large):
 
 
 def remove_majority(injection):
+    owner = injection.claim_host("owner")  # without a leader the status names no owners
     hosts = [injection.claim_host("gateway") for _ in range(len(injection.coordinators) // 2 + 1)]
     with contextlib.ExitStack() as stack:
         for host in hosts:  # one by one, so that they cannot reach each other either
@@ -215,7 +216,7 @@ def remove_majority(injection):
             stack.enter_context(disable_hosts(injection, [host], method))
         with injection.record_window("no_majority"):
             time.sleep(1.5)
-            stack.enter_context(disable_hosts(injection, [injection.claim_host("owner")], "keep"))
+            stack.enter_context(disable_hosts(injection, [owner], "keep"))
             time.sleep(7)
 
 
