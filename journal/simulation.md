@@ -1,0 +1,89 @@
+# Deterministic simulation
+
+## Problem
+
+The epoch, fencing and migration code was new, and its faults need rare orderings: a leader that
+dies between two steps of a cutover, or a store that is restored while a gateway keeps running.
+Real processes reach such an ordering by chance, and cannot repeat it.
+
+## Decision: simulate the event loop, not the ports
+
+| Option | Covers | Cost per seed |
+| --- | --- | --- |
+| Drive `PipelineController` and `WorkerNode` through their ports | the sans-I/O classes; routing, leases, replication and weight loading must be written a second time | not built |
+| Run `Coordinator`, `Worker` and `GenerationRegistry` unchanged on a virtual-time asyncio loop | everything above the socket, the compute thread and the disk | 0.52 s of CPU |
+
+The second was chosen. Five of the six bugs that it found are, at least in part, in code that the
+first would have replaced. It misses the goal of 0.2 s per seed. The profile is flat: leader ticks
+take 23%, the leader's handling of worker messages 10%, jobs 10% and heartbeats 8%.
+
+Each process has its own loop and clock offset. A freeze suspends its callbacks. A kill closes its
+connections, or drops them silently. Replaced are TLS, the store, the compute thread, the weight
+files and HTTP. The model is a CRC chain over the weights and all earlier cache entries. Every job
+that ends after the store has revoked its epoch computes wrong activations and cache entries.
+
+`python -m tests.simulation --seeds 10000 --jobs N` runs many seeds, and `--replay SEED` prints
+the events of one. A seed reproduces a run of one version of the code; any change of timing gives
+it a different course. The seeds below date from the time of each finding.
+
+## Bugs found
+
+| Seed | Symptom | Cause |
+| --- | --- | --- |
+| 72, 143, 180, 190, 210 | a worker evicts and reloads an owned layer for ever | free but resident cache blocks counted against the limit, and fewer than 64 were never trimmed |
+| 162 | all streams of a gateway hang after a restored store | the router ignored a leader with a lower revision |
+| 99 | a worker keeps the state of a removed pipeline | nobody addressed workers outside the layout |
+| 99 | a drain never ends | a blocked planner preferred a faster plan to its warm target |
+| 24 | 30 s without service after a restored store | the fence was refused with a low layout version, and not sent again |
+| 647 | 45 s without service during a partial partition | each layer waited 5 s for the same unreachable peer |
+
+No seed produced a wrong, repeated or skipped token, or a commit from a revoked epoch.
+
+## Wrong guesses
+
+- At first every fault healed. After the first bug, about 900 seeds passed. But healing also
+  rescues a failover that would never complete. Half of the seeds now lose a machine or a link for
+  good, or drain a worker, and half add up to ten overlapping faults. The other five bugs appeared
+  within 650 seeds.
+- Seeds 160 and 196 then failed through the simulation's own error: it removed a worker for good
+  although `min_worker_count` required all of them for a first plan.
+- Wrong values alone were expected to expose a missing epoch check. In 16 seeds they did not change
+  a token, because the fence and the microbatch ids also stop stale work. The checker therefore
+  tests fencing at each hop as well.
+- Sets of strings and of objects were expected to break reproduction. With one random generator
+  per link and per machine they do not: 30 seeds gave identical events under two values of
+  `PYTHONHASHSEED`, run in opposite orders.
+
+## Planted bugs
+
+`tests/simulation/planted_bugs.py` holds them, and the quick set requires each to be detected.
+
+| Bug | Detected as |
+| --- | --- |
+| no epoch check | a job on input from a revoked epoch |
+| rows run without their prefix | a wrong token |
+| plans retired before the handoff | no owner has the committed cache |
+| resume index off by one | a wrong token |
+| HTTP 200 before the write | an admitted request is not in the store |
+| no truncation at a fence | a wrong token |
+| lease ignored | a commit without leadership |
+| finished sequences kept | cache remains in an idle pool |
+
+## Results
+
+Seeds 0 to 1378 pass on commit 254c2fb with the fix for unreachable weight sources. The set of
+10,000 was not run. These seeds cover 9.7 simulated hours, 175,241 checked tokens,
+2,485 planned cutovers, 8,086 revocations and 1,815 jobs with wrong values.
+After healing, all open streams completed within 7 s at the median and 69 s at most.
+
+## Limits
+
+- The memory invariant is strict for weights only. Cache may exceed the limit for as long as the
+  worker's guard allows, 9.5 s. It did so on a worker with its full limit in 38 of
+  these seeds.
+- A refusal for lack of memory is required within 2.5 s, and only while the coordinators, the store
+  and the network are healthy.
+- Waiting requests stay on their pipeline when another one becomes idle. In small pools that
+  stretched recovery to about a minute (seed 957).
+- Not simulated: duplicate node names, the automatic pipeline count, send buffers that fill, and
+  races between the compute thread and the event loop.
