@@ -82,7 +82,7 @@ After healing, all open streams completed within 7 s at the median and 69 s at m
   worker's guard allows, 9.5 s. It did so on a worker with its full limit in 38 of
   these seeds.
 - A refusal for lack of memory is required within 2.5 s, and only while the coordinators, the store
-  and the network are healthy.
+  and the network are healthy. Only 2 of these seeds stayed in that state long enough for the check.
 - Waiting requests stay on their pipeline when another one becomes idle. In small pools that
   stretched recovery to about a minute (seed 957).
 - Not simulated: duplicate node names, the automatic pipeline count, send buffers that fill, and
