@@ -7,6 +7,7 @@ import http.client
 import urllib.error
 import urllib.request
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 
@@ -14,6 +15,8 @@ from layerpool.errors import LayerpoolError
 from layerpool.protocol.status import PoolStatus
 
 REQUEST_TIMEOUT_S = 3.0
+
+Step = Literal["prefill", "settle", "measure"]
 
 
 class CoordinatorEntry(msgspec.Struct, kw_only=True):
@@ -84,6 +87,18 @@ class AdminClient:
 
     def create_key(self, name: str) -> str:
         return str(msgspec.json.decode(self._send("/admin/keys", {"name": name}))["key"])
+
+    def announce_step(self, step: Step, unix_time_s: float) -> None:
+        """Publish the start of `step` as an API key's name, which has no effect on the pool."""
+        self.create_key(f"bench-{step}@{unix_time_s:.3f}")
+
+    def find_step_time(self, step: Step) -> float | None:
+        """Return the Unix time that `announce_step` has published."""
+        for key in msgspec.json.decode(self._send("/admin/keys"))["keys"]:
+            name, _, unix_time_s = key["name"].partition("@")
+            if name == f"bench-{step}":
+                return float(unix_time_s)
+        return None
 
     def _send(self, path: str, body: object = None) -> bytes:
         urls, errors = self._urls, []

@@ -71,8 +71,13 @@ class EventRunner:
             for index, event in enumerate(self._scenario.events):
                 if event.action in LINK_ACTIONS and not self._pool.network.has_link_control:
                     self._warn(index, "skipped: it needs network namespaces")
-                elif event.action != "burst":
+                elif event.action != "burst" and self._can_be_local(event):
                     task_group.create_task(self._run_event(index, event, start_s))
+
+    def _can_be_local(self, event: Event) -> bool:
+        """Machines without a coordinator need not all ask for the status to find the leader."""
+        has_coordinator = set(self._pool.spec.coordinator_names) & set(self._pool.local_hosts)
+        return bool(has_coordinator) or event.targets != ("leader",)
 
     def _warn(self, index: int, problem: str) -> None:
         self.warnings.append(f"events[{index}] ({self._scenario.events[index].action}) {problem}")

@@ -1,42 +1,43 @@
 """One machine's part of a scenario that spans several machines.
 
-It executes only the scenario file. It follows the warm-up of `bench --attach` by reading the pool's
-rebalancing switch: off means cheap prefill; on again means true cost, and time 0 in `SETTLING_S`.
+It executes only the scenario file. `bench --attach` announces through the pool when each step of
+the warm-up starts.
 """
 
 from __future__ import annotations
 
 import asyncio
 import contextlib
+import random
 import time
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import NoReturn
+from typing import NoReturn, TypeVar
 
 import msgspec
 
 from layerpool.configuration import read_toml
 from layerpool.errors import LayerpoolError
-from layerpool.protocol.status import PoolStatus
-from layerpool.testbed.admin import AdminError, Cluster
-from layerpool.testbed.events import EventRunner
+from layerpool.testbed.admin import AdminClient, AdminError, Cluster, Step
+from layerpool.testbed.events import EventRunner, sleep_until
 from layerpool.testbed.launcher import list_limitations, raise_file_limit
 from layerpool.testbed.network import PORT_BLOCK_SIZE, Endpoint, Network
 from layerpool.testbed.pool import Access, LocalPool
 from layerpool.testbed.preload import Preloader
 from layerpool.testbed.progress import console
 from layerpool.testbed.records import EventRecord
-from layerpool.testbed.run import SETTLING_S, WARM_UP_COST_SCALE
+from layerpool.testbed.run import ANNOUNCEMENT_S, WARM_UP_COST_SCALE
 from layerpool.testbed.scenario import Scenario
 from layerpool.testbed.spec import PoolSpec
 from layerpool.testbed.up import supervise_forever
 
-POLL_INTERVAL_S = 0.5
+POLLS_PER_S = 15  # of all machines together
 SELECTOR_LOOKAHEAD_S = 2.0
 UNSUPPORTED_SELECTORS = {"gateway", "migration_source", "migration_destination"}
 
 Placement = dict[str, list[str]]  # machine address -> host names
+Result = TypeVar("Result")
 
 
 class _MachineNetwork(Network):
@@ -110,24 +111,40 @@ def run_machine(scenario: Scenario, pool: LocalPool, events_path: Path) -> NoRet
         pool.write_cluster()
         console.print(f"Started {', '.join(pool.local_hosts)}; wrote {pool.cluster_path}")
         runner = EventRunner(scenario, pool, record_event, lookahead_s=SELECTOR_LOOKAHEAD_S)
+        # Dozens of machines poll, so they share the coordinators and limit their total rate.
+        offset = random.randrange(len(pool.urls))
+        pool.admin = AdminClient(pool.urls[offset:] + pool.urls[:offset], pool.admin_key)
+        machine_count = len({endpoint.address for endpoint in pool.network.endpoints.values()})
+        interval_s = min(machine_count / POLLS_PER_S, ANNOUNCEMENT_S / 2)
+
+        def wait_for_step(step: Step) -> float:
+            """Return the announced start of `step` on the monotonic clock."""
+            unix_time_s = _poll_pool(pool, lambda: pool.admin.find_step_time(step), interval_s)
+            return unix_time_s - time.time() + time.monotonic()
+
         with contextlib.closing(Preloader(pool, use_cache=False)) as preloader:
-            while (status := _poll_status(pool)).is_rebalancing_enabled:
+            while preloader.has_remaining_hosts:
+                status = _poll_pool(pool, pool.get_status, interval_s)
                 preloader.observe_status(status)
+                if not status.is_rebalancing_enabled:
+                    break
+            prefill_start_s = wait_for_step("prefill")
         runner.snapshot_disks()
+        asyncio.run(sleep_until(prefill_start_s))
         pool.set_cost_scale(WARM_UP_COST_SCALE)
-        while not _poll_status(pool).is_rebalancing_enabled:
-            pass
-        start_s = time.monotonic() - POLL_INTERVAL_S / 2 + SETTLING_S
+        asyncio.run(sleep_until(wait_for_step("settle")))
         pool.set_cost_scale(1.0)
-        console.print(f"True cost; the events start in {SETTLING_S:g} s")
+        start_s = wait_for_step("measure")
+        console.print(f"True cost; the events start in {start_s - time.monotonic():.0f} s")
         asyncio.run(runner.run_events(start_s))
         supervise_forever(pool)
 
 
-def _poll_status(pool: LocalPool) -> PoolStatus:
-    """Wait for the next poll, and for as long as no coordinator answers."""
+def _poll_pool(pool: LocalPool, request: Callable[[], Result | None], interval_s: float) -> Result:
+    """Repeat `request` until a coordinator answers it with a value."""
     while True:
-        time.sleep(POLL_INTERVAL_S)
+        time.sleep(interval_s * random.uniform(0.8, 1.2))
         pool.check_processes()
         with contextlib.suppress(AdminError):
-            return pool.get_status()
+            if (result := request()) is not None:
+                return result

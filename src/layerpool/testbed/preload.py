@@ -24,6 +24,10 @@ class Preloader:
         self._executor = ThreadPoolExecutor(THREAD_COUNT)
         self._futures: list[Future[None]] = []
 
+    @property
+    def has_remaining_hosts(self) -> bool:
+        return bool(self._remaining_hosts)
+
     def observe_status(self, status: PoolStatus) -> None:
         """Standbys are assigned later than owners, so follow a node until its first plan exists."""
         planned_ids = {pipeline.pipeline_id for pipeline in status.pipelines if pipeline.stages}

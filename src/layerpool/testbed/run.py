@@ -19,7 +19,7 @@ import aiohttp
 import psutil
 
 from layerpool.errors import LayerpoolError
-from layerpool.testbed.admin import AdminClient, AdminError, Cluster
+from layerpool.testbed.admin import AdminClient, AdminError, Cluster, Step
 from layerpool.testbed.events import EventRunner, sleep_until
 from layerpool.testbed.load import LoadGenerator
 from layerpool.testbed.monitor import POLL_INTERVAL_S, StatusMonitor, is_settled
@@ -34,7 +34,7 @@ logger = logging.getLogger(__name__)
 
 WARM_UP_COST_SCALE = 0.02
 SETTLING_S = 30.0
-HOST_SIGNAL_S = 3.0  # time for `testbed-host` to notice a change of the rebalancing switch
+ANNOUNCEMENT_S = 8.0  # time for `testbed-host` to read the start of the next step
 PROFILE_DELAY_S = 0.5  # time for a worker to notice a new profile
 READY_TIMEOUT_S = 3600.0
 STANDBY_TIMEOUT_S = 120.0
@@ -43,6 +43,7 @@ BACKLOG_TIMEOUT_S = 30.0
 BACKLOG_FRACTION = 0.02
 ADMIN_TIMEOUT_S = 30.0
 MAX_LOOP_DELAY_S = 0.25
+GARBAGE_COLLECTION_THRESHOLD = 50_000
 
 
 @dataclass(frozen=True)
@@ -83,6 +84,7 @@ class Run:
         self._unix_offset_s = time.time() - time.monotonic()
 
     async def execute(self) -> None:
+        gc.set_threshold(GARBAGE_COLLECTION_THRESHOLD)
         connector = aiohttp.TCPConnector(limit=0)
         async with (
             aiohttp.ClientSession(connector=connector) as session,
@@ -155,7 +157,7 @@ class Run:
     async def _reach_steady_state(self, load: LoadGenerator) -> None:
         """At a fraction of the cost and with a fixed plan, fill the caches."""
         await self._set_rebalancing(False)
-        await self._set_conditions(WARM_UP_COST_SCALE, are_links_limited=False)
+        await self._set_conditions("prefill", WARM_UP_COST_SCALE)
         load.start_closed_loop(self._stream_count)
         await self._wait_in_warm_up(
             "prefilling", lambda: load.started_client_count / self._stream_count, PREFILL_TIMEOUT_S
@@ -172,16 +174,14 @@ class Run:
 
     async def _settle(self, load: LoadGenerator) -> float:
         """Run under true conditions, and return the time at which the measurement starts."""
-        if self._pool:
-            await self._set_conditions(1.0, are_links_limited=True)
-        if self._options.is_rebalancing_enabled or not self._pool:
+        await self._set_conditions("settle", 1.0)
+        if self._options.is_rebalancing_enabled:
             await self._set_rebalancing(True)
         start_s = self._get_time(self._options.settling_s)
         if requests_per_hour := self._scenario.load.requests_per_hour:
             load.switch_to_open_loop(requests_per_hour)
-        if not self._options.is_rebalancing_enabled and not self._pool:
-            await asyncio.sleep(HOST_SIGNAL_S)
-            await self._set_rebalancing(False)
+        if not self._pool:
+            await self._announce_step("measure", start_s)
         gc.collect()
         gc.freeze()
         await self._wait_for_time("Warm-up: true cost", start_s)
@@ -190,11 +190,18 @@ class Run:
             self._first_link_bytes = await asyncio.to_thread(self._pool.network.read_link_bytes)
         return start_s
 
-    async def _set_conditions(self, cost_scale: float, are_links_limited: bool) -> None:
+    async def _set_conditions(self, step: Step, cost_scale: float) -> None:
         if self._pool:
             await asyncio.to_thread(self._pool.set_cost_scale, cost_scale)
-            await asyncio.to_thread(self._pool.set_links_limited, are_links_limited)
-        await asyncio.sleep(PROFILE_DELAY_S if self._pool else HOST_SIGNAL_S)
+            await asyncio.to_thread(self._pool.set_links_limited, step == "settle")
+        else:
+            start_s = self._get_time(ANNOUNCEMENT_S)
+            await self._announce_step(step, start_s)
+            await sleep_until(start_s)
+        await asyncio.sleep(PROFILE_DELAY_S)
+
+    async def _announce_step(self, step: Step, start_s: float) -> None:
+        await asyncio.to_thread(self._admin.announce_step, step, start_s + self._unix_offset_s)
 
     async def _set_rebalancing(self, is_enabled: bool) -> None:
         deadline_s = self._get_time(ADMIN_TIMEOUT_S)
