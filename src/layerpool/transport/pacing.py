@@ -16,6 +16,10 @@ BACKGROUND_IDLE_RATIO = 0.4
 # A throttled source runs only for a part of each scheduler period. Chunks that outlast the period
 # keep its link busy while it is descheduled.
 THROTTLED_SOURCE_DELAY_S = 0.15
+# The link is idle for a round trip between chunks. Above this round trip, the urgent and the
+# background delay grow in proportion, up to the given factor (journal/real-size.md).
+SHORT_ROUND_TRIP_S = 0.001
+MAX_DELAY_FACTOR = 3.0
 
 
 class ChunkPacer:
@@ -23,6 +27,7 @@ class ChunkPacer:
 
     def __init__(self) -> None:
         self.chunk_bytes = MIN_CHUNK_BYTES
+        self.typical_round_trip_s = 0.0
         self._round_trip_s = math.inf
 
     def record_chunk(
@@ -35,16 +40,18 @@ class ChunkPacer:
     ) -> float:
         """Adapt `chunk_bytes` to the last chunk, and return the delay before the next."""
         self._round_trip_s = min(self._round_trip_s, duration_s)
+        factor = min(max(self.typical_round_trip_s / SHORT_ROUND_TRIP_S, 1.0), MAX_DELAY_FACTOR)
+        urgent_delay_s = URGENT_DELAY_S * factor
         if not is_urgent:
-            delay_s = BACKGROUND_DELAY_S
+            delay_s = BACKGROUND_DELAY_S * factor
         elif source in assignment.degraded_nodes:
             delay_s = THROTTLED_SOURCE_DELAY_S
         else:
-            delay_s = STOPPED_PIPELINE_DELAY_S if assignment.is_stopped else URGENT_DELAY_S
+            delay_s = STOPPED_PIPELINE_DELAY_S if assignment.is_stopped else urgent_delay_s
         if size_bytes >= self.chunk_bytes // 2:
             ratio = min(max((self._round_trip_s + delay_s) / max(duration_s, 1e-6), 0.7), 1.25)
             # Other traffic also delays a chunk; the floor keeps it from starving the transfer.
-            floor_bytes = assignment.link_bytes_per_s * min(delay_s, URGENT_DELAY_S)
+            floor_bytes = assignment.link_bytes_per_s * min(delay_s, urgent_delay_s)
             chunk_bytes = max(self.chunk_bytes * ratio, floor_bytes, MIN_CHUNK_BYTES)
             self.chunk_bytes = int(min(chunk_bytes, MAX_CHUNK_BYTES))
         return 0.0 if is_urgent else min(duration_s, 4 * delay_s) * BACKGROUND_IDLE_RATIO

@@ -76,6 +76,7 @@ class WorkerNode:
         self.job: Job | None = None
         self.forwarded_microbatch_id = -1
         self.rejected_frame_count = 0
+        self.round_trip_s = 0.0  # typical, to other workers
         self._pool_id = pool_id
         self._incarnation = incarnation
         self._manifest = manifest

@@ -222,6 +222,7 @@ class CacheFollower:
             is_urgent = has_handoff_backlog or any(
                 self._node.holdings[layer].is_urgent for layer in lagging
             )
+            pacer.typical_round_trip_s = self._node.round_trip_s
             delay_s = pacer.record_chunk(size_bytes, duration_s, is_urgent, source.name, assignment)
             if not is_urgent and self._get_next_holding_layer() not in lagging:
                 delay_s = POLL_INTERVAL_S

@@ -21,7 +21,7 @@ from layerpool.transport.tasks import TaskSet
 from layerpool.worker.cache import PagedCache
 from layerpool.worker.executor import Executor
 from layerpool.worker.jobs import Job
-from layerpool.worker.links import ActivationLink, measure_link_rate
+from layerpool.worker.links import ActivationLink, measure_link
 from layerpool.worker.memory import MemoryGuard
 from layerpool.worker.node import WorkerNode
 from layerpool.worker.replication import CacheFollower, CachePublisher
@@ -206,6 +206,7 @@ class WorkerRuntime:
 
     async def _measure_link(self) -> None:
         last_probe_s = -IDLE_LINK_PROBE_INTERVAL_S
+        round_trips_s: deque[float] = deque(maxlen=5)
         while True:
             await asyncio.sleep(LINK_PROBE_INTERVAL_S * random.uniform(0.5, 1.5))
             peers = [a for name, a in self._get_addresses().items() if name != self.node.name]
@@ -213,5 +214,7 @@ class WorkerRuntime:
             if peers and (is_due or self.node.cache.indexes or len(self._link_rates) < 3):
                 last_probe_s = time.monotonic()
                 with contextlib.suppress(*CONNECTION_ERRORS):
-                    rate = await measure_link_rate(self._endpoint, random.choice(peers))
+                    rate, round_trip_s = await measure_link(self._endpoint, random.choice(peers))
                     self._link_rates.append(rate)
+                    round_trips_s.append(round_trip_s)
+                    self.node.round_trip_s = min(round_trips_s)

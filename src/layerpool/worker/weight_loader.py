@@ -194,7 +194,7 @@ class WeightLoader:
             download.weights.data[offset : offset + size_bytes] = payload
             download.completed_bytes += size_bytes
             self.received_bytes += size_bytes
-            name = connection.peer.name
+            name, pacer.typical_round_trip_s = connection.peer.name, self._node.round_trip_s
             await asyncio.sleep(
                 pacer.record_chunk(size_bytes, duration_s, is_urgent, name, assignment)
             )
