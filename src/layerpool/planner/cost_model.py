@@ -16,7 +16,9 @@ Stages = tuple[Stage, ...]
 # Plans are compared at a nominal peak load, so that they do not follow the actual load.
 MICROBATCH_TOKEN_COUNT = 32  # per node and cycle, decode and prefill together
 ATTENDED_TOKEN_COUNT = 700  # per token
-HOP_OVERHEAD_S = 0.0003
+HOP_OVERHEAD_S = 0.001
+# A throttled node is descheduled for most of each 100 ms period once its share is spent.
+DEGRADED_STALL_S = 0.05
 
 
 def predict_nominal_duration_s(cost: LayerCost) -> float:
@@ -37,6 +39,7 @@ class CostModel:
     layer_factors: tuple[float, ...]
     node_factors: dict[str, float]
     hop_token_s: dict[str, float]  # time of one token's activations on the node's link
+    degraded_nodes: frozenset[str] = frozenset()
 
     @cached_property
     def factor_sums(self) -> list[float]:
@@ -55,6 +58,10 @@ class CostModel:
         layer_sum = self.factor_sums[stage.end_layer] - self.factor_sums[stage.start_layer]
         return layer_sum * self.node_factors.get(stage.node, 1.0)
 
+    def get_overhead_s(self, node: str) -> float:
+        """Return the latency that a stage on `node` adds, whatever its size."""
+        return HOP_OVERHEAD_S + DEGRADED_STALL_S * (node in self.degraded_nodes)
+
     def get_timing(self, stages: Stages) -> PipelineTiming:
         factors = [self.get_stage_factor(stage) for stage in stages]
         links = [self.hop_token_s.get(stage.node, 0.0) for stage in stages]
@@ -65,7 +72,7 @@ class CostModel:
             total_factor=sum(factors) or 1.0,
             slowest_hop_token_s=max(hops, default=0.0),
             total_hop_token_s=sum(hops),
-            hop_overhead_s=HOP_OVERHEAD_S * (len(stages) + 1),
+            hop_overhead_s=HOP_OVERHEAD_S + sum(self.get_overhead_s(s.node) for s in stages),
         )
 
     def predict_cycle_s(self, stages: Stages) -> float:

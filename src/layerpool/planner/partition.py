@@ -13,7 +13,6 @@ from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from layerpool.planner.cost_model import (
-    HOP_OVERHEAD_S,
     MICROBATCH_TOKEN_COUNT,
     CostModel,
     Stages,
@@ -149,7 +148,8 @@ def optimize_partition(
     hops_s = np.array([model.hop_token_s[node] for node in order]) * MICROBATCH_TOKEN_COUNT
     hops_s = np.maximum(hops_s, 2 * hops_s - np.median(hops_s))  # a slow link slows two hops
     costs = latency_weight * times + penalties
-    costs[:, 1:] += (latency_weight * (hops_s + HOP_OVERHEAD_S) / layer_s)[:, None, None]
+    overheads_s = np.array([model.get_overhead_s(node) for node in order])
+    costs[:, 1:] += (latency_weight * (hops_s + overheads_s) / layer_s)[:, None, None]
 
     indexes = {node: index for index, node in enumerate(order)}
     limits = [bottleneck * ratio for ratio in LIMIT_RATIOS]

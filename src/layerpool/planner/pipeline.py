@@ -181,6 +181,7 @@ class PipelinePlanner:
                 node: self._manifest.activation_bytes / (self._link_rates.get(node) or typical_rate)
                 for node in estimator.nodes
             },
+            degraded_nodes=frozenset(filter(self.is_degraded, estimator.nodes)),
         )
 
     def _create_snapshot(self, view: PipelineView, token_count: int) -> Snapshot:

@@ -21,6 +21,8 @@ TARGET_WAIT_S = 18.0
 LONG_WAIT_S = 50.0
 MIN_GAP_RATIO, MAX_GAP_RATIO = 0.05, 3.0
 GAP_RATIO_ADAPTATION_S = 1.5
+LATENCY_GAIN = 2.5
+MAX_LATENCY_WEIGHT = 1.35
 RATIO_ADAPTATION_S = 60.0
 
 
@@ -116,15 +118,23 @@ class BudgetPolicy:
     def _tune_microbatch_count(
         self, timing: PipelineTiming, token_count: float, attended_count: float
     ) -> float:
-        """Descend from the previous count to the one with the shortest gap; return that gap."""
+        """Descend from the previous count to the one with the shortest gap; return that gap.
+
+        A gap above the prediction means that jitter and busy links add latency, and the slowest
+        stage idles. One more microbatch costs much less than that, so latency is weighted up.
+        """
+        weight = min(max(1 + LATENCY_GAIN * (self._gap_ratio - 1), 1.0), MAX_LATENCY_WEIGHT)
+
+        def get_score(count: int) -> float:
+            return timing.predict_cycle_s(count, token_count, attended_count, weight)
+
         max_count = max(1, int(token_count))
         count = min(self._microbatch_count, max_count)
-        gap_s = timing.predict_cycle_s(count, token_count, attended_count)
+        score = get_score(count)
         for step in (1, -1):
-            while 1 <= count + step <= max_count:
-                next_gap_s = timing.predict_cycle_s(count + step, token_count, attended_count)
-                if next_gap_s >= gap_s:
-                    break
-                count, gap_s = count + step, next_gap_s
+            while (
+                1 <= count + step <= max_count and (next_score := get_score(count + step)) < score
+            ):
+                count, score = count + step, next_score
         self._microbatch_count = count
-        return gap_s
+        return timing.predict_cycle_s(count, token_count, attended_count)
