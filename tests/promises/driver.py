@@ -64,6 +64,7 @@ class Injection:
         self.workers, self.coordinators = driver.workers, self.pool.spec.coordinator_names
         self.layer_bytes = max(layer.size_bytes for layer in self.pool.model.manifest.layers)
         self.min_worker_count = driver.min_worker_count
+        self.block_pairs = driver.block_pairs
         self._driver, self._fault, self._claims = driver, fault, claims
 
     def add_detail(self, detail):
@@ -116,14 +117,6 @@ class Injection:
         self.history.windows.append(Window(kind, start_s, get_time_s()))
 
     @contextlib.contextmanager
-    def block_pairs(self, pairs):
-        self._driver.set_blocked_pairs(self, pairs)
-        try:
-            yield
-        finally:
-            self._driver.set_blocked_pairs(self, set())
-
-    @contextlib.contextmanager
     def drain_host(self, host):
         def set_drained(is_drained):
             with contextlib.suppress(AdminError):
@@ -167,12 +160,22 @@ class Driver:
         self.min_worker_count = min_worker_count
         self.workers = [worker.name for worker in pool.spec.workers]
         self.lock = threading.Lock()
-        self._blocked_pairs = {}
+        self._partitions = []
 
-    def set_blocked_pairs(self, owner, pairs):
-        with self.lock:
-            self._blocked_pairs[owner] = pairs
-            self.pool.set_blocked_pairs(set().union(*self._blocked_pairs.values()))
+    @contextlib.contextmanager
+    def block_pairs(self, pairs):
+        """Partitions add up: a pair is blocked while any of them contains it."""
+
+        def update_partitions(operation):
+            with self.lock:
+                operation(pairs)
+                self.pool.set_blocked_pairs(set().union(*self._partitions))
+
+        update_partitions(self._partitions.append)
+        try:
+            yield
+        finally:
+            update_partitions(self._partitions.remove)
 
     def run_faults(self, seed, fault_count, kinds):
         """Return False if the pool did not recover. `kinds` restricts the faults if not empty."""

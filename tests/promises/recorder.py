@@ -154,7 +154,7 @@ class Recorder:
 
         async def audit_next_requests(offset):
             for request in requests:
-                while not request.audit or request.audit[-1].status in (None, 503):
+                while not request.audit or _is_retryable(request.audit[-1]):
                     await asyncio.sleep(0.2 if request.audit else 0)
                     url = urls[(offset + len(request.audit)) % len(urls)]
                     cursor = max(get_last_index(request) - 1, -1)
@@ -211,6 +211,10 @@ class Recorder:
                     previous[pipeline["pipeline_id"]] = fields
                     observation = Observation(get_time_s(), url, pipeline["pipeline_id"], *fields)
                     self._history.observations.append(observation)
+
+
+def _is_retryable(exchange):
+    return exchange.status in (None, 503) or exchange.error_code == "stream_stalled"
 
 
 def get_last_index(request):
