@@ -12,6 +12,9 @@ from blake3 import blake3
 
 from layerpool.models.interface import ByteArray, ModelManifest
 
+IO_CHUNK_BYTES = 2 * 2**20
+"""A CPU quota cannot interrupt a system call; it freezes the process afterwards, for the excess."""
+
 logger = logging.getLogger(__name__)
 
 
@@ -38,7 +41,8 @@ class WeightFiles:
         """Fill `weights` from the disk. A file that fails its checksum is deleted."""
         path = self._get_path(layer)
         with contextlib.suppress(OSError), path.open("rb") as file:
-            if file.readinto(weights.data) == len(weights) and self.is_valid(layer, weights):
+            size_bytes = sum(map(file.readinto, _split_chunks(weights)))
+            if size_bytes == len(weights) and self.is_valid(layer, weights):
                 return True
         logger.warning("weight file of layer %d is missing or corrupt: %s", layer, path)
         self._delete_layer(layer)
@@ -52,7 +56,8 @@ class WeightFiles:
         path = self._get_path(layer)
         temporary_path = path.with_suffix(".writing")
         try:
-            temporary_path.write_bytes(weights.data)
+            with temporary_path.open("wb") as file:
+                file.writelines(_split_chunks(weights))
             os.replace(temporary_path, path)
             self.layers |= {layer}
         except OSError as error:
@@ -82,3 +87,8 @@ class WeightFiles:
 
     def _get_path(self, layer: int) -> Path:
         return self._directory / f"{self._files[layer].digest}.bin"
+
+
+def _split_chunks(weights: ByteArray) -> list[memoryview]:
+    offsets = range(0, len(weights), IO_CHUNK_BYTES)
+    return [weights[offset : offset + IO_CHUNK_BYTES].data for offset in offsets]
