@@ -51,15 +51,13 @@ class LayoutManager:
         nodes = {
             name: _create_view(name, report)
             for name, report in reports.items()
-            if not report.is_paused and name not in state.drained_nodes
+            if report.owned_layers or not (report.is_paused or name in state.drained_nodes)
         }
         if not layout.pipelines and len(nodes) < self._settings.min_worker_count:
             return
         pipeline_ids = {name: key for key, p in layout.pipelines.items() for name in p.nodes}
         self._absent_since_s = {
-            name: now_s
-            if name in reports and reports[name].owned_layers
-            else self._absent_since_s.get(name, now_s)
+            name: self._absent_since_s.get(name, now_s)
             for name in pipeline_ids.keys() - nodes.keys()
         }
         idle_ids = frozenset(

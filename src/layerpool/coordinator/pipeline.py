@@ -424,7 +424,8 @@ class PipelineController:
         is_stopped = self.phase is Phase.RECOVERING
         link_rate = self.placement.get_link_rate(member)
         pacing = (degraded_nodes, is_stopped, link_rate)
-        state = (plans, holdings, addresses, pacing, self.epochs.handoff_serial)
+        incarnations = frozenset(other.incarnation for other in connected.values())
+        state = (plans, holdings, addresses, pacing, incarnations, self.epochs.handoff_serial)
         if (self._layout_version, state) == member.sent_state:
             return
         fence = None
@@ -446,6 +447,7 @@ class PipelineController:
             fence,
             is_stopped,
             link_rate,
+            incarnations,
         )
         self._port.send_to_worker(member.name, assignment)
 

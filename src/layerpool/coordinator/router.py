@@ -27,6 +27,7 @@ LEADERLESS_TIMEOUT_S = 12.0
 
 RELOCATION_DELAY_S = 3.0
 WAITING_WEIGHT = 2
+CONGESTION_RATIO = 6
 
 LeaderLink = Callable[[Message], None]
 
@@ -183,6 +184,29 @@ class Router:
         for request_id in list(self._streams):
             if self._submitted_routes.get(request_id) not in usable_routes:
                 self._route_request(request_id)
+        self._relocate_waiting_request()
+
+    def _relocate_waiting_request(self) -> None:
+        """Move the newest request without a token off a pipeline that is far behind the others."""
+        routes = self._get_available_routes()
+        serving_routes = [r for r in routes if r.load.state == "serving" and r.link]
+        if len(routes) < 2 or not serving_routes:
+            return
+        min_count = min(r.load.waiting_count + r.selected_count for r in serving_routes)
+        congested_routes = {
+            route
+            for route in routes
+            if route.load.waiting_count > CONGESTION_RATIO * (min_count + 2)
+            or (route.load.waiting_count and route.load.state != "serving")
+        }
+        for request_id, streams in reversed(self._streams.items()) if congested_routes else ():
+            if (
+                self._submitted_routes.get(request_id) in congested_routes
+                and not streams[0].token_ids
+            ):
+                streams[0].pipeline_id = None
+                self._route_request(request_id)
+                return
 
     def _can_continue(self, route: Route) -> bool:
         timeout_s = LEADERLESS_TIMEOUT_S
@@ -220,12 +244,12 @@ class Router:
             routes := self._get_available_routes()
         ):
             route = self._select_route(routes)
+        for stream in streams:
+            stream.pipeline_id = route.pipeline_id if route else pipeline_id
         if route is None or route.link is None or route is self._submitted_routes.get(request_id):
             return
         self._detach_request(request_id)
         self._submitted_routes[request_id] = route
-        for stream in streams:
-            stream.pipeline_id = route.pipeline_id
         known_token_ids = min((stream.token_ids for stream in streams), key=len)
         route.link(Submit(route.pipeline_id, streams[0].request, list(known_token_ids)))
 

@@ -95,6 +95,7 @@ class Assignment(Message, frozen=True):
     fence: Fence | None
     is_stopped: bool = False  # no tokens flow, so transfers may fill the links
     link_bytes_per_s: float = 0.0
+    member_incarnations: frozenset[int] = frozenset()  # who may follow this worker's cache
 
 
 class LiveSequences(Message, frozen=True):

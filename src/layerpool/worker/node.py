@@ -349,7 +349,11 @@ class WorkerNode:
         return Subscribe(self.stamp, list(self.cache.indexes), lengths)
 
     def handle_subscribe(self, request: Subscribe) -> Verdict:
+        """A node that the leader does not list, such as a revoked one, gets no cache."""
         verdict = self.validate_stamp(request.stamp, [])
+        members = self.assignment.member_incarnations if self.assignment else frozenset()
+        if verdict is Verdict.ACCEPT and request.stamp.incarnation not in members:
+            verdict = Verdict.WAIT
         if verdict is Verdict.ACCEPT:
             self.subscriptions[request.stamp.node] = Subscription(self.cache, request)
         return verdict
