@@ -118,9 +118,7 @@ class Executor:
                 continue
             item = self._queue.get()
             if isinstance(item, Job):
-                run_job(item, time.perf_counter)
-                duration_s = sum(item.layer_durations_s)
-                item.layer_durations_s = [d / self.cpu_fraction for d in item.layer_durations_s]
+                duration_s = self._run_timed_job(item)
                 self._loop.call_soon_threadsafe(self._on_job_finished, item)
                 del item  # it would keep the weights of released layers resident until the next job
                 self._yield_cpu(duration_s)
@@ -128,6 +126,19 @@ class Executor:
                 probe = probe or SpeedProbe(self._backend, self._manifest)
             else:
                 return
+
+    def _run_timed_job(self, job: Job) -> float:
+        """Divide the elapsed time among the layers by their CPU time, and return it.
+
+        A wait for the GIL or the CPU then slows the node, and is not charged to one layer.
+        """
+        start_s = time.perf_counter()
+        run_job(job, time.thread_time)
+        duration_s = time.perf_counter() - start_s
+        cpu_times_s = [max(cpu_s, 1e-9) for cpu_s in job.layer_durations_s]
+        scale = duration_s / max(sum(cpu_times_s), 1e-9) / self.cpu_fraction
+        job.layer_durations_s = [cpu_s * scale for cpu_s in cpu_times_s]
+        return duration_s
 
     def _yield_cpu(self, busy_s: float) -> None:
         if self.cpu_fraction < 1:
