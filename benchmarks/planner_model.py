@@ -77,7 +77,7 @@ def report_scenarios() -> None:
     keys = ["ratio", "final", "pause_s", "moved", "last_move_s", "transfer_gb", "exposed"]
     keys += ["decide_p50_ms", "decide_max_ms", "replay_start_s", "replay_end_s"]
     for name in ("steady", "noise", "render", "crash", "crash-cold", "office-day", "real-size"):
-        print_summary(name, measure_runs([load_scenario(name, seed=s) for s in range(6)]), keys)
+        print_summary(name, measure_runs([load_scenario(name, seed=s) for s in range(3)]), keys)
 
 
 def report_office_day() -> None:

@@ -18,6 +18,7 @@ from layerpool.protocol.measurements import LayerCost, ProbeResult, StageSample
 
 LOST_TIME_THRESHOLD_S = 0.55  # CUSUM limit; reached in 0.8 s at 30% speed, 1 s at 40%
 MIN_SLOWDOWN = 1.25  # smaller changes are left to the long average
+MIN_SLOWDOWN_DEVIATIONS = 6  # the same, in standard deviations of the pool's noise
 DEGRADED_MARGIN = 1.2  # a throttled node also stalls, which its mean speed does not show
 RECENT_WINDOW_S = 0.3  # compute time
 BLOCK_DURATION_S = 1.0  # wall-clock time that one term of the long average covers
@@ -249,7 +250,8 @@ class Estimator:
         estimate.reset_excursion()
         self.update_scale(now_s)
         recent_layer_s = estimate.recent_measured_s / estimate.recent_work / self.scale
-        if min(layer_s, recent_layer_s) < MIN_SLOWDOWN * estimate.layer_s:
+        min_slowdown = max(MIN_SLOWDOWN, 1 + MIN_SLOWDOWN_DEVIATIONS * self.get_noise())
+        if min(layer_s, recent_layer_s) < min_slowdown * estimate.layer_s:
             return
         if estimate.healthy_layer_s is None:
             estimate.healthy_layer_s = estimate.layer_s

@@ -33,7 +33,7 @@ CALIBRATION_TIMES_S = (5.0, 14.0, 40.0)  # of samples; the plan made from probes
 SETTLING_DURATION_S = 240.0  # after a fault or a join, smaller gains are pursued for this long
 SMALL_GAIN = 0.007
 ROUTINE_GAIN = 0.02
-NOISE_GAIN_RATIO = 0.6  # gain required in addition, per unit of speed noise
+NOISE_GAIN_RATIO = 0.9  # gain required in addition, per unit of speed noise
 UNCALIBRATED_GAIN = 0.5  # before the first calibration
 SHARP_GAIN_RATIO = 1.1
 TARGET_TIMEOUT_S = 100.0  # a target that is not reached yet is revised after this time
@@ -338,7 +338,7 @@ class PipelinePlanner:
         if not view.is_rebalancing_enabled:
             min_gain = math.inf
         elif event or is_calibrating or is_settling:
-            min_gain = SMALL_GAIN + noise_gain / 4
+            min_gain = SMALL_GAIN + noise_gain / 6
         else:
             min_gain = ROUTINE_GAIN + noise_gain if calibration_count else UNCALIBRATED_GAIN
         # The last calibration only uses standbys, so that the plan is final when it ends.

@@ -12,8 +12,14 @@ from layerpool.planner.interface import PoolNodeView
 from layerpool.planner.memory import can_hold_model
 from layerpool.protocol.plans import PipelineMembers, PoolLayout
 
-PIPELINE_NODE_COUNT = 12
-"""The least number of nodes per pipeline for which the pool adds a pipeline."""
+PIPELINE_NODE_COUNT = 16
+"""The least number of nodes per pipeline for which the pool adds a pipeline.
+
+Short pipelines lose less to whole layers, but their standbys cannot absorb a fault. In the fluid
+model, 300 nodes deliver 6,576 tokens/s with 25 per pipeline, 7,100 with 16, and 7,289 with 12.
+After a crash, every pipeline of 17 or more tested was back at 80% within 10 s; with 12 nodes,
+between 17% and 67% of the crashes took longer. See journal/planner.md.
+"""
 
 SHRINK_RATIO = 0.75  # pipelines are dissolved below this share of the nodes or memory to add one
 COPY_COUNT = 2.75  # of each layer with its cache: the owner's and the standbys'
