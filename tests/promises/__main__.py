@@ -87,7 +87,7 @@ def run_local_pool(options, history):
         pool.wait_until_ready()
         pool.set_links_limited(True)
         with create_recorder(pool.get_cluster(), history, options) as recorder:
-            driver = Driver(pool, recorder, history, MIN_WORKER_COUNT)
+            driver = Driver(pool, recorder, history, MIN_WORKER_COUNT, options.persistent)
             driver.run_faults(options.seed, options.fault_count, options.kinds)
             recorder.finish_requests()
             check_cache_release(recorder, history)
@@ -136,6 +136,11 @@ def parse_arguments(arguments):
     run.add_argument("--pipelines", type=int, default=1, help="0: the pool chooses")
     run.add_argument("--standby-mode")
     run.add_argument("--cutover-mode")
+    run.add_argument(
+        "--persistent",
+        action="store_true",
+        help="one fault at a time, for 20 s, during which streams must continue; needs etcd",
+    )
     run.add_argument("--loopback", action="store_true", help="no link faults and no full disks")
     record.add_argument("--cluster", type=Path, required=True, help="the pool's cluster.json")
     record.add_argument("--duration-s", type=float, default=300, help="SIGINT ends it early")

@@ -10,6 +10,7 @@ from tests.promises.history import Violation
 REFUSAL_TIME_S = 1.0
 MAX_PLANNED_PAUSE_S = 3.0
 STALL_TOLERANCE_S = 4.0  # a frozen gateway sends no error, and the client leaves it after 3 s
+MAX_FAILOVER_PAUSE_S = 15.0
 PLAN_PROPAGATION_S = 1.0  # until a plan that was stored before a fault appears in the status
 
 
@@ -24,6 +25,7 @@ def check_history(history, model_path):
         check_epochs(history),
         check_refusals(history),
         check_planned_moves(history),
+        check_failovers(history),
     ]
     return sorted(itertools.chain(*checks), key=lambda violation: violation.time_s)
 
@@ -203,6 +205,15 @@ def check_planned_moves(history):
             x.status != 200 for x in list_first_exchanges(history, window.start_s, window.end_s)
         ):
             yield Violation("P5/P6", window.start_s, "a request was refused during a planned move")
+
+
+def check_failovers(history):
+    """While one host stays faulty, the others must take over without waiting for its repair."""
+    pauses = list_pauses(history)
+    for window in list_windows(history, "persistent"):
+        pause_s = get_longest_pause_s(pauses, window.start_s, window.end_s)
+        if pause_s > MAX_FAILOVER_PAUSE_S:
+            yield Violation("failover", window.start_s, f"a stream paused for {pause_s:.1f} s")
 
 
 def summarize_history(history):

@@ -14,6 +14,7 @@ from tests.promises.history import Fault, Window, get_time_s
 RECOVERY_TIMEOUT_S = 60.0
 TRANSFER_TIMEOUT_S = 15.0
 MAX_HOLD_S = 7.0
+PERSISTENT_HOLD_S = 20.0
 MAX_OFFSET_S = 2.0
 
 
@@ -71,7 +72,11 @@ class Injection:
         self._fault.detail += f"{detail} "
 
     def hold_fault(self):
-        time.sleep(self.generator.uniform(0.1, MAX_HOLD_S))
+        if self._driver.is_persistent:
+            with self.record_window("persistent"):
+                time.sleep(PERSISTENT_HOLD_S)
+        else:
+            time.sleep(self.generator.uniform(0.1, MAX_HOLD_S))
 
     def choose_method(self, *methods):
         partition = ["partition"] if self.pool.network.has_link_control else []
@@ -155,9 +160,10 @@ class Injection:
 class Driver:
     """The seed fixes the order, timing and parameters of faults; targets depend on the pool."""
 
-    def __init__(self, pool, recorder, history, min_worker_count):
+    def __init__(self, pool, recorder, history, min_worker_count, is_persistent):
         self.pool, self.recorder, self.history = pool, recorder, history
         self.min_worker_count = min_worker_count
+        self.is_persistent = is_persistent
         self.workers = [worker.name for worker in pool.spec.workers]
         self.lock = threading.Lock()
         self._partitions = []
@@ -181,7 +187,7 @@ class Driver:
         """Return False if the pool did not recover. `kinds` restricts the faults if not empty."""
         generator = random.Random(seed)
         shared, exclusive = list_faults(self.pool)
-        functions = shared | exclusive
+        functions = shared if self.is_persistent else shared | exclusive
         if unknown_kinds := set(kinds) - functions.keys():
             raise SystemExit(f"kinds {sorted(unknown_kinds)} are not in {sorted(functions)}")
         if not self.wait_for_recovery():
@@ -192,7 +198,7 @@ class Driver:
         while len(self.history.faults) < fault_count:
             queue = queue or generator.sample(kinds or list(functions), len(kinds or functions))
             names = [queue.pop()]
-            if names[0] in shared:
+            if names[0] in shared and not self.is_persistent:
                 candidates = [name for name in kinds or shared if name in shared]
                 names += generator.choices(candidates, k=generator.choice([0, 1, 1, 2, 3]))
             claims = set()

@@ -293,6 +293,8 @@ def list_faults(pool):
             shared[f"one_way_{role}"] = partial(cut, is_partial=False, is_one_way=True)
             shared[f"partial_{role}"] = partial(cut, is_partial=True, is_one_way=False)
             shared[f"partial_one_way_{role}"] = partial(cut, is_partial=True, is_one_way=True)
+        for role in roles[1:]:  # cut off from the pool, but not from the clients
+            shared[f"isolate_{role}"] = partial(disable_host, role=role, method="partition")
         for victim in ("source", "destination", "leader"):
             exclusive[f"migration_{victim}"] = partial(interrupt_migration, victim=victim)
     return shared, exclusive

@@ -68,7 +68,10 @@ class Fault(msgspec.Struct):
 
 
 class Window(msgspec.Struct):
-    """An interval with an additional rule: no_memory, no_majority, planned_move or rollback."""
+    """An interval with an additional rule.
+
+    `kind` is no_memory, no_majority, planned_move, persistent or rollback.
+    """
 
     kind: str
     start_s: float

@@ -101,6 +101,12 @@ def test_new_epoch_without_majority(history, list_broken_promises):
     assert list_broken_promises() == {"P3"}
 
 
+def test_missing_failover(history, list_broken_promises):
+    history.windows = [Window("persistent", 10.0, 30.0)]
+    history.requests[0].exchanges[1].chunks[-1].time_s += 20
+    assert list_broken_promises() == {"failover"}
+
+
 def test_pause_in_planned_move(history, list_broken_promises):
     history.windows = [Window("planned_move", 5.0, 15.0)]
     assert list_broken_promises() == set()
