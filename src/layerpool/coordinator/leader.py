@@ -15,6 +15,7 @@ from layerpool.coordinator.control_state import LEADER_PREFIX, ControlState
 from layerpool.coordinator.lease import Lease
 from layerpool.coordinator.pipeline import TICK_INTERVAL_S, PipelineController
 from layerpool.coordinator.workers import WorkerRegistry
+from layerpool.errors import LayerpoolError
 from layerpool.models.interface import ModelManifest
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.messages import Detach, Message, RequestFailure, Submit, TokenRun, Tokens
@@ -68,7 +69,10 @@ class PipelineLeader:
             identity, manifest, settings, plan, self, start_deadline_s
         )
         if entry := stored_entries.get(self._planner_key):
-            self.controller.placement.planner.import_state(time.monotonic(), entry.value)
+            try:
+                self.controller.placement.planner.import_state(time.monotonic(), entry.value)
+            except LayerpoolError as error:
+                logger.warning("measuring the nodes anew: %s", error)
         self._tasks = [
             tasks.start_task(coroutine)
             for coroutine in (self._run_ticks(), self._write_plans(), self._save_planner_state())

@@ -18,7 +18,7 @@ MICROBATCH_TOKEN_COUNT = 32  # per node and cycle, decode and prefill together
 ATTENDED_TOKEN_COUNT = 700  # per token
 HOP_OVERHEAD_S = 0.001
 # A throttled node is descheduled for most of each 100 ms period once its share is spent.
-DEGRADED_STALL_S = 0.05
+DEGRADED_STALL_S = 0.12
 
 
 def predict_nominal_duration_s(cost: LayerCost) -> float:

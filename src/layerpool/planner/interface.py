@@ -74,7 +74,7 @@ class PipelineTiming:
 
 @dataclass(frozen=True)
 class PoolNodeView:
-    """A live, undrained node, as the division into pipelines sees it."""
+    """A live node that is not drained yet, as the division into pipelines sees it."""
 
     name: str
     cost: LayerCost  # from its last probe, at sustained speed

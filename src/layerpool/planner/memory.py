@@ -10,8 +10,8 @@ from layerpool.models.interface import ModelManifest
 from layerpool.planner.partition import FloatArray
 from layerpool.protocol.plans import Holding
 
-GROWTH_RATIO = 1.04  # reserved beyond the desired count, so that each new request does not replan
-SHRINK_RATIO = 0.8
+GROWTH_RATIO = 1.02  # reserved beyond the desired count, so that each new request does not replan
+SHRINK_RATIO = 0.92
 SHRINK_DELAY_S = 60.0
 IDLE_COPY_COUNT = 2.3  # copies of each layer that the reserve for future load leaves room for
 

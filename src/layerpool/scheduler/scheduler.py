@@ -31,7 +31,7 @@ MAX_PREFILL_TOKEN_COUNT = 2048
 # Demand is recounted in a pass over all sequences; this keeps that below 1% of a core.
 REFRESH_INTERVAL_PER_SEQUENCE_S = 0.0002
 MAX_REFRESH_INTERVAL_S = 0.2
-DESIRED_CACHE_DECAY_S = 600.0
+DESIRED_CACHE_DECAY_S = 300.0
 
 
 @dataclass(eq=False)
@@ -294,7 +294,7 @@ class Scheduler:
                 demand.has_replay |= sequence.priority[0] == 0
         self.demand = demand
 
-        max_queued_count = max(2 * self._manifest.max_context_tokens, self.cache_token_count // 10)
+        max_queued_count = max(self._manifest.max_context_tokens, self.cache_token_count // 50)
         self.desired_cache_token_count = max(
             self._reserved_token_count + min(queued_count, max_queued_count),
             self.desired_cache_token_count * math.exp(-min(elapsed_s, 1) / DESIRED_CACHE_DECAY_S),

@@ -11,7 +11,7 @@ from layerpool.protocol.requests import GenerationRequest
 MAX_DECODE_ROW_TOKENS = 8
 """A running sequence this close to its end is served as a decode, ahead of all prefill."""
 
-GROWTH_RESERVE_TOKENS = 128
+GROWTH_RESERVE_TOKENS = 48
 
 
 @dataclass(eq=False, slots=True)
