@@ -144,6 +144,9 @@ class FakeBackend:
         self.streams.append(FakeStream(request, known_token_ids, pipeline_id))
         return self.streams[-1]
 
+    def is_isolated(self):
+        return False
+
     def is_ready(self):
         return self.refusal is None
 

@@ -25,6 +25,9 @@ from layerpool.protocol.status import PipelineLoad
 LEADERLESS_TIMEOUT_S = 12.0
 """A pipeline counts as available for this long without a leader, to cover a failover."""
 
+UNREACHABLE_LEADER_TIMEOUT_S = 5.0
+"""Longer than a failover, so that this gateway alone is likely to be cut off."""
+
 RELOCATION_DELAY_S = 3.0
 WAITING_WEIGHT = 2
 CONGESTION_RATIO = 6
@@ -93,6 +96,12 @@ class Router:
     @property
     def is_ready(self) -> bool:
         return any(route.load.state == "serving" for route in self._get_available_routes())
+
+    @property
+    def has_unreachable_leader(self) -> bool:
+        oldest_s = time.monotonic() - UNREACHABLE_LEADER_TIMEOUT_S
+        routes = map(self.routes.get, self._layout.pipelines)
+        return any(route is None or route.reported_s < oldest_s for route in routes)
 
     def select_pipeline(self, api_key_id: str) -> int:
         routes = self._get_available_routes()

@@ -92,6 +92,7 @@ class Coordinator:
         self._leaders: dict[int, PipelineLeader] = {}
         self._leader_ids: dict[str, int] = {}  # pipeline id by node
         self._gateways: set[Gateway] = set()
+        self._has_peers = False  # another coordinator has been in the pool
         self._started_s = self._eligible_s = self._layout_changed_s = time.monotonic()
 
     async def run(self) -> None:
@@ -127,6 +128,9 @@ class Coordinator:
 
     def is_ready(self) -> bool:
         return self._lease.is_valid(self._lease.lease_id) and self._router.is_ready
+
+    def is_isolated(self) -> bool:
+        return self._has_peers and self._router.has_unreachable_leader
 
     async def get_status(self) -> PoolStatus:
         replies = [*await self._peers.collect_statuses(), self._create_status_reply()]
@@ -274,6 +278,7 @@ class Coordinator:
         pipelines = state.layout.pipelines
         self._leader_ids = {name: key for key, p in pipelines.items() for name in p.nodes}
         self._peers.update_peers(state.coordinators)
+        self._has_peers |= bool(state.coordinators.keys() - {self._settings.name})
         self._workers.announce_coordinators(state.coordinators.values())
         if pipelines and time.monotonic() - self._layout_changed_s > RELEASE_DELAY_S:
             for name, session in self._workers.sessions.items():

@@ -43,6 +43,9 @@ class PoolBackend(Protocol):
 
     def is_ready(self) -> bool: ...
 
+    def is_isolated(self) -> bool:
+        """Return whether a leader is out of reach here, and another coordinator may reach it."""
+
     async def get_status(self) -> PoolStatus: ...
 
     async def set_drained(self, node: str, is_drained: bool) -> None:

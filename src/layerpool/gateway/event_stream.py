@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Callable
 
 from aiohttp import web
 
@@ -31,7 +31,8 @@ class _Connection:
 
 
 class EventStreams:
-    def __init__(self, write_timeout_s: float) -> None:
+    def __init__(self, write_timeout_s: float, is_isolated: Callable[[], bool]) -> None:
+        self._is_isolated = is_isolated
         self._write_timeout_s = write_timeout_s
         self._connections: set[_Connection] = set()
 
@@ -60,6 +61,8 @@ class EventStreams:
     async def keep_alive_forever(self) -> None:
         while True:
             await asyncio.sleep(CHECK_INTERVAL_S)
+            if self._is_isolated():
+                continue  # the silence sends a reconnecting client to another coordinator
             due_s = time.monotonic() - KEEP_ALIVE_INTERVAL_S
             silent = [item for item in self._connections if item.last_write_s <= due_s]
             for index, connection in enumerate(silent, 1):

@@ -59,7 +59,7 @@ async def serve_gateway(
     registry = GenerationRegistry(
         backend, requests, model, api_keys, metrics, stall_timeout_s, retention_s
     )
-    event_streams = EventStreams(write_timeout_s=stall_timeout_s)
+    event_streams = EventStreams(stall_timeout_s, backend.is_isolated)
 
     dashboard_routes = get_dashboard_routes()
     public_paths = {"/health", *(route.path for route in dashboard_routes)}
