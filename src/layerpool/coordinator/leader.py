@@ -96,15 +96,19 @@ class PipelineLeader:
             self.controller.attach_request(
                 time.monotonic(), message.request, message.known_token_ids
             )
-        elif (gateways := self._subscribers.get(message.request_id)) is not None:
-            gateways.discard(gateway)
-            if not gateways:
-                del self._subscribers[message.request_id]
-                self.controller.detach_request(time.monotonic(), message.request_id)
+        else:
+            self._unsubscribe(gateway, message.request_id, is_gateway_lost=False)
 
     def remove_gateway(self, gateway: Gateway) -> None:
         for request_id in list(self._subscribers):
-            self.handle_gateway_message(gateway, Detach(self.pipeline_id, request_id))
+            self._unsubscribe(gateway, request_id, is_gateway_lost=True)
+
+    def _unsubscribe(self, gateway: Gateway, request_id: str, is_gateway_lost: bool) -> None:
+        if (gateways := self._subscribers.get(request_id)) is not None:
+            gateways.discard(gateway)
+            if not gateways:
+                del self._subscribers[request_id]
+                self.controller.detach_request(time.monotonic(), request_id, is_gateway_lost)
 
     def send_to_worker(self, node: str, message: Message) -> None:
         if session := self._workers.sessions.get(node):

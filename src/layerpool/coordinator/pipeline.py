@@ -182,9 +182,9 @@ class PipelineController:
             self._port.publish_tokens([TokenRun(request_id, first_index, output[first_index:])])
         self._advance_microbatches(now_s)
 
-    def detach_request(self, now_s: float, request_id: str) -> None:
+    def detach_request(self, now_s: float, request_id: str, is_gateway_lost: bool = False) -> None:
         self._early_requests.pop(request_id, None)
-        self.scheduler.detach_request(now_s, request_id)
+        self.scheduler.detach_request(now_s, request_id, is_gateway_lost)
 
     # Messages from workers.
 

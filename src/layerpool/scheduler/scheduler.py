@@ -94,10 +94,10 @@ class Scheduler:
         self._enqueue_sequence(sequence)
         return sequence
 
-    def detach_request(self, now_s: float, request_id: str) -> None:
+    def detach_request(self, now_s: float, request_id: str, is_gateway_lost: bool = False) -> None:
         """Stop computing at once; keep the cache briefly for a client that reconnects."""
         if sequence := self.sequences.get(request_id):
-            sequence.expiry_s = now_s + DETACHED_GRACE_S
+            sequence.expiry_s = now_s + (ADOPTED_GRACE_S if is_gateway_lost else DETACHED_GRACE_S)
             self._dequeue_sequence(sequence)
 
     def adopt_sequences(self, now_s: float, entries: list[LogEntry]) -> None:

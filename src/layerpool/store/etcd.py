@@ -22,6 +22,8 @@ from layerpool.store.validation import EMPTY_MAPPING, get_prefix_end, validate_c
 
 MAX_CONCURRENT_COMMITS = 16  # each needs a connection, and a burst of handshakes delays renewals
 PAGE_ENTRY_COUNT = 256
+MAX_CONCURRENT_READS = 4
+READ_BATCH_KEY_COUNT = 64
 STALE_MARKER_AGE = 100_000  # revisions
 
 _LEASE_NOT_FOUND = "requested lease not found"
@@ -41,14 +43,24 @@ class EtcdStore:
         self._marker_prefix = f"layerpool/{namespace}/commits/"
         self._sequence_numbers = itertools.count(1)
         self._free_markers: asyncio.LifoQueue[str] = asyncio.LifoQueue()
+        self._queued_reads: dict[asyncio.Future[Entry | None], str] = {}
+        self._read_tasks: set[asyncio.Task[None]] = set()
         client_id = secrets.token_hex(8)
         for index in range(MAX_CONCURRENT_COMMITS):
             marker = f"{self._marker_prefix}{client_id}/{index}"
             self._free_markers.put_nowait(encode_base64(marker.encode()))
 
     async def get(self, key: str) -> Entry | None:
-        response = await self._client.call("kv/range", {"key": self._encode_key(key)})
-        return self._decode_entries(response.get("kvs", [])).get(key)
+        """Concurrent calls share requests: a failed gateway's streams all resume at once."""
+        future: asyncio.Future[Entry | None] = asyncio.get_running_loop().create_future()
+        self._queued_reads[future] = key
+        self._read_tasks = {task for task in self._read_tasks if not task.done()}
+        if len(self._read_tasks) < MAX_CONCURRENT_READS:
+            self._read_tasks.add(asyncio.create_task(self._read_queued_keys()))
+        try:
+            return await future
+        finally:
+            self._queued_reads.pop(future, None)
 
     async def get_prefix(self, prefix: str, limit: int = 0) -> dict[str, Entry]:
         entries: dict[str, Entry] = {}
@@ -127,7 +139,27 @@ class EtcdStore:
                 await self._client.call("kv/txn", transaction)
 
     async def close(self) -> None:
+        for task in self._read_tasks:
+            task.cancel()
         await self._client.close()
+
+    async def _read_queued_keys(self) -> None:
+        while batch := dict(itertools.islice(self._queued_reads.items(), READ_BATCH_KEY_COUNT)):
+            for future in batch:
+                del self._queued_reads[future]
+            ranges = [{"request_range": {"key": self._encode_key(key)}} for key in batch.values()]
+            try:
+                response = await self._client.call("kv/txn", {"success": ranges})
+            except StoreUnavailableError as error:
+                # The queued reads fail now instead of after one timeout per batch.
+                for future in (*batch, *self._queued_reads):
+                    if not future.done():
+                        future.set_exception(error)
+                continue
+            for (future, key), result in zip(batch.items(), response["responses"], strict=True):
+                if not future.done():
+                    items = result["response_range"].get("kvs", [])
+                    future.set_result(self._decode_entries(items).get(key))
 
     async def _read_range_pages(self, prefix: str, limit: int) -> AsyncIterator[list[Json]]:
         """Read at one revision, in pages, so that a hedged attempt repeats only one page."""
