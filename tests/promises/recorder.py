@@ -214,7 +214,8 @@ class Recorder:
 
 
 def _is_retryable(exchange):
-    return exchange.status in (None, 503) or exchange.error_code == "stream_stalled"
+    is_unavailable = exchange.status == 503 or exchange.error_code == "stream_stalled"
+    return is_unavailable or exchange.ending == "broken"
 
 
 def get_last_index(request):
