@@ -14,13 +14,18 @@ import numpy as np
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout, ByteArray, IndexArray
 from layerpool.protocol.messages import MAX_SEQUENCE_COUNT, TrustedCache
 
+# A huge page fault stalls the event loop for milliseconds on some virtual machines, which only
+# pays for large layers.
+MIN_HUGE_PAGE_MAPPING_BYTES = 256 * 2**20
+MIN_HUGE_PAGE_ENTRY_BYTES = 1024
+
 
 def map_memory(size_bytes: int) -> mmap.mmap:
     """Return zeroed pages that become resident when written, and are returned when dropped."""
     if sys.platform == "win32":
         return mmap.mmap(-1, size_bytes)
     memory = mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE)
-    set_huge_pages(memory, True)
+    set_huge_pages(memory, size_bytes >= MIN_HUGE_PAGE_MAPPING_BYTES)
     return memory
 
 
@@ -62,7 +67,7 @@ class PagedCache:
         self._free_blocks: list[int] = []  # a heap: reusing low blocks keeps few pages resident
         self._resident_free_blocks: set[int] = set()
         self._next_block = 0
-        self._uses_huge_pages = True
+        self._uses_huge_pages = entry_bytes >= MIN_HUGE_PAGE_ENTRY_BYTES
         self.index_limit = 1  # no sequence index has reached it
 
     @property
@@ -146,6 +151,7 @@ class PagedCache:
                     layer_cache.memory.madvise(mmap.MADV_DONTNEED, start, end - start)
 
     def _set_huge_pages(self, is_enabled: bool) -> None:
+        is_enabled &= self.entry_bytes >= MIN_HUGE_PAGE_ENTRY_BYTES
         if is_enabled != self._uses_huge_pages:
             self._uses_huge_pages = is_enabled
             for layer_cache in self.layers.values():
