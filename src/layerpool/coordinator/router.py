@@ -88,6 +88,7 @@ class Router:
         self._manifest = manifest
         self._max_waiting_count = max_waiting_count
         self._layout = PoolLayout()
+        self._layout_s = 0.0  # when its version arrived
         self._streams: dict[str, list[RoutedStream]] = {}
         self._submitted_routes: dict[str, Route] = {}
         self._waiting_counts: Counter[str] = Counter()  # streams without a token, by API key
@@ -101,7 +102,7 @@ class Router:
     def has_unreachable_leader(self) -> bool:
         oldest_s = time.monotonic() - UNREACHABLE_LEADER_TIMEOUT_S
         routes = map(self.routes.get, self._layout.pipelines)
-        return any(route is None or route.reported_s < oldest_s for route in routes)
+        return any((r.reported_s if r else self._layout_s) < oldest_s for r in routes)
 
     def select_pipeline(self, api_key_id: str) -> int:
         routes = self._get_available_routes()
@@ -187,6 +188,7 @@ class Router:
     def update_routes(self, layout: PoolLayout) -> None:
         """Resubmit each request whose leader has changed, or whose pipeline cannot continue."""
         if layout.version != self._layout.version:
+            self._layout_s = time.monotonic()
             self.routes = {key: r for key, r in self.routes.items() if key in layout.pipelines}
         self._layout, self._needs_routing = layout, False
         usable_routes = {route for route in self.routes.values() if self._can_continue(route)}
