@@ -33,6 +33,7 @@ class Executor:
         self._machine = self._process.machine
         self._on_job_finished = on_job_finished
         self._is_probing = False
+        self._pending_jobs = []
 
     def start_job(self, job):
         machine, rows = self._machine, job.microbatch.rows
@@ -40,6 +41,12 @@ class Executor:
         layer_s = machine.pool.layer_cost.predict_duration_s(token_count, 0) / machine.speed
         layer_s *= machine.random.uniform(0.97, 1.03)
         plan = machine.node.plans[-1]
+        self._pending_jobs.append((job, plan, layer_s))
+        if len(self._pending_jobs) == 1:
+            self._run_next_job()
+
+    def _run_next_job(self):
+        job, plan, layer_s = self._pending_jobs[0]
         self._process.call_later(layer_s * len(job.layers), self._finish_job, job, plan, layer_s)
 
     def start_probe(self):
@@ -62,6 +69,9 @@ class Executor:
         job.activations, job.token_ids = computed.activations, computed.token_ids
         job.layer_durations_s = [layer_s] * len(job.layers)
         checker.record_job(self._machine, plan, job)
+        self._pending_jobs.pop(0)
+        if self._pending_jobs:
+            self._run_next_job()
         self._on_job_finished(job)
 
     def _finish_probe(self):
