@@ -30,6 +30,8 @@ from layerpool.worker.sequence_log import SequenceLogReplica
 
 MAX_QUEUED_MICROBATCH_COUNT = 1024
 MAX_SAMPLE_COUNT = 64
+MAX_JOB_COUNT = 2
+"""With one job prepared ahead, the compute thread does not wait for the event loop."""
 
 LeaderMessage = Assignment | LiveSequences | SequenceLog | Microbatch
 
@@ -73,7 +75,7 @@ class WorkerNode:
         self.subscriptions: dict[str, Subscription] = {}
         self.sequence_log = SequenceLogReplica()
         self.samples: deque[StageSample] = deque(maxlen=MAX_SAMPLE_COUNT)
-        self.job: Job | None = None
+        self.jobs: list[Job] = []  # handed to the compute thread, in order
         self.forwarded_microbatch_id = -1
         self.rejected_frame_count = 0
         self.round_trip_s = 0.0  # typical, to other workers
@@ -94,7 +96,7 @@ class WorkerNode:
 
     @property
     def oldest_microbatch_id(self) -> int | None:
-        running_ids = [self.job.microbatch.microbatch_id] if self.job else []
+        running_ids = [job.microbatch.microbatch_id for job in self.jobs]
         return min([*self._queue, *running_ids], default=None)
 
     @property
@@ -112,7 +114,7 @@ class WorkerNode:
     # Messages from coordinators.
 
     def handle_leader_message(self, message: LeaderMessage) -> None:
-        if self.job and self.job.is_cancelled:
+        if self.jobs and self.jobs[0].is_cancelled:
             self._deferred_messages.append(message)
         elif isinstance(message, Assignment):
             self._handle_assignment(message)
@@ -133,9 +135,10 @@ class WorkerNode:
         if previous and previous.pipeline_id != plan.pipeline_id:
             previous = None
         is_revocation = previous is None or previous.revocation_epoch != plan.revocation_epoch
-        if is_revocation and self.job:
-            # The job still writes to the cache, so truncation must wait for its end.
-            self.job.is_cancelled = True
+        if is_revocation and self.jobs:
+            # A job still writes to the cache, so truncation must wait for its end.
+            for job in self.jobs:
+                job.is_cancelled = True
             self._deferred_messages.append(assignment)
             return
         self.assignment, self.plans = assignment, assignment.live_plans
@@ -191,7 +194,7 @@ class WorkerNode:
 
     def release_holdings(self, layout_version: int) -> None:
         is_removed = self.assignment and self.assignment.layout_version <= layout_version
-        if is_removed and not self.job and (self.holdings or self.cache.indexes or self._queue):
+        if is_removed and not self.jobs and (self.holdings or self.cache.indexes or self._queue):
             self.holdings = {}
             self._align_layers()
             self._queue.clear()
@@ -231,7 +234,7 @@ class WorkerNode:
             self._process_queue()
 
     def finish_job(self, job: Job) -> None:
-        self.job = None
+        self.jobs.remove(job)
         if job.is_cancelled:
             messages, self._deferred_messages = self._deferred_messages, deque()
             for message in messages:
@@ -276,9 +279,10 @@ class WorkerNode:
                 )
                 self._port.send_microbatch(stage.node, relayed, activations)
             elif verdict is Verdict.ACCEPT and stage:
-                if self.job or not (job := self._create_job(microbatch_id, stage.end_layer)):
+                is_busy = len(self.jobs) == MAX_JOB_COUNT or any(j.is_cancelled for j in self.jobs)
+                if is_busy or not (job := self._create_job(microbatch_id, stage.end_layer)):
                     continue
-                self.job = job
+                self.jobs.append(job)
                 self._port.start_job(job)
             del self._queue[microbatch_id]
 
@@ -293,6 +297,12 @@ class WorkerNode:
         starts = np.array([row.start_position for row in rows], np.int64)
         layers = [(self.layers[key], self.cache.layers[key]) for key in layer_range]
         lengths = np.array([layer_cache.lengths[indexes] for _, layer_cache in layers])
+        for running in self.jobs:  # it ends before this job starts
+            if running.layers == layers:
+                ends = {
+                    r.sequence_id: r.start_position + r.token_count for r in running.microbatch.rows
+                }
+                lengths = np.maximum(lengths, [ends.get(row.sequence_id, 0) for row in rows])
         if (lengths < starts).any():
             return None
         counts = np.array([row.token_count for row in rows], np.int64)
@@ -365,6 +375,6 @@ class WorkerNode:
         if verdict is Verdict.ACCEPT:
             if not apply_segments(self.cache, update.segments, payload, self.is_sequence_live):
                 verdict = Verdict.REJECT
-            if self._queue and not self.job:
+            if self._queue and not self.jobs:
                 self._process_queue()
         return verdict

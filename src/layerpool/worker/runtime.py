@@ -138,7 +138,7 @@ class WorkerRuntime:
             handoff_serial=self._follower.get_handoff_serial(serial),
             oldest_microbatch_id=node.oldest_microbatch_id,
             forwarded_microbatch_id=node.forwarded_microbatch_id,
-            compute_duration_s=time.monotonic() - self._job_start_s if node.job else 0.0,
+            compute_duration_s=time.monotonic() - self._job_start_s if node.jobs else 0.0,
             freed_sequence_count=node.freed_sequence_count,
         )
 
