@@ -12,6 +12,7 @@ from layerpool.store.etcd_client import EtcdClient, EtcdError, create_external_c
 from layerpool.store.etcd_log import CorruptLogError, commit_whole_log, read_log_position
 from layerpool.store.interface import Entry
 from layerpool.store.sqlite import SqliteStore
+from layerpool.store.validation import MAX_COMMIT_BYTES, CommitTooLargeError
 from tests.server.cluster import Cluster
 
 
@@ -103,9 +104,21 @@ async def test_sqlite_is_private_exclusive_and_versioned(tmp_path):
         SqliteStore(path)
 
 
-async def test_sqlite_snapshot_is_consistent_during_commits(tmp_path):
+async def test_sqlite_erases_deleted_values_from_its_files(tmp_path, monkeypatch):
     async with SqliteStore(tmp_path / "store.sqlite") as store:
-        await store.commit({f"m{index}": bytes(100_000) for index in range(100)})
+        await store.commit({"short": b"prompt", "long": b"prompt" * 10_000, "kept": b"1"})
+        await store.commit(deletes=["short", "long"])
+        monkeypatch.setattr("layerpool.store.sqlite.WAL_TRUNCATION_INTERVAL_S", 0)
+        assert list(await store.get_prefix("")) == ["kept"]
+        assert not [path.name for path in tmp_path.iterdir() if b"prompt" in path.read_bytes()]
+        assert store._connection.execute("PRAGMA fullfsync").fetchone() == (1,)
+
+
+async def test_sqlite_snapshot_is_consistent_during_commits(tmp_path, monkeypatch):
+    monkeypatch.setattr("layerpool.store.sqlite.WAL_TRUNCATION_INTERVAL_S", 0)
+    async with SqliteStore(tmp_path / "store.sqlite") as store:
+        for start in (0, 50):
+            await store.commit({f"m{start + index}": bytes(100_000) for index in range(50)})
         await store.commit({"a": b"", "z": b""})
         snapshot_task = asyncio.create_task(store.write_snapshot(tmp_path / "snapshot.sqlite"))
         while not snapshot_task.done():
@@ -139,6 +152,16 @@ async def test_repeated_etcd_attempts_apply_a_commit_once(cluster):
     for request in requests:  # as from a frozen member that resumes
         await cluster.client.call("kv/txn", request)
     assert await cluster.store.get("key") is None
+
+
+async def test_etcd_restarts_after_the_largest_commit(cluster):
+    value = b"x" * (MAX_COMMIT_BYTES - len("key"))
+    with pytest.raises(CommitTooLargeError, match=f"limit {MAX_COMMIT_BYTES}"):
+        await cluster.store.commit({"key": value + b"x"})
+    revision = await cluster.store.commit({"key": value})
+    cluster.kill_nodes(0)
+    await cluster.start_voters(0)
+    assert await cluster.store.get("key") == (value, revision)
 
 
 async def test_etcd_log_tolerates_a_torn_tail_but_not_corruption(cluster):

@@ -18,7 +18,12 @@ from layerpool.store.etcd_client import (
     encode_base64,
 )
 from layerpool.store.interface import Entry, StoreUnavailableError
-from layerpool.store.validation import EMPTY_MAPPING, get_prefix_end, validate_commit
+from layerpool.store.validation import (
+    EMPTY_MAPPING,
+    CommitTooLargeError,
+    get_prefix_end,
+    validate_commit,
+)
 
 MAX_CONCURRENT_COMMITS = 16  # each needs a connection, and a burst of handshakes delays renewals
 PAGE_ENTRY_COUNT = 256
@@ -27,6 +32,8 @@ READ_BATCH_KEY_COUNT = 64
 STALE_MARKER_AGE = 100_000  # revisions
 
 _LEASE_NOT_FOUND = "requested lease not found"
+# The first is etcd's check; gRPC's comes earlier for a request that is over 512 KiB too large.
+_SIZE_ERRORS = ("request is too large", "received message larger than max")
 
 
 class EtcdStore:
@@ -212,6 +219,10 @@ class EtcdStore:
             except EtcdError as error:
                 if accepted_error in str(error):
                     return None
+                if any(text in str(error) for text in _SIZE_ERRORS):
+                    raise CommitTooLargeError(
+                        "commit exceeds etcd's --max-request-bytes"
+                    ) from error
                 raise
 
         return await self._client.run_attempts(post_request, WRITE_HEDGE_DELAYS_S)

@@ -24,6 +24,7 @@ from layerpool.store.validation import (
 
 SCHEMA_VERSION = 1
 OPERATION_TIMEOUT_S = 5.0
+WAL_TRUNCATION_INTERVAL_S = 60.0
 
 _SCHEMA = f"""
 BEGIN;
@@ -71,6 +72,7 @@ class SqliteStore:
         self._ended_lease_ids: set[int] = set()  # their keys are not yet deleted
         self._lease_ids = itertools.count(time.time_ns())
         self._is_closed = False
+        self._wal_truncation_s = time.monotonic()
 
     async def __aenter__(self) -> SqliteStore:
         return self
@@ -247,7 +249,15 @@ class SqliteStore:
                     operation.result = operation.function()
                 except sqlite3.Error as error:
                     operation.error = error
+        if time.monotonic() - self._wal_truncation_s >= WAL_TRUNCATION_INTERVAL_S:
+            self._truncate_wal()
         return is_committed
+
+    def _truncate_wal(self) -> None:
+        """Erase deleted values. An automatic checkpoint needs 1,000 pages, and keeps the WAL."""
+        self._wal_truncation_s = time.monotonic()
+        with contextlib.suppress(sqlite3.Error):  # the next interval retries
+            self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
 
 
 def _open_database(path: Path) -> sqlite3.Connection:
@@ -260,6 +270,7 @@ def _open_database(path: Path) -> sqlite3.Connection:
             "locking_mode = EXCLUSIVE",
             "journal_mode = WAL",
             "synchronous = FULL",
+            "fullfsync = ON",  # on macOS, fsync alone leaves a commit in the drive's cache
             "secure_delete = ON",  # overwrites expired prompts
             "journal_size_limit = 16777216",
         ):

@@ -6,21 +6,28 @@ from collections.abc import Mapping, Sequence
 from types import MappingProxyType
 from typing import Any
 
+from layerpool.errors import LayerpoolError
+
 MAX_OPERATION_COUNT = 128
-MAX_COMMIT_BYTES = 16 * 1024 * 1024
+# etcd 3.4 acknowledges a log entry of 10 MiB, but then cannot start from that log.
+MAX_COMMIT_BYTES = 8 * 2**20
 EMPTY_MAPPING: Mapping[str, Any] = MappingProxyType({})
+
+
+class CommitTooLargeError(LayerpoolError):
+    """The commit exceeds `MAX_COMMIT_BYTES` or etcd's `--max-request-bytes`. A retry fails too."""
 
 
 def validate_commit(
     puts: Mapping[str, bytes], deletes: Sequence[str], expected_revisions: Mapping[str, int]
 ) -> None:
-    """Raise `ValueError` for a commit that exceeds a limit or both writes and deletes a key."""
+    """Raise `CommitTooLargeError`, or `ValueError` for too many or conflicting operations."""
     operation_count = max(len(puts) + len(deletes), len(expected_revisions))
     if operation_count > MAX_OPERATION_COUNT:
         raise ValueError(f"commit has {operation_count} operations; limit {MAX_OPERATION_COUNT}")
     size_bytes = sum(len(key) + len(value) for key, value in puts.items())
     if size_bytes > MAX_COMMIT_BYTES:
-        raise ValueError(f"commit has {size_bytes} bytes; limit {MAX_COMMIT_BYTES}")
+        raise CommitTooLargeError(f"commit has {size_bytes} bytes; limit {MAX_COMMIT_BYTES}")
     if duplicates := [key for key in deletes if key in puts]:
         raise ValueError(f"keys {duplicates} are in both puts and deletes")
 
