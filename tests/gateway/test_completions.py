@@ -77,6 +77,7 @@ async def test_stop_string_ends_the_computation(gateway, post):
 
 async def test_neutral_and_null_parameters_are_accepted(post):
     neutral = {"n": 1, "logprobs": False, "presence_penalty": 0.0, "tools": [], "user": "u"}
+    neutral["prompt_cache_options"] = {"mode": "implicit"}
     body = await read_json(post(messages=MESSAGES, max_tokens=1, top_p=None, stop=None, **neutral))
     assert body["usage"]["completion_tokens"] == 1
 

@@ -1,7 +1,9 @@
 import contextlib
 
 import openai
+import pydantic
 import pytest
+from openai.types.responses import ResponseStreamEvent
 
 from tests.gateway.events import read_events
 from tests.gateway.fakes import wait_until
@@ -53,6 +55,14 @@ async def test_every_cursor_continues_exactly(start_client, session):
     async with responses.stream(response_id=response_id, starting_after=5) as stream:
         assert (await stream.get_final_response()).output_text == ANSWER
     assert len(second.backend.streams) <= 1
+
+
+async def test_events_have_the_fields_that_the_sdk_requires(start_client, session):
+    gateway, _ = await start_client()
+    body = {"input": "hi", "stream": True}
+    events = await read_events(session.post(f"{gateway.url}/v1/responses", json=body))
+    parsed_events = pydantic.TypeAdapter(list[ResponseStreamEvent]).validate_python(events)
+    assert parsed_events[-1].response.output_text == ANSWER
 
 
 async def test_background_response_runs_without_a_connection(start_client):

@@ -10,9 +10,10 @@ from typing import Literal
 
 import msgspec
 
-from layerpool.gateway.http import ApiError
+from layerpool.gateway.http import ApiError, ParameterError
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.store.interface import Store, StoreUnavailableError
+from layerpool.store.validation import CommitTooLargeError
 
 logger = logging.getLogger(__name__)
 
@@ -21,8 +22,9 @@ REQUEST_PREFIX = "requests/"
 CHECKPOINT_PREFIX = "checkpoints/"
 CANCELLATION_PREFIX = "requests/cancelled/"
 WRITE_INDEX_PREFIX = "requests/written/"
-MAX_COMMIT_OPERATIONS = 128
-MAX_COMMIT_BYTES = 500_000  # etcd's limit is 1.5 MiB; one larger request is committed alone
+# Both fit etcd's defaults: 128 operations, of which the store's marker takes 2, and 1.5 MiB.
+MAX_COMMIT_OPERATIONS = 126
+MAX_COMMIT_BYTES = 500_000  # one larger request is committed alone
 
 Api = Literal["completion", "chat", "response"]
 
@@ -58,6 +60,7 @@ class _Versioned(msgspec.Struct):
 
 @dataclass
 class _Write:
+    request_id: str
     puts: dict[str, bytes]
     is_saved: asyncio.Future[bool]
 
@@ -83,7 +86,10 @@ class RequestStore:
         is_cancelled: bool = False,
         is_urgent: bool = False,
     ) -> asyncio.Future[bool]:
-        """Queue an atomic write, which also restarts the request's retention time."""
+        """Queue an atomic write, which also restarts the request's retention time.
+
+        The future raises `ParameterError` if `record` is too large for the store.
+        """
         puts = {get_write_index_key(request_id): b"%d" % FORMAT_VERSION}
         if record is not None:
             puts[REQUEST_PREFIX + request_id] = msgspec.msgpack.encode(record)
@@ -91,7 +97,7 @@ class RequestStore:
             puts[CHECKPOINT_PREFIX + request_id] = msgspec.msgpack.encode(checkpoint)
         if is_cancelled:
             puts[CANCELLATION_PREFIX + request_id] = b"%d" % FORMAT_VERSION
-        write = _Write(puts, asyncio.get_running_loop().create_future())
+        write = _Write(request_id, puts, asyncio.get_running_loop().create_future())
         (self._urgent_writes if is_urgent else self._background_writes).append(write)
         self._has_writes.set()
         return write.is_saved
@@ -129,7 +135,10 @@ class RequestStore:
             try:
                 await self._store.commit({k: v for write in batch for k, v in write.puts.items()})
                 is_saved = True
-            except StoreUnavailableError as error:
+            except (StoreUnavailableError, CommitTooLargeError) as error:
+                if isinstance(error, CommitTooLargeError) and len(batch) == 1:
+                    self._handle_oversized_write(batch[0], error)
+                    continue
                 logger.warning("cannot save %d requests or checkpoints: %s", len(batch), error)
                 is_saved = False
                 # The queued requests are refused now instead of after one timeout per batch.
@@ -138,6 +147,17 @@ class RequestStore:
             for write in batch:
                 if not write.is_saved.done():
                     write.is_saved.set_result(is_saved)
+
+    def _handle_oversized_write(self, write: _Write, error: CommitTooLargeError) -> None:
+        if write.puts.pop(CHECKPOINT_PREFIX + write.request_id, None) is not None:
+            self._background_writes.append(write)  # it must still restart the retention time
+        elif write.is_saved.done():
+            return
+        elif REQUEST_PREFIX + write.request_id in write.puts:
+            problem = f"too large for the state store: {error}"
+            write.is_saved.set_exception(ParameterError("body", problem, "request_too_large"))
+        else:
+            write.is_saved.set_result(False)
 
     def _take_batch(self) -> list[_Write]:
         batch: list[_Write] = []

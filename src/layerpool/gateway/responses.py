@@ -50,7 +50,7 @@ def _create_response(record: RequestRecord, status: str, texts: list[str]) -> di
     request = record.request
     usage = {
         "input_tokens": len(request.prompt_token_ids),
-        "input_tokens_details": {"cached_tokens": 0},
+        "input_tokens_details": {"cached_tokens": 0, "cache_write_tokens": 0},
         "output_tokens": len(texts),
         "output_tokens_details": {"reasoning_tokens": 0},
         "total_tokens": len(request.prompt_token_ids) + len(texts),

@@ -1,0 +1,65 @@
+"""The gateway at the size and operation limits of its stores."""
+
+import asyncio
+
+import pytest
+
+from layerpool.gateway.api_keys import ApiKeys
+from layerpool.gateway.request_store import Checkpoint, RequestStore, get_write_index_key
+from layerpool.store.etcd import EtcdStore
+from tests.gateway.conftest import create_session
+from tests.gateway.events import read_json
+from tests.gateway.fakes import FakeModel
+from tests.server.cluster import Cluster
+
+ETCD_DEFAULTS = {"max-request-bytes": 1536 * 1024, "max-txn-ops": 128}
+
+
+@pytest.fixture
+async def etcd_store(tmp_path):
+    cluster = Cluster(tmp_path, ETCD_DEFAULTS)
+    try:
+        await cluster.create_pool(1)
+        yield EtcdStore(cluster.client, "test")
+    finally:
+        await cluster.close()
+
+
+async def check_refusal(gateway, api_key, token_count):
+    url = f"{gateway.url}/v1/completions"
+    async with create_session(api_key) as session:
+        refusal, completion = await asyncio.gather(
+            read_json(session.post(url, json={"prompt": "a" * token_count, "max_tokens": 1}), 400),
+            read_json(session.post(url, json={"prompt": "a", "max_tokens": 1})),
+        )
+    assert refusal["error"]["code"] == "request_too_large"
+    assert "state store" in refusal["error"]["message"]
+    assert completion["usage"]["completion_tokens"] == 1
+
+
+@pytest.mark.filterwarnings("ignore:Sending a large body")
+async def test_etcd_with_default_limits(etcd_store, start_gateway):
+    api_key = await ApiKeys(etcd_store).create_key("user")
+    gateway = await start_gateway(etcd_store, model=FakeModel(max_context_tokens=10**7))
+    await check_refusal(gateway, api_key, 1_600_000)  # etcd's check
+    await check_refusal(gateway, api_key, 2_200_000)  # gRPC's check
+    await gateway.stop()
+
+    requests = RequestStore(etcd_store)
+    writer = asyncio.create_task(requests.write_forever())
+    assert all(await asyncio.gather(*(requests.save(f"cmpl-{index}") for index in range(300))))
+    writer.cancel()
+
+
+async def test_sqlite_at_its_size_limit(store, api_key, start_gateway, monkeypatch):
+    monkeypatch.setattr("layerpool.store.validation.MAX_COMMIT_BYTES", 600_000)
+    gateway = await start_gateway(model=FakeModel(max_context_tokens=10**6))
+    await check_refusal(gateway, api_key, 700_000)
+
+    requests = RequestStore(store)
+    writer = asyncio.create_task(requests.write_forever())
+    checkpoint = Checkpoint(token_ids=[1] * 700_000, pipeline_id=0)
+    assert await requests.save("cmpl-00", checkpoint=checkpoint)
+    assert await requests.load_checkpoint("cmpl-00") is None
+    assert await store.get(get_write_index_key("cmpl-00"))
+    writer.cancel()
