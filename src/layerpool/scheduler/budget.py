@@ -100,7 +100,9 @@ class BudgetPolicy:
             (running_count + prefill_count) / count,
             (demand.running_token_count + prefill_count * position) / count,
         )
-        decode_row_count = max(1, math.ceil(running_count / count))
+        # Prefill evens out the microbatches, so with it a spare row keeps decodes from waiting.
+        spare_count = int(prefill_count >= 4 * count)
+        decode_row_count = max(1, math.ceil(running_count / count) + spare_count)
         return Budget(count, decode_row_count, duration_s if prefill_count else 0.0, gap_s)
 
     def _get_smooth_count(
