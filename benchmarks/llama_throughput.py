@@ -8,6 +8,7 @@ cache applies. The server must accept token ids as a prompt, and `ignore_eos`.
 
 import argparse
 import asyncio
+import hashlib
 import json
 import os
 import random
@@ -23,6 +24,7 @@ class StreamRecord:
     sent_s: float
     chunk_times_s: list[float]
     output_token_count: int
+    text: str = ""
 
 
 async def stream_completion(session, body):
@@ -38,6 +40,7 @@ async def stream_completion(session, body):
                 raise SystemExit(f"stream failed: {chunk['error']}")
             if chunk.get("choices"):
                 record.chunk_times_s.append(time.perf_counter())
+                record.text += chunk["choices"][0]["text"]
             if chunk.get("usage"):
                 record.output_token_count = chunk["usage"]["completion_tokens"]
     if record.output_token_count != body["max_tokens"]:
@@ -82,7 +85,9 @@ def summarize_records(records, arguments):
     }
     if len(gaps_s):
         summary |= {"chunk_gap_median_s": np.median(gaps_s), "chunk_gap_max_s": gaps_s.max()}
-    return {key: round(value, 3) for key, value in summary.items()}
+    texts = json.dumps([record.text for record in records])
+    summary = {key: round(value, 3) for key, value in summary.items()}
+    return summary | {"text_digest": hashlib.sha256(texts.encode()).hexdigest()[:12]}
 
 
 async def run_benchmark(arguments):
