@@ -2,6 +2,7 @@
 
 import json
 import sys
+from enum import StrEnum
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -14,6 +15,11 @@ if TYPE_CHECKING:
 
 ModelPath = Annotated[Path, typer.Argument(metavar="MODEL", help="A model directory.")]
 OutputPath = Annotated[Path, typer.Argument(metavar="DIR", help="The model directory to create.")]
+
+
+class InputType(StrEnum):
+    F32 = "F32"
+    BF16 = "BF16"
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -78,11 +84,20 @@ def create_synthetic_model(
 def import_model(
     source: Annotated[str, typer.Argument(help="A Hugging Face name or a checkpoint directory.")],
     directory: OutputPath,
+    # BF16 is off by default because of its logit error; see journal/exact-kernels.md.
+    input_type: Annotated[
+        InputType,
+        typer.Option(
+            case_sensitive=False,
+            help="Precision of matrix multiplication inputs. BF16 is less accurate, "
+            "and faster on processors with AVX-512 BF16.",
+        ),
+    ] = InputType.F32,
 ) -> None:
     """Split a Llama-architecture checkpoint into a model directory."""
     from layerpool.models.llama import import_checkpoint
 
-    _print_summary(import_checkpoint(source, directory))
+    _print_summary(import_checkpoint(source, directory, input_type.value))
 
 
 def extract_layers(
