@@ -1,12 +1,13 @@
 import asyncio
 import json
 
+import msgspec
 import pytest
 import typer
 from typer.testing import CliRunner
 
 from layerpool.cli.admin import register_commands
-from layerpool.cli.tables import format_layers
+from layerpool.cli.tables import format_layers, print_status
 from layerpool.errors import LayerpoolError
 from tests.gateway.fakes import MARKUP_NODE_NAME, find_free_port
 
@@ -79,3 +80,32 @@ async def test_finding_the_pool(run_command, gateway, admin_key, tmp_path):
         await run_command("status", "--url", gateway.url)
     with pytest.raises(LayerpoolError, match=r"other\.json does not exist"):
         await run_command("status", "--cluster", "other.json")
+
+
+async def test_default_is_the_local_coordinator(run_command, gateway, admin_key, tmp_path):
+    (tmp_path / ".layerpool/cluster.json").unlink()
+    (tmp_path / "coordinator.toml").write_text('data_directory = "data"')
+    environment = {"LAYERPOOL_COORDINATOR_CONFIG": "coordinator.toml"}
+    with pytest.raises(LayerpoolError, match=r"nor data/access\.json exists"):
+        await run_command("status", env=environment)
+    (tmp_path / "data").mkdir()
+    access = {"url": gateway.url, "admin_key": admin_key}
+    (tmp_path / "data/access.json").write_text(json.dumps(access))
+    assert "fake: ready" in await run_command("status", env=environment)
+
+
+async def test_status_explains_what_the_pool_waits_for(gateway, capsys):
+    def format_status():
+        print_status(status)
+        return capsys.readouterr().out
+
+    status = await gateway.backend.get_status()
+    status.nodes[0].state = "draining"
+    assert "keeps its layers" not in format_status()  # a transfer is running
+    status.nodes[0].transfers = []
+    assert "desk-1 keeps its layers" in format_status()
+    pipeline = status.pipelines[0]
+    pipeline.load = msgspec.structs.replace(pipeline.load, state="insufficient_memory")
+    assert "Pipeline 7 lacks memory" in format_status()
+    status.nodes = []
+    assert "No worker has joined" in format_status()

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import codecs
+import os
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Any
@@ -33,7 +34,7 @@ ClusterOption = Annotated[
         "--cluster",
         envvar="LAYERPOOL_CLUSTER",
         help="A cluster.json or access.json, or its directory. Supplies URLs and the key.",
-        show_default=str(DEFAULT_CLUSTER_PATH),
+        show_default=f"{DEFAULT_CLUSTER_PATH}, else this machine's coordinator",
     ),
 ]
 
@@ -85,11 +86,12 @@ def find_pool(
 ) -> PoolAccess:
     """Explicit values win. The default file's key is never sent to a URL from elsewhere."""
     if cluster_path is not None or not urls:
-        file = _read_access_file(cluster_path or DEFAULT_CLUSTER_PATH)
+        cluster_path = cluster_path or _find_default_access_file()
+        file = _read_access_file(cluster_path)
         urls = urls or ([file.url] if file.url else [x.url for x in file.coordinators.values()])
         key = key or (file.admin_key if is_admin else file.api_key)
     if not urls:
-        raise LayerpoolError(f"{cluster_path or DEFAULT_CLUSTER_PATH} holds no URL; pass --url")
+        raise LayerpoolError(f"{cluster_path} holds no URL; pass --url")
     if not key:
         variable = "LAYERPOOL_ADMIN_KEY" if is_admin else "LAYERPOOL_API_KEY"
         raise LayerpoolError(f"no key was found; pass --key or set {variable}")
@@ -97,6 +99,24 @@ def find_pool(
         if not url.startswith(("http://", "https://")):
             raise LayerpoolError(f"URL {url!r} must start with http:// or https://")
     return PoolAccess([url.rstrip("/").removesuffix("/v1") for url in urls], key.strip())
+
+
+def _find_default_access_file() -> Path:
+    """Return the file of `layerpool up` in this directory, or else of this user's coordinator."""
+    from layerpool.server.config import CONFIG_VARIABLE, load_coordinator_config
+    from layerpool.server.state import ACCESS_FILE_NAME
+
+    if DEFAULT_CLUSTER_PATH.exists():
+        return DEFAULT_CLUSTER_PATH
+    config_path = os.environ.get(CONFIG_VARIABLE)
+    config = load_coordinator_config(Path(config_path) if config_path else None, {})
+    path = Path(config.data_directory) / ACCESS_FILE_NAME
+    if not path.exists():
+        raise LayerpoolError(
+            f"neither {DEFAULT_CLUSTER_PATH} nor {path} exists; pass --cluster with a "
+            "coordinator's data directory, or --url and --key"
+        )
+    return path
 
 
 def _read_access_file(path: Path) -> _AccessFile:

@@ -7,13 +7,11 @@ from typing import Annotated
 
 import typer
 
-from layerpool.server.config import load_coordinator_config
+from layerpool.server.config import CONFIG_VARIABLE, load_coordinator_config
 
 ConfigOption = Annotated[
     Path | None,
-    typer.Option(
-        "--config", envvar="LAYERPOOL_COORDINATOR_CONFIG", help="The coordinator's TOML file."
-    ),
+    typer.Option("--config", envvar=CONFIG_VARIABLE, help="The coordinator's TOML file."),
 ]
 DataDirectoryOption = Annotated[
     Path | None,

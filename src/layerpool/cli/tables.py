@@ -5,7 +5,7 @@ from __future__ import annotations
 import itertools
 import sys
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 from rich.console import Console
@@ -55,6 +55,24 @@ def _create_node_row(node: NodeStatus) -> Sequence[object]:
         format_layers(node.standby_layers),
         f"{node.memory_used_bytes / 1e9:.1f}/{node.memory_limit_bytes / 1e9:.1f}",
     )
+
+
+def _list_hints(status: PoolStatus) -> Iterator[str]:
+    """Explain the states that do not end without an action of the administrator."""
+    requirement = "memory for the model and the cache of one full context"
+    workers = [node for node in status.nodes if node.state != "origin"]
+    if not workers:
+        yield "No worker has joined. `layerpool token create` prints a token for `worker --join`."
+    for pipeline in status.pipelines:
+        if pipeline.load.state == "insufficient_memory":
+            yield (
+                f"Pipeline {pipeline.pipeline_id} lacks {requirement}. "
+                "Add a worker, or raise a worker's memory_gb."
+            )
+    if not any(node.transfers for node in workers):
+        for node in workers:
+            if node.state == "draining":
+                yield f"{node.name} keeps its layers until the other nodes have {requirement}."
 
 
 def print_status(status: PoolStatus) -> None:
@@ -120,6 +138,8 @@ def print_status(status: PoolStatus) -> None:
             for cutover in sorted(cutovers, key=lambda item: item.unix_time_s)[-CUTOVER_ROW_COUNT:]
         ),
     )
+    if hints := list(_list_hints(status)):
+        _create_console().print("", *hints, sep="\n")
 
 
 def print_keys(keys: list[dict[str, Any]]) -> None:

@@ -12,6 +12,7 @@ from layerpool.desktop.config import get_default_name
 from layerpool.desktop.network import get_default_host
 from layerpool.settings import DEFAULT_COORDINATOR_PORT, DEFAULT_HTTP_PORT, Address, PoolSettings
 
+CONFIG_VARIABLE = "LAYERPOOL_COORDINATOR_CONFIG"
 _PATH_KEYS = (
     *("data_directory", "https_certificate", "https_key"),
     *("etcd_authority", "etcd_certificate", "etcd_key"),
