@@ -50,7 +50,7 @@ class IsolatedLan:
 
 @pytest.fixture
 def lan():
-    """An IsolatedLan on 10.77.0.0/24. The test's thread runs in it, at 10.77.0.1."""
+    """An IsolatedLan on 10.20.0.0/24. The test's thread runs in it, at 10.20.0.1."""
     if sys.platform != "linux" or os.geteuid() != 0 or shutil.which("ip") is None:
         pytest.skip("needs root and iproute2")
     with ExitStack() as exit_stack:
@@ -64,6 +64,6 @@ def lan():
             enter_namespace(file)
         exit_stack.callback(enter_namespace, original_file)
         run_ip("link add bridge0 type bridge mcast_snooping 0")
-        run_ip("address add 10.77.0.1/24 dev bridge0")
+        run_ip("address add 10.20.0.1/24 dev bridge0")
         run_ip("link set bridge0 up")
         yield isolated_lan

@@ -74,10 +74,10 @@ class Office:
 @pytest.fixture
 def office(lan, tmp_path):
     for index, name in enumerate(("first", "desk-0", "desk-1"), start=2):
-        lan.add_host(name, f"10.77.0.{index}")
+        lan.add_host(name, f"10.20.0.{index}")
     office = Office(lan, tmp_path)
     try:
-        office.start_coordinator("10.77.0.2")
+        office.start_coordinator("10.20.0.2")
         yield office
     finally:
         for name in list(office.processes):
@@ -88,13 +88,13 @@ def test_worker_rejoins_after_an_address_change_and_a_reboot_without_mdns(office
     office.start_worker("desk-0", "--join", office.access["worker_token"], "--no-discovery")
     with office.create_load() as load:
         assert psutil.Process(office.processes["desk-0"].pid).nice() >= 10
-        office.lan.set_host_address("desk-0", "10.77.0.30")
-        office.wait_for_worker("desk-0", "10.77.0.30")
+        office.lan.set_host_address("desk-0", "10.20.0.30")
+        office.wait_for_worker("desk-0", "10.20.0.30")
         load.wait_for_tokens()
         office.kill_process("desk-0")
-        office.lan.set_host_address("desk-0", "10.77.0.31")
+        office.lan.set_host_address("desk-0", "10.20.0.31")
         office.start_worker("desk-0", "--no-discovery")
-        office.wait_for_worker("desk-0", "10.77.0.31")
+        office.wait_for_worker("desk-0", "10.20.0.31")
         load.wait_for_tokens()
     assert list_owners(office.admin.get_status()) == ["desk-0"]
 
@@ -102,11 +102,11 @@ def test_worker_rejoins_after_an_address_change_and_a_reboot_without_mdns(office
 def test_mdns_finds_a_moved_coordinator_for_running_and_enrolling_workers(office):
     original_token = office.access["worker_token"]
     office.start_worker("desk-0", "--join", original_token)
-    office.wait_for_worker("desk-0", "10.77.0.3")
+    office.wait_for_worker("desk-0", "10.20.0.3")
     office.kill_process("first")
-    office.start_coordinator("10.77.0.20")
+    office.start_coordinator("10.20.0.20")
     office.start_worker("desk-1", "--join", original_token)
-    office.wait_for_worker("desk-0", "10.77.0.3")
-    office.wait_for_worker("desk-1", "10.77.0.4")
+    office.wait_for_worker("desk-0", "10.20.0.3")
+    office.wait_for_worker("desk-1", "10.20.0.4")
     with office.create_load() as load:
         load.wait_for_tokens()

@@ -22,7 +22,7 @@ asyncio.run(announce_two_pools())
 
 
 async def test_browser_reports_only_coordinators_of_its_pool(lan):
-    lan.add_host("first", "10.77.0.2")
+    lan.add_host("first", "10.20.0.2")
     addresses = asyncio.Queue()
     browser = asyncio.create_task(browse_coordinators("pool", addresses.put_nowait))
     command = [*lan.get_command_prefix("first"), sys.executable, "-c", ANNOUNCE_SCRIPT]
@@ -36,4 +36,4 @@ async def test_browser_reports_only_coordinators_of_its_pool(lan):
             await asyncio.wait([browser])
     while not addresses.empty():
         found_addresses.add(addresses.get_nowait())
-    assert found_addresses == {Address("10.77.0.2", 7400)}
+    assert found_addresses == {Address("10.20.0.2", 7400)}
