@@ -1,0 +1,73 @@
+# The promise check
+
+## Problem
+
+The simulator runs the production logic, but no sockets, TLS, etcd, disks or memory allocator. `bench`
+runs those, but its client repairs streams and its faults are scripted. The promises needed a check
+that sees only what a client sees, written from the design and the docs by someone who had not
+written the product.
+
+## Design
+
+| Question | Choice | Why not the alternative |
+| --- | --- | --- |
+| Client | Plain HTTP; every chunk is kept with its response | The bundled client hides a reconnect, and is itself under test. |
+| Schedule | Rounds of 1 to 4 overlapping faults, each followed by a recovery deadline of 60 s | With continuous faults a hang cannot be told from an outage, and no fault can be blamed. A round costs about 10 s. |
+| Draw | A shuffled list of all kinds, plus random companions | Uniform draws miss the rare kinds in a run of 50. |
+| Refusals | Open-loop probes, four a second | A closed loop sends nothing while its streams wait. The first `shrink.toml` had no refusal at all for that reason, and now has bursts. |
+| Durability | Resume every admitted request after a restart of all coordinators | A gateway caches requests for five minutes, so a resume without the restart proves nothing. Only a power loss tests fsync. |
+| Fencing | A frozen owner wakes and computes wrong values | A stale result of a deterministic layer looks correct. |
+
+## Findings
+
+1. **A worker exceeded its lowered memory limit** (b823190, seed 12): 233 MB after 10 s, against 230 MB.
+   The small excess first suggested a runtime allowance that was too low. But the worker had logged no
+   eviction, so it believed that the layers were gone. The idle compute thread held its last job in a
+   local variable, and with it the whole stage. With 60 MB layers, 4 of 7 limits were broken, by up to
+   253 MB; after the fix, 0 of 7.
+2. **Error tracebacks after a freeze or a partition** (db9add7, seed 1): uvloop writes to a TLS connection
+   that was just reset. Clients were unaffected. That one record is now filtered, so that the rule
+   "no traceback" can stay.
+3. **A coordinator that was cut off held its clients.** On separate machines the majority served without
+   a gap, while 11 streams on the isolated coordinator got keep-alives for the whole partition. No rule
+   fired: faults lasted at most 10 s, and recovery was judged after the repair. `--persistent` was added
+   for this. An error event would end the streams of plain clients, so the coordinator stops its
+   keep-alives instead. Pauses in a 20 s partition: 20.3 to 21.5 s before, 5.2 to 10.6 s after.
+4. **That fix was incomplete:** it also stopped keep-alives at once after a restart, before the first
+   leader had reported. The audit timed out on 14 resumes. It now counts its 5 s from the layout's arrival.
+5. **A leader on a saturated link** (c874e17, seed 62; 20 kB/s for 20 s) stalled the whole pool for 9 s,
+   until its lease lapsed, and five streams on it for 19 s. That exceeds the check's 15 s. No fix was made for it.
+
+## Errors of the check itself
+
+Each was corrected without loosening a rule. Seed 42, which showed the first and the third, then passed.
+
+| Error | Effect |
+| --- | --- |
+| A fault's second partition replaced its first | Two coordinators kept a majority, and their 200s and new epoch were reported as broken promises. |
+| The no-majority fault chose its worker after the leader had died | It found none, and its rules were skipped silently in about half of the draws. |
+| The audit took `stream_stalled` or a broken connection as final | With a stall timeout of 3 s, 48 requests counted as not durable. It now reconnects, and still requires the right token. |
+
+## Runs
+
+| Commit | Runs (seed) | Faults | Result |
+| --- | --- | --- | --- |
+| db9add7, b823190 | 1, 10 to 13 | 254 | Findings 1 and 2 |
+| c374c99 | 20 to 23; SmolLM2-135M (31) | 393 | Clean |
+| d83770b | A cache too small for the load (41) | 50 | Clean; pauses of up to 28 s |
+| d83770b, 81659f6 | Stall timeout of 3 s (42), twice | 36 | Errors of the check, then clean with 402 explicit errors |
+| 32137f4 | 50 to 52, 54 | 241 | Clean, except for the partition error of the check in seed 52, which was not run again |
+| c874e17 | Persistent (61, 62) | 20 | Findings 3 and 5 |
+| 6193ff6 with the fix of d194e97 | 70, 71, 73, 74; SmolLM2-135M (32) | 312 | Clean. Two starts without that fix were stopped in their first minute, and one in its second. |
+| b823190, 17cdf04, and the previous row's | Five machines, SQLite and etcd | 23 power losses, 15 partitions, 10 clock jumps | Tokens and durability clean; findings 2 and 3 in the first |
+
+Requests were lost only where the check rolled SQLite's disk back, and only those admitted after the copy.
+The last 200 before a refusal came at most 0.83 s after the workers froze or were cut off.
+
+## Not covered
+
+- Throughput after a throttle (P5), and the order of a handover (P6): a client cannot see the latter.
+- Chat and Responses streams, stop strings, several API keys and 429s. The gateway's tests cover them without faults.
+- Five coordinators, an external etcd, `--lost-coordinator`, and an empty disk under SQLite.
+- A suspended machine, and clocks that drift instead of jumping.
+- `record` cannot know when external faults happen, so it checks neither refusals nor memory.
