@@ -36,11 +36,12 @@ written the product.
 4. **That fix was incomplete:** it also stopped keep-alives at once after a restart, before the first
    leader had reported. The audit timed out on 14 resumes. It now counts its 5 s from the layout's arrival.
 5. **A leader on a saturated link** (c874e17, seed 62; 20 kB/s for 20 s) stalled the whole pool for 9 s,
-   until its lease lapsed, and five streams on it for 19 s. That exceeds the check's 15 s. No fix was made for it.
+   until its lease lapsed, and five streams on it for 19 s. That exceeds the check's 15 s. It is open: after the fixes of 3 and 4
+   the same seed gave 18.7 s. A guess, not verified: some leader reports still arrive, so keep-alives continue.
 
 ## Errors of the check itself
 
-Each was corrected without loosening a rule. Seed 42, which showed the first and the third, then passed.
+Each was corrected without loosening a rule. Seeds 42 and 63, which showed the first and the third, then passed.
 
 | Error | Effect |
 | --- | --- |
@@ -60,6 +61,8 @@ Each was corrected without loosening a rule. Seed 42, which showed the first and
 | c874e17 | Persistent (61, 62) | 20 | Findings 3 and 5 |
 | 6193ff6 with the fix of d194e97 | 70, 71, 73, 74; SmolLM2-135M (32) | 312 | Clean. Two starts without that fix were stopped in their first minute, and one in its second. |
 | b823190, 17cdf04, and the previous row's | Five machines, SQLite and etcd | 23 power losses, 15 partitions, 10 clock jumps | Tokens and durability clean; findings 2 and 3 in the first |
+| 6193ff6 with the fix of d194e97 | Persistent (61, 62) | 20 | 61 is clean, with pauses of up to 7.3 s; 62 repeats finding 5 |
+| 09fa59f | 90 to 92, 94; persistent (63) | 67 | Clean. `shrink.toml` refused both bursts and lost no stream. |
 
 Requests were lost only where the check rolled SQLite's disk back, and only those admitted after the copy.
 The last 200 before a refusal came at most 0.83 s after the workers froze or were cut off.
