@@ -58,15 +58,16 @@ class Checkpoint:
         except (OSError, ValueError, EntryNotFoundError) as error:
             # A file that is neither cached nor reachable may exist. A mirror's 404 without the
             # Hub's error header is also reported as LocalEntryNotFoundError.
+            cause: BaseException = error
             if isinstance(error, LocalEntryNotFoundError):
-                cause = error.__cause__
+                cause = error.__cause__ or error  # its own message omits the network error
                 if isinstance(cause, HfHubHTTPError) and cause.response.status_code == 404:
                     return None
             elif isinstance(error, EntryNotFoundError):
                 return None
             raise ModelError(
                 f"{self.source} is not a directory, and downloading {file_name} from the "
-                f"Hugging Face repository of that name failed: {' '.join(str(error).split())}"
+                f"Hugging Face repository of that name failed: {' '.join(str(cause).split())}"
             ) from error
 
     def require_file(self, file_name: str) -> Path:
