@@ -50,6 +50,7 @@ def measure_run(scenario: Scenario, mode: StandbyMode) -> dict[str, float]:
         "decide_p50_ms": 1e3 * median(durations_s),
         "decide_max_ms": 1e3 * durations_s[-1],
         "exposed": mean(len(nodes) for _, nodes in run.exposures),
+        "send_load": max(run.send_loads),
         "tokens_per_s": mean(run.rates),
     }
     if run.replays:
@@ -80,9 +81,22 @@ def report_scenarios() -> None:
         print_summary(name, measure_runs([load_scenario(name, seed=s) for s in range(3)]), keys)
 
 
+def create_office_day(seed: int, has_other_victims: bool) -> Scenario:
+    """Return office-day, optionally with its named victims drawn from the faster half."""
+    scenario = load_scenario("office-day", seed=seed)
+    if has_other_victims:
+        names = [node["name"] for node in scenario["nodes"] if node["speed"] >= 0.55]
+        victims = dict(zip(names, random.Random(seed).sample(names, len(names)), strict=True))
+        for event in scenario["events"]:
+            event["target"] = victims.get(event["target"], event["target"])
+    return scenario
+
+
 def report_office_day() -> None:
-    results = measure_runs([load_scenario("office-day", seed=seed) for seed in range(6)])
-    print_summary("office-day", results, ["ratio", "pause_s", "moved", "transfer_gb", "exposed"])
+    keys = ["ratio", "pause_s", "moved", "transfer_gb", "exposed", "send_load", "decide_max_ms"]
+    for label, has_other_victims in (("office-day", False), ("office-day, other victims", True)):
+        scenarios = [create_office_day(seed, has_other_victims) for seed in range(12)]
+        print_summary(label, measure_runs(scenarios), keys)
 
 
 def report_faults(label: str, bases: list[Scenario], mode: StandbyMode, faults: list[str]) -> None:

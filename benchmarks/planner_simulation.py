@@ -29,10 +29,11 @@ WARM_UP_S = 30
 TOKENS_PER_SEQUENCE = 1.885  # per cycle: one decoded token and its share of the prompts
 ATTENDED_PER_TOKEN = 830
 CACHED_PER_SEQUENCE = 1094
-CACHE_HEADROOM = 1.15
+CACHE_HEADROOM = 1.07
 URGENT_LINK_SHARE = 0.75
+MIN_TRANSFER_SHARE = 0.1  # of the link of a source that is busy with cache replication
 DISK_BYTES_PER_S = 400e6
-TRANSFER_LOSS = 0.05  # of throughput, while all nodes transfer
+TRANSFER_LOSS = 0.06  # of throughput, while all nodes transfer
 CUTOVER_PAUSE_S = 0.1
 FAILURE_TIMEOUT_S = 0.7
 
@@ -114,6 +115,7 @@ class Simulation:
         self.decide_durations_s: list[float] = []
         self.transferred_bytes = 0.0
         self.exposures: list[tuple[float, list[str]]] = []  # time, owners without a warm failover
+        self.send_loads: list[float] = []  # of the busiest link, at the times of `exposures`
         self._sample_credits: Counter[str] = Counter()
         self._probes: dict[str, float] = {}
         self._events = [(e["at_s"], False, dict(e)) for e in scenario.get("events", [])]
@@ -123,6 +125,7 @@ class Simulation:
         return [node for node in self.nodes.values() if node.failed_at_s is None]
 
     def create_true_model(self, has_noise: bool) -> CostModel:
+        """With `has_noise`, speeds vary and a stage on a throttled node also stalls."""
         return CostModel(
             self.cost,
             self.layer_factors,
@@ -131,6 +134,7 @@ class Simulation:
                 for node in self.live_nodes
             },
             {n.name: self.manifest.activation_bytes / n.link_bytes_per_s for n in self.live_nodes},
+            frozenset(n.name for n in self.live_nodes if has_noise and n.throttle < 1),
         )
 
     def predict_cycle(self, model: CostModel, stages: Stages) -> tuple[float, int]:
@@ -274,6 +278,18 @@ class Simulation:
                 node.failed_at_s = self.now_s
         self.ceiling = self.compute_ceiling()
 
+    def compute_send_loads(self) -> dict[str, float]:
+        """Return the share of each owner's link that activations and cache replication use."""
+        token_rate = 0.9 * self.ceiling * TOKENS_PER_SEQUENCE
+        counts = Counter(i for n in self.live_nodes for i, part in n.caches.items() if part >= 1)
+        loads = {}
+        for stage in self.stages:
+            standby_count = sum(max(counts[layer] - 1, 0) for layer in stage.layers)
+            token_bytes = standby_count * self.manifest.cache_bytes_per_token
+            token_bytes += self.manifest.activation_bytes
+            loads[stage.node] = token_rate * token_bytes / self.nodes[stage.node].link_bytes_per_s
+        return loads
+
     def advance_transfers(self) -> float:
         """Advance each node's first incomplete holding. Return the share of nodes that have one."""
         live_nodes, owners = self.live_nodes, get_owners(self.stages)
@@ -296,9 +312,12 @@ class Simulation:
                     source_loads[source] += 1
                     transfers.append((node, holding, parts, size, source))
                     break
+        send_loads = self.compute_send_loads() if transfers else {}
         for node, holding, parts, size, source in transfers:
             rate = URGENT_LINK_SHARE * node.link_bytes_per_s
             rate /= max(source_loads[source], 1 if holding.is_urgent else 2)
+            free_share = max(1 - send_loads.get(source, 0.0), MIN_TRANSFER_SHARE)
+            rate = min(rate, free_share * node.link_bytes_per_s / source_loads[source])
             if source == "disk":
                 rate = DISK_BYTES_PER_S
             elif self.now_s >= 0:
@@ -367,6 +386,7 @@ class Simulation:
             self.ceilings.append(self.ceiling)
         if self.now_s >= 0 and self.now_s % 10 == 9:
             self.exposures.append((self.now_s, self.find_exposed_nodes()))
+            self.send_loads.append(max(self.compute_send_loads().values(), default=0.0))
         self.decide()
         self.now_s = round(self.now_s + STEP_S, 1)
 

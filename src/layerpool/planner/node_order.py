@@ -10,6 +10,7 @@ from layerpool.planner.cost_model import Stages
 
 MAX_SEARCH_STEP_COUNT = 20_000
 MAX_SWAP_NODE_COUNT = 40
+STAGE_GROWTH_RATIO = 1.25  # of each stage, during overlapping faults
 
 
 def _arrange_peak(ascending: Sequence[str]) -> list[str]:
@@ -18,23 +19,22 @@ def _arrange_peak(ascending: Sequence[str]) -> list[str]:
 
 
 def design_order(sizes: Mapping[str, float], slot_counts: Mapping[str, int]) -> list[str]:
-    """Alternate large and small stages, with the smallest at the ends.
+    """Alternate nodes with few and with many spare slots, with the fewest at the ends.
 
     `sizes` is each node's expected layer count, and `slot_counts` the layers that its memory
-    holds. A small stage has memory to spare for the standbys of its large neighbours.
+    holds. A fault shifts every stage boundary, except the two ends. The largest stages of the
+    other half of the nodes are near the quartiles, so that their load spreads to both sides.
     """
-    ascending = sorted(sizes, key=lambda node: (sizes[node], -slot_counts[node], node))
-    if len(ascending) < 3:
-        return ascending
-    last, first, *inner = ascending
-    small_count = (len(inner) - 1) // 2
-    large = _arrange_peak(inner[small_count:])
-    small = _arrange_peak(inner[:small_count][::-1])
-    order = [first]
-    for index, node in enumerate(large):
-        order += [node, *small[index : index + 1]]
-    order.append(last)
-    return _reduce_deficit(order, sizes, slot_counts)
+    by_spare = sorted(sizes, key=lambda n: (slot_counts[n] - STAGE_GROWTH_RATIO * sizes[n], n))
+    if len(by_spare) < 3:
+        return by_spare
+    count = len(by_spare) // 2 + 1
+    constrained = _arrange_peak(by_spare[:count])
+    by_size = sorted(by_spare[count:], key=sizes.__getitem__)
+    flexible = _arrange_peak(by_size[::2]) + _arrange_peak(by_size[1::2])
+    positions = {node: index / (count - 1) for index, node in enumerate(constrained)}
+    positions |= {node: (index + 0.5) / len(flexible) for index, node in enumerate(flexible)}
+    return _reduce_deficit(sorted(positions, key=positions.__getitem__), sizes, slot_counts)
 
 
 def _reduce_deficit(

@@ -21,6 +21,7 @@ from layerpool.planner.holdings import Holdings, compose_holdings
 from layerpool.planner.interface import Decision, PipelineTiming, PipelineView, StandbyMode
 from layerpool.planner.memory import CacheReserve, can_hold_model, limit_token_count
 from layerpool.planner.node_order import insert_node, merge_order
+from layerpool.planner.order_search import sort_by_position
 from layerpool.planner.policy import Target
 from layerpool.planner.snapshot import Snapshot
 from layerpool.planner.standbys import StandbyPlacement, Standbys
@@ -29,6 +30,7 @@ from layerpool.protocol.measurements import ProbeResult, StageSample
 
 MOVING_INTERVAL_S = 0.5  # between evaluations while the target is not reached
 SETTLED_INTERVAL_S = 2.0
+STEP_INTERVAL_S = 10.0  # between searches for a step while the warm copies do not change
 CALIBRATION_TIMES_S = (5.0, 14.0, 40.0)  # of samples; the plan made from probes is revised then
 SETTLING_DURATION_S = 240.0  # after a fault or a join, smaller gains are pursued for this long
 SMALL_GAIN = 0.007
@@ -41,6 +43,7 @@ SHED_TIMEOUT_S = 7.0  # owned weights beyond a node's memory are released after 
 STALL_TIMEOUT_S = 3.0  # a recovery stops waiting for cache copies that make no progress
 PLACEMENT_INTERVAL_S = 900.0
 PLACEMENT_STEP_COUNT = 6  # dynamic programs per call of `decide`
+FIRST_STEP_COUNT = 20  # the same before the first plan, which waits for its standbys
 MAX_ABSENT_NODE_COUNT = 100  # whose index in the node order is remembered
 
 
@@ -63,6 +66,7 @@ class PipelinePlanner:
         self._members: dict[str, tuple[int, bool]] = {}
         self._event_count = 0
         self._view_key: object = None
+        self._step_key: object = None  # the inputs of the last search that found no step
         self._evaluate_at_s = -math.inf
         self._revised_at_s = -math.inf
         self._settled_at_s = -math.inf
@@ -148,7 +152,7 @@ class PipelinePlanner:
             decision = self._evaluate(now_s, view, members, token_count)
             self._decision = replace(decision, stages=None, reason="", loses_cache=False)
         else:
-            self._advance_placement(PLACEMENT_STEP_COUNT)
+            self._advance_placement(PLACEMENT_STEP_COUNT if view.stages else FIRST_STEP_COUNT)
             decision = self._decision
         if view.running_count and view.is_rebalancing_enabled and not view.needs_recovery:
             due_nodes = self._estimator.select_probe_nodes(now_s)
@@ -278,7 +282,10 @@ class PipelinePlanner:
         is_stale = bool(event) or not snapshot.is_sustainable(self._target.stages)
         if not view.stages:
             if is_stale:
-                self._set_target(policy.find_first_plan(snapshot), "First plan")
+                self._order = merge_order(self._order, policy.design_first_order(snapshot))
+                self._set_target(policy.find_first_plan(snapshot, self._order), "First plan")
+            if self._placement is not None and not is_stale:
+                return (), False  # the first plan includes its standbys
             if not policy.is_reachable(self._target.stages, snapshot.loaded_layers):
                 return (), False
             is_warm = policy.is_reachable(self._target.stages, snapshot.warm_layers)
@@ -374,8 +381,12 @@ class PipelinePlanner:
             self._set_target(target, reason)
         if target == view.stages:
             return ()
-        if not self._is_blocked and (step := policy.find_step(snapshot, target)):
-            return step
+        step_key = (self._view_key, target, snapshot.warm_layers, now_s // STEP_INTERVAL_S)
+        if not self._is_blocked and (is_forced or step_key != self._step_key):
+            self._step_key = step_key
+            if step := policy.find_step(snapshot, target):
+                self._step_key = None
+                return step
         if self._is_blocked or self._is_waiting_for_memory(snapshot):
             self._is_blocked = True
             return policy.find_unblocking_step(snapshot, target)
@@ -408,7 +419,9 @@ class PipelinePlanner:
     def _plan_holdings(self, now_s: float, snapshot: Snapshot, cutover: Stages) -> Holdings:
         view, target = snapshot.view, self._target.stages
         degraded = {node: e for node, e in self._estimator.nodes.items() if e.healthy_layer_s}
-        key = (target, self._members, snapshot.count_slots(snapshot.token_count), set(degraded))
+        is_settling = now_s < self._settled_at_s
+        slot_counts = snapshot.count_slots(snapshot.token_count)
+        key = (target, self._members, slot_counts, set(degraded), is_settling)
         is_due = key != self._placement_key or now_s - self._placed_at_s > PLACEMENT_INTERVAL_S
         if is_due and self._standby_mode != "off" and snapshot.is_sustainable(target):
             self._placement_key, self._placed_at_s = key, now_s
@@ -418,10 +431,11 @@ class PipelinePlanner:
                 / (estimate.layer_s * DEGRADED_MARGIN)
                 for node, estimate in degraded.items()
             }
-            snapshot = replace(
-                snapshot, usable_nodes=[n for n in self._order if n in snapshot.usable_nodes]
-            )
-            placement = StandbyPlacement(snapshot, target, self._standby_mode == "warm")
+            order = [node for node in self._order if node in snapshot.usable_nodes]
+            order = sort_by_position(order, target, snapshot.stored_layers)
+            snapshot = replace(snapshot, usable_nodes=order)
+            has_cache = self._standby_mode == "warm"
+            placement = StandbyPlacement(snapshot, target, has_cache, is_settling)
             self._placement = placement.run(healthy_factors)
 
         # Old copies stay warm until their replacements are, so that no layer loses its cover.

@@ -12,9 +12,11 @@ from layerpool.planner.node_order import (
     propose_relocations,
     sort_by_layers,
 )
+from layerpool.planner.order_search import sort_by_position
 from layerpool.planner.partition import FloatArray, Partition
 from layerpool.planner.snapshot import TRANSFER_PENALTY, Snapshot, get_layers
 
+MIN_SPARE_CAPACITY = 0.8  # layers within the time of the slowest stage
 MIN_STEP_GAIN = 0.01
 COVER_TOLERANCE = 1.08  # of the cycle time, for a plan that evicts no copy that a failover needs
 NEAR_COPY_COUNTS = (1.0, 2.0)  # per node
@@ -39,20 +41,28 @@ def design_first_order(snapshot: Snapshot) -> list[str]:
     slot_counts = snapshot.count_slots(snapshot.token_count)
     nodes = sorted(snapshot.usable_nodes)
     partition = snapshot.optimize(nodes, snapshot.get_move_penalties)
-    owned = get_layers(partition.stages if partition else ())
-    # The fraction ranks stages of equal length by speed.
-    sizes = {node: len(owned[node]) + 1e-9 / snapshot.model.node_factors[node] for node in owned}
+    if partition is None:
+        return []
+    owned = get_layers(partition.stages)
+    bottleneck = max(map(snapshot.model.get_stage_factor, partition.stages))
+    capacities = {node: bottleneck / snapshot.model.node_factors[node] for node in nodes}
+    # A node that owns nothing yet needs a position too, if it could own a layer after a fault.
+    sizes = {
+        node: min(max(capacity - 0.5, 0.5), slot_counts[node])
+        for node, capacity in capacities.items()
+        if node in owned or (capacity >= MIN_SPARE_CAPACITY and slot_counts[node])
+    }
     return design_order(sizes, slot_counts)
 
 
-def find_first_plan(snapshot: Snapshot) -> Stages:
+def find_first_plan(snapshot: Snapshot, designed_order: list[str]) -> Stages:
     """Return the best plan, or a nearly as good one whose weights are already on the nodes."""
     usable = snapshot.usable_nodes
     stored = {
         node: snapshot.view.nodes[node].disk_layers | snapshot.loaded_layers[node]
         for node in usable
     }
-    designed = merge_order(usable, design_first_order(snapshot))
+    designed = [node for node in designed_order if node in usable]
     best = _select_best([snapshot.optimize(designed, snapshot.get_move_penalties)])
     best = best or _select_best([snapshot.optimize(usable, snapshot.get_move_penalties)])
     if not best or not any(stored.values()):
@@ -75,16 +85,13 @@ def find_rebuild_plan(snapshot: Snapshot, standing_order: list[str]) -> Stages:
 
 def find_failover(snapshot: Snapshot) -> Stages:
     """Return the best plan that loses no cache, however unbalanced; empty if there is none."""
+    if snapshot.best_warm_plan:
+        return snapshot.best_warm_plan.stages
     in_use = max(snapshot.view.cache_token_count, snapshot.manifest.max_context_tokens)
-    for nodes, token_count in (
-        (snapshot.usable_nodes, snapshot.token_count),
-        (snapshot.order, min(in_use, snapshot.token_count)),
-    ):
-        if partition := snapshot.find_reachable(
-            snapshot.warm_layers, nodes, token_count=token_count, searches_orders=True
-        ):
-            return partition.stages
-    return ()
+    token_count = min(in_use, snapshot.token_count)
+    return _select_best(
+        [snapshot.find_reachable(snapshot.warm_layers, snapshot.order, None, token_count, True)]
+    )
 
 
 def find_cold_failover(snapshot: Snapshot, target: Stages) -> Stages:
@@ -109,9 +116,15 @@ def find_cold_failover(snapshot: Snapshot, target: Stages) -> Stages:
 
 
 def _relocate_spare_node(snapshot: Snapshot) -> list[str] | None:
-    """Return the order with the fastest node that owns nothing next to the slowest stage."""
+    """Move the fastest node that no stage or failover needs next to the slowest stage."""
     model = snapshot.model
-    spare_nodes = [node for node in snapshot.usable_nodes if node not in snapshot.owned_layers]
+    spare_nodes = [
+        node
+        for node in snapshot.usable_nodes
+        if node not in snapshot.owned_layers
+        and node not in model.degraded_nodes
+        and not snapshot.cover.get(node)
+    ]
     if not spare_nodes:
         return None
     spare = min(spare_nodes, key=model.node_factors.__getitem__)
@@ -131,6 +144,8 @@ def revise_target(snapshot: Snapshot, min_gain: float, may_copy: bool) -> Stages
     if is_sustainable and min_gain == math.inf:
         return current
     max_copy_count = None if may_copy else 0
+    if warm_plan := snapshot.best_warm_plan:
+        order = sort_by_position(order, warm_plan.stages, snapshot.stored_layers)
     best = snapshot.find_target(order, TRANSFER_PENALTY, max_copy_count)
     keeps_cover = False
     if best and best.stages != current and snapshot.cover:
@@ -173,7 +188,7 @@ def find_step(snapshot: Snapshot, target: Stages) -> Stages:
     predict_cycle_s = snapshot.model.predict_cycle_s
     if is_reachable(target, warm):
         return target
-    step = _select_best([snapshot.find_reachable(warm, snapshot.usable_nodes)])
+    step = _select_best([snapshot.best_warm_plan])
     in_use = min(snapshot.view.cache_token_count, snapshot.token_count)
     if snapshot.exceeds_memory(current, in_use):
         return step or find_failover(snapshot)

@@ -13,6 +13,7 @@ from layerpool.planner.cost_model import CostModel, Stages
 from layerpool.planner.interface import PipelineView
 from layerpool.planner.memory import get_layer_bytes
 from layerpool.planner.node_order import merge_order, search_covering_order
+from layerpool.planner.order_search import search_balanced_stages, sort_by_position
 from layerpool.planner.partition import FORBIDDEN, FloatArray, Partition, optimize_partition
 
 WARM_BACKLOG_FRACTION = 0.02
@@ -82,6 +83,11 @@ class Snapshot:
         return {name: node.loaded_layers for name, node in self.view.nodes.items()}
 
     @cached_property
+    def stored_layers(self) -> dict[str, frozenset[int]]:
+        """The layers in each node's memory, or on its disk if it has none in memory."""
+        return {name: n.loaded_layers or n.disk_layers for name, n in self.view.nodes.items()}
+
+    @cached_property
     def transfer_shares(self) -> dict[str, FloatArray]:
         """For each node and layer, the part of a full copy that remains to be transferred."""
         shares = {}
@@ -93,6 +99,24 @@ class Snapshot:
             share[list(self.warm_layers[name])] = 0.0
             shares[name] = share
         return shares
+
+    @cached_property
+    def best_warm_plan(self) -> Partition | None:
+        """The best plan of the usable nodes that needs no transfer, in any order."""
+        warm = {node: self.warm_layers[node] for node in self.usable_nodes}
+        best = self.find_reachable(warm, self.usable_nodes, searches_orders=True)
+        if best is None:
+            return best
+        bottleneck = max(map(self.model.get_stage_factor, best.stages))
+        slot_counts = self.count_slots(self.token_count)
+        healthy = {n: held for n, held in warm.items() if n not in self.model.degraded_nodes}
+        if any(stage.node not in healthy for stage in best.stages):
+            healthy = warm
+        if stages := search_balanced_stages(self.model, healthy, slot_counts, bottleneck):
+            other = self.find_reachable(warm, sort_by_position(self.usable_nodes, stages, warm))
+            if other and other.score < best.score:
+                return other
+        return best
 
     def create_mask(self, layers: Iterable[int], inside: float, outside: float) -> FloatArray:
         mask = np.full(self.manifest.layer_count, outside, dtype=float)

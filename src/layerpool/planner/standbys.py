@@ -2,7 +2,8 @@
 
 The first pass gives every layer a second copy that fits into a contiguous plan. Each later pass
 tightens the limit on that plan's slowest stage, so the worst contingency improves first. A node
-that slows down needs the same copies as one that fails. See journal/standby-placement.md.
+that slows down needs the same copies as one that fails. The remaining memory adds depth for
+overlapping faults. See journal/standby-placement.md.
 """
 
 from __future__ import annotations
@@ -10,6 +11,7 @@ from __future__ import annotations
 from collections.abc import Generator, Mapping
 from copy import deepcopy
 from dataclasses import dataclass, field, replace
+from typing import NamedTuple
 
 import numpy as np
 
@@ -25,13 +27,19 @@ from layerpool.planner.partition import (
 from layerpool.planner.snapshot import Snapshot, get_layers
 from layerpool.protocol.plans import Holding
 
-STANDBYS_PER_LAYER = 1.5  # bounds the traffic of cache replication
+STANDBYS_PER_LAYER = 1.5  # for the contingencies
+DEPTH_STANDBYS_PER_LAYER = 1.25  # in addition, for overlapping faults
 LIMIT_RATIOS = (1.6, 1.3, 1.15, 1.07)  # of the slowest stage, to the best without the failed node
+SETTLING_LIMIT_RATIOS = LIMIT_RATIOS[:2]  # soon after a fault, when the stages may move back
 MAX_LINK_SHARE = 0.5  # of a node's link, for the cache of its standbys at peak load
+MAX_SEND_SHARE = 0.55  # of an owner's link, up to which its layers get standbys for depth
+MAX_RETAINED_SEND_SHARE = 0.7  # the same, up to which warm standbys stay warm
+RETAINED_BACKLOG_FRACTION = 0.5  # a standby that lags by less keeps its cache
 EXISTING_COPY_COST = 0.05  # a new copy costs 1 more
+DEGRADED_COPY_COST = 5.0  # factor for a new copy on a degraded node
 BALANCE_WEIGHT = 0.02
-MAX_DEPTH = 3
-DEPTH_RESERVE = 0.25  # standbys per layer that are not spent on new copies for depth alone
+MAX_WARM_DEPTH = 8  # layers from the node's stage
+MAX_WEIGHTS_DEPTH = 10
 
 
 @dataclass(frozen=True)
@@ -40,12 +48,26 @@ class Standbys:
     cover: dict[str, frozenset[int]] = field(default_factory=dict)  # enough for any one failover
 
 
+class _DepthCandidate(NamedTuple):
+    """Sorts by priority."""
+
+    is_cold: bool
+    is_new: bool
+    distance: int
+    node_index: int
+    layer: int
+    has_cache: bool
+
+
 def get_distance(layer: int, layers: range) -> int:
     return max(layers.start - layer, layer - layers.stop + 1, 0)
 
 
 class StandbyPlacement:
-    def __init__(self, snapshot: Snapshot, target: Stages, has_cache: bool) -> None:
+    def __init__(
+        self, snapshot: Snapshot, target: Stages, has_cache: bool, is_settling: bool
+    ) -> None:
+        self._is_settling = is_settling
         self._snapshot, self._target, self._has_cache = snapshot, target, has_cache
         self._order = snapshot.usable_nodes
         self._owned = get_layers(target)
@@ -61,11 +83,16 @@ class StandbyPlacement:
         self._copy_costs = EXISTING_COPY_COST + np.array(
             [snapshot.transfer_shares[node] for node in self._order]
         )
+        for index, node in enumerate(self._order):
+            if node in snapshot.model.degraded_nodes:
+                costs = self._copy_costs[index]
+                costs[costs > EXISTING_COPY_COST] *= DEGRADED_COPY_COST
         model, manifest = snapshot.model, snapshot.manifest
         token_rate = model.peak_token_count / model.predict_cycle_s(target)
         cache_ratio = manifest.cache_bytes_per_token / max(manifest.activation_bytes, 1)
         hops_s = np.array([model.hop_token_s[node] for node in self._order])
-        self._link_slots = MAX_LINK_SHARE / np.maximum(token_rate * cache_ratio * hops_s, 1e-9)
+        self._link_capacities = 1 / np.maximum(token_rate * cache_ratio * hops_s, 1e-9)  # standbys
+        self._link_slots = MAX_LINK_SHARE * self._link_capacities
 
     def run(self, healthy_factors: Mapping[str, float]) -> Generator[None, None, Standbys]:
         """Yield after each dynamic program. `healthy_factors` is for the degraded nodes."""
@@ -85,7 +112,7 @@ class StandbyPlacement:
         if self._snapshot.view.running_count:
             for standbys in self._standbys.values():
                 standbys[:] = [Holding(h.layer, h.has_cache, self._has_cache) for h in standbys]
-        for ratio in LIMIT_RATIOS:
+        for ratio in SETTLING_LIMIT_RATIOS if self._is_settling else LIMIT_RATIOS:
             for index, bottleneck in bottlenecks.items():
                 self._add_plan(self._exclude_node(index), bottleneck, ratio)
                 yield
@@ -105,9 +132,8 @@ class StandbyPlacement:
         exposed = []
         cold_costs = np.where(self._copy_costs > EXISTING_COPY_COST, FORBIDDEN, 0.0)
         for index in sorted(bottlenecks):
-            if not self._add_plan(
-                self._exclude_node(index), bottlenecks[index], np.inf, cold_costs
-            ):
+            times = self._exclude_node(index)
+            if not self._add_plan(times, bottlenecks[index], np.inf, cold_costs):
                 exposed.append(index)
             yield
         initial = deepcopy((self._standbys, self._is_missing, self._link_slots, self._budget))
@@ -163,6 +189,13 @@ class StandbyPlacement:
         times = times[:, : max_count + 1]
         sizes = sum_stages(self._is_missing * self._snapshot.layer_bytes, max_count)
         free_bytes = self._get_free_bytes()
+        if is_optional and self._is_settling:
+            # A new copy must not evict a warm one, which the end of the fault may need.
+            is_new = self._copy_costs > EXISTING_COPY_COST
+            layer_bytes = self._is_missing * self._snapshot.layer_bytes
+            unused_bytes = np.maximum(free_bytes - (layer_bytes * ~is_new).sum(axis=1), 0)
+            new_sizes = sum_stages(layer_bytes * is_new, max_count)
+            times[new_sizes > unused_bytes[:, None, None] + 1] = np.inf
         if is_optional and self._has_cache:
             link_bytes = np.maximum(self._link_slots, 0) * self._snapshot.layer_bytes.mean()
             free_bytes = np.minimum(free_bytes, link_bytes)
@@ -190,21 +223,48 @@ class StandbyPlacement:
         self._link_slots[index] -= 1
         self._budget -= 1
 
+    def _list_depth_candidates(self) -> list[_DepthCandidate]:
+        """Return the copies that exist, and new ones unless a recent fault may end soon."""
+        snapshot, candidates, end_layer = self._snapshot, [], 0
+        max_backlog = RETAINED_BACKLOG_FRACTION * snapshot.view.cache_token_count
+        for index, node in enumerate(self._order):
+            anchor = self._owned.get(node, range(end_layer, end_layer))
+            end_layer = anchor.stop
+            held = {*snapshot.holdings.get(node, ()), *snapshot.loaded_layers[node]}
+            if self._is_settling:  # a node that rejoined has its layers on disk
+                held |= snapshot.stored_layers[node]
+            backlogs = snapshot.view.nodes[node].cache_backlogs
+            may_copy = not self._is_settling and node not in snapshot.model.degraded_nodes
+            for layer in np.flatnonzero(self._is_missing[index]).tolist():
+                distance = get_distance(layer, anchor)
+                if layer in held or (may_copy and distance <= MAX_WEIGHTS_DEPTH):
+                    is_warm = backlogs.get(layer, np.inf) <= max_backlog
+                    has_cache = is_warm or (may_copy and distance <= MAX_WARM_DEPTH)
+                    candidates.append(
+                        _DepthCandidate(
+                            not is_warm, layer not in held, distance, index, layer, has_cache
+                        )
+                    )
+        return sorted(candidates)
+
     def _add_depth(self) -> None:
-        """Spend the rest of the budget next to each stage, on existing copies first."""
-        layer_bytes = self._snapshot.layer_bytes
-        candidates = [
-            (self._copy_costs[index, layer] > 0.3, get_distance(layer, owned), index, layer)
-            for index, node in enumerate(self._order)
-            if (owned := self._owned.get(node))
-            for layer in range(owned.start - MAX_DEPTH, owned.stop + MAX_DEPTH)
-            if 0 <= layer < len(layer_bytes) and self._is_missing[index, layer]
-        ]
-        free_bytes = self._get_free_bytes()
-        for is_new, _, index, layer in sorted(candidates):
-            if is_new and self._budget <= DEPTH_RESERVE * len(layer_bytes):
-                break
-            if self._budget > 0 and free_bytes[index] > 0:
-                fits = layer_bytes[layer] <= free_bytes[index] and self._link_slots[index] >= 1
-                self._add_copy(index, layer, self._has_cache and fits)
-                free_bytes[index] -= layer_bytes[layer]
+        """Fill the remaining memory next to each stage; with cache as far as the links allow."""
+        layer_bytes, free_bytes = self._snapshot.layer_bytes, self._get_free_bytes()
+        # An owner sends the cache of each of its layers to every standby of that layer.
+        owners = [self._order.index(stage.node) for stage in self._target for _ in stage.layers]
+        standby_counts = (1 - self._is_missing).sum(axis=0) - 1
+        send_counts = np.bincount(owners, standby_counts, len(self._order))
+        self._budget += int(DEPTH_STANDBYS_PER_LAYER * len(layer_bytes))
+        for is_cold, _, _, index, layer, has_cache in self._list_depth_candidates():
+            if layer_bytes[layer] > free_bytes[index]:
+                continue
+            free_bytes[index] -= layer_bytes[layer]
+            owner = owners[layer]
+            send_share = MAX_SEND_SHARE if is_cold else MAX_RETAINED_SEND_SHARE
+            send_slots = send_share * self._link_capacities[owner] - send_counts[owner]
+            fits = min(self._link_slots[index], send_slots, self._budget if is_cold else 1) >= 1
+            if self._has_cache and has_cache and fits:
+                self._add_copy(index, layer, has_cache=True)
+                send_counts[owner] += 1
+            else:
+                self._standbys[self._order[index]].append(Holding(layer, has_cache=False))
