@@ -56,7 +56,7 @@ async def run_client(session, model_name, arguments, client_index):
     for _ in range(arguments.requests_per_stream):
         body = {
             "model": model_name,
-            "prompt": generator.choices(range(100, 30000), k=arguments.prompt_tokens),
+            "prompt": generator.choices(range(300, 30000), k=arguments.prompt_tokens),
             "max_tokens": arguments.output_tokens,
             "temperature": arguments.temperature,
             "seed": generator.getrandbits(31),
