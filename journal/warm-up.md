@@ -27,8 +27,10 @@ ceiling, at 90% utilization, covers the offered tokens (60 for daytime.toml). Th
 step 2, and Poisson arrivals take over in step 3. Poisson arrivals at 2% cost would leave the pool empty.
 The estimate is low if the pool's token gap is above the ideal one.
 
-On several machines, the rebalancing switch doubles as the signal for steps 2 and 3, so hosts need no
-command channel. With two launchers on one machine, events fired 0.33 s after their scheduled time.
+On several machines, the rebalancing switch first doubled as the signal for steps 2 and 3, so that hosts
+need no command channel. That was wrong: hosts returned to true cost up to 0.7 s after rebalancing was on,
+and the planner acted on the cheap samples ("rebalanced for +209.7%"). Now each step's start is announced
+8 s ahead in the name of an API key. Events on 60 machines fired within 10 ms of their scheduled time.
 
 ## Measurements
 
