@@ -18,23 +18,40 @@ def _arrange_peak(ascending: Sequence[str]) -> list[str]:
     return [*ascending[1::2], *reversed(ascending[::2])]
 
 
+def _arrange_two_peaks(ascending: Sequence[str]) -> list[str]:
+    """Return the nodes with the last ones near the quartiles, far from each other and the ends."""
+    return _arrange_peak(ascending[::2]) + _arrange_peak(ascending[1::2])
+
+
+def _interleave(outer: Sequence[str], inner: Sequence[str]) -> list[str]:
+    """Spread `inner` evenly between the first and the last node of `outer`."""
+    positions = {node: index / max(len(outer) - 1, 1) for index, node in enumerate(outer)}
+    positions |= {node: (index + 0.5) / len(inner) for index, node in enumerate(inner)}
+    return sorted(positions, key=positions.__getitem__)
+
+
 def design_order(sizes: Mapping[str, float], slot_counts: Mapping[str, int]) -> list[str]:
-    """Alternate nodes with few and with many spare slots, with the fewest at the ends.
+    """Alternate nodes with few and with many spare slots.
 
     `sizes` is each node's expected layer count, and `slot_counts` the layers that its memory
-    holds. A fault shifts every stage boundary, except the two ends. The largest stages of the
-    other half of the nodes are near the quartiles, so that their load spreads to both sides.
+    holds. A fault shifts every stage boundary except the two ends, so the nodes with the fewest
+    spare slots go there. But an end has one neighbour only: where a typical neighbour cannot hold
+    a large stage in addition to its own, the smallest stages go to the ends.
     """
-    by_spare = sorted(sizes, key=lambda n: (slot_counts[n] - STAGE_GROWTH_RATIO * sizes[n], n))
+    spare = {node: slot_counts[node] - STAGE_GROWTH_RATIO * size for node, size in sizes.items()}
+    by_spare = sorted(sizes, key=lambda node: (spare[node], node))
     if len(by_spare) < 3:
         return by_spare
     count = len(by_spare) // 2 + 1
-    constrained = _arrange_peak(by_spare[:count])
-    by_size = sorted(by_spare[count:], key=sizes.__getitem__)
-    flexible = _arrange_peak(by_size[::2]) + _arrange_peak(by_size[1::2])
-    positions = {node: index / (count - 1) for index, node in enumerate(constrained)}
-    positions |= {node: (index + 0.5) / len(flexible) for index, node in enumerate(flexible)}
-    return _reduce_deficit(sorted(positions, key=positions.__getitem__), sizes, slot_counts)
+    flexible = sorted(by_spare[count:], key=sizes.__getitem__)
+    if median(spare[node] for node in flexible) >= STAGE_GROWTH_RATIO * max(sizes.values()):
+        order = _interleave(_arrange_peak(by_spare[:count]), _arrange_two_peaks(flexible))
+    else:
+        last, first, *by_size = sorted(sizes, key=lambda n: (sizes[n], -slot_counts[n], n))
+        small_count = (len(by_size) - 1) // 2
+        large, small = by_size[small_count:], by_size[:small_count][::-1]
+        order = [first, *_interleave(_arrange_two_peaks(large), _arrange_two_peaks(small)), last]
+    return _reduce_deficit(order, sizes, slot_counts)
 
 
 def _reduce_deficit(

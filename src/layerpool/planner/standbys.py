@@ -40,6 +40,7 @@ DEGRADED_COPY_COST = 5.0  # factor for a new copy on a degraded node
 BALANCE_WEIGHT = 0.02
 MAX_WARM_DEPTH = 8  # layers from the node's stage
 MAX_WEIGHTS_DEPTH = 10
+DEPTH_HYSTERESIS = 4  # layers less after the first plan, so that a small move copies nothing
 
 
 @dataclass(frozen=True)
@@ -189,8 +190,9 @@ class StandbyPlacement:
         times = times[:, : max_count + 1]
         sizes = sum_stages(self._is_missing * self._snapshot.layer_bytes, max_count)
         free_bytes = self._get_free_bytes()
-        if is_optional and self._is_settling:
-            # A new copy must not evict a warm one, which the end of the fault may need.
+        is_minor = limit_ratio < SETTLING_LIMIT_RATIOS[-1] and self._snapshot.view.stages
+        if is_optional and (self._is_settling or is_minor):
+            # Evict no warm copy for a minor gain, or while the end of a fault may need it.
             is_new = self._copy_costs > EXISTING_COPY_COST
             layer_bytes = self._is_missing * self._snapshot.layer_bytes
             unused_bytes = np.maximum(free_bytes - (layer_bytes * ~is_new).sum(axis=1), 0)
@@ -226,6 +228,7 @@ class StandbyPlacement:
     def _list_depth_candidates(self) -> list[_DepthCandidate]:
         """Return the copies that exist, and new ones unless a recent fault may end soon."""
         snapshot, candidates, end_layer = self._snapshot, [], 0
+        margin = DEPTH_HYSTERESIS if snapshot.view.stages else 0
         max_backlog = RETAINED_BACKLOG_FRACTION * snapshot.view.cache_token_count
         for index, node in enumerate(self._order):
             anchor = self._owned.get(node, range(end_layer, end_layer))
@@ -237,9 +240,9 @@ class StandbyPlacement:
             may_copy = not self._is_settling and node not in snapshot.model.degraded_nodes
             for layer in np.flatnonzero(self._is_missing[index]).tolist():
                 distance = get_distance(layer, anchor)
-                if layer in held or (may_copy and distance <= MAX_WEIGHTS_DEPTH):
+                if layer in held or (may_copy and distance <= MAX_WEIGHTS_DEPTH - margin):
                     is_warm = backlogs.get(layer, np.inf) <= max_backlog
-                    has_cache = is_warm or (may_copy and distance <= MAX_WARM_DEPTH)
+                    has_cache = is_warm or (may_copy and distance <= MAX_WARM_DEPTH - margin)
                     candidates.append(
                         _DepthCandidate(
                             not is_warm, layer not in held, distance, index, layer, has_cache
