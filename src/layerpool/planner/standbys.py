@@ -30,7 +30,7 @@ from layerpool.protocol.plans import Holding
 STANDBYS_PER_LAYER = 1.5  # for the contingencies
 DEPTH_STANDBYS_PER_LAYER = 1.25  # in addition, for overlapping faults
 LIMIT_RATIOS = (1.6, 1.3, 1.15, 1.07)  # of the slowest stage, to the best without the failed node
-SETTLING_LIMIT_RATIOS = LIMIT_RATIOS[:2]  # soon after a fault, when the stages may move back
+SETTLING_LIMIT_RATIOS = LIMIT_RATIOS[:1]  # soon after a fault, when the stages may move back
 MAX_LINK_SHARE = 0.5  # of a node's link, for the cache of its standbys at peak load
 MAX_SEND_SHARE = 0.55  # of an owner's link, up to which its layers get standbys for depth
 MAX_RETAINED_SEND_SHARE = 0.7  # the same, up to which warm standbys stay warm
