@@ -58,7 +58,9 @@ the slowest stage. Together with making every target transfer urgent, crash.toml
 | office-day | 0.885 (0.848..0.893) | 0.9 s |
 | real-size | 0.584; its crash needs a replay (see standby-placement.md) | over 150 s |
 
-The table predates the two noise thresholds above. crash-cold.toml needed no replay in the model,
+The table predates the two noise thresholds above, and the stricter model and deeper standbys of
+"Overlapping faults" in standby-placement.md, which has the current figures.
+crash-cold.toml needed no replay in the model,
 because standbys covered the nodes that its selectors name. Killing four adjacent nodes (15 layers)
 took 180 s until the weights were there, and 342 s of replay. The origin's link is the only source
 of layers whose copies all died. Not tried: a third, distant copy of the weights.

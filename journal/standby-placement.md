@@ -4,6 +4,9 @@ A slowdown or a crash is absorbed at once only if a balanced contiguous plan exi
 copies. Each copy costs memory, link capacity and a bulk transfer. Figures are from the fluid model;
 planner.md states its assumptions.
 
+The sections up to "Little memory" describe the first design. "Overlapping faults" revises its budget
+and its node order.
+
 ## Design
 
 For each owner, a dynamic program finds the fewest copies that allow a plan without it. Failovers
@@ -76,3 +79,94 @@ With real overhead, 0.85 would sit at the edge of the promised 80%, so the defau
 An even split of each stage between both neighbours can leave gaps where memory is tight, so a
 second attempt fills the preceding nodes first. It was added together with other changes, and its
 gain alone was not measured. Copies whose cache does not fit are held as weights only.
+
+## Overlapping faults
+
+Real office-day runs absorbed the first fault at 0.93 to 0.99 of the best plan. Later faults left a
+slowest stage of 11 to 13 layers for 30 to 50 s. Three causes: a 32 GB node cannot follow a shift of
+more than about two layers, 128 GB nodes used a third of their slots, and a spare node was relocated
+while it was a neighbour's cover.
+
+The model became stricter first: a stage on a throttled node stalls, cache replication takes its
+share of the owner's link before bulk transfers do, and transfers cost up to 6%. The cache headroom
+fell to 1.07. The first design then gives 0.856 on office-day instead of 0.885.
+
+Changes:
+
+- **Depth.** Spare memory holds warm copies up to 8 layers from the stage, and weights up to 10. An
+  owner sends every new entry to every standby, 4.3 MB/s each at peak load, so its link is the limit:
+  55% for new standbys, 70% for those that are warm already.
+- **Few copies after a fault.** For 240 s, only the cover and the 1.6 pass copy anything, and that
+  pass evicts no warm copy. New copies on a degraded node cost five times as much.
+- **Any order among the warm copies** (`order_search.py`). A beam search lets a node with many copies
+  move to the other side of one with few, which then keeps its layers.
+- **First order.** Nodes with few and many spare slots alternate, with the fewest at the ends. Slow
+  nodes that own nothing get a position and standbys.
+- A node that is degraded or part of the cover is not relocated.
+
+| Scenario, share of the ceiling | Before | After |
+| --- | --- | --- |
+| office-day (12 seeds) | 0.856 (0.839..0.872) | 0.912 (0.903..0.922) * |
+| office-day, other victims | 0.827 (0.479..0.899), 12 seeds, with replays | mean 0.915, least 0.894, 8 seeds |
+| steady (3 seeds, as all below) | 0.990 | 0.994 * |
+| noise | 0.874 | 0.884 * |
+| render | 0.952 | 0.972 |
+| crash | 0.883 | 0.941 |
+| crash-cold | 0.766 (0.171..0.784) | 0.982 * |
+| real-size | 0.584, in the earlier model | 0.930, no replay |
+
+\* With the 1.3 pass after a fault, which the table below then removed.
+
+On office-day, transfers fell from 246 to about 80 GB, and the mean number of owners without a warm
+failover from 1.34 to 0.1. In the traces, the rest follows a crash or a drain and can last a minute.
+The busiest link now spends 0.81 of its capacity on activations and replication instead of 0.65, and
+the cutovers move 414 layers instead of 260. The goal of 0.93 was missed. In the model, 5% speed noise
+costs 2 to 5% before any fault, and the ceiling counts throttled nodes, which stall a real pipeline.
+
+Each variant alone, as the mean of 8 seeds of office-day and of 8 with other victims:
+
+| Variant | Office-day | Other victims (least) | Transfers, GB |
+| --- | --- | --- | --- |
+| 1.6 and 1.3 passes after a fault (the base of the other rows) | 0.911 | 0.910 (0.857) | 95 |
+| **1.6 pass only** | 0.915 | 0.915 (0.894) | 72 |
+| no search over orders | 0.904 | 0.900 (0.874) | 93 |
+| beam width 8 instead of 3 | 0.911 | 0.910 (0.859) | 95 |
+| 45% and 55% of the owner's link | 0.902 | 0.905 (0.890) | 131 |
+| transfer penalty 0.3 | 0.912 | 0.908 (0.861) | 84 |
+| target timeout 25 s | 0.908 | 0.912 (0.883) | 103 |
+| also targets of half a copy per node | 0.912 | 0.912 (0.888) | 96 |
+
+**Wrong guess:** that depth alone would do. Repairs evicted warm copies for new ones, which took a
+minute on the busy links. Forbidding that eviction took three seeds from 0.900, 0.901 and 0.884 to
+0.903, 0.919 and 0.911.
+
+First orders, in an early version without the stall (4 seeds each of office-day and other victims):
+
+| Order | Office-day | Other victims |
+| --- | --- | --- |
+| large and small stages alternate | 0.893 | 0.787, with a replay |
+| fewest spare slots at the ends; the others' largest stages in the middle | 0.894 | 0.903 |
+| the same, largest stages near the ends | 0.856 | 0.898 |
+| **the same, largest stages near the quartiles** | 0.902 | 0.915 |
+
+**Failure:** where all nodes have 30 GB, that order put six-layer stages at the ends, and a crash
+there left 0.35. Such pools keep their smallest stages at the ends; real-size.toml went from 0.786 to
+0.930, together with the hysteresis of the depth. With one peak of stage sizes instead of two, one
+seed of three needed a replay.
+
+Each node as the victim: the share in seconds 2 to 12, and the victims of 24 that need over 10 s to
+80%. "Before" is from the earlier model.
+
+| Pool, fault | Before | After * |
+| --- | --- | --- |
+| render.toml, 30% speed | 0.96 (0.85..0.97), 0 | 0.97 (0.91..0.99), 0 |
+| render.toml, crash | 0.95 (0.84..0.96), 0 | 0.97 (0.83..0.98), 0 |
+| real-size.toml, 30% speed | 0.93 (0.63..0.97), 7 | 0.98 (0.75..0.99), 1 |
+| real-size.toml, crash | 0.88 (0.49..0.97), 9 | 0.97 (0.58..0.98), 4 |
+| two random pools of 12, 30% speed | 0.88 (0.64..0.97), 4 | 0.92 (0.57..0.99), 3 |
+| two random pools of 12, crash | 0.79 (0.46..0.96), 11 | 0.92 (0.36..0.99), 4 |
+| one random pool of 24, 30% speed | 0.95 (0.91..0.97), 0 | 0.976 (0.914..0.994), 0 |
+| one random pool of 24, crash | 0.94 (0.81..0.97), 0 | 0.974 (0.912..0.993), 0 |
+
+The worst victim of the 12-node pools became worse. Before the order for little memory was added,
+their least values were 0.74 and 0.53, so the choice between the two orders is wrong for one of them.
