@@ -33,7 +33,7 @@ The workers' own probes, through TLS and under load, read 40 to 130 MB/s.
 | --- | --- | --- | --- | --- | --- | --- |
 | 3 workers, 14 layers | db9add7 | 78% | 29% for 60 s | 3.1 s | no crash | 224,198, none wrong |
 | 1 | 94bf7b1, huge pages | stopped in the warm-up | | | | |
-| 2 | 254c2fb, huge pages, a repeated link probe | not scored | stopped after 100 s | over 10 s | | not compared |
+| 2 | 254c2fb, huge pages, a repeated link probe | not scored | aborted after about 3 minutes | over 10 s | | not compared |
 | 3 | 81659f6, chunked file I/O, batched store reads | 431 tokens/s, 78% | 340, 64% | 2.2 s until 260 s, then 4.3 s | 107 tokens/s; pause of 72 s | 204,512, none wrong |
 | 4 | 564630f, see below | 470 tokens/s, 84% | 285, 53% | 2.6 s | stopped for 134 s; pause of 151 s | 204,220, none wrong |
 
