@@ -148,6 +148,17 @@ def vacate_node(pool, node, crash_disk=None):
     return [cutover for cutover in cutovers if cutover.epoch > epoch and cutover.moved_layer_count]
 
 
+def assert_equal_to_reference(streams, model):
+    lines = [
+        json.dumps(request | {"max_tokens": len(token_ids)})
+        for request, token_ids in zip(streams.requests, streams.token_ids, strict=True)
+    ]
+    output = run_command("reference", model.path, input_text="\n".join(lines))
+    expected = [json.loads(line)["token_ids"] for line in output.splitlines()]
+    assert streams.token_ids == expected
+    assert streams.texts == [decode_tokens(model, token_ids) for token_ids in expected]
+
+
 def test_streams_equal_reference_through_migrations_and_crashes(start_pool, model):
     # The planner gives no layer to `portable` next to a vector instruction set.
     supported = list_instruction_sets()[:-1] or ["portable"]
@@ -190,16 +201,27 @@ def test_streams_equal_reference_through_migrations_and_crashes(start_pool, mode
     assert crash_count == len(CRASHES)
     assert {name for pair in transitions for name in pair} == set(instruction_sets.values())
     pool.stop()
+    assert_equal_to_reference(streams, model)
 
-    lines = [
-        json.dumps(request | {"max_tokens": len(token_ids)})
-        for request, token_ids in zip(streams.requests, streams.token_ids, strict=True)
+
+def test_bfloat16_inputs_stay_exact_on_portable_worker(start_pool, tmp_path):
+    run_command("model", "import", MODEL_NAME, tmp_path / "model", "--input-type", "bf16")
+    model = open_model(tmp_path / "model")
+    assert model.manifest.config["input_type"] == "BF16"
+    environment = {INSTRUCTION_SET_VARIABLE: "portable"}
+    workers = [
+        WorkerSpec("native", MEMORY_BYTES),
+        WorkerSpec("portable", MEMORY_BYTES, environment=environment),
     ]
-    output = run_command("reference", model.path, input_text="\n".join(lines))
-    expected = [json.loads(line)["token_ids"] for line in output.splitlines()]
-    assert streams.token_ids == expected
-    assert streams.texts == [decode_tokens(model, token_ids) for token_ids in expected]
-    print(f"{sum(map(len, expected))} tokens; transitions {sorted(transitions)}")
+    pool = start_pool(workers, model.path)
+    with OpenStreams(pool, 2) as streams:
+        streams.wait_for_tokens()
+        for source, destination in (("native", "portable"), ("portable", "native")):
+            vacate_node(pool, source)
+            assert list_owners(pool.get_status()) == [destination]
+            streams.wait_for_tokens()
+            pool.drain(source, False)
+    assert_equal_to_reference(streams, model)
 
 
 def test_last_stage_gets_fewer_layers_because_of_output_head(start_pool, model):
