@@ -1,0 +1,55 @@
+# A real checkpoint on the pool
+
+## Problem
+
+The scheduler and the planner were tuned on synthetic layers, whose cost is exactly linear. Do their
+choices suit real ones? The goals, for the 1.7B model, are 3x for four workers against one, and 2x for
+rebalancing against fixed boundaries with one worker at 30% speed.
+
+All runs below use SmolLM2-135M, 64 streams of 16 + 48 tokens, and one virtual core per worker. The
+same in-cache multiplication ran at 83 to 145 GFLOP/s on those cores, so small differences mean little.
+
+## First result
+
+One worker made 260 tokens/s (229 to 353), four made 600 and 601: 2.3x. Throttled, fixed boundaries
+made 278 and 234, and the rebalanced pool 535 and 539: 2.1x. Stages were 62 to 93% busy, and the
+busiest one changed from run to run.
+
+## What I suspected
+
+- **Too few microbatches: wrong.** The policy chose 5. Forced counts, in two passes on one pool: 4 gave
+  652 and 629, 5 gave 604 and 556, 6 gave 570 and 582, 8 gave 560 and 487. The policy's own choice gave
+  605 and 632. Four may be slightly better, but not by more than the noise.
+- **An inaccurate probe: wrong.** The fitted cost was 0.42 ms + 0.065 ms per token, or 1.25 ms for 13
+  rows. Layers took 1.0 to 1.5 ms.
+- **A slow kernel at 8 to 16 rows: wrong.** On matrices of the 1.7B shape, from memory, one thread
+  reached 153 GFLOP/s at 8 rows, 169 at 16 and 173 at 64 (float16 weights). With bfloat16 inputs it
+  reached 193, 346 and 364.
+- **Huge pages for the weights** gained 2 to 7% in the same test, with one loss of 4%. Not adopted.
+- **Standbys cost about 10%.** Without them, forced counts of 4, 5 and 6 gave 700, 675 and 656. With one
+  core per worker, cache replication interrupts the compute thread.
+
+I changed neither the scheduler nor the planner.
+
+## The output head
+
+The last layer, with the head and sampling, takes 7 to 8 times as long as another. The first plan does
+not know that: two workers began with 12 and 18 layers, and the first revision gave them 20 and 10, for
+a predicted gain of 34%. Of four workers, the last usually gets 1 to 3 layers.
+
+The head's factor is a median over microbatches, and most of them are decodes. Prefill samples one row
+per prompt, so the last stage needed 0.24 s for the prompts where the others needed 0.6 to 0.9 s. A cost
+per sampled row would model that; it was not built. The 1.7B model's head has the weights of 1.5 layers
+instead of 8, so the error should be smaller there.
+
+## The throttled worker
+
+In both rounds the planner took all layers from it. Its stalls of 70 ms are nearly a whole token gap
+(90 ms). Whether it keeps a share with the 1.7B model's longer gap is not measured.
+
+## A failed download
+
+"Cannot find the requested files" is the Hub client's message for any unreachable Hub. I reproduced it
+offline with the weights cached: a mirror's 404 for the optional `chat_template.jinja` is not cached, so
+the importer cannot know that the file is absent. Guessing could select the wrong template, so the import
+still fails, and now names the underlying error.
