@@ -9,6 +9,8 @@ from typing import Any, NoReturn
 
 import jinja2
 import tokenizers
+from jinja2.ext import Extension, loopcontrols
+from jinja2.parser import Parser
 from jinja2.sandbox import ImmutableSandboxedEnvironment
 
 from layerpool.errors import LayerpoolError
@@ -81,11 +83,22 @@ class ModelTokenizer:
             raise TokenizationError("the model has no chat template, so it cannot take messages")
         # No `strftime_now`: a prompt must not depend on the clock.
         environment = ImmutableSandboxedEnvironment(
-            trim_blocks=True, lstrip_blocks=True, extensions=["jinja2.ext.loopcontrols"]
+            trim_blocks=True, lstrip_blocks=True, extensions=[loopcontrols, _GenerationExtension]
         )
         environment.filters["tojson"] = _format_json
         variables = {**_get_special_tokens(config), "raise_exception": _raise_template_error}
         return environment.from_string(source, variables)
+
+
+class _GenerationExtension(Extension):
+    """Renders the body of `{% generation %}`, which marks the assistant's tokens for training."""
+
+    tags = {"generation"}  # noqa: RUF012
+
+    def parse(self, parser: Parser) -> jinja2.nodes.Node:
+        line_number = next(parser.stream).lineno
+        body = parser.parse_statements(("name:endgeneration",), drop_needle=True)
+        return jinja2.nodes.Scope(body, lineno=line_number)  # `set` is local, as in transformers
 
 
 def _get_special_tokens(config: dict[str, Any]) -> dict[str, str]:

@@ -8,6 +8,7 @@ import pytest
 
 from layerpool.models.directory import ModelError, open_model
 from layerpool.models.llama import create_backend, import_checkpoint
+from layerpool.models.llama.config import create_config, parse_settings
 from tests.models.llama.checkpoints import DEFAULT_SETTINGS, generate_tensors, write_checkpoint
 
 TENSORS = generate_tensors(DEFAULT_SETTINGS)
@@ -49,6 +50,72 @@ def test_end_tokens_and_chat_template_are_imported(tmp_path, checkpoint_path, lo
     assert import_checkpoint(str(checkpoint_path), tmp_path / "model").end_token_ids == (2, 7, 9)
     tokenizer = open_model(tmp_path / "model").tokenizer
     assert tokenizer.encode_chat([{"role": "user", "content": "ba"}]) == [2, 1, 0]
+
+
+@pytest.mark.parametrize(
+    ("config", "generation_config", "expected_token_ids"),
+    [
+        ({}, {"eos_token_id": 7}, (7,)),
+        ({}, {}, (2,)),
+        ({"eos_token_id": 5}, {}, (5,)),
+        ({"eos_token_id": None}, {}, ()),
+    ],
+)
+def test_default_end_token_applies_only_if_no_file_has_one(
+    tmp_path, checkpoint_path, config, generation_config, expected_token_ids
+):
+    settings = {key: value for key, value in DEFAULT_SETTINGS.items() if key != "eos_token_id"}
+    (checkpoint_path / "config.json").write_text(json.dumps(settings | config))
+    (checkpoint_path / "generation_config.json").write_text(json.dumps(generation_config))
+    manifest = import_checkpoint(str(checkpoint_path), tmp_path / "model")
+    assert manifest.end_token_ids == expected_token_ids
+
+
+@pytest.mark.parametrize(
+    ("tokenizer_config", "mapped_token", "expected_token_id"),
+    [
+        ({}, "c", 2),
+        ({"bos_token": None}, {"content": "c", "lstrip": False}, 2),
+        ({"bos_token": "b"}, "c", 2),
+        ({"bos_token": "b", "added_tokens_decoder": {}}, "c", 1),
+    ],
+)
+def test_special_tokens_map_is_imported(
+    tmp_path, checkpoint_path, tokenizer_config, mapped_token, expected_token_id
+):
+    special_tokens = {"bos_token": mapped_token, "additional_special_tokens": []}
+    (checkpoint_path / "special_tokens_map.json").write_text(json.dumps(special_tokens))
+    (checkpoint_path / "tokenizer_config.json").write_text(json.dumps(tokenizer_config))
+    (checkpoint_path / "chat_template.jinja").write_text("{{ bos_token }}a")
+    import_checkpoint(str(checkpoint_path), tmp_path / "model")
+    tokenizer = open_model(tmp_path / "model").tokenizer
+    assert tokenizer.encode_chat([{"role": "user", "content": ""}]) == [expected_token_id, 0]
+
+
+def test_generation_block_renders_its_body(tmp_path, checkpoint_path):
+    (checkpoint_path / "chat_template.jinja").write_text(
+        "{% set suffix = 'a' %}{% for message in messages %}\n"
+        "  {% generation %}\n{% set suffix = 'c' %}{{ message.content }}{% endgeneration %}\n"
+        "{{ suffix }}{% endfor %}"
+    )
+    import_checkpoint(str(checkpoint_path), tmp_path / "model")
+    tokenizer = open_model(tmp_path / "model").tokenizer
+    assert tokenizer.encode_chat([{"role": "assistant", "content": "b"}]) == [1, 0]
+
+
+def test_original_context_length_has_the_priorities_of_transformers():
+    key = "original_max_position_embeddings"
+
+    def compute_frequencies(top_level_settings, rope_settings):
+        rope = {"rope_type": "llama3", "factor": 8, "low_freq_factor": 1, "high_freq_factor": 4}
+        document = DEFAULT_SETTINGS | top_level_settings | {"rope_scaling": rope | rope_settings}
+        return create_config(parse_settings(document), "BF16").rope_frequencies
+
+    expected = compute_frequencies({}, {key: 64})
+    assert compute_frequencies({}, {key: 256}) != expected
+    assert compute_frequencies({key: 64}, {key: 256}) == expected
+    assert compute_frequencies({key: 64}, {}) == expected
+    assert compute_frequencies({"max_position_embeddings": 64}, {}) == expected
 
 
 @pytest.mark.parametrize(

@@ -15,6 +15,7 @@ FORMAT_VERSION = 1
 """Covers the blob layout, the cache layout and the order of arithmetic operations."""
 
 MAX_HEAD_SIZE = 256
+DEFAULT_END_TOKEN_ID = 2
 
 WeightType = Literal["BF16", "F16"]
 InputType = Literal["F32", "BF16"]
@@ -81,7 +82,8 @@ class CheckpointSettings(msgspec.Struct):
     max_position_embeddings: _Count = 2048
     rms_norm_eps: _Positive = 1e-6
     tie_word_embeddings: bool = False
-    eos_token_id: int | list[int] | None = 2
+    eos_token_id: int | list[int] | msgspec.UnsetType | None = msgspec.UNSET
+    original_max_position_embeddings: _Count | None = None
     rope_theta: float = 10000.0
     rope_scaling: dict[str, Any] | None = None
     rope_parameters: dict[str, Any] | None = None
@@ -137,6 +139,12 @@ def _parse_rope_settings(settings: CheckpointSettings) -> RopeSettings:
     values = dict(settings.rope_scaling or settings.rope_parameters or {})
     values.setdefault("rope_type", values.pop("type", "default"))
     values.setdefault("rope_theta", settings.rope_theta)
+    if values["rope_type"] == "llama3":
+        # As in transformers, the top-level value has priority over that in the RoPE settings.
+        values["original_max_position_embeddings"] = (
+            settings.original_max_position_embeddings
+            or values.get("original_max_position_embeddings", settings.max_position_embeddings)
+        )
     try:
         return msgspec.convert(values, RopeSettings)
     except msgspec.ValidationError as error:

@@ -25,6 +25,7 @@ from layerpool.models.llama.backend import LlamaBackend
 from layerpool.models.llama.blobs import EMBEDDING_TENSOR_NAME, HEAD_TENSOR_NAME, list_sections
 from layerpool.models.llama.checkpoint import Checkpoint, Tensor
 from layerpool.models.llama.config import (
+    DEFAULT_END_TOKEN_ID,
     CheckpointSettings,
     InputType,
     LlamaConfig,
@@ -36,6 +37,7 @@ from layerpool.models.llama.kernels import Kernels
 from layerpool.models.llama.matrices import PANEL_COLUMN_COUNT, get_matrix_format, pack_panels
 
 CHUNK_ROW_COUNT = 8 * PANEL_COLUMN_COUNT
+SPECIAL_TOKENS_FILE_NAME = "special_tokens_map.json"
 
 
 def import_checkpoint(source: str, directory: Path, input_type: InputType = "F32") -> ModelManifest:
@@ -98,8 +100,11 @@ def import_checkpoint(source: str, directory: Path, input_type: InputType = "F32
 
 def _read_end_token_ids(checkpoint: Checkpoint, settings: CheckpointSettings) -> tuple[int, ...]:
     generation_value = checkpoint.read_document("generation_config.json").get("eos_token_id")
+    config_value = settings.eos_token_id
+    if config_value is msgspec.UNSET:
+        config_value = DEFAULT_END_TOKEN_ID if generation_value is None else None
     token_ids = set()
-    for value in (settings.eos_token_id, generation_value):
+    for value in (config_value, generation_value):
         for token_id in value if isinstance(value, list) else [] if value is None else [value]:
             if not isinstance(token_id, int) or not 0 <= token_id < settings.vocab_size:
                 raise ModelError(f"eos_token_id={value!r} is outside 0..{settings.vocab_size - 1}")
@@ -141,6 +146,10 @@ def _copy_tokenizer(checkpoint: Checkpoint, directory: Path) -> None:
     shutil.copyfile(checkpoint.require_file(TOKENIZER_FILE_NAME), directory / TOKENIZER_FILE_NAME)
     ModelTokenizer(directory)  # raises ModelError for an invalid file
     tokenizer_config = checkpoint.read_document(TOKENIZER_CONFIG_FILE_NAME)
+    # As in transformers, the legacy file has priority, but `added_tokens_decoder` supersedes it.
+    if "added_tokens_decoder" not in tokenizer_config:
+        special_tokens = checkpoint.read_document(SPECIAL_TOKENS_FILE_NAME)
+        tokenizer_config |= {k: v for k, v in special_tokens.items() if k.endswith("_token")}
     (directory / TOKENIZER_CONFIG_FILE_NAME).write_bytes(msgspec.json.encode(tokenizer_config))
 
     template = tokenizer_config.get("chat_template")
