@@ -12,7 +12,7 @@ TEST_WORKER_COUNT ?= $(shell $(PYTHON) -c "import os; \
 TEST_EXTRAS ?= test
 TEST_STAMP := .venv/.installed-$(TEST_EXTRAS)
 
-export PATH := $(PATH):$(CURDIR)/.tools/bin
+export PATH := $(CURDIR)/.tools/bin:$(PATH)
 
 .PHONY: install demo test lint constraints
 

@@ -1,15 +1,17 @@
 #!/bin/sh
-# Puts etcd into .tools/bin unless it is on PATH. Needs no root.
+# Puts etcd into .tools/bin unless a supported release is on PATH. Needs no root.
 set -eu
 
+MIN_VERSION=3.4.17 # equals MIN_VERSION in src/layerpool/server/etcd_process.py
 tools_directory="$(cd "$(dirname "$0")/.." && pwd)/.tools"
 
-is_installed() {
-    command -v "$1" >/dev/null
+is_supported() {
+    version="$("$1" --version 2>/dev/null | sed -n 's/^etcd Version: //p')"
+    [ -n "$version" ] && printf '%s\n' "$MIN_VERSION" "$version" | sort -V -C
 }
 
 install_from_debian() (
-    is_installed apt-get || exit 1
+    command -v apt-get >/dev/null || exit 1
     work_directory="$(mktemp -d)"
     trap 'rm -rf "$work_directory"' EXIT
     cd "$work_directory"
@@ -18,21 +20,19 @@ install_from_debian() (
     set -- -qq -o "Dir::State::Lists=$PWD/lists" -o "Dir::Cache=$PWD/cache" \
         -o "APT::Sandbox::User=$(id -un)"
     apt-get "$@" update && apt-get "$@" download etcd-server && dpkg -x etcd-server_*.deb root &&
-        cp root/usr/bin/etcd "$tools_directory/bin/etcd"
+        is_supported root/usr/bin/etcd && cp root/usr/bin/etcd "$tools_directory/bin/etcd"
 )
 
-install_from_conda_forge() {
-    is_installed micromamba &&
-        micromamba create --yes --quiet --prefix "$tools_directory/etcd" -c conda-forge etcd &&
-        ln -sf ../etcd/bin/etcd "$tools_directory/bin/etcd"
-}
-
-if is_installed etcd || [ -x "$tools_directory/bin/etcd" ]; then
+if is_supported "$tools_directory/bin/etcd"; then
+    exit 0
+fi
+rm -f "$tools_directory/bin/etcd" # it would have priority over the one on PATH
+if is_supported etcd; then
     exit 0
 fi
 echo "Installing etcd into $tools_directory"
 mkdir -p "$tools_directory/bin"
-install_from_debian || install_from_conda_forge || {
-    echo "error: the tests need etcd 3.4 or later on PATH; apt-get and micromamba gave none" >&2
+install_from_debian || {
+    echo "error: the tests need etcd $MIN_VERSION or later on PATH; apt-get gave none" >&2
     exit 1
 }

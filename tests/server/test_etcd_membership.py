@@ -145,7 +145,9 @@ async def test_etcd_is_private_restarted_and_ends_with_its_coordinator(cluster, 
             context.load_cert_chain(tmp_path / "node.pem")
         cluster.clients.append(client := EtcdClient(list, context))
         for offset in (2, 3):
-            with pytest.raises(EtcdError, match=r"(?i)certificate|disconnected|reset|pipe"):
+            # The TLS alert is "bad certificate" in etcd 3.4, and "unknown ca" in 3.5.
+            pattern = r"(?i)certificate|unknown ca|disconnected|reset|pipe"
+            with pytest.raises(EtcdError, match=pattern):
                 url = f"https://127.0.0.1:{cluster.get_port(0) + offset}"
                 await client.post(url, "kv/range", {"key": "AA=="})
 

@@ -13,8 +13,9 @@ import shutil
 import signal
 import socket
 import ssl
+import subprocess
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 from layerpool.errors import LayerpoolError
@@ -29,6 +30,10 @@ CLIENT_PORT_OFFSET = 2
 PEER_PORT_OFFSET = 3
 ELECTION_TIMEOUT_MS = 400
 STOP_TIMEOUT_S = 2.0
+VERSION_TIMEOUT_S = 30.0
+
+EtcdVersion = tuple[int, ...]
+MIN_VERSION = (3, 4, 17)  # the JSON gateway of earlier releases fails on a response above 4 MiB
 
 _PR_SET_PDEATHSIG = 1
 _NOISE_PATTERN = re.compile(r"^\t|^WARNING|environment variable")  # hides the cause of an exit
@@ -44,9 +49,6 @@ _OPTIONS = {
     "strict-reconfig-check": "false",
     "client-cert-auth": "true",
     "peer-client-cert-auth": "true",
-    # A machine with several interfaces may connect from an address that it does not advertise.
-    "experimental-peer-skip-client-san-verification": "true",
-    "peer-skip-client-san-verification": "true",
     "auto-compaction-mode": "periodic",
     "auto-compaction-retention": "2m",
     "quota-backend-bytes": 8 * 2**30,
@@ -76,10 +78,36 @@ def find_etcd_binary() -> str:
     path = shutil.which(name)
     if path is None:
         raise LayerpoolError(
-            f"a replicated pool needs etcd 3.4 or later, but {name!r} is not an executable on "
-            "PATH; install it (Debian: etcd-server) or set LAYERPOOL_ETCD to its path"
+            f"a replicated pool needs etcd {_format_version(MIN_VERSION)} or later, but {name!r} "
+            "is not an executable on PATH; install it (Debian: etcd-server) or set LAYERPOOL_ETCD "
+            "to its path"
         )
     return path
+
+
+def read_supported_version(binary: str) -> EtcdVersion:
+    """Return the version of `binary`. Raise `LayerpoolError` if it is below `MIN_VERSION`."""
+    try:
+        output = subprocess.run(
+            [binary, "--version"],
+            env=_create_environment({}),
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            timeout=VERSION_TIMEOUT_S,
+        ).stdout.decode(errors="replace")
+    except (OSError, subprocess.TimeoutExpired) as error:
+        raise LayerpoolError(f"cannot run `{binary} --version`: {error}") from error
+    match = re.search(r"^etcd Version: (\d+)\.(\d+)\.(\d+)", output, re.MULTILINE)
+    if match is None:
+        raise LayerpoolError(f"`{binary} --version` printed no etcd version: {output[:200]!r}")
+    version = tuple(map(int, match.groups()))
+    if version < MIN_VERSION:
+        raise LayerpoolError(
+            f"a replicated pool needs etcd {_format_version(MIN_VERSION)} or later, but {binary} "
+            f"is {_format_version(version)}; upgrade it or set LAYERPOOL_ETCD to another binary"
+        )
+    return version
 
 
 class EtcdProcess:
@@ -93,6 +121,8 @@ class EtcdProcess:
     ) -> None:
         self.directory = data_directory / "etcd"
         self._binary = find_etcd_binary()
+        # etcd 3.4 and 3.5 know only the prefixed name, 3.7 only the other; 3.6 exits on both.
+        flag_prefix = "experimental-" if read_supported_version(self._binary) < (3, 6) else ""
         self._process: asyncio.subprocess.Process | None = None
         self._output_task: asyncio.Task[None] | None = None
         self._output_lines: collections.deque[str] = collections.deque(maxlen=5)
@@ -117,6 +147,8 @@ class EtcdProcess:
         files = {"cert-file": key_path, "key-file": key_path, "trusted-ca-file": authority_path}
         self._options = {
             **_OPTIONS,
+            # A machine with several interfaces may connect from an address it does not advertise.
+            f"{flag_prefix}peer-skip-client-san-verification": "true",
             **files,
             **{f"peer-{option}": path for option, path in files.items()},
             "name": name,
@@ -138,15 +170,11 @@ class EtcdProcess:
         return " | ".join(self._output_lines)
 
     async def start_process(self, options: dict[str, str]) -> None:
-        environment = {key: value for key, value in os.environ.items() if key in ("PATH", "TZ")}
-        for option, value in {**self._options, **options}.items():
-            environment["ETCD_" + option.upper().replace("-", "_")] = str(value)
-        environment["GOMAXPROCS"] = "4"
         self.directory.mkdir(mode=0o700, exist_ok=True)
         self._output_lines.clear()
         self._process = await asyncio.create_subprocess_exec(
             self._binary,
-            env=environment,
+            env=_create_environment({**self._options, **options}),
             stdin=asyncio.subprocess.DEVNULL,
             stdout=asyncio.subprocess.DEVNULL,
             stderr=asyncio.subprocess.PIPE,
@@ -183,6 +211,18 @@ class EtcdProcess:
                 logger.debug("etcd: %s", line)
                 if not _NOISE_PATTERN.search(line):
                     self._output_lines.append(line[:400])
+
+
+def _format_version(version: EtcdVersion) -> str:
+    return ".".join(map(str, version))
+
+
+def _create_environment(options: Mapping[str, object]) -> dict[str, str]:
+    environment = {key: value for key, value in os.environ.items() if key in ("PATH", "TZ")}
+    for option, value in options.items():
+        environment["ETCD_" + option.upper().replace("-", "_")] = str(value)
+    environment["GOMAXPROCS"] = "4"
+    return environment
 
 
 def _create_parent_death_hook() -> Callable[[], None] | None:
