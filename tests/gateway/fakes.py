@@ -135,7 +135,7 @@ class FakeBackend:
             token_ids = [*self.script.encode(), END_TOKEN_ID]
             stream.append(token_ids[index % len(token_ids)])
 
-    def select_pipeline(self, api_key_id):
+    def select_pipeline(self, api_key_id, unsaved_key_ids=()):
         if self.refusal:
             raise self.refusal
         return 7

@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from layerpool.errors import PoolOverloadedError, PoolUnavailableError
@@ -45,7 +45,8 @@ class Route:
     load: PipelineLoad
     reported_s: float
     available_s: float  # when its memory last could hold the model
-    selected_count: int = 0  # requests sent since `load` was reported
+    selected_count: int = 0  # selections since `load` was reported, for load balancing
+    opened_count: int = 0  # streams without a token opened since `load` was reported
 
 
 class RoutedStream:
@@ -104,7 +105,7 @@ class Router:
         routes = map(self.routes.get, self._layout.pipelines)
         return any((r.reported_s if r else self._layout_s) < oldest_s for r in routes)
 
-    def select_pipeline(self, api_key_id: str) -> int:
+    def select_pipeline(self, api_key_id: str, unsaved_key_ids: Sequence[str] = ()) -> int:
         routes = self._get_available_routes()
         if not routes:
             raise PoolUnavailableError(
@@ -113,9 +114,12 @@ class Router:
                 else "the pool has no pipeline yet; it is waiting for workers"
             )
         limit = self._max_waiting_count * len(routes)
-        if sum(route.load.waiting_count + route.selected_count for route in routes) >= limit:
+        # A report omits the requests that were in transit; `_waiting_counts` omits other gateways.
+        reported_count = sum(route.load.waiting_count + route.opened_count for route in routes)
+        if max(reported_count, self._waiting_counts.total()) + len(unsaved_key_ids) >= limit:
             raise PoolOverloadedError(f"{limit} requests are already waiting")
-        if self._waiting_counts[api_key_id] >= (key_limit := max(limit // 2, 1)):
+        key_waiting_count = self._waiting_counts[api_key_id] + unsaved_key_ids.count(api_key_id)
+        if key_waiting_count >= (key_limit := max(limit // 2, 1)):
             raise PoolOverloadedError(f"{key_limit} requests of this API key are already waiting")
         return self._select_route(routes).pipeline_id
 
@@ -132,6 +136,8 @@ class Router:
             self._streams[request.request_id] = [*siblings, stream]
             self._waiting_counts[request.api_key_id] += not stream.token_ids
             self._route_request(request.request_id)
+            if not stream.token_ids and not siblings and stream.pipeline_id in self.routes:
+                self.routes[stream.pipeline_id].opened_count += 1
         return stream
 
     def remove_stream(self, stream: RoutedStream) -> None:
@@ -174,7 +180,8 @@ class Router:
                 route = Route(led.pipeline_id, led.leadership_revision, link, led.load, now_s, 0.0)
                 route.available_s = now_s
                 self.routes[led.pipeline_id], self._needs_routing = route, True
-            route.load, route.reported_s, route.selected_count = led.load, now_s, 0
+            route.load, route.reported_s = led.load, now_s
+            route.selected_count = route.opened_count = 0
             if led.load.state != "insufficient_memory":
                 route.available_s = now_s
         if self._needs_routing:

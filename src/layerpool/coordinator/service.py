@@ -6,7 +6,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from layerpool.coordinator.control_state import (
     COORDINATOR_PREFIX,
@@ -118,8 +118,8 @@ class Coordinator:
 
     # The gateway's interface.
 
-    def select_pipeline(self, api_key_id: str) -> int:
-        return self._router.select_pipeline(api_key_id)
+    def select_pipeline(self, api_key_id: str, unsaved_key_ids: Sequence[str] = ()) -> int:
+        return self._router.select_pipeline(api_key_id, unsaved_key_ids)
 
     def open_stream(
         self, request: GenerationRequest, known_token_ids: list[int], pipeline_id: int | None

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
 from typing import Protocol
 
 from layerpool.protocol.requests import GenerationRequest
@@ -33,8 +34,12 @@ class TokenStream(Protocol):
 
 
 class PoolBackend(Protocol):
-    def select_pipeline(self, api_key_id: str) -> int:
-        """Raise `PoolUnavailableError` (503) or `PoolOverloadedError` (429) to refuse."""
+    def select_pipeline(self, api_key_id: str, unsaved_key_ids: Sequence[str] = ()) -> int:
+        """Raise `PoolUnavailableError` (503) or `PoolOverloadedError` (429) to refuse.
+
+        `unsaved_key_ids` has the API key id of each request that was selected, and whose stream
+        opens once it is saved. These requests count for the queue limits.
+        """
 
     def open_stream(
         self, request: GenerationRequest, known_token_ids: list[int], pipeline_id: int | None

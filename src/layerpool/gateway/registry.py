@@ -60,6 +60,7 @@ class GenerationRegistry:
         self._stall_timeout_s = stall_timeout_s
         self._idle_cache_time_s = min(IDLE_CACHE_TIME_S, retention_s)
         self._renewal_interval_s = get_mark_interval_s(retention_s)
+        self._unsaved_key_ids: list[str] = []  # one per request that `admit` is saving
         self._active: dict[str, Generation] = {}
         self._idle: OrderedDict[str, tuple[Generation, float, int]] = OrderedDict()
         self._idle_token_count = 0
@@ -85,7 +86,7 @@ class GenerationRegistry:
                 request=request,
                 model_name=manifest.name,
                 model_digest=manifest.digest,
-                pipeline_id=self._backend.select_pipeline(key.id),
+                pipeline_id=self._backend.select_pipeline(key.id, self._unsaved_key_ids),
                 created_unix_s=int(time.time()),
                 stop_strings=body.get_stop_strings(),
                 includes_usage=bool(body.stream_options.include_usage),
@@ -93,7 +94,11 @@ class GenerationRegistry:
                 is_background=isinstance(body, ResponseBody) and body.background,
                 metadata=body.metadata,
             )
-            await self._save_now(record)
+            self._unsaved_key_ids.append(key.id)
+            try:
+                await self._save_now(record)
+            finally:
+                self._unsaved_key_ids.remove(key.id)
         except (PoolUnavailableError, PoolOverloadedError, StoreUnavailableError):
             self._metrics.record_rejection()
             raise

@@ -1,0 +1,117 @@
+"""The gateway's admission against the real router, while the store delays its commits."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+
+from layerpool.coordinator.router import Router
+from layerpool.gateway.api_keys import ApiKeys
+from layerpool.protocol.messages import CoordinatorReport, LedPipeline
+from layerpool.protocol.status import PipelineLoad
+from tests.gateway.conftest import create_session
+from tests.gateway.fakes import FakeModel, wait_until
+
+POOL_LIMIT = 8
+KEY_LIMIT = POOL_LIMIT // 2
+BURST_REQUEST_COUNT = 20
+
+
+class IdleLeader:
+    """Connects a router to a pipeline that generates no tokens."""
+
+    def __init__(self):
+        self.router = Router(FakeModel().manifest, POOL_LIMIT)
+        self.selection_count = 0
+        self.reports_after_selection = False
+        self.send_report()
+
+    def send_report(self, waiting_count=0):
+        load = PipelineLoad(
+            state="serving",
+            running_count=0,
+            waiting_count=waiting_count,
+            cache_token_count=0,
+            cache_token_capacity=1000,
+            predicted_gap_s=0.1,
+            capacity_tokens_per_s=100,
+        )
+        report = CoordinatorReport([LedPipeline(0, 1, load)], 1, frozenset())
+        self.router.handle_coordinator_report(self.receive_message, report)
+
+    def receive_message(self, message):
+        pass
+
+    def select_pipeline(self, *arguments, **options):
+        self.selection_count += 1
+        try:
+            return self.router.select_pipeline(*arguments, **options)
+        finally:
+            if self.reports_after_selection:
+                self.send_report()
+
+
+@pytest.fixture
+def leader(gateway):
+    leader = IdleLeader()
+    gateway.backend.select_pipeline = leader.select_pipeline
+    gateway.backend.open_stream = leader.router.open_stream
+    return leader
+
+
+async def send_burst(gateway, leader, api_keys):
+    """Hold all commits until every request is selected; count responses by key and status."""
+
+    async def send_request(api_key):
+        # A background response stays in the queue after its connection closes.
+        body = {"input": "a", "background": True}
+        async with (
+            create_session(api_key) as session,
+            session.post(f"{gateway.url}/v1/responses", json=body) as response,
+        ):
+            return api_key, response.status
+
+    expected_count = leader.selection_count + len(api_keys) * BURST_REQUEST_COUNT
+    gateway.store.commits_allowed.clear()
+    responses = asyncio.gather(*map(send_request, api_keys * BURST_REQUEST_COUNT))
+    await wait_until(lambda: leader.selection_count == expected_count)
+    gateway.store.commits_allowed.set()
+    return Counter(await responses)
+
+
+@pytest.fixture
+async def api_keys(store):
+    return [await ApiKeys(store).create_key(f"user-{index}") for index in range(3)]
+
+
+@pytest.mark.parametrize("reports_after_selection", [False, True])
+@pytest.mark.parametrize(("key_count", "expected_count"), [(1, KEY_LIMIT), (3, POOL_LIMIT)])
+async def test_burst_stays_within_the_limits(
+    api_keys, gateway, leader, key_count, expected_count, reports_after_selection
+):
+    leader.reports_after_selection = reports_after_selection
+    api_keys = api_keys[:key_count]
+    counts = await send_burst(gateway, leader, api_keys)
+    assert {status for _, status in counts} == {200, 429}
+    assert max(counts[api_key, 200] for api_key in api_keys) <= KEY_LIMIT
+    assert sum(counts[api_key, 200] for api_key in api_keys) == expected_count
+
+    leader.send_report()  # created before the leader received the requests
+    counts = await send_burst(gateway, leader, api_keys)
+    assert {status for _, status in counts} == {429}
+
+
+async def test_requests_of_other_gateways_count_for_the_pool_limit(api_keys, gateway, leader):
+    leader.send_report(waiting_count=POOL_LIMIT - KEY_LIMIT - 1)
+    for api_key, expected_count in zip(api_keys, [KEY_LIMIT, 1, 0], strict=True):
+        assert (await send_burst(gateway, leader, [api_key]))[api_key, 200] == expected_count
+
+
+async def test_failed_save_releases_its_share_of_the_limits(api_key, gateway, leader, session):
+    async with session.get(f"{gateway.url}/v1/models") as response:  # caches the key
+        assert response.status == 200
+    gateway.store.is_down = True
+    counts = await send_burst(gateway, leader, [api_key])
+    assert counts[api_key, 503] == KEY_LIMIT
+    gateway.store.is_down = False
+    assert (await send_burst(gateway, leader, [api_key]))[api_key, 200] == KEY_LIMIT
