@@ -49,8 +49,6 @@ class FaultInjector:
         slot_counts = {m: m.base_memory_bytes // FULL_LAYER_BYTES for m in pool.workers}
         spare_count = sum(slot_counts.values()) - pool.model.manifest.layer_count
         workers = [machine for machine in pool.workers if slot_counts[machine] <= spare_count]
-        if pool.settings.min_worker_count == len(pool.workers):
-            workers = []  # a new or emptied store needs all of them for its first plan
         coordinators = pool.coordinators if len(pool.coordinators) > 1 else []
         if not workers + coordinators:
             return

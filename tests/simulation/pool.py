@@ -5,8 +5,12 @@ import logging
 import random
 from collections import Counter
 
+import msgspec
+
+from layerpool.coordinator.control_state import LAYOUT_KEY
 from layerpool.coordinator.lease import LEASE_TTL_S
 from layerpool.protocol.measurements import LayerCost
+from layerpool.protocol.plans import PoolLayout
 from layerpool.settings import PoolSettings
 from tests.simulation.clients import Client
 from tests.simulation.environment import patch_environment
@@ -130,7 +134,16 @@ class SimulatedPool:
             self._advance_clock()
         self.network.spike_probability = self.store.lost_answer_probability = 0.0
         faults.heal_faults()
+        self._allow_first_plan()
         self.record_event("all faults are healed")
+
+    def _allow_first_plan(self):
+        """A first plan waits for `min_worker_count` workers, which a permanent fault denies."""
+        layout = self.store.get(LAYOUT_KEY)
+        if self.counts["permanent_fault"] and not (
+            layout and msgspec.json.decode(layout.value, type=PoolLayout).pipelines
+        ):
+            object.__setattr__(self.settings, "min_worker_count", 1)
 
     def _check_recovery(self):
         self.clients.append(Client(self, random.Random(self._random.random()), 3))

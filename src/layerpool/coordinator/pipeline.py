@@ -9,7 +9,7 @@ from typing import Protocol
 
 from layerpool.coordinator.epochs import MAX_LIVE_PLAN_COUNT, EpochManager
 from layerpool.coordinator.members import Member, MemberTable
-from layerpool.coordinator.placement import Placement
+from layerpool.coordinator.placement import PREEMPTION_DELAY_S, Placement
 from layerpool.coordinator.sequence_log import SequenceLogWriter
 from layerpool.coordinator.stalls import StallDetector
 from layerpool.models.interface import ModelManifest
@@ -328,6 +328,11 @@ class PipelineController:
             self._fits = decision.fits or not is_recovering
             self._fits |= self.members.has_brief_quarantine(now_s)
             self._apply_decision(now_s, decision, healthy)
+            is_overdue = now_s - self._phase_start_s > PREEMPTION_DELAY_S
+            if self.phase is Phase.RECOVERING and decision.fits and is_overdue:
+                # Only preemption frees the memory that the lost layers need, if cache fills it.
+                self.scheduler.discard_microbatches()
+                self.placement.update_scheduler(now_s, healthy, is_pinned=False)
         if self.phase is Phase.RUNNING:
             self.placement.update_scheduler(now_s, healthy)
         if not self.epochs.pending_plan:

@@ -98,11 +98,13 @@ class Placement:
     def get_link_rate(self, member: Member) -> float:
         return view.link_bytes_per_s if (view := self._views.get(member.name)) else 0.0
 
-    def update_scheduler(self, now_s: float, healthy: dict[str, Member]) -> None:
+    def update_scheduler(
+        self, now_s: float, healthy: dict[str, Member], is_pinned: bool = True
+    ) -> None:
         """Give the scheduler the timing of the current stages and the cache that memory allows."""
         capacities = []
         for member in healthy.values():
-            holdings = self.get_holdings(member, is_pinned=True)
+            holdings = self.get_holdings(member, is_pinned)
             if cache_count := sum(holding.has_cache for holding in holdings):
                 weight_bytes = sum(self._manifest.layers[h.layer].size_bytes for h in holdings)
                 token_bytes = cache_count * self._manifest.cache_bytes_per_token

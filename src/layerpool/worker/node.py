@@ -186,8 +186,10 @@ class WorkerNode:
     def _release_sequences(self, message: LiveSequences) -> None:
         self._live_sequence_ids = set(message.sequence_ids)
         self._next_sequence_id = message.next_sequence_id
-        finished_ids = [key for key in self.cache.indexes if not self.is_sequence_live(key)]
-        indexes = self.cache.release_sequences(finished_ids)
+        finished_ids = {key for key in self.cache.indexes if not self.is_sequence_live(key)}
+        # A job of a discarded microbatch still writes to its blocks; the coming fence frees them.
+        finished_ids -= {row.sequence_id for job in self.jobs for row in job.microbatch.rows}
+        indexes = self.cache.release_sequences(sorted(finished_ids))
         for subscription in self.subscriptions.values():
             subscription.reset_sequences(indexes)
         self.sequence_log.prune_entries(self.is_sequence_live)
@@ -226,6 +228,8 @@ class WorkerNode:
     # Microbatches.
 
     def handle_microbatch(self, microbatch: Microbatch, payload: bytes) -> None:
+        if self.assignment is None:
+            return  # it was sent to this worker's previous process
         verdict = self._validate_microbatch(microbatch)
         if verdict is not Verdict.REJECT and len(self._queue) < MAX_QUEUED_MICROBATCH_COUNT:
             activations = np.frombuffer(payload, np.uint8)
