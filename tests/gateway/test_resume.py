@@ -61,6 +61,17 @@ async def test_cursor_ahead_of_the_checkpoint(start_gateway, session, store):
     assert 128 <= second.backend.streams[0].known_count <= 150
 
 
+async def test_relocated_request_resumes_on_its_new_pipeline(start_gateway, session, store):
+    first, second = await start_gateway(), await start_gateway()
+    first.backend.token_limit = 5
+    async with create_stream(session, first) as response:
+        request_id = response.headers["X-Request-Id"]
+        first.backend.streams[0].pipeline_id = 9
+        await wait_for_checkpoint(store, request_id, 1)
+        await read_events(resume_stream(session, second, request_id, 0))
+    assert second.backend.streams[0].pipeline_id == 9
+
+
 async def test_finished_request_needs_no_computation(start_gateway, session, store):
     first, second = await start_gateway(), await start_gateway()
     expected = await read_events(create_stream(session, first, max_tokens=5))

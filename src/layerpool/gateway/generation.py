@@ -38,6 +38,7 @@ class Generation:
         self.progress_s = time.monotonic()  # of the last new token, or of the start
         self.saved_s = -math.inf  # of this gateway's last write to the store
         self.saved_token_count = 0
+        self.saved_pipeline_id: int | None = record.pipeline_id
         self.is_saving = False
         self._backend = backend
         self._model = model
@@ -67,14 +68,18 @@ class Generation:
     def is_running(self) -> bool:
         return self._stream is not None
 
+    @property
+    def pipeline_id(self) -> int | None:
+        return self._pipeline_id if self._stream is None else self._stream.pipeline_id
+
     def create_checkpoint(self) -> Checkpoint:
-        pipeline_id = self._pipeline_id if self._stream is None else self._stream.pipeline_id
-        return Checkpoint(token_ids=self.token_ids, pipeline_id=pipeline_id)
+        return Checkpoint(token_ids=self.token_ids, pipeline_id=self.pipeline_id)
 
     def restore(self, checkpoint: Checkpoint) -> None:
         """Adopt a stored checkpoint if it is ahead and no computation is running."""
         if self._stream is None and len(checkpoint.token_ids) > len(self._token_ids):
             self._token_ids, self._pipeline_id = checkpoint.token_ids, checkpoint.pipeline_id
+            self.saved_pipeline_id = checkpoint.pipeline_id
             self.saved_token_count = self._observed_count = len(self._token_ids)
             self.exclude_from_usage(len(self._token_ids))
 

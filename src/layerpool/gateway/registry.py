@@ -212,8 +212,10 @@ class GenerationRegistry:
         if generation.is_saving:
             return
         unsaved_count = len(generation.token_ids) - generation.saved_token_count
+        # A resume on the stored pipeline would find no cache if the request has left it.
+        may_wait = generation.is_running and generation.pipeline_id == generation.saved_pipeline_id
         if (
-            unsaved_count >= (CHECKPOINT_TOKEN_COUNT if generation.is_running else 1)
+            unsaved_count >= (CHECKPOINT_TOKEN_COUNT if may_wait else 1)
             or now_s - generation.saved_s > self._renewal_interval_s
         ):
             self._save_checkpoint(generation)
@@ -233,6 +235,8 @@ class GenerationRegistry:
             generation.is_saving = False
             if is_saved.result():
                 generation.saved_token_count, generation.saved_s = token_count, now_s
+                if has_new_tokens:
+                    generation.saved_pipeline_id = checkpoint.pipeline_id
 
         generation.is_saving = True
         # Without new tokens only the retention time restarts: another gateway may be ahead.
