@@ -1,6 +1,8 @@
 PYTHON ?= python3
 BIN := .venv/bin
-PIP_INSTALL := $(BIN)/python -m pip install --quiet --no-compile --constraint constraints.txt
+# Unlike --constraint, the variables also pin the build backend: the first in pip before 25.3.
+PIP_INSTALL := PIP_CONSTRAINT=constraints.txt PIP_BUILD_CONSTRAINT=constraints.txt \
+	$(BIN)/python -m pip install --quiet --no-compile
 BUILD_INPUTS := pyproject.toml constraints.txt $(wildcard setup.py) $(shell find src -name '*.c' -o -name '*.h')
 
 # An end-to-end test starts about six processes, so each pytest worker gets four cores.
@@ -31,10 +33,10 @@ lint: $(TEST_STAMP)
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-# Pins every dependency. Existing pins are kept; delete a line first to upgrade that package.
+# Pins every dependency and the build backend. Pins are kept; delete one first to upgrade it.
 constraints: $(TEST_STAMP)
-	$(BIN)/uv pip compile pyproject.toml --all-extras --universal --python-version 3.11 \
-		--no-annotate --no-header --quiet --output-file constraints.txt
+	echo setuptools | $(BIN)/uv pip compile pyproject.toml - --all-extras --universal \
+		--python-version 3.11 --no-annotate --no-header --quiet --output-file constraints.txt
 
 $(BIN)/python:
 	@$(PYTHON) -c "import sys; sys.version_info >= (3, 11) or \
