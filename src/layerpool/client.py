@@ -15,7 +15,7 @@ from layerpool.errors import LayerpoolError
 
 SILENCE_TIMEOUT_S = 2.5  # a gateway sends a keep-alive comment after 1 s of silence
 RESUME_TIMEOUT_S = 600.0
-FAILURE_MEMORY_S = 10.0
+FAILURE_RETENTION_S = 10.0
 MIN_RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 1.0
 HEADER_TIMEOUT_FACTORS = (1, 4, 12)  # of the silence timeout, in successive rounds over the URLs
@@ -90,9 +90,9 @@ class AsyncClient:
     async def __aexit__(self, *exception: object) -> None:
         await self.aclose()
 
-    def _order_urls(self) -> list[str]:
+    def _rank_urls(self) -> list[str]:
         """Return all URLs: healthy ones in rotation, then the others, oldest failure first."""
-        oldest_s = time.monotonic() - FAILURE_MEMORY_S
+        oldest_s = time.monotonic() - FAILURE_RETENTION_S
         failures = {url: at_s for url, at_s in self._failure_times_s.items() if at_s > oldest_s}
         healthy = [url for url in self._urls if url not in failures]
         start = self._next_url_index % max(len(healthy), 1)
@@ -102,7 +102,7 @@ class AsyncClient:
     def _record_failure(self, url: str) -> None:
         self._failure_times_s[url] = time.monotonic()
 
-    async def _open(
+    async def _send_request(
         self, url: str, path: str, body: bytes | None, round_index: int
     ) -> aiohttp.ClientResponse:
         """Return a response with status 200, or raise `RefusedError` or a connection error."""
@@ -149,14 +149,14 @@ class ChunkStream:
         await self._chunks.aclose()
 
     async def _read_chunks(self, path: str, body: bytes) -> AsyncGenerator[Chunk]:
-        response = await self._create(path, body)
+        response = await self._submit_request(path, body)
         last_index = -1
         has_usage = False
         failed_s: float | None = None  # of the first failure since the last received data
         while True:
             buffer = b""
             try:
-                while data := response.content.read_nowait() or await self._read(response):
+                while data := response.content.read_nowait() or await self._read_data(response):
                     failed_s = None
                     *lines, buffer = (buffer + data).split(b"\n")
                     for line in lines:
@@ -182,9 +182,9 @@ class ChunkStream:
                 failed_s = time.monotonic()
             else:
                 await self._wait_before_retry(failed_s)
-            response = await self._resume(last_index, failed_s)
+            response = await self._resume_stream(last_index, failed_s)
 
-    async def _read(self, response: aiohttp.ClientResponse) -> bytes:
+    async def _read_data(self, response: aiohttp.ClientResponse) -> bytes:
         try:
             async with asyncio.timeout(self._client.silence_timeout_s):
                 return await response.content.readany()
@@ -192,36 +192,36 @@ class ChunkStream:
             # If this process was the one that paused, data has arrived in the meantime.
             return response.content.read_nowait()
 
-    async def _create(self, path: str, body: bytes) -> aiohttp.ClientResponse:
+    async def _submit_request(self, path: str, body: bytes) -> aiohttp.ClientResponse:
         refusal: RefusedError | None = None
-        problems = {}
+        errors = {}
         for round_index in range(len(HEADER_TIMEOUT_FACTORS)):
-            for url in self._client._order_urls():
+            for url in self._client._rank_urls():
                 try:
-                    response = await self._client._open(url, path, body, round_index)
+                    response = await self._client._send_request(url, path, body, round_index)
                 except RefusedError as error:
                     if error.status < 500:
                         raise
                     refusal = error
                 except _CONNECTION_ERRORS as error:
-                    problems[url] = f"{url}: {str(error) or type(error).__name__}"
+                    errors[url] = f"{url}: {str(error) or type(error).__name__}"
                 else:
                     self.current_url, self.request_id = url, response.headers["X-Request-Id"]
                     return response
             if refusal is not None:
                 raise refusal
-        raise RefusedError(503, f"no coordinator is reachable ({'; '.join(problems.values())})")
+        raise RefusedError(503, f"no coordinator is reachable ({'; '.join(errors.values())})")
 
-    async def _resume(self, last_index: int, failed_s: float) -> aiohttp.ClientResponse:
+    async def _resume_stream(self, last_index: int, failed_s: float) -> aiohttp.ClientResponse:
         client = self._client
         assert self.current_url is not None
         client._record_failure(self.current_url)
         path = f"/v1/streams/{self.request_id}?starting_after={last_index}"
         round_index = 0
         while True:
-            for url in client._order_urls():
+            for url in client._rank_urls():
                 try:
-                    response = await client._open(url, path, None, round_index)
+                    response = await client._send_request(url, path, None, round_index)
                 except RefusedError as error:
                     if error.status == 404:
                         raise StreamLostError(str(error)) from None
@@ -238,7 +238,7 @@ class ChunkStream:
             round_index = (round_index + 1) % 2
 
     async def _wait_before_retry(self, failed_s: float) -> None:
-        """Back off in proportion to the length of the outage, or give up."""
+        """Back off in proportion to the length of the outage, or raise `StreamLostError`."""
         elapsed_s, timeout_s = time.monotonic() - failed_s, self._client.resume_timeout_s
         if elapsed_s >= timeout_s:
             raise StreamLostError(f"{self.request_id} was not resumed within {timeout_s:g} s")

@@ -1,6 +1,7 @@
-"""Typed TOML files."""
+"""Typed TOML files, and their merging with command-line options."""
 
 import tomllib
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import TypeVar
 
@@ -36,3 +37,29 @@ def read_toml(path: Path, struct_type: type[T]) -> T:
         ) from error
     except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
         raise ConfigurationError(f"{path}: {error}".replace("`$.", "`")) from error
+
+
+def load_config(
+    config_type: type[T],
+    config_path: Path | None,
+    options: Mapping[str, object],
+    path_keys: Collection[str],
+    path_or_name_keys: Collection[str] = (),
+) -> T:
+    """Merge the defaults, the file at `config_path` and the `options` that are not None or empty.
+
+    In the file, `path_keys` are relative to its directory. So are `path_or_name_keys`, if the
+    resulting path exists. An invalid option raises `msgspec.ValidationError`.
+    """
+    values: dict[str, object] = {}
+    if config_path is not None:
+        values = msgspec.to_builtins(read_toml(config_path, config_type))
+        for key in (*path_keys, *path_or_name_keys):
+            if values[key] is not None:
+                path = config_path.parent / Path(str(values[key])).expanduser()
+                if key in path_keys or path.exists():
+                    values[key] = str(path)
+    for key, value in options.items():
+        if value not in (None, (), []):
+            values[key] = str(value) if isinstance(value, Path) else value
+    return msgspec.convert(values, config_type)

@@ -13,6 +13,9 @@ DEFAULT_HTTP_PORT = 8000
 DEFAULT_COORDINATOR_PORT = 7400
 DEFAULT_WORKER_PORT = 7410
 
+StandbyMode = Literal["warm", "weights", "off"]
+CutoverMode = Literal["reroute", "barrier", "revoke"]
+
 
 class Address(NamedTuple):
     host: str
@@ -27,8 +30,8 @@ class PoolSettings:
     """Policy of a pool. Give every coordinator the same values."""
 
     pipeline_count: int | None = None  # None: chosen from the measurements
-    standby_mode: Literal["warm", "weights", "off"] = "warm"
-    cutover_mode: Literal["reroute", "barrier", "revoke"] = "reroute"
+    standby_mode: StandbyMode = "warm"
+    cutover_mode: CutoverMode = "reroute"
     min_worker_count: int = 1  # the first plan waits for this many workers
     failure_timeout_s: float = 0.7  # heartbeat silence after which a worker counts as failed
     stall_timeout_s: float = 600.0  # time without a token after which a stream gets an error

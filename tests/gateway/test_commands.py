@@ -6,7 +6,7 @@ import pytest
 import typer
 from typer.testing import CliRunner
 
-from layerpool.cli.admin import register_commands
+from layerpool.cli import admin, chat
 from layerpool.cli.tables import format_layers, print_status
 from layerpool.errors import LayerpoolError
 from tests.gateway.fakes import MARKUP_NODE_NAME, find_free_port
@@ -21,7 +21,8 @@ def run_command(gateway, api_key, admin_key, tmp_path, monkeypatch):
     (tmp_path / ".layerpool/cluster.json").write_text(json.dumps(cluster), encoding="utf-8-sig")
     monkeypatch.chdir(tmp_path)
     app = typer.Typer()
-    register_commands(app)
+    admin.register_commands(app)
+    chat.register_commands(app)
 
     async def run(*arguments, **options):
         invoke = CliRunner().invoke

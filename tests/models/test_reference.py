@@ -8,7 +8,8 @@ from layerpool.cli.model import register_commands
 from layerpool.errors import LayerpoolError
 from layerpool.models import reference
 from layerpool.models.directory import open_model
-from layerpool.models.reference import InvalidRequestError, generate_reference, verify_streams
+from layerpool.models.reference import generate_reference, verify_streams
+from layerpool.models.reference_requests import InvalidRequestError
 from layerpool.models.synthetic import SyntheticConfig, create_model
 from layerpool.models.synthetic.vocabulary import END_TOKEN_ID
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from layerpool.models.interface import SamplingParameters
-from layerpool.models.sampling import sample_token, sample_tokens
+from layerpool.models.sampling import sample_tokens
 
 PROBABILITIES = np.array([0.1, 0.4, 0.05, 0.3, 0.15])
 LOGITS = np.log(PROBABILITIES).astype(np.float32)
@@ -64,6 +64,7 @@ def test_batch_equals_single_rows_and_the_recorded_result():
         for row in range(60)
     ]
     token_ids = sample_tokens(logits, parameters, range(60))
-    assert token_ids == [sample_token(logits[row], parameters[row], row) for row in range(60)]
+    for row in range(60):
+        assert sample_tokens(logits[row : row + 1], [parameters[row]], [row]) == [token_ids[row]]
     # Stored requests resume with these tokens, so the sampler must never change.
     assert sum(token_ids) == 1_449_447

@@ -42,9 +42,9 @@ def test_layers_spend_the_cost_model_as_thread_cpu_time(tmp_path, monkeypatch):
 
 def test_work_at_zero_cost_does_not_prepay_later_calls():
     budget = CpuBudget()
-    budget.spend(0.0, time.thread_time() - 10)
+    budget.spend_time(0.0, time.thread_time() - 10)
     start_cpu_s = time.thread_time()
-    budget.spend(0.05, start_cpu_s)
+    budget.spend_time(0.05, start_cpu_s)
     assert time.thread_time() - start_cpu_s >= 0.044
 
 

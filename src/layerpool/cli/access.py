@@ -55,16 +55,16 @@ class PoolAccess:
     urls: list[str]
     key: str
 
-    def call(self, method: str, path: str, body: object = None) -> Any:
+    def send_request(self, method: str, path: str, body: object = None) -> Any:
         """Return the JSON answer of the first coordinator that is available."""
-        return asyncio.run(self._call(method, path, body))
+        return asyncio.run(self._send_request(method, path, body))
 
-    async def _call(self, method: str, path: str, body: object) -> Any:
+    async def _send_request(self, method: str, path: str, body: object) -> Any:
         import aiohttp
 
         from layerpool.client import read_error_message
 
-        problems = []
+        errors = []
         timeout = aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S, sock_read=READ_TIMEOUT_S)
         headers = {"Authorization": f"Bearer {self.key}"}
         async with aiohttp.ClientSession(timeout=timeout, headers=headers) as session:
@@ -73,12 +73,12 @@ class PoolAccess:
                     async with session.request(method, url + path, json=body) as response:
                         if response.status == 200:
                             return await response.json()
-                        problems.append(f"{url}: {await read_error_message(response)}")
+                        errors.append(f"{url}: {await read_error_message(response)}")
                         if response.status < 500:
-                            raise LayerpoolError(problems[-1])
+                            raise LayerpoolError(errors[-1])
                 except (aiohttp.ClientError, OSError) as error:
-                    problems.append(f"{url}: {error}")
-        raise LayerpoolError(f"no coordinator is available ({'; '.join(problems)})")
+                    errors.append(f"{url}: {error}")
+        raise LayerpoolError(f"no coordinator is available ({'; '.join(errors)})")
 
 
 def find_pool(

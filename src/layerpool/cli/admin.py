@@ -1,9 +1,7 @@
-"""Commands that operate and try a running pool: status, drain, key and chat."""
+"""Commands that operate a running pool: status, drain and key."""
 
-import asyncio
 import json
-import sys
-from typing import Annotated, Any
+from typing import Annotated
 from urllib.parse import quote
 
 import msgspec
@@ -11,13 +9,10 @@ import typer
 
 from layerpool.cli.access import (
     AdminKeyOption,
-    ApiKeyOption,
     ClusterOption,
-    PoolAccess,
     UrlOption,
     find_pool,
 )
-from layerpool.errors import LayerpoolError
 
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 
@@ -32,7 +27,7 @@ def show_status(
     from layerpool.cli.tables import print_status
     from layerpool.protocol.status import PoolStatus
 
-    status = find_pool(urls, key, cluster).call("GET", "/admin/status")
+    status = find_pool(urls, key, cluster).send_request("GET", "/admin/status")
     if as_json:
         typer.echo(json.dumps(status, indent=2))
     else:
@@ -47,7 +42,9 @@ def drain_node(
     cluster: ClusterOption = None,
 ) -> None:
     """Move all layers off a worker, and keep them off across restarts."""
-    find_pool(urls, key, cluster).call("POST", "/admin/drain", {"node": node, "drained": not undo})
+    find_pool(urls, key, cluster).send_request(
+        "POST", "/admin/drain", {"node": node, "drained": not undo}
+    )
     if undo:
         typer.echo(f"{node} may take layers again.")
     else:
@@ -63,7 +60,7 @@ def create_key(
 ) -> None:
     """Create an API key, and print it to standard output."""
     body = {"name": name, "is_admin": admin}
-    created = find_pool(urls, key, cluster).call("POST", "/admin/keys", body)
+    created = find_pool(urls, key, cluster).send_request("POST", "/admin/keys", body)
     typer.echo(f"Created {created['id']}. The key is shown only once:", err=True)
     typer.echo(created["key"])
 
@@ -77,7 +74,7 @@ def list_keys(
     """List the API keys with their usage."""
     from layerpool.cli.tables import print_keys
 
-    keys = find_pool(urls, key, cluster).call("GET", "/admin/keys")["keys"]
+    keys = find_pool(urls, key, cluster).send_request("GET", "/admin/keys")["keys"]
     if as_json:
         typer.echo(json.dumps(keys, indent=2))
     else:
@@ -91,73 +88,13 @@ def revoke_key(
     cluster: ClusterOption = None,
 ) -> None:
     """Revoke an API key, and end its streams."""
-    find_pool(urls, key, cluster).call("DELETE", f"/admin/keys/{quote(key_id, safe='')}")
+    find_pool(urls, key, cluster).send_request("DELETE", f"/admin/keys/{quote(key_id, safe='')}")
     typer.echo(f"Revoked {key_id}.")
-
-
-def run_chat(
-    message: Annotated[
-        str | None, typer.Argument(help="Answer this message and exit.", show_default=False)
-    ] = None,
-    system: Annotated[str | None, typer.Option(help="The system prompt.")] = None,
-    max_tokens: Annotated[int, typer.Option(help="The limit for each answer.")] = 512,
-    temperature: float = 0.7,
-    seed: int | None = None,
-    urls: UrlOption = None,
-    key: ApiKeyOption = None,
-    cluster: ClusterOption = None,
-) -> None:
-    """Hold a conversation with the pool's model. Each input line is one message."""
-    pool = find_pool(urls, key, cluster, is_admin=False)
-    messages = [{"role": "system", "content": system}] if system else []
-    options = {"max_tokens": max_tokens, "temperature": temperature, "seed": seed}
-
-    def send_message(text: str) -> None:
-        question = {"role": "user", "content": text}
-        answer = asyncio.run(_print_answer(pool, options | {"messages": [*messages, question]}))
-        messages.extend([question, {"role": "assistant", "content": answer}])
-
-    if message is not None:
-        send_message(message)
-    elif not sys.stdin.isatty():
-        for line in filter(str.strip, sys.stdin):
-            send_message(line.strip())
-    else:
-        typer.echo("Ctrl-C stops an answer; Ctrl-D exits.", err=True)
-        while (text := _read_message()) is not None:
-            try:
-                if text:
-                    send_message(text)
-            except KeyboardInterrupt:
-                typer.echo()
-            except LayerpoolError as error:
-                typer.echo(f"error: {error}", err=True)
-
-
-def _read_message() -> str | None:
-    try:
-        return input("> ").strip()
-    except (EOFError, KeyboardInterrupt):
-        typer.echo()
-        return None
-
-
-async def _print_answer(pool: PoolAccess, body: dict[str, Any]) -> str:
-    from layerpool.client import AsyncClient
-
-    texts = []
-    async with AsyncClient(pool.urls, pool.key) as client:
-        async for chunk in client.stream_chat(body):
-            texts.append(chunk["choices"][0]["delta"]["content"])
-            typer.echo(texts[-1], nl=False)
-    typer.echo()
-    return "".join(texts)
 
 
 def register_commands(app: typer.Typer) -> None:
     app.command("status")(show_status)
     app.command("drain")(drain_node)
-    app.command("chat")(run_chat)
     key_app = typer.Typer(help="Manage API keys.", no_args_is_help=True)
     key_app.command("create")(create_key)
     key_app.command("list")(list_keys)

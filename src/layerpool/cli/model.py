@@ -140,8 +140,7 @@ def run_reference(model_path: ModelPath) -> None:
 
 
 def _print_summary(manifest: "ModelManifest") -> None:
-    size_bytes = sum(layer.size_bytes for layer in manifest.layers)
     typer.echo(
-        f"{manifest.name}: {manifest.layer_count} layers, {size_bytes / 1e9:.3f} GB, "
+        f"{manifest.name}: {manifest.layer_count} layers, {manifest.weight_bytes / 1e9:.3f} GB, "
         f"digest {manifest.digest}"
     )

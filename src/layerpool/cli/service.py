@@ -2,7 +2,6 @@
 
 import getpass
 import sys
-from enum import StrEnum
 from pathlib import Path
 from typing import Annotated, cast
 
@@ -12,11 +11,7 @@ from typer.core import TyperGroup
 from layerpool.cli.worker import load_config_from_parameters
 from layerpool.desktop.systemd import format_coordinator_unit, format_worker_unit
 from layerpool.errors import LayerpoolError
-
-
-class Role(StrEnum):
-    WORKER = "worker"
-    COORDINATOR = "coordinator"
+from layerpool.security.interface import Role
 
 
 def print_service_unit(
@@ -47,9 +42,9 @@ def print_service_unit(
                 f"{parameter.opts[0]} {value}: a service needs an absolute path, "
                 f"such as {value.absolute()}"
             )
-    command = [sys.executable, "-P", "-m", "layerpool", role.value, *context.args]
+    command = [sys.executable, "-P", "-m", "layerpool", role, *context.args]
     account = None if is_user_unit else account or getpass.getuser()
-    if role is Role.WORKER:
+    if role == "worker":
         unit = format_worker_unit(command, account, load_config_from_parameters(parameters))
     else:
         unit = format_coordinator_unit(command, account)

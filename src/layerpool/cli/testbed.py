@@ -1,29 +1,16 @@
 """The testbed commands: `up`, `bench`, `demo`, `verify`, `merge-events` and `testbed-host`."""
 
 import contextlib
-from enum import StrEnum
 from pathlib import Path
 from typing import Annotated, Any
 
 import typer
 
 from layerpool.errors import LayerpoolError
+from layerpool.settings import CutoverMode, StandbyMode
 from layerpool.testbed.options import PoolOptions, ThrottleMethod
 
 PANEL = "Testbed"
-
-
-class StandbyMode(StrEnum):
-    WARM = "warm"
-    WEIGHTS = "weights"
-    OFF = "off"
-
-
-class CutoverMode(StrEnum):
-    REROUTE = "reroute"
-    BARRIER = "barrier"
-    REVOKE = "revoke"
-
 
 ScenarioArgument = Annotated[Path, typer.Argument(metavar="SCENARIO", help="A scenario file.")]
 RunArgument = Annotated[Path, typer.Argument(help="The output directory of `bench`.")]

@@ -30,9 +30,8 @@ CpuFractionOption = Annotated[
 
 def load_config_from_parameters(parameters: dict[str, Any]) -> WorkerConfig:
     """Load the configuration that the parsed `parameters` of `run_worker` describe."""
-    options = {key: value for key, value in parameters.items() if value not in (None, (), [])}
-    config_path = options.pop("config_path", None)
-    return load_worker_config(config_path, options)
+    options = dict(parameters)
+    return load_worker_config(options.pop("config_path", None), options)
 
 
 def run_worker(

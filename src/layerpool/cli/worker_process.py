@@ -1,8 +1,6 @@
 """Assembles a worker process from its configuration."""
 
-import asyncio
 import logging
-import sys
 from collections.abc import Callable
 from pathlib import Path
 
@@ -10,14 +8,17 @@ from layerpool.desktop.config import WorkerConfig
 from layerpool.desktop.discovery import browse_coordinators
 from layerpool.desktop.joining import CoordinatorAddresses, read_join_token
 from layerpool.desktop.limits import LimitSampler
+from layerpool.desktop.operating_system import run_event_loop
 from layerpool.desktop.supervisor import (
     apply_limits_until_shutdown,
     drain_worker,
     handle_termination_signals,
 )
-from layerpool.security.enrollment import NodeCredentials, load_or_enroll
+from layerpool.security.credentials import NodeCredentials
+from layerpool.security.enrollment import load_or_enroll
 from layerpool.security.tokens import parse_join_token
 from layerpool.settings import Address, WorkerSettings
+from layerpool.transport.tasks import run_in_background
 from layerpool.worker.service import ADDRESS_FILE_NAME, Worker
 
 logger = logging.getLogger(__name__)
@@ -36,14 +37,10 @@ async def _join_pool(config: WorkerConfig) -> tuple[NodeCredentials, Coordinator
     token = None if token_text is None else parse_join_token(token_text)
     data_directory = Path(config.data_directory)
     addresses = CoordinatorAddresses(config, token, data_directory / ADDRESS_FILE_NAME)
-    async with asyncio.TaskGroup() as task_group:
-        if token is not None:
-            discovery = task_group.create_task(
-                _discover_coordinators(config, token.pool_id, addresses.add_discovered_address)
-            )
+    add_address = addresses.add_discovered_address
+    discovery = [_discover_coordinators(config, token.pool_id, add_address)] if token else []
+    async with run_in_background(*discovery):
         credentials = await load_or_enroll(data_directory, config.name, token_text, addresses)
-        if token is not None:
-            discovery.cancel()
     addresses.save_addresses()
     return credentials, addresses
 
@@ -72,26 +69,16 @@ async def _serve_worker(config: WorkerConfig) -> None:
             worker.add_coordinator_address(address)
 
     with handle_termination_signals() as shutdown:
-        async with asyncio.TaskGroup() as task_group:
-            tasks = [
-                task_group.create_task(worker.run()),
-                task_group.create_task(credentials.renew_forever()),
-                task_group.create_task(
-                    _discover_coordinators(config, credentials.pool_id, add_address)
-                ),
-            ]
+        async with run_in_background(
+            worker.run(),
+            credentials.renew_forever(),
+            _discover_coordinators(config, credentials.pool_id, add_address),
+        ):
             await apply_limits_until_shutdown(
                 worker, sampler.sample_limits, shutdown, config.keep_awake
             )
             await drain_worker(worker, sampler.sample_limits(), shutdown, config.shutdown_timeout_s)
-            for task in tasks:
-                task.cancel()
 
 
 def run_worker_process(config: WorkerConfig) -> None:
-    if sys.platform == "win32":
-        asyncio.run(_serve_worker(config))
-    else:
-        import uvloop
-
-        uvloop.run(_serve_worker(config))
+    run_event_loop(_serve_worker(config))

@@ -11,8 +11,9 @@ import msgspec
 import psutil
 from platformdirs import user_data_path
 
-from layerpool.configuration import ConfigurationError, read_toml
+from layerpool.configuration import ConfigurationError, load_config
 from layerpool.desktop.schedule import CpuFraction, Gigabytes, MemoryGigabytes, ScheduleWindow
+from layerpool.security.interface import Role
 from layerpool.settings import DEFAULT_WORKER_PORT, WorkerLimits
 
 BYTES_PER_GB = 10**9
@@ -27,8 +28,8 @@ def get_default_name() -> str:
     return re.sub(r"[^a-z0-9]+", "-", socket.gethostname().split(".")[0].lower()).strip("-")
 
 
-def get_default_data_directory() -> str:
-    return str(user_data_path("layerpool", appauthor=False) / "worker")
+def get_default_data_directory(role: Role) -> str:
+    return str(user_data_path("layerpool", appauthor=False) / role)
 
 
 def get_default_thread_count() -> int:
@@ -40,7 +41,9 @@ class WorkerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     name: Annotated[str, msgspec.Meta(min_length=1)] = msgspec.field(
         default_factory=get_default_name
     )
-    data_directory: str = msgspec.field(default_factory=get_default_data_directory)
+    data_directory: str = msgspec.field(
+        default_factory=lambda: get_default_data_directory("worker")
+    )
     join: str | None = None
     join_file: str | None = None
     coordinators: tuple[str, ...] = ()
@@ -67,18 +70,8 @@ class WorkerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 def load_worker_config(config_path: Path | None, options: dict[str, object]) -> WorkerConfig:
-    """Merge defaults, the file at `config_path` and the `options` that are not None."""
-    values: dict[str, object] = {}
-    if config_path is not None:
-        values = msgspec.to_builtins(read_toml(config_path, WorkerConfig))
-        for key in _PATH_KEYS:
-            if values[key] is not None:
-                values[key] = str(config_path.parent / Path(str(values[key])).expanduser())
-    for key, value in options.items():
-        if value is not None:
-            values[key] = str(value) if isinstance(value, Path) else value
     try:
-        return msgspec.convert(values, WorkerConfig)
+        return load_config(WorkerConfig, config_path, options, _PATH_KEYS)
     except msgspec.ValidationError as error:
         reason, _, key = str(error).partition(" - at `$.")
         option = "--" + key.rstrip("`").replace("_", "-")

@@ -1,13 +1,15 @@
-"""Process priority, sleep inhibition and the data directory's lock, on each operating system."""
+"""The parts of a process's set-up that differ between operating systems."""
 
+import asyncio
 import ctypes
 import logging
 import os
 import subprocess
 import sys
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Coroutine, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import Any
 
 import psutil
 from filelock import FileLock, Timeout
@@ -25,6 +27,28 @@ _LINUX_INHIBIT_COMMAND = (
     "--who=layerpool",
     "--why=Serving model layers",
 )
+
+
+def run_event_loop(coroutine: Coroutine[Any, Any, None]) -> None:
+    """Use uvloop where it exists."""
+    if sys.platform == "win32":
+        asyncio.run(coroutine)
+    else:
+        import uvloop
+
+        uvloop.run(coroutine)
+
+
+def raise_descriptor_limit(max_count: int) -> None:
+    """Raise the soft limit on open files to `max_count`, as far as the hard limit allows."""
+    if sys.platform != "win32":
+        import resource
+
+        soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+        limit = max_count if hard_limit == resource.RLIM_INFINITY else min(hard_limit, max_count)
+        if 0 <= soft_limit < limit:
+            with suppress(ValueError, OSError):  # macOS has a lower maximum than it reports
+                resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))
 
 
 def lower_priority(niceness: int) -> None:

@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from layerpool.desktop.schedule import CpuFraction
 from layerpool.desktop.state_files import read_state, write_state
 
 FILE_NAME = "overrides.json"
@@ -15,7 +16,7 @@ class Overrides(msgspec.Struct, frozen=True):
 
     memory_bytes: Annotated[int, msgspec.Meta(ge=0)] | None = None
     disk_bytes: Annotated[int, msgspec.Meta(ge=0)] | None = None
-    cpu_fraction: Annotated[float, msgspec.Meta(gt=0, le=1)] | None = None
+    cpu_fraction: CpuFraction | None = None
     is_paused: bool = False
     format_version: Literal[1] = 1
 

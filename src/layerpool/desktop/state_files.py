@@ -1,14 +1,12 @@
 """Small JSON files in a worker's data directory."""
 
-import os
-import sys
-import tempfile
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
 from layerpool.errors import LayerpoolError
+from layerpool.security.files import write_private_file
 
 T = TypeVar("T")
 
@@ -26,15 +24,7 @@ def read_state(path: Path, struct_type: type[T]) -> T:
 def write_state(path: Path, state: object) -> None:
     """Replace `path` atomically and durably with a private file."""
     try:
-        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        with tempfile.NamedTemporaryFile(dir=path.parent, suffix=".tmp", delete=False) as file:
-            file.write(msgspec.json.encode(state))
-            file.flush()
-            os.fsync(file.fileno())
-        if sys.platform != "win32" and os.geteuid() == 0:
-            # After `sudo layerpool pause`, an unprivileged worker must be able to read the file.
-            directory_status = path.parent.stat()
-            os.chown(file.name, directory_status.st_uid, directory_status.st_gid)
-        os.replace(file.name, path)
+        # After `sudo layerpool pause`, an unprivileged worker must be able to read the file.
+        write_private_file(path, msgspec.json.encode(state), inherit_owner=True)
     except OSError as error:
         raise LayerpoolError(f"cannot write {path}: {error.strerror}") from error

@@ -44,6 +44,10 @@ class ModelManifest(msgspec.Struct, frozen=True, kw_only=True):
     def layer_count(self) -> int:
         return len(self.layers)
 
+    @property
+    def weight_bytes(self) -> int:
+        return sum(layer.size_bytes for layer in self.layers)
+
 
 class SamplingParameters(msgspec.Struct, frozen=True, array_like=True):
     """Sampling randomness is a function of `seed` and the token index alone."""

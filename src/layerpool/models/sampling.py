@@ -26,19 +26,14 @@ _EXPONENT_SCALE = 1.4426950408889634 * (1 << _FRACTION_BITS)  # log2(e) in fixed
 _MIN_TEMPERATURE = 1e-30  # keeps the reciprocal finite
 
 
-def sample_token(logits: Logits, parameters: SamplingParameters, token_index: int) -> int:
-    """Draw a token id from `logits[vocabulary]`.
+def sample_tokens(
+    logits: Logits, parameters: Sequence[SamplingParameters], token_indexes: Sequence[int]
+) -> list[int]:
+    """Draw a token id from each row of `logits[row, vocabulary]`, independently of the others.
 
     Temperature 0 is greedy. Otherwise temperature applies first, then `top_k`, then `top_p`.
     Among equal logits the lowest token id ranks first.
     """
-    return sample_tokens(logits[None], [parameters], [token_index])[0]
-
-
-def sample_tokens(
-    logits: Logits, parameters: Sequence[SamplingParameters], token_indexes: Sequence[int]
-) -> list[int]:
-    """Return `sample_token` of each row of `logits[row, vocabulary]`."""
     logits = np.fmax(logits, np.finfo(np.float32).min)  # NaN and -inf rank last
     token_ids = logits.argmax(axis=1)
     rows = [row for row, item in enumerate(parameters) if item.temperature > 0]

@@ -30,8 +30,6 @@ from layerpool.security.rpc import (
 from layerpool.security.tokens import JoinToken, parse_join_token
 from layerpool.settings import Address
 
-__all__ = ["NodeCredentials", "load_or_enroll"]
-
 CONTACT_TIMEOUT_S = 3.0
 WARNING_INTERVAL_S = 30.0
 
@@ -74,7 +72,7 @@ async def call_with_token(
     warning_time_s = time.monotonic() + CONTACT_TIMEOUT_S
     delay_s = 0.1
     while True:
-        failures = []
+        errors = []
         for address in dict.fromkeys([*get_addresses(), *token.addresses]):
             try:
                 authority_pem = await call_coordinator(
@@ -88,12 +86,12 @@ async def call_with_token(
                 context = create_tls_context(authority_pem)
                 return await call_coordinator(address, context, request, result_type), authority_pem
             except CoordinatorUnavailableError as error:
-                failures.append(str(error))
+                errors.append(str(error))
             except ValueError as error:
-                failures.append(f"{address}: {error}")
+                errors.append(f"{address}: {error}")
         if time.monotonic() >= warning_time_s:
             warning_time_s = time.monotonic() + WARNING_INTERVAL_S
-            logger.warning("enrollment is waiting for a coordinator: %s", "; ".join(failures))
+            logger.warning("enrollment is waiting for a coordinator: %s", "; ".join(errors))
         await asyncio.sleep(delay_s * random.uniform(0.5, 1.0))
         delay_s = min(2 * delay_s, 2.0)
 
@@ -113,14 +111,14 @@ async def load_or_enroll(
     token = None if join_token is None else parse_join_token(join_token)
 
     async def request_renewal(credentials: NodeCredentials, public_key_pem: str) -> str:
-        failures = []
+        errors = []
         for address in [*coordinator_addresses, *(token.addresses if token else ())]:
             try:
                 request = RenewCertificate(public_key_pem)
                 return await call_coordinator(address, credentials.client_context, request, str)
             except CoordinatorUnavailableError as error:
-                failures.append(str(error))
-        raise CoordinatorUnavailableError(f"no coordinator answered: {'; '.join(failures)}")
+                errors.append(str(error))
+        raise CoordinatorUnavailableError(f"no coordinator answered: {'; '.join(errors)}")
 
     if token is not None and token.role != "worker":
         raise LayerpoolError("--join has a coordinator token; a worker needs a worker token")

@@ -33,8 +33,11 @@ def sync_directory(directory: Path) -> None:
             os.close(descriptor)
 
 
-def write_private_file(path: Path, content: bytes) -> None:
-    """Replace `path` atomically and durably with a file of mode 600."""
+def write_private_file(path: Path, content: bytes, inherit_owner: bool = False) -> None:
+    """Replace `path` atomically and durably with a file of mode 600.
+
+    With `inherit_owner`, a file that root writes belongs to the owner of its directory.
+    """
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
     try:
@@ -42,6 +45,9 @@ def write_private_file(path: Path, content: bytes) -> None:
             file.write(content)
             file.flush()
             os.fsync(file.fileno())
+        if inherit_owner and sys.platform != "win32" and os.geteuid() == 0:
+            directory_status = path.parent.stat()
+            os.chown(temporary_name, directory_status.st_uid, directory_status.st_gid)
         os.replace(temporary_name, path)
     finally:
         Path(temporary_name).unlink(missing_ok=True)

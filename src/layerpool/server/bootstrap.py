@@ -1,4 +1,4 @@
-"""Decides at each start whether a coordinator founds a pool, joins one or returns to one."""
+"""Decides at each start whether a coordinator creates a pool, joins one or returns to one."""
 
 from __future__ import annotations
 
@@ -39,7 +39,7 @@ async def resolve_state(
                 f"{data_directory} has a store but no {STATE_FILE_NAME}; use an empty directory"
             )
         if token is None:
-            state = await _found_pool(config, beacon)
+            state = await _create_pool(config, beacon)
         else:
             grant = await _enroll_coordinator(config, token, model_digest, addresses, beacon)
             addresses += grant.addresses
@@ -73,7 +73,7 @@ def select_store_kind(config: CoordinatorConfig, current_kind: StoreKind) -> Sto
     return current_kind
 
 
-async def _found_pool(config: CoordinatorConfig, beacon: Beacon) -> CoordinatorState:
+async def _create_pool(config: CoordinatorConfig, beacon: Beacon) -> CoordinatorState:
     if config.replicated and (senders := await beacon.wait_for_senders()):
         raise LayerpoolError(
             f"the coordinator at {senders[0]} has this address in its pool; pass --join with a "

@@ -6,10 +6,10 @@ import asyncio
 import contextlib
 import logging
 import secrets
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import TypeVar
 
 import msgspec
 
@@ -35,6 +35,7 @@ from layerpool.store.etcd import EtcdStore
 from layerpool.store.etcd_client import create_external_client
 from layerpool.store.interface import StoreUnavailableError
 from layerpool.store.sqlite import SqliteStore
+from layerpool.transport.tasks import run_in_background
 
 logger = logging.getLogger(__name__)
 
@@ -61,16 +62,6 @@ async def retry_until_available(operation: Callable[[], Awaitable[T]]) -> T:
                 logger.warning("waiting for the store: %s", error)
                 is_reported = True
             await asyncio.sleep(0.2)
-
-
-@contextlib.asynccontextmanager
-async def run_in_background(*coroutines: Coroutine[Any, Any, None]) -> AsyncIterator[None]:
-    """Cancel `coroutines` at the end of the block. An error in one of them ends the block."""
-    async with asyncio.TaskGroup() as task_group:
-        tasks = [task_group.create_task(coroutine) for coroutine in coroutines]
-        yield
-        for task in tasks:
-            task.cancel()
 
 
 @contextlib.asynccontextmanager

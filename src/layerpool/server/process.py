@@ -13,7 +13,11 @@ from pathlib import Path
 
 from layerpool.coordinator.service import Coordinator
 from layerpool.desktop.discovery import announce_coordinator
-from layerpool.desktop.operating_system import lock_data_directory
+from layerpool.desktop.operating_system import (
+    lock_data_directory,
+    raise_descriptor_limit,
+    run_event_loop,
+)
 from layerpool.errors import LayerpoolError
 from layerpool.gateway.api_keys import ApiKeys
 from layerpool.gateway.server import serve_gateway
@@ -27,10 +31,10 @@ from layerpool.server.node import (
     CoordinatorNode,
     open_node,
     retry_until_available,
-    run_in_background,
 )
 from layerpool.server.state import ACCESS_FILE_NAME, AccessFile
 from layerpool.settings import Address, CoordinatorSettings
+from layerpool.transport.tasks import run_in_background
 
 FILE_DESCRIPTOR_LIMIT = 65536
 
@@ -56,13 +60,8 @@ def run_coordinator_process(config: CoordinatorConfig, report_ready: ReadyCallba
             with contextlib.suppress(asyncio.CancelledError):
                 await task
 
-        if sys.platform == "win32":
-            asyncio.run(serve_until_signal())
-        else:
-            import uvloop
-
-            _raise_file_descriptor_limit()
-            uvloop.run(serve_until_signal())
+        raise_descriptor_limit(FILE_DESCRIPTOR_LIMIT)
+        run_event_loop(serve_until_signal())
 
 
 async def serve_pool(
@@ -161,15 +160,3 @@ def _load_https_context(config: CoordinatorConfig) -> ssl.SSLContext | None:
             f"--https-key {config.https_key or 'in the same file'}: {error}"
         ) from error
     return context
-
-
-def _raise_file_descriptor_limit() -> None:
-    import resource
-
-    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    if hard_limit == resource.RLIM_INFINITY or hard_limit > FILE_DESCRIPTOR_LIMIT:
-        limit = FILE_DESCRIPTOR_LIMIT
-    else:
-        limit = hard_limit
-    if 0 <= soft_limit < limit:
-        resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))

@@ -3,10 +3,10 @@
 from __future__ import annotations
 
 import contextlib
-import resource
 import signal
 from collections.abc import Iterator
 
+from layerpool.desktop.operating_system import raise_descriptor_limit
 from layerpool.models.parallel import get_core_count
 from layerpool.testbed.pool import LocalPool
 from layerpool.testbed.progress import console
@@ -31,10 +31,7 @@ def list_limitations(pool: LocalPool) -> list[str]:
 
 def raise_file_limit() -> None:
     """Each stream needs a socket here and in a coordinator, which inherits the limit."""
-    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    limit = MAX_FILE_COUNT if hard_limit == resource.RLIM_INFINITY else hard_limit
-    with contextlib.suppress(ValueError, OSError):
-        resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, limit), hard_limit))
+    raise_descriptor_limit(MAX_FILE_COUNT)
 
 
 @contextlib.contextmanager

@@ -93,7 +93,7 @@ def preload_layer(
     layers_directory = data_directory / LAYERS_DIRECTORY_NAME
     if get_layer_path(layers_directory, layer).exists():
         return
-    if not use_cache or sum(f.size_bytes for f in model.manifest.layers) > MAX_CACHED_MODEL_BYTES:
+    if not use_cache or model.manifest.weight_bytes > MAX_CACHED_MODEL_BYTES:
         model.extract_layer(layer_index, layers_directory)
         return
     cached_path = get_layer_path(get_cache_directory() / LAYERS_DIRECTORY_NAME, layer)

@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 from enum import StrEnum
 
+from layerpool.settings import CutoverMode, StandbyMode
+
 
 class ThrottleMethod(StrEnum):
     AUTO = "auto"
@@ -18,7 +20,7 @@ class PoolOptions:
     scale: int = 1
     thread_count: int = 1
     pipeline_count: int | None = None  # None: as in the scenario; 0: the pool chooses
-    standby_mode: str | None = None
-    cutover_mode: str | None = None
+    standby_mode: StandbyMode | None = None
+    cutover_mode: CutoverMode | None = None
     throttle_method: ThrottleMethod = ThrottleMethod.AUTO
     use_namespaces: bool = True

@@ -70,14 +70,14 @@ class Connection:
     async def receive(self) -> tuple[Message, bytes]:
         header_bytes = 0
         while header_bytes == 0:
-            header_bytes, payload_bytes = decode_prefix(await self._read(PREFIX.size))
-        message = decode_header(await self._read(header_bytes))
+            header_bytes, payload_bytes = decode_prefix(await self._read_exactly(PREFIX.size))
+        message = decode_header(await self._read_exactly(header_bytes))
         if isinstance(message, Refusal):
             raise RefusedError(message.reason)
         stamp = getattr(message, "stamp", None)
         if stamp and self.peer.role == "worker" and stamp.node != self.peer.name:
             raise ProtocolError(f"{self.peer.name!r} sent a frame stamped by {stamp.node!r}")
-        return message, await self._read(payload_bytes)
+        return message, await self._read_exactly(payload_bytes)
 
     async def receive_expected(self, expected: type[MessageType]) -> tuple[MessageType, bytes]:
         message, payload = await self.receive()
@@ -95,7 +95,7 @@ class Connection:
         if not self.is_closed:
             self._transport.abort()
 
-    async def _read(self, size_bytes: int) -> bytes:
+    async def _read_exactly(self, size_bytes: int) -> bytes:
         """Read in parts, so that a large frame on a slow link counts as activity."""
         parts = []
         while size_bytes:

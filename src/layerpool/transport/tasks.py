@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-from collections.abc import Coroutine
+from collections.abc import AsyncIterator, Coroutine
 from typing import Any, NoReturn
 
 
@@ -37,6 +37,16 @@ class TaskSet:
         self._tasks.discard(task)
         if not task.cancelled() and (error := task.exception()):
             self.report_error(error)
+
+
+@contextlib.asynccontextmanager
+async def run_in_background(*coroutines: Coroutine[Any, Any, None]) -> AsyncIterator[None]:
+    """Cancel `coroutines` at the end of the block. An error in one of them ends the block."""
+    async with asyncio.TaskGroup() as task_group:
+        tasks = [task_group.create_task(coroutine) for coroutine in coroutines]
+        yield
+        for task in tasks:
+            task.cancel()
 
 
 async def wait_for_event(event: asyncio.Event, timeout_s: float) -> None:

@@ -86,7 +86,7 @@ class _BudgetedLayer:
     def embed(self, token_ids: IndexArray) -> ByteArray:
         start_cpu_s = time.thread_time()
         activations = self._kernel.embed(token_ids)
-        self._backend.budget.spend(0.0, start_cpu_s)
+        self._backend.budget.spend_time(0.0, start_cpu_s)
         return activations
 
     def forward(self, activations: ByteArray, layout: BatchLayout, cache: ByteArray) -> ByteArray:
@@ -99,7 +99,7 @@ class _BudgetedLayer:
             + config.context_cost_ms * layout.attended_token_count / 1000
         )
         time_factor = self._cost_factor * self._backend.profile.get_time_factor()
-        self._backend.budget.spend(cost_ms / 1000 * time_factor, start_cpu_s)
+        self._backend.budget.spend_time(cost_ms / 1000 * time_factor, start_cpu_s)
         return outputs
 
     def sample(
@@ -107,7 +107,7 @@ class _BudgetedLayer:
     ) -> list[int]:
         start_cpu_s = time.thread_time()
         token_ids = self._kernel.sample(activations, parameters, token_indexes)
-        self._backend.budget.spend(0.0, start_cpu_s)
+        self._backend.budget.spend_time(0.0, start_cpu_s)
         return token_ids
 
 

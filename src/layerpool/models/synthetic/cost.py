@@ -18,8 +18,8 @@ PROFILE_VARIABLE = "LAYERPOOL_SYNTHETIC_PROFILE"
 PROFILE_POLL_INTERVAL_S = 0.2
 NOISE_INTERVAL_S = 2.0
 
-_MIN_BURN_S = 50e-6  # a smaller remainder is carried into the next call
-_MAX_BURN_S = 0.05  # bounds the overshoot of one call if the processor's speed changes
+_MIN_SPIN_S = 50e-6  # a smaller remainder is carried into the next call
+_MAX_SPIN_S = 0.05  # bounds the overshoot of one call if the processor's speed changes
 _MAX_OVERSHOOT_S = 0.005  # real work at a near-zero cost_scale must not prepay later calls
 
 logger = logging.getLogger(__name__)
@@ -76,13 +76,13 @@ class CpuBudget:
         self._unspent_s = 0.0  # negative after an overshoot
         self._iteration_s = 1e-6
 
-    def spend(self, cost_s: float, start_cpu_s: float) -> None:
-        """Burn what the real work since thread time `start_cpu_s` has left of `cost_s`."""
+    def spend_time(self, cost_s: float, start_cpu_s: float) -> None:
+        """Spin for the part of `cost_s` that is unused since thread time `start_cpu_s`."""
         now_cpu_s = time.thread_time()
         self.real_work_cpu_s += now_cpu_s - start_cpu_s
         deadline_cpu_s = start_cpu_s + cost_s + self._unspent_s
-        while (remaining_s := deadline_cpu_s - now_cpu_s) >= _MIN_BURN_S:
-            iteration_count = math.ceil(min(remaining_s, _MAX_BURN_S) / self._iteration_s)
+        while (remaining_s := deadline_cpu_s - now_cpu_s) >= _MIN_SPIN_S:
+            iteration_count = math.ceil(min(remaining_s, _MAX_SPIN_S) / self._iteration_s)
             # One call of any duration, without the GIL, on a few hundred bytes of state.
             hashlib.pbkdf2_hmac("sha256", b"layerpool", bytes(16), iteration_count)
             previous_cpu_s, now_cpu_s = now_cpu_s, time.thread_time()

@@ -1,0 +1,79 @@
+"""The `chat` command."""
+
+import asyncio
+import sys
+from typing import Annotated, Any
+
+import typer
+
+from layerpool.cli.access import (
+    ApiKeyOption,
+    ClusterOption,
+    PoolAccess,
+    UrlOption,
+    find_pool,
+)
+from layerpool.errors import LayerpoolError
+
+
+def run_chat(
+    message: Annotated[
+        str | None, typer.Argument(help="Answer this message and exit.", show_default=False)
+    ] = None,
+    system: Annotated[str | None, typer.Option(help="The system prompt.")] = None,
+    max_tokens: Annotated[int, typer.Option(help="The limit for each answer.")] = 512,
+    temperature: float = 0.7,
+    seed: int | None = None,
+    urls: UrlOption = None,
+    key: ApiKeyOption = None,
+    cluster: ClusterOption = None,
+) -> None:
+    """Hold a conversation with the pool's model. Each input line is one message."""
+    pool = find_pool(urls, key, cluster, is_admin=False)
+    messages = [{"role": "system", "content": system}] if system else []
+    options = {"max_tokens": max_tokens, "temperature": temperature, "seed": seed}
+
+    def send_message(text: str) -> None:
+        question = {"role": "user", "content": text}
+        answer = asyncio.run(_print_answer(pool, options | {"messages": [*messages, question]}))
+        messages.extend([question, {"role": "assistant", "content": answer}])
+
+    if message is not None:
+        send_message(message)
+    elif not sys.stdin.isatty():
+        for line in filter(str.strip, sys.stdin):
+            send_message(line.strip())
+    else:
+        typer.echo("Ctrl-C stops an answer; Ctrl-D exits.", err=True)
+        while (text := _read_message()) is not None:
+            try:
+                if text:
+                    send_message(text)
+            except KeyboardInterrupt:
+                typer.echo()
+            except LayerpoolError as error:
+                typer.echo(f"error: {error}", err=True)
+
+
+def _read_message() -> str | None:
+    try:
+        return input("> ").strip()
+    except (EOFError, KeyboardInterrupt):
+        typer.echo()
+        return None
+
+
+async def _print_answer(pool: PoolAccess, body: dict[str, Any]) -> str:
+    from layerpool.client import AsyncClient
+
+    texts = []
+    async with AsyncClient(pool.urls, pool.key) as client:
+        async for chunk in client.stream_chat(body):
+            texts.append(chunk["choices"][0]["delta"]["content"])
+            typer.echo(texts[-1], nl=False)
+    typer.echo()
+    return "".join(texts)
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("chat")(run_chat)
