@@ -108,7 +108,7 @@ import sys, time
 from layerpool.testbed.cleanup import CleanupProcess
 from layerpool.testbed.processes import ProcessGroup
 cleanup = CleanupProcess()
-cleanup.register("directory", sys.argv[1])
+cleanup.register_resource("directory", sys.argv[1])
 print(ProcessGroup(["sleep", "100"], cleanup).pid, flush=True)
 time.sleep(100)
 """

@@ -29,7 +29,7 @@ NamespacesOption = Annotated[
 
 
 def _print_result(report: dict[str, Any]) -> None:
-    from layerpool.testbed.report import format_summary, list_failures
+    from layerpool.testbed.summary import format_summary, list_failures
 
     typer.echo(format_summary(report))
     if failures := list_failures(report):
@@ -94,7 +94,7 @@ def run_scenario(
     from layerpool.testbed.bench import run_bench
     from layerpool.testbed.launcher import interrupt_on_termination
     from layerpool.testbed.report import verify_run
-    from layerpool.testbed.run import RunOptions
+    from layerpool.testbed.warm_up import RunOptions
 
     options = PoolOptions(
         scale, 1, pipeline_count, standby_mode, cutover_mode, throttle_method, use_namespaces

@@ -68,25 +68,25 @@ class AdminClient:
         self._opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
     def get_status(self) -> PoolStatus:
-        return msgspec.json.decode(self._send("/admin/status"), type=PoolStatus)
+        return msgspec.json.decode(self._send_request("/admin/status"), type=PoolStatus)
 
     def is_ready(self) -> bool:
         """Return whether every coordinator reports that it can serve."""
         try:
             for url in self._urls:
-                self._send_to(url, "/health", None)
+                self._send_to_url(url, "/health", None)
         except AdminError:
             return False
         return True
 
     def set_drained(self, node: str, is_drained: bool) -> None:
-        self._send("/admin/drain", {"node": node, "drained": is_drained})
+        self._send_request("/admin/drain", {"node": node, "drained": is_drained})
 
     def set_rebalancing(self, is_enabled: bool) -> None:
-        self._send("/admin/rebalancing", {"enabled": is_enabled})
+        self._send_request("/admin/rebalancing", {"enabled": is_enabled})
 
     def create_key(self, name: str) -> str:
-        return str(msgspec.json.decode(self._send("/admin/keys", {"name": name}))["key"])
+        return str(msgspec.json.decode(self._send_request("/admin/keys", {"name": name}))["key"])
 
     def announce_step(self, step: Step, unix_time_s: float) -> None:
         """Publish the start of `step` as an API key's name, which has no effect on the pool."""
@@ -94,17 +94,17 @@ class AdminClient:
 
     def find_step_time(self, step: Step) -> float | None:
         """Return the Unix time that `announce_step` has published."""
-        for key in msgspec.json.decode(self._send("/admin/keys"))["keys"]:
+        for key in msgspec.json.decode(self._send_request("/admin/keys"))["keys"]:
             name, _, unix_time_s = key["name"].partition("@")
             if name == f"bench-{step}":
                 return float(unix_time_s)
         return None
 
-    def _send(self, path: str, body: object = None) -> bytes:
+    def _send_request(self, path: str, body: object = None) -> bytes:
         urls, errors = self._urls, []
         for index, url in enumerate(urls):
             try:
-                content = self._send_to(url, path, body)
+                content = self._send_to_url(url, path, body)
             except AdminError as error:
                 errors.append(str(error))
             else:
@@ -112,7 +112,7 @@ class AdminClient:
                 return content
         raise AdminError("; ".join(errors))
 
-    def _send_to(self, url: str, path: str, body: object) -> bytes:
+    def _send_to_url(self, url: str, path: str, body: object) -> bytes:
         content = None if body is None else msgspec.json.encode(body)
         request = urllib.request.Request(url + path, content, self._headers)
         try:

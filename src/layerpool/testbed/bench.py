@@ -22,9 +22,10 @@ from layerpool.testbed.options import PoolOptions
 from layerpool.testbed.pool import LocalPool
 from layerpool.testbed.progress import show_progress
 from layerpool.testbed.report import Report, write_report
-from layerpool.testbed.run import Run, RunOptions
+from layerpool.testbed.run import Run
 from layerpool.testbed.scenario import Scenario, read_scenario
 from layerpool.testbed.spec import create_pool_spec
+from layerpool.testbed.warm_up import RunOptions
 from layerpool.testbed.workload import Workload
 
 
@@ -50,7 +51,11 @@ def run_bench(
     workload = Workload(
         scenario.load, manifest.max_context_tokens, manifest.vocabulary_size, scenario.seed
     )
-    facts: Report = {"version": __version__, "model_path": str(model_path), "network": "external"}
+    metadata: Report = {
+        "version": __version__,
+        "model_path": str(model_path),
+        "network": "external",
+    }
     warnings = []
     with contextlib.ExitStack() as stack:
         pool = None
@@ -63,21 +68,21 @@ def run_bench(
             )
             with show_progress("Starting the hosts"):
                 cluster = stack.enter_context(pool).get_cluster()
-            facts |= asdict(pool.spec.options)
-            facts |= {"network": pool.network.kind, "throttle_method": pool.throttle_method}
+            metadata |= asdict(pool.spec.options)
+            metadata |= {"network": pool.network.kind, "throttle_method": pool.throttle_method}
             warnings = list_limitations(pool)
         run = Run(scenario, cluster, pool, workload, stream_count, run_options)
         if observe_status:
             run.monitor.observers.append(lambda status: observe_status(status, run.start_s))
         try:
-            uvloop.run(run.execute())
-            facts |= run.collect_facts()
+            uvloop.run(run.generate_load())
+            metadata |= run.collect_metadata()
         finally:
             stack.close()
             run.write_records(output_directory)
-    facts["warnings"] += warnings
+    metadata["warnings"] += warnings
     with show_progress("Writing the report"):
-        return write_report(output_directory, facts)
+        return write_report(output_directory, metadata)
 
 
 def _create_run_directory(directory: Path, scenario_path: Path) -> None:

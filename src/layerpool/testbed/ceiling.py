@@ -65,7 +65,9 @@ class Ceiling:
             [node for node in nodes if node.link_bytes_per_ms >= rate]
             for rate in {node.link_bytes_per_ms for node in nodes}
         ]
-        rates = (self._rate_pool(s, count, stream_count) for s in subsets for count in counts)
+        rates = (
+            self._compute_pool_rate(s, count, stream_count) for s in subsets for count in counts
+        )
         return max(rates, default=0.0)
 
     def estimate_stream_count(self) -> int:
@@ -81,16 +83,20 @@ class Ceiling:
 
         return 1 + bisect_left(range(1, MAX_OPEN_LOOP_STREAM_COUNT), True, key=is_sufficient)
 
-    def _rate_pool(self, nodes: list[_Node], pipeline_count: int, stream_count: int) -> float:
+    def _compute_pool_rate(
+        self, nodes: list[_Node], pipeline_count: int, stream_count: int
+    ) -> float:
         streams_per_speed = stream_count / sum(node.speed for node in nodes)
         groups = [nodes[index::pipeline_count] for index in range(pipeline_count)]
         rates = [
-            self._rate_pipeline(group, streams_per_speed * sum(node.speed for node in group))
+            self._compute_pipeline_rate(
+                group, streams_per_speed * sum(node.speed for node in group)
+            )
             for group in groups
         ]
         return sum(rates) if all(rates) else 0.0
 
-    def _rate_pipeline(self, nodes: list[_Node], stream_count: float) -> float:
+    def _compute_pipeline_rate(self, nodes: list[_Node], stream_count: float) -> float:
         model, cost_sums = self._scenario.model, self._cost_sums
         cache_bytes = stream_count * self._mean_cached_tokens * model.cache_bytes_per_token
         layer_bytes = model.layer_weight_bytes + cache_bytes
@@ -107,7 +113,7 @@ class Ceiling:
             for order in orders:
                 if stages := self._split_layers(order, limit, layer_bytes):
                     max_limit = min(max_limit, limit * STAGE_TIME_RANGE)
-                    best_rate = max(best_rate, self._rate_stages(stages, stream_count))
+                    best_rate = max(best_rate, self._compute_partition_rate(stages, stream_count))
         return best_rate
 
     def _split_layers(
@@ -123,7 +129,9 @@ class Ceiling:
                 start = end
         return stages if start == len(cost_sums) - 1 else []
 
-    def _rate_stages(self, stages: Sequence[tuple[_Node, float]], stream_count: float) -> float:
+    def _compute_partition_rate(
+        self, stages: Sequence[tuple[_Node, float]], stream_count: float
+    ) -> float:
         model = self._scenario.model
         stage_units = [units for _, units in stages]
         link_rates = [node.link_bytes_per_ms for node, _ in stages]

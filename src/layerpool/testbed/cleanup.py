@@ -32,11 +32,11 @@ class CleanupProcess:
             start_new_session=True,
         )
 
-    def register(self, kind: ResourceKind, value: str) -> None:
-        self._send(True, kind, value)
+    def register_resource(self, kind: ResourceKind, value: str) -> None:
+        self._send_update(True, kind, value)
 
-    def unregister(self, kind: ResourceKind, value: str) -> None:
-        self._send(False, kind, value)
+    def unregister_resource(self, kind: ResourceKind, value: str) -> None:
+        self._send_update(False, kind, value)
 
     def close(self) -> None:
         """Release every registered resource and wait for completion."""
@@ -45,7 +45,7 @@ class CleanupProcess:
             self._process.stdin.close()
         self._process.wait()
 
-    def _send(self, is_registered: bool, kind: ResourceKind, value: str) -> None:
+    def _send_update(self, is_registered: bool, kind: ResourceKind, value: str) -> None:
         assert self._process.stdin is not None
         with self._lock:
             self._process.stdin.write(json.dumps([is_registered, kind, value]).encode() + b"\n")

@@ -13,7 +13,7 @@ from layerpool.testbed.bench import run_bench
 from layerpool.testbed.options import PoolOptions, ThrottleMethod
 from layerpool.testbed.records import StreamRecord, read_lines
 from layerpool.testbed.report import Report, verify_run
-from layerpool.testbed.run import RunOptions
+from layerpool.testbed.warm_up import RunOptions
 
 DEMO_SCENARIO = """\
 name = "demo"

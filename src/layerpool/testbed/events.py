@@ -70,7 +70,7 @@ class EventRunner:
         async with asyncio.TaskGroup() as task_group:
             for index, event in enumerate(self._scenario.events):
                 if event.action in LINK_ACTIONS and not self._pool.network.has_link_control:
-                    self._warn(index, "skipped: it needs network namespaces")
+                    self._record_warning(index, "skipped: it needs network namespaces")
                 elif event.action != "burst" and self._can_be_local(event):
                     task_group.create_task(self._run_event(index, event, start_s))
 
@@ -79,15 +79,17 @@ class EventRunner:
         has_coordinator = set(self._pool.spec.coordinator_names) & set(self._pool.local_hosts)
         return bool(has_coordinator) or event.targets != ("leader",)
 
-    def _warn(self, index: int, problem: str) -> None:
-        self.warnings.append(f"events[{index}] ({self._scenario.events[index].action}) {problem}")
+    def _record_warning(self, index: int, message: str) -> None:
+        self.warnings.append(f"events[{index}] ({self._scenario.events[index].action}) {message}")
         logger.warning("%s", self.warnings[-1])
 
     async def _run_event(self, index: int, event: Event, start_s: float) -> None:
         await sleep_until(start_s + event.at_s - self._lookahead_s)
         selected = await self._resolve_selectors(index, (*event.targets, *event.peers))
         if selected is None:
-            self._warn(index, f"skipped: a selector matched no host in {SELECTOR_TIMEOUT_S:g} s")
+            self._record_warning(
+                index, f"skipped: a selector matched no host in {SELECTOR_TIMEOUT_S:g} s"
+            )
             return
         hosts = list(dict.fromkeys(selected[: len(event.targets)]))
         fault = _Fault(event, hosts, selected[len(event.targets) :] or None)
@@ -141,7 +143,7 @@ class EventRunner:
                     break
                 except AdminError as error:
                     if time.monotonic() > deadline_s:
-                        self._warn(index, f"failed: {error}")
+                        self._record_warning(index, f"failed: {error}")
                         return
                     await asyncio.sleep(RETRY_INTERVAL_S)
         if hosts:

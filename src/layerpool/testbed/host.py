@@ -22,15 +22,16 @@ from layerpool.errors import LayerpoolError
 from layerpool.testbed.admin import AdminClient, AdminError, Cluster, Step
 from layerpool.testbed.events import EventRunner, sleep_until
 from layerpool.testbed.launcher import list_limitations, raise_file_limit
+from layerpool.testbed.launcher_state import Access
 from layerpool.testbed.network import PORT_BLOCK_SIZE, Endpoint, Network
-from layerpool.testbed.pool import Access, LocalPool
+from layerpool.testbed.pool import LocalPool
 from layerpool.testbed.preload import Preloader
 from layerpool.testbed.progress import console
 from layerpool.testbed.records import EventRecord
-from layerpool.testbed.run import ANNOUNCEMENT_S, WARM_UP_COST_SCALE
 from layerpool.testbed.scenario import Scenario
 from layerpool.testbed.spec import PoolSpec
 from layerpool.testbed.up import supervise_forever
+from layerpool.testbed.warm_up import ANNOUNCEMENT_S, WARM_UP_COST_SCALE
 
 POLLS_PER_S = 15  # of all machines together
 SELECTOR_LOOKAHEAD_S = 2.0

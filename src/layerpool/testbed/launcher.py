@@ -15,7 +15,7 @@ MAX_FILE_COUNT = 1_000_000
 
 
 def list_limitations(pool: LocalPool) -> list[str]:
-    """Print and return the reasons why this machine cannot give the scenario's true figures."""
+    """Print and return the reasons why this machine cannot reproduce the scenario's conditions."""
     worker_count = sum(worker.name in pool.local_hosts for worker in pool.spec.workers)
     limitations = []
     if (core_count := get_core_count()) < worker_count:

@@ -35,9 +35,9 @@ def create_synthetic_model(directory: Path, table: ModelTable, scale: int = 1) -
     """Write the model of `table` without layer files, with its byte sizes divided by `scale`."""
     config = SyntheticConfig(
         layer_count=table.layer_count,
-        layer_weight_bytes=table.layer_weight_bytes // scale,
-        cache_bytes_per_token=table.cache_bytes_per_token // scale,
-        activation_bytes=table.activation_bytes // scale,
+        layer_weight_bytes=table.layer_weight_bytes,
+        cache_bytes_per_token=table.cache_bytes_per_token,
+        activation_bytes=table.activation_bytes,
         max_context_tokens=table.max_context_tokens,
         batch_cost_ms=table.batch_cost_ms,
         token_cost_ms=table.token_cost_ms,
@@ -45,7 +45,7 @@ def create_synthetic_model(directory: Path, table: ModelTable, scale: int = 1) -
         layer_cost_factors={int(key): value for key, value in table.layer_cost_factors.items()},
         seed=MODEL_SEED,
     )
-    create_model(directory, config, MODEL_NAME, write_weights=False)
+    create_model(directory, config.divide_byte_sizes(scale), MODEL_NAME, write_weights=False)
 
 
 def get_cached_model(table: ModelTable, scale: int) -> Path:

@@ -52,34 +52,34 @@ class StatusMonitor:
             for cutover in pipeline.cutovers:
                 self._cutovers.setdefault((cutover.pipeline_id, cutover.epoch), cutover)
         for node in status.nodes:
-            self._add_worker_figures(node)
+            self._add_worker_metrics(node)
         for observer in self.observers:
             observer(status)
 
-    def _add_worker_figures(self, node: NodeStatus) -> None:
-        figures = self._workers.setdefault(node.name, {"peak_memory_bytes": 0, "statistics": {}})
+    def _add_worker_metrics(self, node: NodeStatus) -> None:
+        metrics = self._workers.setdefault(node.name, {"peak_memory_bytes": 0, "statistics": {}})
         counters = dict(node.statistics)
         peak_bytes = max(node.memory_used_bytes, int(counters.pop("peak_memory_bytes", 0)))
-        figures["peak_memory_bytes"] = max(figures["peak_memory_bytes"], peak_bytes)
-        figures["measured_link_bytes_per_s"] = node.link_bytes_per_s
+        metrics["peak_memory_bytes"] = max(metrics["peak_memory_bytes"], peak_bytes)
+        metrics["measured_link_bytes_per_s"] = node.link_bytes_per_s
         previous = self._previous_statistics.setdefault(node.name, {})
         for name, value in counters.items():
             # A counter that decreases belongs to a restarted process.
             increase = value - previous.get(name, 0) if value >= previous.get(name, 0) else value
-            figures["statistics"][name] = figures["statistics"].get(name, 0) + increase
+            metrics["statistics"][name] = metrics["statistics"].get(name, 0) + increase
         previous.update(counters)
 
     def reset_counters(self) -> None:
         """Exclude the warm-up from the workers' counters."""
         self.max_loop_delay_s = 0.0
-        for figures in self._workers.values():
-            figures["statistics"] = {}
+        for metrics in self._workers.values():
+            metrics["statistics"] = {}
 
-    def get_worker_figures(self) -> dict[str, dict[str, Any]]:
+    def get_worker_metrics(self) -> dict[str, dict[str, Any]]:
         return {
-            name: {key: value for key, value in figures.items() if key != "statistics"}
-            | figures["statistics"]
-            for name, figures in sorted(self._workers.items())
+            name: {key: value for key, value in metrics.items() if key != "statistics"}
+            | metrics["statistics"]
+            for name, metrics in sorted(self._workers.items())
         }
 
     def iterate_samples(self, start_s: float) -> Iterator[StatusSample]:

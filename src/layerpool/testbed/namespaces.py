@@ -75,7 +75,9 @@ class NamespaceNetwork(Network):
         self._ports = {host: f"port{index}" for index, host in enumerate(bytes_per_s)}
         self._blocked_pairs: set[tuple[str, str]] = set()
         removals = [f"netns del {name}" for name in (*self._namespaces.values(), self._switch)]
-        cleanup.register("ip_commands", "\n".join([f"link del {self._client_device}", *removals]))
+        cleanup.register_resource(
+            "ip_commands", "\n".join([f"link del {self._client_device}", *removals])
+        )
 
         self._addresses = {LOAD_GENERATOR: str(subnet[1])}
         self._addresses |= {host: saved[host].address for host in bytes_per_s if host in saved}

@@ -3,11 +3,8 @@
 from __future__ import annotations
 
 import contextlib
-import logging
 import os
 import shutil
-import signal
-import sys
 import threading
 import time
 import zlib
@@ -15,54 +12,31 @@ from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 from typing import Literal, Self
 
-import msgspec
 from filelock import FileLock, Timeout
 
 from layerpool.desktop.overrides import write_overrides
 from layerpool.desktop.state_files import read_state, write_state
 from layerpool.errors import LayerpoolError
 from layerpool.models.directory import open_model
+from layerpool.models.synthetic.cost import PROFILE_VARIABLE, SpeedProfile
 from layerpool.protocol.status import PoolStatus
+from layerpool.server.state import ACCESS_FILE_NAME
 from layerpool.testbed.admin import AdminClient, AdminError, Cluster, CoordinatorEntry, WorkerEntry
 from layerpool.testbed.cleanup import CleanupProcess
+from layerpool.testbed.host_commands import HostCommands
+from layerpool.testbed.launcher_state import STATE_FILE_NAME, Access, LauncherState, create_network
 from layerpool.testbed.model_cache import copy_without_layers, link_or_copy
-from layerpool.testbed.namespaces import NamespaceNetwork, NamespacesUnavailableError
-from layerpool.testbed.network import Endpoint, LoopbackNetwork, Network
-from layerpool.testbed.processes import ProcessGroup
+from layerpool.testbed.network import Network
 from layerpool.testbed.scenario import LOAD_GENERATOR, ORIGIN
 from layerpool.testbed.spec import PoolSpec
-from layerpool.testbed.throttle import Throttle, select_throttle_method
-
-logger = logging.getLogger(__name__)
+from layerpool.testbed.supervisor import HostSupervisor
+from layerpool.testbed.throttle import select_throttle_method
 
 START_TIMEOUT_S = 180.0
 STOP_TIMEOUT_S = 3.0
 POLL_INTERVAL_S = 0.1
 LOG_TAIL_CHARACTERS = 1500
-
-
-class Access(msgspec.Struct):
-    """A coordinator's access.json."""
-
-    api_key: str | None = None
-    admin_key: str | None = None
-    worker_token: str = ""
-    coordinator_token: str = ""
-
-
-class _SavedState(msgspec.Struct):
-    format_version: Literal[1] = 1
-    network_kind: str | None = None
-    endpoints: dict[str, Endpoint] = {}
-    access: Access | None = None
-    joined_coordinators: set[str] = set()
-
-
-class _Profile(msgspec.Struct):
-    speed: float
-    speed_noise: float
-    noise_seed: int
-    cost_scale: float
+COORDINATOR_MODEL_DIRECTORY_NAME = "coordinator-model"
 
 
 class LocalPool:
@@ -93,12 +67,7 @@ class LocalPool:
         self._is_temporary = is_temporary
         self._external_access = access
         self._workers = {worker.name: worker for worker in spec.workers}
-        self._processes: dict[str, ProcessGroup] = {}
-        self._throttle_factors: dict[str, float] = {}
-        self._throttles: dict[str, Throttle] = {}
-        self._paused_hosts: set[str] = set()
-        self._blocked_pairs: set[tuple[str, str]] = set()
-        self._lock = threading.RLock()
+        self._lock = threading.Lock()
         self._resources = contextlib.ExitStack()
 
     def __enter__(self) -> Self:
@@ -114,7 +83,15 @@ class LocalPool:
         """Start every online host. The pool serves once `wait_until_ready` returns."""
         try:
             self._prepare_directory()
-            self._create_network()
+            self._open_network()
+            self._commands = HostCommands(self.spec, self.network)
+            self._supervisor = HostSupervisor(self.throttle_method, self._cleanup)
+            # A terminated worker would first try to hand its layers over; its disk is crash-safe.
+            self._resources.callback(
+                self._supervisor.stop_processes,
+                self.spec.coordinator_names,
+                0 if self._is_temporary else STOP_TIMEOUT_S,
+            )
             self.set_cost_scale(1.0)
             self._start_coordinators()
             self.admin = AdminClient(self.urls, self.admin_key)
@@ -127,19 +104,8 @@ class LocalPool:
 
     def stop(self) -> None:
         """Stop all processes and remove namespaces and cgroups. Idempotent."""
-        with self._lock, self._resources:
-            for throttle in self._throttles.values():
-                throttle.remove()
-            self._throttles.clear()
-            # A terminated worker would first try to hand its layers over; its disk is crash-safe.
-            for host in set(self._processes) - set(self.spec.coordinator_names):
-                self._processes[host].send_signal(signal.SIGKILL)
-            for process in self._processes.values():
-                process.send_signal(signal.SIGTERM)
-                process.send_signal(signal.SIGCONT)
-            deadline_s = time.monotonic() + (0 if self._is_temporary else STOP_TIMEOUT_S)
-            while self._processes:
-                self._processes.popitem()[1].kill(deadline_s - time.monotonic())
+        with self._lock:
+            self._resources.close()
 
     def _prepare_directory(self) -> None:
         lock = FileLock(self.state_directory / "launcher.lock", thread_local=False)
@@ -155,34 +121,22 @@ class LocalPool:
         self._cleanup = CleanupProcess()
         self._resources.callback(self._cleanup.close)
         if self._is_temporary:
-            self._cleanup.register("directory", str(self.state_directory))
-        self._state = read_state(self.state_directory / "launcher.json", _SavedState)
+            self._cleanup.register_resource("directory", str(self.state_directory))
+        self._state = read_state(self.state_directory / STATE_FILE_NAME, LauncherState)
         self._state.access = self._external_access or self._state.access
-        copy_without_layers(self.model.path, self.state_directory / "coordinator-model")
+        copy_without_layers(
+            self.model.path, self.state_directory / COORDINATOR_MODEL_DIRECTORY_NAME
+        )
 
     def _save_state(self) -> None:
-        write_state(self.state_directory / "launcher.json", self._state)
+        write_state(self.state_directory / STATE_FILE_NAME, self._state)
 
-    def _create_network(self) -> None:
-        """Coordinators and their store know each other by address, so a restart keeps them."""
-        spec, state = self.spec, self._state
-        is_limited = spec.link_bytes_per_s is not None and spec.options.use_namespaces
-        kind = state.network_kind or ("namespaces" if is_limited else "loopback")
-        if not self.network.endpoints and kind == "namespaces":
-            rates = {host: self._get_link_rate(host) or 125e6 for host in spec.host_names}
-            try:
-                self.network = NamespaceNetwork(rates, state.endpoints, self._cleanup)
-            except NamespacesUnavailableError as error:
-                if state.network_kind:
-                    raise
-                logger.warning("using loopback, without link limits or partitions: %s", error)
+    def _open_network(self) -> None:
         if not self.network.endpoints:
-            self.network = LoopbackNetwork(
-                spec.host_names, state.endpoints, spec.preferred_http_port
-            )
+            self.network = create_network(self.spec, self._state, self._cleanup)
         self._resources.callback(self.network.close)
-        state.network_kind = self.network.kind
-        state.endpoints |= self.network.endpoints
+        self._state.network_kind = self.network.kind
+        self._state.endpoints |= self.network.endpoints
         self._save_state()
 
     def _start_coordinators(self) -> None:
@@ -191,7 +145,7 @@ class LocalPool:
         for host in sorted(hosts, key=lambda name: name not in self._state.joined_coordinators):
             self.start_host(host)
             if host not in self._state.joined_coordinators:
-                path = self.get_data_directory(host) / "access.json"
+                path = self.get_data_directory(host) / ACCESS_FILE_NAME
                 self.wait_until(path.exists, f"{host} to listen")
                 self._state.access = self._state.access or read_state(path, Access)
                 self._state.joined_coordinators.add(host)
@@ -199,70 +153,33 @@ class LocalPool:
 
     def start_host(self, host: str) -> None:
         """Start an offline or killed host on its present disk; no effect on a running one."""
-        with self._lock:
-            if self.is_running(host):
-                return
-            self.kill(host)
-            endpoint = self.network.endpoints[host]
-            is_coordinator = host in self.spec.coordinator_names
-            command = [
-                *self.network.get_command_prefix(host),
-                *(sys.executable, "-m", "layerpool", "coordinator" if is_coordinator else "worker"),
-                *("--name", host, "--data-directory", str(self.get_data_directory(host))),
-                *("--host", self.network.get_listen_address(host)),
-                *("--advertise-host", endpoint.address, "--port", str(endpoint.pool_port)),
-                *(
-                    self._get_coordinator_arguments
-                    if is_coordinator
-                    else self._get_worker_arguments
-                )(host),
-            ]
-            self._processes[host] = ProcessGroup(
-                command, self._cleanup, self.get_log_path(host), self._get_environment(host)
-            )
-            self._apply_cpu_limits(host)
+        if host in self.spec.coordinator_names:
+            arguments = self._get_coordinator_arguments(host)
+        else:
+            arguments = self._get_worker_arguments(host)
+        command = self._commands.build_command(host, self.get_data_directory(host), arguments)
+        self._supervisor.start_process(
+            host, command, self.get_log_path(host), self._get_environment(host)
+        )
 
     def _get_coordinator_arguments(self, host: str) -> list[str]:
-        spec, options = self.spec, self.spec.options
-        values = {
-            "--model": self.state_directory / "coordinator-model",
-            "--http-port": self.network.endpoints[host].first_port,
-            "--min-worker-count": sum(worker.is_online for worker in spec.workers),
-            "--pipeline-count": options.pipeline_count,
-            "--standby-mode": options.standby_mode,
-            "--cutover-mode": options.cutover_mode,
-        }
-        arguments = [str(part) for item in values.items() if item[1] for part in item]
-        if spec.coordinator_count > 1:
-            arguments.append("--replicated")
-            has_pool = (self.get_data_directory(host) / "access.json").exists()
-            if self._state.access and (host != spec.coordinator_names[0] or not has_pool):
-                arguments += ["--join", self._state.access.coordinator_token]
-                arguments += self._get_address_arguments(host)
-        return [*arguments, "--no-discovery", *spec.coordinator_arguments]
-
-    def _get_address_arguments(self, host: str) -> list[str]:
-        arguments = []
-        for name in self.spec.coordinator_names:
-            if name != host:
-                endpoint = self.network.endpoints[name]
-                arguments += ["--coordinator", f"{endpoint.address}:{endpoint.pool_port}"]
-        return arguments
+        """The first coordinator needs a join token only after it has lost its disk."""
+        access = self._state.access
+        has_pool = (self.get_data_directory(host) / ACCESS_FILE_NAME).exists()
+        needs_token = host != self.spec.coordinator_names[0] or not has_pool
+        token = access.coordinator_token if access and needs_token else None
+        model_path = self.state_directory / COORDINATOR_MODEL_DIRECTORY_NAME
+        return self._commands.list_coordinator_arguments(host, model_path, token)
 
     def _get_worker_arguments(self, host: str) -> list[str]:
-        arguments = ["--join", self._get_access().worker_token, "--no-discovery"]
-        arguments += self._get_address_arguments(host)
-        if host == ORIGIN:
-            return [*arguments, "--origin", str(self.model.path)]
-        if memory_bytes := self._workers[host].memory_bytes:
-            arguments += ["--memory-gb", str(memory_bytes / 1e9)]
-        return [*arguments, "--threads", str(self.spec.options.thread_count)]
+        token = self._get_access().worker_token
+        return self._commands.list_worker_arguments(host, self.model.path, token)
 
     def _get_environment(self, host: str) -> dict[str, str]:
         environment = {**os.environ, "OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
         environment.pop("LAYERPOOL_LOG_FILE", None)
         if host in self._workers:
-            environment["LAYERPOOL_SYNTHETIC_PROFILE"] = str(self._get_profile_path(host))
+            environment[PROFILE_VARIABLE] = str(self._get_profile_path(host))
             environment |= self._workers[host].environment
         return environment
 
@@ -298,11 +215,10 @@ class LocalPool:
         return self.state_directory / "profiles" / f"{host}.json"
 
     def is_running(self, host: str) -> bool:
-        process = self._processes.get(host)
-        return process is not None and process.get_exit_code() is None
+        return self._supervisor.is_running(host)
 
     def get_pid(self, host: str) -> int | None:
-        return process.pid if (process := self._processes.get(host)) else None
+        return self._supervisor.get_pid(host)
 
     def get_status(self) -> PoolStatus:
         return self.admin.get_status()
@@ -331,15 +247,7 @@ class LocalPool:
 
     def collect_exits(self) -> dict[str, int]:
         """Return the exit code of each host that ended since the last call, except by `kill`."""
-        with self._lock:
-            exit_codes = {
-                host: exit_code
-                for host, process in self._processes.items()
-                if (exit_code := process.get_exit_code()) is not None
-            }
-            for host in exit_codes:
-                self.kill(host)
-            return exit_codes
+        return self._supervisor.collect_exits()
 
     def check_processes(self) -> None:
         """Raise `LayerpoolError` if a host has exited unexpectedly."""
@@ -375,23 +283,22 @@ class LocalPool:
         for host in self._workers.keys() & self.local_hosts:
             noise_seed = zlib.crc32(f"{self.spec.seed}/{host}".encode())
             speed = self._workers[host].speed
-            profile = _Profile(speed, self.spec.speed_noise, noise_seed, cost_scale)
+            profile = SpeedProfile(speed, self.spec.speed_noise, noise_seed, cost_scale)
             write_state(self._get_profile_path(host), profile)
-
-    def _get_link_rate(self, host: str) -> float | None:
-        worker = self._workers.get(host)
-        return (worker.link_bytes_per_s if worker else None) or self.spec.link_bytes_per_s
 
     def set_links_limited(self, is_limited: bool) -> None:
         """Apply or lift the link rates of the spec; no effect without namespaces."""
         if self.network.has_link_control:
             self.network.set_link_rates(
-                {h: self._get_link_rate(h) if is_limited else None for h in self.spec.host_names}
+                {
+                    h: self.spec.get_link_rate(h) if is_limited else None
+                    for h in self.spec.host_names
+                }
             )
 
     def limit_link(self, host: str, bytes_per_s: float | None) -> None:
         """None restores the rate of the spec."""
-        self.network.set_link_rates({host: bytes_per_s or self._get_link_rate(host)})
+        self.network.set_link_rates({host: bytes_per_s or self.spec.get_link_rate(host)})
 
     def list_partition_pairs(
         self, host: str, peers: Iterable[str] | None = None, is_one_way: bool = False
@@ -404,53 +311,20 @@ class LocalPool:
     def set_blocked_pairs(self, pairs: set[tuple[str, str]]) -> None:
         with self._lock:
             self.network.set_blocked_pairs(pairs)
-            self._blocked_pairs = pairs
-
-    def partition(
-        self, host: str, peers: Iterable[str] | None = None, is_one_way: bool = False
-    ) -> None:
-        pairs = self.list_partition_pairs(host, peers, is_one_way)
-        self.set_blocked_pairs(self._blocked_pairs | pairs)
-
-    def heal(self) -> None:
-        self.set_blocked_pairs(set())
 
     def throttle(self, host: str, factor: float) -> None:
         """Limit `host` to `factor` of one core, also across restarts. 1 removes the limit."""
-        with self._lock:
-            self._throttle_factors[host] = factor
-            self._apply_cpu_limits(host)
+        self._supervisor.set_throttle(host, factor)
 
     def pause(self, host: str) -> None:
-        with self._lock:
-            self._paused_hosts.add(host)
-            self._apply_cpu_limits(host)
+        self._supervisor.pause_process(host)
 
     def resume(self, host: str) -> None:
-        with self._lock:
-            self._paused_hosts.discard(host)
-            if process := self._processes.get(host):
-                process.send_signal(signal.SIGCONT)
-            self._apply_cpu_limits(host)
-
-    def _apply_cpu_limits(self, host: str) -> None:
-        if throttle := self._throttles.pop(host, None):
-            throttle.remove()
-        if not self.is_running(host):
-            return
-        process, factor = self._processes[host], self._throttle_factors.get(host, 1.0)
-        if host in self._paused_hosts:
-            process.send_signal(signal.SIGSTOP)
-        elif factor < 1:
-            self._throttles[host] = Throttle(self.throttle_method, process, factor, self._cleanup)
+        self._supervisor.resume_process(host)
 
     def kill(self, host: str, disk: Literal["keep", "empty", "old"] = "keep") -> None:
         """SIGKILL `host`. `disk="old"` restores the copy that `snapshot_disk` made."""
-        with self._lock:
-            if process := self._processes.pop(host, None):
-                process.kill()
-                self._paused_hosts.discard(host)
-                self._apply_cpu_limits(host)
+        self._supervisor.kill_process(host)
         if disk != "keep":
             shutil.rmtree(self.get_data_directory(host), ignore_errors=True)
         if disk == "old":

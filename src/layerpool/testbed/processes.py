@@ -36,7 +36,7 @@ class ProcessGroup:
         self.pid = self._process.pid
         self._cleanup = cleanup
         self._is_released = False
-        cleanup.register("process_group", str(self.pid))
+        cleanup.register_resource("process_group", str(self.pid))
 
     def get_exit_code(self) -> int | None:
         return self._process.poll()
@@ -62,4 +62,4 @@ class ProcessGroup:
         self._process.wait()
         if not self._is_released:
             self._is_released = True
-            self._cleanup.unregister("process_group", str(self.pid))
+            self._cleanup.unregister_resource("process_group", str(self.pid))

@@ -53,3 +53,11 @@ async def wait_for_progress(
             update(fraction, get_detail())
             await asyncio.sleep(min(POLL_INTERVAL_S, deadline_s - time.monotonic()))
     return True
+
+
+async def wait_for_time(description: str, end_s: float, get_detail: Callable[[], str]) -> None:
+    """Show progress until `time.monotonic()` reaches `end_s`."""
+    duration_s = max(end_s - time.monotonic(), 1e-9)
+    await wait_for_progress(
+        description, lambda: 1 - (end_s - time.monotonic()) / duration_s, get_detail, duration_s
+    )

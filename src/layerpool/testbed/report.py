@@ -58,7 +58,7 @@ def _save_report(directory: Path, report: Report) -> None:
     (directory / "report.json").write_text(json.dumps(report, indent=2) + "\n")
 
 
-def write_report(directory: Path, facts: Report) -> Report:
+def write_report(directory: Path, metadata: Report) -> Report:
     scenario = read_scenario(directory / "scenario.toml")
     duration_s = scenario.duration_s
     streams = read_lines(directory / "streams.jsonl", StreamRecord)
@@ -79,7 +79,7 @@ def write_report(directory: Path, facts: Report) -> Report:
         and (first_s := (stream.token_times_s or [stream.end_s])[0]) >= 0
     ]
     gaps_s = measurements.select_gaps(0, duration_s)
-    figures = {
+    metrics = {
         "generated_tokens_per_s": token_count / duration_s,
         "ceiling_ratio": token_count / ceiling_token_count if ceiling_token_count else None,
         "max_pause_s": _compute_percentile(gaps_s, 100),
@@ -94,7 +94,7 @@ def write_report(directory: Path, facts: Report) -> Report:
         "phases": phases,
     }
     header = {"format_version": FORMAT_VERSION, "scenario": scenario.name, "verification": None}
-    report = header | figures | facts | figures
+    report = header | metrics | metadata | metrics
     _save_report(directory, report)
     draw_timeline(
         directory / "timeline.png",
@@ -194,37 +194,3 @@ def merge_event_files(directory: Path, event_paths: list[Path]) -> Report:
     node_names = {node.name for node in scenario.expand_nodes()}
     write_lines(paths[0], merge_events(records, node_names, report["start_unix_time_s"]))
     return write_report(directory, report)
-
-
-def list_failures(report: Report) -> list[str]:
-    counts = {
-        "have a wrong token": (report["verification"] or {}).get("wrong_stream_count"),
-        "skip, repeat or lack a token": report["malformed_stream_count"],
-        "were lost": report["outcome_counts"].get("lost"),
-    }
-    return [f"{count} streams {problem}" for problem, count in counts.items() if count]
-
-
-def format_summary(report: Report) -> str:
-    def format_seconds(key: str) -> str:
-        return "-" if report[key] is None else f"{report[key]:.2f} s"
-
-    ratio, verification = report["ceiling_ratio"], report["verification"]
-    rows = {
-        "Throughput": f"{report['generated_tokens_per_s']:.1f} tokens/s"
-        + (f", {ratio:.1%} of the ceiling" if ratio is not None else ""),
-        "Token gap": f"median {format_seconds('inter_token_p50_s')}, "
-        f"p99 {format_seconds('inter_token_p99_s')}, longest {format_seconds('max_pause_s')}",
-        "First token": f"median {format_seconds('time_to_first_token_p50_s')}, "
-        f"p99 {format_seconds('time_to_first_token_p99_s')}",
-        "Requests": ", ".join(
-            f"{n} {name}" for name, n in sorted(report["outcome_counts"].items())
-        ),
-        "Moved layers": report["moved_layer_count"],
-        "Reference": f"{verification['token_count']} tokens compared, "
-        f"{verification['wrong_stream_count']} streams differ"
-        if verification
-        else "not compared",
-    }
-    lines = [f"{name:<13} {value}" for name, value in rows.items()]
-    return "\n".join([*lines, *(f"{'Warning':<13} {text}" for text in report["warnings"])])

@@ -41,6 +41,11 @@ class PoolSpec:
     def host_names(self) -> list[str]:
         return [*self.coordinator_names, ORIGIN, *(worker.name for worker in self.workers)]
 
+    def get_link_rate(self, host: str) -> float | None:
+        """Return bytes per second, or None for an unlimited link."""
+        rates = (worker.link_bytes_per_s for worker in self.workers if worker.name == host)
+        return next(rates, None) or self.link_bytes_per_s
+
 
 def scale_link_rate(link_mbit_s: float, scale: int) -> float:
     """Return bytes per second."""

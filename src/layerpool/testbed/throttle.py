@@ -84,7 +84,7 @@ class Throttle:
         assert cgroups is not None
         own, parent = cgroups
         directory = parent / f"layerpool-{self._target.pid}"
-        self._cleanup.register("cgroup", str(directory))
+        self._cleanup.register_resource("cgroup", str(directory))
         directory.mkdir(exist_ok=True)
         quota_us = max(1000, round(factor * PERIOD_US))
         if (directory / "cpu.max").exists():

@@ -1,4 +1,4 @@
-"""The picture of a run: throughput, token gaps and layer ownership on one time axis."""
+"""The plot of a run: throughput, token gaps and layer ownership on one time axis."""
 
 from __future__ import annotations
 

@@ -17,12 +17,12 @@ from layerpool.testbed.launcher import raise_file_limit
 from layerpool.testbed.model_cache import get_cached_model
 from layerpool.testbed.monitor import is_settled
 from layerpool.testbed.options import PoolOptions
-from layerpool.testbed.pool import LocalPool
+from layerpool.testbed.pool import COORDINATOR_MODEL_DIRECTORY_NAME, LocalPool
 from layerpool.testbed.preload import Preloader
 from layerpool.testbed.progress import show_progress
-from layerpool.testbed.run import READY_TIMEOUT_S, STANDBY_TIMEOUT_S
 from layerpool.testbed.scenario import ModelTable, Scenario
 from layerpool.testbed.spec import PoolSpec, WorkerSpec, create_pool_spec
+from layerpool.testbed.warm_up import READY_TIMEOUT_S, STANDBY_TIMEOUT_S
 
 logger = logging.getLogger(__name__)
 
@@ -87,7 +87,7 @@ def _import_model(source: str, state_directory: Path) -> Path:
 
 
 def _check_same_model(model_path: Path, state_directory: Path) -> None:
-    previous_path = state_directory / "coordinator-model"
+    previous_path = state_directory / COORDINATOR_MODEL_DIRECTORY_NAME
     if (previous_path / MANIFEST_FILE_NAME).exists():
         previous = read_manifest(previous_path)
         if previous.digest != read_manifest(model_path).digest:
