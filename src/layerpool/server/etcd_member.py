@@ -14,21 +14,13 @@ import secrets
 import time
 from pathlib import Path
 
-import msgspec
-
 from layerpool.errors import LayerpoolError
 from layerpool.security.authority import PoolAuthority
 from layerpool.security.credentials import NodeCredentials
-from layerpool.security.files import Document, read_document, write_document
 from layerpool.security.interface import PeerIdentity
-from layerpool.security.rpc import (
-    CoordinatorUnavailableError,
-    Request,
-    RequestRefusedError,
-    call_coordinator,
-)
-from layerpool.server.beacon import BEACON_INTERVAL_S, Beacon
+from layerpool.server.beacon import Beacon
 from layerpool.server.config import CoordinatorConfig
+from layerpool.server.etcd_admin import EtcdAdmin
 from layerpool.server.etcd_process import EtcdProcess, get_client_url, get_peer_url
 from layerpool.server.etcd_recovery import (
     Lineage,
@@ -38,10 +30,11 @@ from layerpool.server.etcd_recovery import (
     is_log_superseded,
     select_newest_member,
 )
+from layerpool.server.etcd_roster import GetMemberReport, Roster
 from layerpool.server.policy import PolicyCache
 from layerpool.server.rpc_server import RpcServer
 from layerpool.settings import Address
-from layerpool.store.etcd_client import EtcdClient, EtcdError, Json
+from layerpool.store.etcd_client import EtcdClient, EtcdError
 from layerpool.store.etcd_log import (
     CorruptLogError,
     LogPosition,
@@ -49,26 +42,12 @@ from layerpool.store.etcd_log import (
     read_log_position,
 )
 
-MEMBER_FILE_NAME = "etcd-member.json"
 POLL_INTERVAL_S = 0.1
 CHECK_INTERVAL_S = 0.5
-REQUEST_TIMEOUT_S = 1.5
 QUORUM_LOSS_TIMEOUT_S = 2.0  # several elections
 ORPHAN_LEARNER_TIMEOUT_S = 3.0
 
 logger = logging.getLogger(__name__)
-
-
-class MemberFile(Document):
-    roster: dict[str, RosterEntry] = msgspec.field(default_factory=dict)  # all known coordinators
-    lineage: Lineage | None = None  # set while the etcd directory is that of a voter
-    is_new_cluster: bool = False  # the first member has not yet had a quorum
-
-
-class GetMemberReport(Request):
-    """Returns a `MemberReport`. The receiver first saves the sender in its roster."""
-
-    address: Address
 
 
 class EtcdMember:
@@ -87,34 +66,29 @@ class EtcdMember:
             data_directory, config.name, config.host, address, authority.etcd
         )
         self._name = config.name
-        self._entry = RosterEntry(credentials.identity, address)
-        self._lost_names = set(config.lost_coordinators)
-        self._credentials = credentials
+        self._roster = Roster(
+            config, address, credentials, policies, beacon, seed_addresses, self._log_warning
+        )
         self._policies = policies
         self._beacon = beacon
-        self._seed_addresses = seed_addresses
         self._local_url = get_client_url(Address(config.local_host, config.port))
         self._peer_url = get_peer_url(address)
-        self._path = data_directory / MEMBER_FILE_NAME
-        self._file = read_document(self._path, MemberFile) or MemberFile()
-        self._saved_content = msgspec.json.encode(self._file)
-        self._save_lock = asyncio.Lock()
-        self._client = self.create_cluster_client()
+        self._admin = EtcdAdmin(self.create_cluster_client())
         self._has_quorum = asyncio.Event()
         self._stop_id: str | None = None
         self._position: LogPosition | None = None
         self._last_warning = ""
 
     def prepare_new_cluster(self) -> None:
-        self._file = MemberFile(is_new_cluster=True)
-        write_document(self._path, self._file)
+        self._roster.prepare_new_cluster()
 
     def register_handlers(self, server: RpcServer) -> None:
         server.add_handler(GetMemberReport, "coordinator", self._handle_report_request)
 
     def create_cluster_client(self) -> EtcdClient:
         def get_endpoints() -> list[str]:
-            return [self._local_url, *(get_client_url(peer.address) for peer in self._get_peers())]
+            peers = self._roster.get_peers()
+            return [self._local_url, *(get_client_url(peer.address) for peer in peers)]
 
         return EtcdClient(get_endpoints, self.process.client_context)
 
@@ -123,7 +97,7 @@ class EtcdMember:
 
     async def run(self) -> None:
         """Keep a member running until cancelled."""
-        beacon_task = asyncio.create_task(self._send_beacons())
+        beacon_task = asyncio.create_task(self._roster.send_beacons())
         try:
             while True:
                 try:
@@ -138,25 +112,15 @@ class EtcdMember:
         finally:
             beacon_task.cancel()
             await self.process.stop_process(is_graceful=True)
-            await self._client.close()
+            await self._admin.close()
 
-    # Coordinators
-
-    def _get_peers(self) -> list[RosterEntry]:
-        return [
-            entry
-            for name, entry in self._file.roster.items()
-            if name != self._name and not self._policies.is_revoked(entry.identity)
-        ]
-
-    def _get_missing_names(self, reports: dict[str, MemberReport]) -> set[str]:
-        return {peer.identity.name for peer in self._get_peers()} - self._lost_names - set(reports)
+    # Reports
 
     def _create_report(self) -> MemberReport:
         return MemberReport(
-            self._entry,
-            {peer.identity.name: peer for peer in self._get_peers()},
-            self._file.lineage,
+            self._roster.entry,
+            {peer.identity.name: peer for peer in self._roster.get_peers()},
+            self._roster.file.lineage,
             self._has_quorum.is_set(),
             self._stop_id,
             self._position,
@@ -165,54 +129,8 @@ class EtcdMember:
     async def _handle_report_request(
         self, request: GetMemberReport, peer: PeerIdentity
     ) -> MemberReport:
-        self._file.roster[peer.name] = RosterEntry(peer, request.address)
-        await self._save_file()
+        await self._roster.add_peer(RosterEntry(peer, request.address))
         return self._create_report()
-
-    async def _poll_peers(self) -> dict[str, MemberReport]:
-        """Return the reports of the reachable coordinators, and extend the roster from them."""
-        reports: dict[str, MemberReport] = {}
-
-        async def request_report(address: Address) -> None:
-            request = GetMemberReport(self._entry.address)
-            context = self._credentials.client_context
-            try:
-                report = await call_coordinator(
-                    address, context, request, MemberReport, REQUEST_TIMEOUT_S
-                )
-            except CoordinatorUnavailableError:
-                return
-            except RequestRefusedError as error:
-                self._log_warning(f"the coordinator at {address} refuses this one: {error}")
-                return
-            identity = report.entry.identity
-            if identity.name != self._name and not self._policies.is_revoked(identity):
-                reports[identity.name] = report
-
-        addresses = {peer.address for peer in self._get_peers()}
-        addresses.update(self._seed_addresses, self._beacon.senders)
-        await asyncio.gather(*map(request_report, addresses - {self._entry.address}))
-        roster = self._file.roster
-        for report in reports.values():
-            for name, entry in report.roster.items():
-                if name not in roster or self._policies.is_revoked(roster[name].identity):
-                    roster[name] = entry
-        roster.update({name: report.entry for name, report in reports.items()})
-        await self._save_file()
-        return reports
-
-    async def _send_beacons(self) -> None:
-        while True:
-            await self._beacon.send_datagrams([peer.address for peer in self._get_peers()])
-            await asyncio.sleep(BEACON_INTERVAL_S)
-
-    async def _save_file(self) -> None:
-        async with self._save_lock:
-            content = msgspec.json.encode(self._file)
-            if content != self._saved_content:
-                copy = msgspec.json.decode(content, type=MemberFile)
-                await asyncio.to_thread(write_document, self._path, copy)
-                self._saved_content = content
 
     def _log_warning(self, message: str) -> None:
         if message != self._last_warning:
@@ -223,7 +141,7 @@ class EtcdMember:
 
     async def _start_member(self) -> None:
         """Return once etcd runs as a voter."""
-        if self._file.is_new_cluster:
+        if self._roster.file.is_new_cluster:
             await self.process.delete_data()
             await self._start_alone(Lineage(0, secrets.token_hex(8), (self._name,)))
             return
@@ -232,14 +150,14 @@ class EtcdMember:
         previous_stop_ids = None
         try:
             while True:
-                reports = await self._poll_peers()
+                reports = await self._roster.poll_peers()
                 live_reports = [report for report in reports.values() if report.has_quorum]
                 if live_reports:
                     if await self._join_cluster(live_reports[0]):
                         return
                     await asyncio.sleep(CHECK_INTERVAL_S)
                     continue
-                missing_names = self._get_missing_names(reports)
+                missing_names = self._roster.get_missing_names(reports)
                 reports[self._name] = self._create_report()
                 stop_ids = get_stop_ids(reports, missing_names)
                 if missing_names:
@@ -261,7 +179,7 @@ class EtcdMember:
             self._stop_id = self._position = None
 
     async def _read_position(self) -> LogPosition | None:
-        if self._file.lineage is None:
+        if self._roster.file.lineage is None:
             return None
         try:
             return await asyncio.to_thread(read_log_position, self.process.directory)
@@ -270,42 +188,42 @@ class EtcdMember:
             return None
 
     async def _recover_cluster(self, participants: tuple[str, ...]) -> None:
-        assert self._file.lineage is not None
+        assert self._roster.file.lineage is not None
         logger.info("recovering etcd from this member's log, at %s", self._position)
         self._stop_id = None
         await asyncio.to_thread(commit_whole_log, self.process.directory)
-        generation = self._file.lineage.generation + 1
+        generation = self._roster.file.lineage.generation + 1
         await self._start_alone(Lineage(generation, secrets.token_hex(8), participants))
 
     async def _start_alone(self, lineage: Lineage) -> None:
         options = {
             "initial-cluster": f"{self._name}={self._peer_url}",
             "initial-cluster-token": lineage.lineage_id,
-            "force-new-cluster": "false" if self._file.is_new_cluster else "true",
+            "force-new-cluster": "false" if self._roster.file.is_new_cluster else "true",
         }
-        self._file.lineage = lineage
-        await self._save_file()
+        self._roster.file.lineage = lineage
+        await self._roster.save_file()
         await self.process.start_process(options)
-        while not await self._check_quorum(self._local_url):
+        while not await self._admin.check_quorum(self._local_url):
             if self.process.pid is None:
                 await self.process.stop_process()
                 raise LayerpoolError(f"etcd exited at its start: {self.process.last_output}")
             await asyncio.sleep(POLL_INTERVAL_S)
-        member_id = (await self._get_status(self._local_url))["header"]["member_id"]
-        for member in await self._list_members(self._local_url):
+        member_id = (await self._admin.get_status(self._local_url))["header"]["member_id"]
+        for member in await self._admin.list_members(self._local_url):
             if member["ID"] != member_id:  # `--force-new-cluster` can leave a learner
-                await self._change_member(self._local_url, "remove", {"ID": member["ID"]})
+                await self._admin.change_member(self._local_url, "remove", {"ID": member["ID"]})
             elif member["peerURLs"] != [self._peer_url]:
                 update = {"ID": member_id, "peerURLs": [self._peer_url]}
-                await self._change_member(self._local_url, "update", update)
-        self._file.is_new_cluster = False
-        await self._save_file()
+                await self._admin.change_member(self._local_url, "update", update)
+        self._roster.file.is_new_cluster = False
+        await self._roster.save_file()
 
     async def _join_cluster(self, live_report: MemberReport) -> bool:
         """Replace this coordinator's member by a learner, and promote it once it has caught up."""
         lineage, url = live_report.lineage, get_client_url(live_report.entry.address)
         assert lineage is not None
-        own_lineage = self._file.lineage if self._position else None
+        own_lineage = self._roster.file.lineage if self._position else None
         if not is_log_superseded(self._name, own_lineage, lineage):
             self._log_warning(
                 f"coordinator {live_report.entry.identity.name} recovered etcd without this "
@@ -313,17 +231,17 @@ class EtcdMember:
                 f"{self.process.directory} and restart"
             )
             return False
-        if not await self._check_quorum(url):  # also brings that member's list up to date
+        if not await self._admin.check_quorum(url):  # also brings that member's list up to date
             return False
         self._stop_id = None
-        for member in await self._list_members(url):
+        for member in await self._admin.list_members(url):
             if member.get("name") == self._name or self._peer_url in member["peerURLs"]:
-                await self._change_member(url, "remove", {"ID": member["ID"]})
+                await self._admin.change_member(url, "remove", {"ID": member["ID"]})
         # The removal was committed without this member, so a majority of the rest has its entries.
-        self._file.lineage = None
-        await self._save_file()
+        self._roster.file.lineage = None
+        await self._roster.save_file()
         await self.process.delete_data()
-        member_id, members = await self._add_learner(url)
+        member_id, members = await self._admin.add_learner(url, self._peer_url)
         initial_cluster = [
             f"{self._name if member['ID'] == member_id else member['ID']}={member['peerURLs'][0]}"
             for member in members
@@ -332,42 +250,30 @@ class EtcdMember:
             {"initial-cluster": ",".join(initial_cluster), "initial-cluster-state": "existing"}
         )
         await self._promote_learner(url, member_id)
-        self._file.lineage = lineage
-        await self._save_file()
+        self._roster.file.lineage = lineage
+        await self._roster.save_file()
         logger.info("the etcd member has caught up and votes")
         return True
 
-    async def _add_learner(self, url: str) -> tuple[str, list[Json]]:
-        """Wait for any other learner first: etcd allows one at a time."""
-        request = {"peerURLs": [self._peer_url], "isLearner": True}
-        while True:
-            try:
-                response = await self._change_member(url, "add", request)
-                return response["member"]["ID"], response["members"]
-            except EtcdError as error:
-                if "too many learner" not in str(error):
-                    raise
-            await asyncio.sleep(2 * POLL_INTERVAL_S)
-
     async def _promote_learner(self, url: str, member_id: str) -> None:
         # etcd's own condition is 90% of the leader's index, which a long log meets too early.
-        required_index = int((await self._get_status(url))["raftIndex"])
+        required_index = int((await self._admin.get_status(url))["raftIndex"])
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
             if self.process.pid is None:
                 await self.process.stop_process()
                 raise EtcdError(f"the learner exited: {self.process.last_output}")
-            if not await self._check_quorum(url):
+            if not await self._admin.check_quorum(url):
                 raise EtcdError(f"{url} has no quorum")
-            members = {member["ID"]: member for member in await self._list_members(url)}
+            members = {member["ID"]: member for member in await self._admin.list_members(url)}
             if member_id not in members:
                 raise EtcdError("the learner was removed")
             if not members[member_id].get("isLearner"):
                 return
             with contextlib.suppress(EtcdError):
-                status = await self._get_status(self._local_url)
+                status = await self._admin.get_status(self._local_url)
                 if int(status.get("raftAppliedIndex", 0)) >= required_index:
-                    await self._change_member(url, "promote", {"ID": member_id})
+                    await self._admin.change_member(url, "promote", {"ID": member_id})
                     return
 
     # Running
@@ -377,7 +283,7 @@ class EtcdMember:
         quorum_time_s = time.monotonic()
         learner_times_s: dict[str, float] = {}
         while self.process.pid is not None:
-            if await self._check_quorum(self._local_url):
+            if await self._admin.check_quorum(self._local_url):
                 self._has_quorum.set()
                 self._last_warning = ""
                 quorum_time_s = time.monotonic()
@@ -395,46 +301,29 @@ class EtcdMember:
 
     async def _is_recovery_possible(self) -> bool:
         """A member that is only cut off keeps running, because it can resume as it is."""
-        reports = await self._poll_peers()
+        reports = await self._roster.poll_peers()
         if any(report.has_quorum for report in reports.values()):
             return False
-        if missing_names := self._get_missing_names(reports):
+        if missing_names := self._roster.get_missing_names(reports):
             names = ", ".join(sorted(missing_names))
             self._log_warning(f"etcd has no quorum; waiting for coordinators: {names}")
             return False
         is_any_stopped = any(report.stop_id for report in reports.values())
-        return (is_any_stopped or not reports) and not await self._check_quorum(self._local_url)
+        return (is_any_stopped or not reports) and not await self._admin.check_quorum(
+            self._local_url
+        )
 
     async def _remove_departed_members(self, learner_times_s: dict[str, float]) -> None:
         """Remove revoked coordinators, and a dead learner, which would block every join."""
-        for member in await self._list_members(self._local_url):
-            entry = self._file.roster.get(member.get("name", ""))
+        for member in await self._admin.list_members(self._local_url):
+            entry = self._roster.file.roster.get(member.get("name", ""))
             is_departed = entry is not None and self._policies.is_revoked(entry.identity)
             if member.get("isLearner") and not is_departed:
                 check_time_s = learner_times_s.setdefault(member["ID"], time.monotonic())
                 if time.monotonic() - check_time_s > ORPHAN_LEARNER_TIMEOUT_S:
                     learner_times_s[member["ID"]] = time.monotonic()
-                    reports = (await self._poll_peers()).values()
+                    reports = (await self._roster.poll_peers()).values()
                     peer_urls = {get_peer_url(report.entry.address) for report in reports}
                     is_departed = peer_urls.isdisjoint(member["peerURLs"])
             if is_departed and self._peer_url not in member["peerURLs"]:
-                await self._change_member(self._local_url, "remove", {"ID": member["ID"]})
-
-    # etcd requests
-
-    async def _check_quorum(self, url: str) -> bool:
-        try:
-            await self._client.post(url, "kv/range", {"key": "AA=="}, REQUEST_TIMEOUT_S)
-        except EtcdError:
-            return False
-        return True
-
-    async def _get_status(self, url: str) -> Json:
-        return await self._client.post(url, "maintenance/status", {}, REQUEST_TIMEOUT_S)
-
-    async def _list_members(self, url: str) -> list[Json]:
-        response = await self._client.post(url, "cluster/member/list", {}, REQUEST_TIMEOUT_S)
-        return list(response["members"])
-
-    async def _change_member(self, url: str, action: str, request: Json) -> Json:
-        return await self._client.post(url, f"cluster/member/{action}", request, REQUEST_TIMEOUT_S)
+                await self._admin.change_member(self._local_url, "remove", {"ID": member["ID"]})

@@ -1,0 +1,47 @@
+"""etcd's membership and status requests. Each goes to one member, without failover."""
+
+from __future__ import annotations
+
+import asyncio
+
+from layerpool.store.etcd_client import EtcdClient, EtcdError, Json
+
+REQUEST_TIMEOUT_S = 1.5
+LEARNER_RETRY_DELAY_S = 0.2
+
+
+class EtcdAdmin:
+    def __init__(self, client: EtcdClient) -> None:
+        self._client = client
+
+    async def close(self) -> None:
+        await self._client.close()
+
+    async def check_quorum(self, url: str) -> bool:
+        try:
+            await self._client.post(url, "kv/range", {"key": "AA=="}, REQUEST_TIMEOUT_S)
+        except EtcdError:
+            return False
+        return True
+
+    async def get_status(self, url: str) -> Json:
+        return await self._client.post(url, "maintenance/status", {}, REQUEST_TIMEOUT_S)
+
+    async def list_members(self, url: str) -> list[Json]:
+        response = await self._client.post(url, "cluster/member/list", {}, REQUEST_TIMEOUT_S)
+        return list(response["members"])
+
+    async def change_member(self, url: str, action: str, request: Json) -> Json:
+        return await self._client.post(url, f"cluster/member/{action}", request, REQUEST_TIMEOUT_S)
+
+    async def add_learner(self, url: str, peer_url: str) -> tuple[str, list[Json]]:
+        """Return its id and all members. Waits for any other learner: etcd allows only one."""
+        request = {"peerURLs": [peer_url], "isLearner": True}
+        while True:
+            try:
+                response = await self.change_member(url, "add", request)
+                return response["member"]["ID"], response["members"]
+            except EtcdError as error:
+                if "too many learner" not in str(error):
+                    raise
+            await asyncio.sleep(LEARNER_RETRY_DELAY_S)
