@@ -69,6 +69,18 @@ importer reads its header; its source was not compared.
 | Does HTTPS work with an office's certificate? | Yes, with an intermediate authority: both clients, the commands, and a resume after a kill. The manual now says that the URL needs the certificate's host name. |
 | Can a burst exceed a key's queue limit? | It could. With delayed writes, three keys had 20 requests each admitted, against limits of 4 per key and 8 in all. Unsaved requests now count. A key's limit still applies per coordinator. |
 
+## Changes that were lost, and made again
+
+Four changes above had been tested but never committed. A comparison of every row with the code found
+no others.
+
+| Change | Second implementation |
+| --- | --- |
+| Queue limits | The registry passes the keys of its unsaved requests to the router. That alone leaves a gap: a leader's report omits the requests in transit to it, and resets the router's own count. So the pool's limit applies to the larger of the reported queue and the gateway's streams without a token. `tests/gateway/test_queue_limits.py` failed in all six cases before. Simultaneous bursts on several coordinators can still exceed the pool's limit, until the requests are saved and reported. |
+| etcd's version | Tested with stub binaries; 3.6 still was not run. An old etcd on `PATH` no longer satisfies the installer. |
+| Checkpoint layouts | The priorities are those in transformers' source. `special_tokens_map.json` overrides `tokenizer_config.json`, but is not read if that has `added_tokens_decoder`. `llama3` RoPE without any original context length uses `max_position_embeddings`. |
+| The TLS alert | Reproduced on 3.5.16: `tlsv1 alert unknown ca`. |
+
 ## The simulation's correction for seeds 160 and 196
 
 The diagnosis was right: a first plan cannot start without `min_worker_count` workers. No invariant
