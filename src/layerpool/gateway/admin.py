@@ -59,7 +59,7 @@ class AdminApi:
         except LayerpoolError:
             status = None  # this gateway's own counters matter most during an outage
         headers = {"Content-Type": CONTENT_TYPE_PLAIN_0_0_4}
-        return web.Response(body=self._metrics.render(status), headers=headers)
+        return web.Response(body=self._metrics.render_text(status), headers=headers)
 
     async def _get_status(self, request: web.Request) -> web.Response:
         return create_json_response(await self._backend.get_status())

@@ -95,7 +95,7 @@ class ApiKeys:
             puts = {KEY_PREFIX + key_id: msgspec.json.encode(revoked)}
             if await self._store.commit(puts, expected_revisions=expected_revisions):
                 self._keys[key_id] = revoked
-                await self._refresh()
+                await self._refresh_keys()
                 return
 
     async def list_keys(self) -> list[dict[str, Any]]:
@@ -115,7 +115,7 @@ class ApiKeys:
     async def authenticate(self, secret: str) -> ApiKey | None:
         """Return None for an unknown or revoked key. A cached key needs no store access."""
         key_id = get_key_id(secret)
-        if key_id not in self._keys and not await self._refresh():
+        if key_id not in self._keys and not await self._refresh_keys():
             raise StoreUnavailableError("the API key cannot be verified: the store is unavailable")
         key = self._keys.get(key_id)
         if key is None or key.is_revoked:
@@ -131,7 +131,7 @@ class ApiKeys:
 
     async def refresh_forever(self) -> None:
         while True:
-            await self._refresh()
+            await self._refresh_keys()
             await asyncio.sleep(REFRESH_INTERVAL_S)
 
     async def save_usage_forever(self) -> None:
@@ -172,7 +172,7 @@ class ApiKeys:
             keys[key.id], revisions[key.id] = key, entry.revision
         return keys, revisions
 
-    async def _refresh(self) -> bool:
+    async def _refresh_keys(self) -> bool:
         """Wait for a read that starts after this call. Concurrent callers share one read."""
         if self._next_refresh is None:
             self._next_refresh = asyncio.create_task(self._run_refresh())

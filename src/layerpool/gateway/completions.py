@@ -138,12 +138,12 @@ class CompletionsApi:
         ]
 
     async def _create_completion(self, request: web.Request) -> web.StreamResponse:
-        return await self._create(request, "completion", CompletionBody)
+        return await self._handle_generation(request, "completion", CompletionBody)
 
     async def _create_chat_completion(self, request: web.Request) -> web.StreamResponse:
-        return await self._create(request, "chat", ChatBody)
+        return await self._handle_generation(request, "chat", ChatBody)
 
-    async def _create(
+    async def _handle_generation(
         self, request: web.Request, api: Api, body_type: type[GenerationBody]
     ) -> web.StreamResponse:
         body = parse_body(await read_json_object(request), body_type, self._model_name)

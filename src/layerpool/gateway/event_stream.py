@@ -67,11 +67,11 @@ class EventStreams:
             silent = [item for item in self._connections if item.last_write_s <= due_s]
             for index, connection in enumerate(silent, 1):
                 if connection in self._connections and not connection.transport.is_closing():
-                    await self._keep_alive(connection)
+                    await self._send_keep_alive(connection)
                 if index % CHECK_BATCH_SIZE == 0:
                     await asyncio.sleep(0)
 
-    async def _keep_alive(self, connection: _Connection) -> None:
+    async def _send_keep_alive(self, connection: _Connection) -> None:
         now_s = time.monotonic()
         if connection.transport.get_write_buffer_size() == 0:
             connection.last_write_s = now_s

@@ -93,7 +93,7 @@ class Metrics:
             self.history.append(sample)
             self._interval_token_count, self._interval_gaps_s = 0, []
 
-    def render(self, status: PoolStatus | None) -> bytes:
+    def render_text(self, status: PoolStatus | None) -> bytes:
         text = generate_latest(self._registry)
         return text if status is None else text + generate_latest(_StatusCollector(status))
 

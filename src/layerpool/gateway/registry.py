@@ -105,14 +105,14 @@ class GenerationRegistry:
         self._metrics.record_prompt(len(prompt_token_ids))
         self._api_keys.add_usage(key.id, "request_count", 1)
         self._api_keys.add_usage(key.id, "prompt_token_count", len(prompt_token_ids))
-        generation = self._register(record)
+        generation = self._activate_generation(record)
         generation.saved_s = time.monotonic()
         generation.start()
         return generation
 
     async def find(self, request_id: str, key: ApiKey, apis: tuple[Api, ...]) -> Generation:
         """Return a request of `key`. Requests of other keys appear not to exist."""
-        generation = self._get_cached(request_id)
+        generation = self._get_cached_generation(request_id)
         checkpoint, is_cancelled = None, False
         record = None if generation is None else generation.record
         if record is None and _ID_PATTERN.fullmatch(request_id):
@@ -129,7 +129,7 @@ class GenerationRegistry:
             # Another gateway may have continued or cancelled it.
             is_cancelled = bool(await self._requests.load_cancelled_ids(request_id))
             checkpoint = checkpoint or await self._requests.load_checkpoint(request_id)
-        generation = self._register(record)
+        generation = self._activate_generation(record)
         if checkpoint is not None:
             generation.restore(checkpoint)
         if is_cancelled:
@@ -158,10 +158,10 @@ class GenerationRegistry:
         while True:
             await asyncio.sleep(SUPERVISION_INTERVAL_S)
             for index, generation in enumerate(list(self._active.values()), 1):
-                self._supervise(generation)
+                self._supervise_generation(generation)
                 if index % SUPERVISION_BATCH_SIZE == 0:
                     await asyncio.sleep(0)
-            self._evict_idle()
+            self._evict_idle_generations()
 
     async def follow_cancellations_forever(self) -> None:
         """Stop background responses that were cancelled through another gateway."""
@@ -185,14 +185,14 @@ class GenerationRegistry:
         if not is_saved:
             raise StoreUnavailableError("the request cannot be saved: the store is unavailable")
 
-    def _get_cached(self, request_id: str) -> Generation | None:
+    def _get_cached_generation(self, request_id: str) -> Generation | None:
         if request_id in self._idle:
             return self._idle[request_id][0]
         return self._active.get(request_id)
 
-    def _register(self, record: RequestRecord) -> Generation:
+    def _activate_generation(self, record: RequestRecord) -> Generation:
         request_id = record.request.request_id
-        generation = self._get_cached(request_id) or Generation(
+        generation = self._get_cached_generation(request_id) or Generation(
             record, self._backend, self._model, self._api_keys, self._metrics
         )
         if request_id in self._idle:
@@ -200,7 +200,7 @@ class GenerationRegistry:
         self._active[request_id] = generation
         return generation
 
-    def _supervise(self, generation: Generation) -> None:
+    def _supervise_generation(self, generation: Generation) -> None:
         generation.poll()
         now_s = time.monotonic()
         if generation.is_running:
@@ -245,7 +245,7 @@ class GenerationRegistry:
             generation.request_id, checkpoint=checkpoint if has_new_tokens else None
         ).add_done_callback(finish_write)
 
-    def _evict_idle(self) -> None:
+    def _evict_idle_generations(self) -> None:
         oldest_s = time.monotonic() - self._idle_cache_time_s
         while self._idle:
             request_id, (_, idle_since_s, token_count) = next(iter(self._idle.items()))

@@ -13,7 +13,7 @@ import msgspec
 from layerpool.gateway.http import ApiError, ParameterError
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.store.interface import Store, StoreUnavailableError
-from layerpool.store.validation import CommitTooLargeError
+from layerpool.store.validation import MAX_OPERATION_COUNT, CommitTooLargeError
 
 logger = logging.getLogger(__name__)
 
@@ -23,8 +23,8 @@ CHECKPOINT_PREFIX = "checkpoints/"
 CANCELLATION_PREFIX = "requests/cancelled/"
 WRITE_INDEX_PREFIX = "requests/written/"
 # Both fit etcd's defaults: 128 operations, of which the store's marker takes 2, and 1.5 MiB.
-MAX_COMMIT_OPERATIONS = 126
-MAX_COMMIT_BYTES = 500_000  # one larger request is committed alone
+MAX_COMMIT_OPERATIONS = MAX_OPERATION_COUNT - 2
+MAX_BATCH_BYTES = 500_000  # one larger request is committed alone
 
 Api = Literal["completion", "chat", "response"]
 
@@ -166,7 +166,7 @@ class RequestStore:
             while queue:
                 operation_count += len(queue[0].puts)
                 size_bytes += sum(map(len, queue[0].puts.values()))
-                is_full = operation_count > MAX_COMMIT_OPERATIONS or size_bytes > MAX_COMMIT_BYTES
+                is_full = operation_count > MAX_COMMIT_OPERATIONS or size_bytes > MAX_BATCH_BYTES
                 if batch and is_full:
                     return batch
                 batch.append(queue.popleft())

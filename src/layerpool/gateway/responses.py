@@ -157,21 +157,21 @@ class ResponsesApi:
 
     def get_routes(self) -> list[web.RouteDef]:
         return [
-            web.post("/v1/responses", self._create),
-            web.get("/v1/responses/{id}", self._retrieve, allow_head=False),
-            web.post("/v1/responses/{id}/cancel", self._cancel),
+            web.post("/v1/responses", self._start_response),
+            web.get("/v1/responses/{id}", self._retrieve_response, allow_head=False),
+            web.post("/v1/responses/{id}/cancel", self._cancel_response),
         ]
 
-    async def _create(self, request: web.Request) -> web.StreamResponse:
+    async def _start_response(self, request: web.Request) -> web.StreamResponse:
         body = parse_body(await read_json_object(request), ResponseBody, self._model_name)
         generation = await self._registry.admit("response", body, request[API_KEY])
         if body.stream:
             return await self._send_stream(request, generation, cursor=-1)
         return await self._send_object(generation, is_waiting=not body.background)
 
-    async def _retrieve(self, request: web.Request) -> web.StreamResponse:
+    async def _retrieve_response(self, request: web.Request) -> web.StreamResponse:
         cursor = parse_cursor(request.query.get("starting_after"))
-        generation = await self._find(request)
+        generation = await self._find_generation(request)
         if generation.record.is_background:
             generation.start()  # the gateway that ran it may have failed
         if request.query.get("stream", "").lower() == "true":
@@ -179,15 +179,15 @@ class ResponsesApi:
             return await self._send_stream(request, generation, cursor)
         return await self._send_object(generation, is_waiting=not generation.record.is_background)
 
-    async def _cancel(self, request: web.Request) -> web.StreamResponse:
-        generation = await self._find(request)
+    async def _cancel_response(self, request: web.Request) -> web.StreamResponse:
+        generation = await self._find_generation(request)
         if not generation.record.is_background:
             raise ApiError(400, "not_background", "only background responses can be cancelled")
         with self._registry.attach_reader(generation):
             await self._registry.cancel(generation)
             return await self._send_object(generation, is_waiting=False)
 
-    async def _find(self, request: web.Request) -> Generation:
+    async def _find_generation(self, request: web.Request) -> Generation:
         return await self._registry.find(request.match_info["id"], request[API_KEY], ("response",))
 
     async def _send_object(self, generation: Generation, is_waiting: bool) -> web.Response:

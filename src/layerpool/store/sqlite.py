@@ -147,7 +147,7 @@ class SqliteStore:
             self._connection.executemany("DELETE FROM entries WHERE key = ?", encoded_deletes)
             return revision
 
-        return await self._submit(apply_commit, is_write=True)
+        return await self._submit_operation(apply_commit, is_write=True)
 
     async def grant_lease(self, ttl_s: int) -> int:
         lease_id = next(self._lease_ids)
@@ -164,7 +164,7 @@ class SqliteStore:
     async def revoke_lease(self, lease_id: int) -> None:
         if self._leases.pop(lease_id, None) is not None:
             self._ended_lease_ids.add(lease_id)
-        await self._submit(lambda: None, is_write=True)
+        await self._submit_operation(lambda: None, is_write=True)
 
     async def close(self) -> None:
         if self._is_closed:
@@ -184,9 +184,9 @@ class SqliteStore:
             )
             return {key.decode(): Entry(value, revision) for key, value, revision in rows}
 
-        return await self._submit(read_entries, is_write=False)
+        return await self._submit_operation(read_entries, is_write=False)
 
-    async def _submit(self, function: Callable[[], T], is_write: bool) -> T:
+    async def _submit_operation(self, function: Callable[[], T], is_write: bool) -> T:
         if self._is_closed:
             raise StoreUnavailableError(f"store {self._path} is closed")
         future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
