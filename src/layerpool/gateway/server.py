@@ -12,7 +12,6 @@ from collections.abc import Sequence
 
 from aiohttp import web
 
-from layerpool.errors import LayerpoolError
 from layerpool.gateway.admin import AdminApi
 from layerpool.gateway.api_keys import ApiKeys
 from layerpool.gateway.authentication import create_authentication
@@ -22,6 +21,7 @@ from layerpool.gateway.dashboard import get_dashboard_routes
 from layerpool.gateway.event_stream import EventStreams
 from layerpool.gateway.expiry import DEFAULT_RETENTION_S, expire_requests_forever
 from layerpool.gateway.http import MAX_BODY_BYTES, convert_errors, create_json_response
+from layerpool.gateway.listener import accept_connections_forever, open_listeners
 from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.parameters import check_model_name
 from layerpool.gateway.registry import GenerationRegistry
@@ -31,7 +31,6 @@ from layerpool.models.interface import Model, ModelManifest
 from layerpool.settings import Address
 from layerpool.store.interface import Store
 
-LISTEN_BACKLOG = 8192  # all clients of a failed coordinator reconnect at once
 SHUTDOWN_TIMEOUT_S = 0.1  # open streams are cut, and their clients resume elsewhere
 FINAL_USAGE_TIMEOUT_S = 1.0
 # At the default of 700, the objects of waiting streams reach the oldest generation and trigger
@@ -84,20 +83,21 @@ async def serve_gateway(
     )
     await runner.setup()
     try:
-        site = web.TCPSite(runner, *address, ssl_context=ssl_context, backlog=LISTEN_BACKLOG)
-        try:
-            await site.start()
-        except OSError as error:
-            raise LayerpoolError(f"cannot listen for HTTP on {address}: {error}") from error
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(requests.write_forever())
-            tasks.create_task(expire_requests_forever(store, retention_s))
-            tasks.create_task(registry.supervise_forever())
-            tasks.create_task(registry.follow_cancellations_forever())
-            tasks.create_task(event_streams.keep_alive_forever())
-            tasks.create_task(api_keys.refresh_forever())
-            tasks.create_task(api_keys.save_usage_forever())
-            tasks.create_task(metrics.sample_forever())
+        assert runner.server is not None
+        with open_listeners(address) as listeners:
+            async with asyncio.TaskGroup() as tasks:
+                for listener in listeners:
+                    tasks.create_task(
+                        accept_connections_forever(listener, runner.server, ssl_context)
+                    )
+                tasks.create_task(requests.write_forever())
+                tasks.create_task(expire_requests_forever(store, retention_s))
+                tasks.create_task(registry.supervise_forever())
+                tasks.create_task(registry.follow_cancellations_forever())
+                tasks.create_task(event_streams.keep_alive_forever())
+                tasks.create_task(api_keys.refresh_forever())
+                tasks.create_task(api_keys.save_usage_forever())
+                tasks.create_task(metrics.sample_forever())
     finally:
         await runner.cleanup()
         registry.close()
