@@ -4,6 +4,7 @@ import pytest
 
 from benchmarks.planner_model import load_scenario
 from benchmarks.planner_simulation import create_manifest
+from layerpool.planner.cost_model import scale_cost
 from layerpool.planner.estimation import Estimator
 from layerpool.protocol.measurements import LayerCost, ProbeResult, StageSample
 
@@ -89,3 +90,14 @@ def test_only_probes_restore_a_node_and_a_relapse_takes_longer():
     feed.run(5)
     feed.run(2, speeds={"c": 0.3})
     assert 20 <= feed.probe_until_restored("c") < 25
+
+
+def test_a_slower_core_without_throttling_becomes_the_normal_speed():
+    feed = Feed()
+    feed.run(3, speeds={"c": 0.5})
+    assert feed.get_degraded_nodes() == ["c"]
+    for _ in range(12):
+        feed.run(4, speeds={"c": 0.5})
+        feed.estimator.record_probe(feed.now_s, "c", ProbeResult(0, scale_cost(COST, 2), 1.0))
+    assert feed.get_degraded_nodes() == []
+    assert feed.estimator.nodes["c"].layer_s == pytest.approx(2 * LAYER_S, rel=0.02)

@@ -29,6 +29,8 @@ MIN_HOLD_S = 1.0  # duration of healthy probes before a node is restored
 FLAP_HOLD_S = 20.0  # the same after one relapse; doubles with each further one
 MAX_HOLD_S = 320.0
 RELAPSE_WINDOW_S = 60.0
+FULL_SHARE_RATIO = 0.9  # of a core, sustained during a probe
+NEW_NORMAL_DELAY_S = 30.0  # a degraded node with a full share for this long keeps its new speed
 FACTOR_SAMPLE_COUNT = 15
 FACTOR_TOLERANCE = 0.06
 MIN_SCALE_NODE_COUNT = 3
@@ -55,6 +57,7 @@ class NodeEstimate:
     excursion_work: float = 0.0
     healthy_layer_s: float | None = None  # set while the node is degraded
     degraded_at_s: float = 0.0
+    throttled_at_s: float = -math.inf  # of the last probe without a full share
     healthy_since_s: float | None = None
     restored_at_s: float = -math.inf
     hold_s: float = MIN_HOLD_S
@@ -91,7 +94,15 @@ class Estimator:
         layer_s = predict_nominal_duration_s(result.cost) / sustained_ratio
         estimate = self.nodes.setdefault(node, NodeEstimate(result.cost, layer_s, now_s, layer_s))
         estimate.probe_cost, estimate.probed_at_s = result.cost, now_s
-        if estimate.is_degraded:
+        if estimate.is_degraded and sustained_ratio < FULL_SHARE_RATIO:
+            estimate.throttled_at_s = now_s
+        full_share_s = now_s - max(estimate.throttled_at_s, estimate.degraded_at_s)
+        if estimate.is_degraded and full_share_s > NEW_NORMAL_DELAY_S + estimate.hold_s:
+            # It has a whole core and does not stall, so the core itself has become slower.
+            estimate.probe_layer_s = layer_s
+            estimate.block_count = 0
+            self._restore_node(now_s, node, layer_s, "measured a new speed")
+        elif estimate.is_degraded:
             self._record_degraded_probe(now_s, node, layer_s)
         elif now_s - estimate.sampled_at_s > MAX_PROBE_INTERVAL_S / 2:
             change = layer_s / estimate.probe_layer_s
@@ -283,9 +294,13 @@ class Estimator:
         elif estimate.healthy_since_s is None:
             estimate.healthy_since_s = now_s
         elif now_s - estimate.healthy_since_s >= estimate.hold_s:
-            estimate.layer_s, estimate.healthy_layer_s = estimate.healthy_layer_s, None
-            estimate.restored_at_s = now_s
-            estimate.sampled_at_s = -math.inf
-            estimate.recent_measured_s = estimate.recent_work = 0.0
-            estimate.reset_excursion()
-            self._record_event(f"{node} recovered its speed")
+            self._restore_node(now_s, node, estimate.healthy_layer_s, "recovered its speed")
+
+    def _restore_node(self, now_s: float, node: str, layer_s: float, description: str) -> None:
+        estimate = self.nodes[node]
+        estimate.layer_s, estimate.healthy_layer_s = layer_s, None
+        estimate.restored_at_s = now_s
+        estimate.sampled_at_s = -math.inf
+        estimate.recent_measured_s = estimate.recent_work = 0.0
+        estimate.reset_excursion()
+        self._record_event(f"{node} {description}")

@@ -40,6 +40,7 @@ UNCALIBRATED_GAIN = 0.5  # before the first calibration
 SHARP_GAIN_RATIO = 1.1
 TARGET_TIMEOUT_S = 100.0  # a target that is not reached yet is revised after this time
 SHED_TIMEOUT_S = 7.0  # owned weights beyond a node's memory are released after this time
+RETURN_TIMEOUT_S = 4.0  # a rebuild evicts no owned layer before this, as the owner may return
 STALL_TIMEOUT_S = 3.0  # a recovery stops waiting for cache copies that make no progress
 PLACEMENT_INTERVAL_S = 900.0
 PLACEMENT_STEP_COUNT = 6  # dynamic programs per call of `decide`
@@ -72,7 +73,7 @@ class PipelinePlanner:
         self._settled_at_s = -math.inf
         self._settling_cause = ""
         self._calibration_count = 0
-        self._overfull_since_s = math.inf
+        self._release_at_s = math.inf  # from then on, owned layers compete for memory
         self._recovery_progress = (math.inf, 0.0)  # remaining transfers, and when they changed
 
     def record_probe(self, now_s: float, node: str, result: ProbeResult) -> None:
@@ -445,8 +446,12 @@ class PipelinePlanner:
             for node, held in self._decision.holdings.items()
             for holding in held
         )
-        is_overfull = not cutover and snapshot.exceeds_memory(view.stages, 0)
-        self._overfull_since_s = min(self._overfull_since_s, now_s) if is_overfull else math.inf
+        if view.needs_recovery:
+            self._release_at_s = min(self._release_at_s, now_s + RETURN_TIMEOUT_S)
+        elif not cutover and snapshot.exceeds_memory(view.stages, 0):
+            self._release_at_s = min(self._release_at_s, now_s + SHED_TIMEOUT_S)
+        else:
+            self._release_at_s = math.inf
         return compose_holdings(
             snapshot,
             cutover,
@@ -455,5 +460,5 @@ class PipelinePlanner:
             self._standby_mode,
             keeps_surplus_cache=view.needs_recovery
             or (self._standby_mode == "warm" and (is_incomplete or target != view.stages)),
-            releases_owned=view.needs_recovery or now_s - self._overfull_since_s >= SHED_TIMEOUT_S,
+            releases_owned=now_s >= self._release_at_s,
         )
