@@ -15,6 +15,7 @@ from layerpool.store.interface import Store, StoreUnavailableError
 LEASE_TTL_S = 3
 CLOCK_DRIFT_MARGIN_S = 0.1
 RENEWAL_INTERVAL_S = 0.3
+LAPSE_MARGIN_S = 2.0
 
 logger = logging.getLogger(__name__)
 
@@ -33,7 +34,12 @@ class Lease:
         self.lease_id = 0  # 0 while there is none
         self._store = store
         self._registration = {registration_key: msgspec.json.encode(address)}
-        self._expiry_s = 0.0
+        self._expiry_s = get_boot_time_s() + LEASE_TTL_S
+
+    @property
+    def has_lapsed(self) -> bool:
+        """Whether renewals have failed for longer than an election of the store explains."""
+        return get_boot_time_s() > self._expiry_s + LAPSE_MARGIN_S
 
     def is_valid(self, lease_id: int) -> bool:
         return lease_id == self.lease_id != 0 and get_boot_time_s() < self._expiry_s

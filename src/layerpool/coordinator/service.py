@@ -130,7 +130,7 @@ class Coordinator:
         return self._lease.is_valid(self._lease.lease_id) and self._router.is_ready
 
     def is_isolated(self) -> bool:
-        return self._has_peers and self._router.has_unreachable_leader
+        return self._has_peers and (self._router.has_unreachable_leader or self._lease.has_lapsed)
 
     async def get_status(self) -> PoolStatus:
         replies = [*await self._peers.collect_statuses(), self._create_status_reply()]
