@@ -27,7 +27,7 @@ def get_default_data_directory() -> str:
 
 
 class CoordinatorConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    name: str = msgspec.field(default_factory=get_default_name)
+    name: str = msgspec.field(default_factory=lambda: f"{get_default_name()[:50]}-coordinator")
     data_directory: str = msgspec.field(default_factory=get_default_data_directory)
     model: str | None = None
     host: str = "0.0.0.0"
