@@ -2,15 +2,21 @@
 
 import dataclasses
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated
 
 import msgspec
-from platformdirs import user_data_path
 
-from layerpool.configuration import ConfigurationError, read_toml
-from layerpool.desktop.config import get_default_name
+from layerpool.configuration import ConfigurationError, load_config
+from layerpool.desktop.config import get_default_data_directory, get_default_name
 from layerpool.desktop.network import get_default_host
-from layerpool.settings import DEFAULT_COORDINATOR_PORT, DEFAULT_HTTP_PORT, Address, PoolSettings
+from layerpool.settings import (
+    DEFAULT_COORDINATOR_PORT,
+    DEFAULT_HTTP_PORT,
+    Address,
+    CutoverMode,
+    PoolSettings,
+    StandbyMode,
+)
 
 CONFIG_VARIABLE = "LAYERPOOL_COORDINATOR_CONFIG"
 _PATH_KEYS = (
@@ -22,13 +28,11 @@ Count = Annotated[int, msgspec.Meta(ge=1)]
 Seconds = Annotated[float, msgspec.Meta(gt=0, le=86400)]
 
 
-def get_default_data_directory() -> str:
-    return str(user_data_path("layerpool", appauthor=False) / "coordinator")
-
-
 class CoordinatorConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     name: str = msgspec.field(default_factory=lambda: f"{get_default_name()[:50]}-coordinator")
-    data_directory: str = msgspec.field(default_factory=get_default_data_directory)
+    data_directory: str = msgspec.field(
+        default_factory=lambda: get_default_data_directory("coordinator")
+    )
     model: str | None = None
     host: str = "0.0.0.0"
     advertise_host: str | None = None
@@ -50,8 +54,8 @@ class CoordinatorConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
     etcd_key: str | None = None
     # The fields of `PoolSettings`; None selects its default.
     pipeline_count: Count | None = None
-    standby_mode: Literal["warm", "weights", "off"] | None = None
-    cutover_mode: Literal["reroute", "barrier", "revoke"] | None = None
+    standby_mode: StandbyMode | None = None
+    cutover_mode: CutoverMode | None = None
     min_worker_count: Count | None = None
     failure_timeout_s: Seconds | None = None
     stall_timeout_s: Seconds | None = None
@@ -86,19 +90,9 @@ class CoordinatorConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
 def load_coordinator_config(
     config_path: Path | None, options: dict[str, object]
 ) -> CoordinatorConfig:
-    """Merge defaults, the file at `config_path` and the `options` that were given."""
-    values: dict[str, object] = {}
-    if config_path is not None:
-        values = msgspec.to_builtins(read_toml(config_path, CoordinatorConfig))
-        for key in (*_PATH_KEYS, "model"):
-            if values[key] is not None:
-                path = config_path.parent / Path(str(values[key])).expanduser()
-                if key != "model" or path.exists():  # otherwise a Hugging Face name
-                    values[key] = str(path)
-    for key, value in options.items():
-        if value not in (None, (), []):
-            values[key] = str(value) if isinstance(value, Path) else value
     try:
-        return msgspec.convert(values, CoordinatorConfig)
+        return load_config(
+            CoordinatorConfig, config_path, options, _PATH_KEYS, path_or_name_keys=["model"]
+        )
     except msgspec.ValidationError as error:
         raise ConfigurationError(f"invalid options: {error}".replace("`$.", "`")) from error
