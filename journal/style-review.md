@@ -1,7 +1,7 @@
 # Style review
 
-A model that had not written the code read the Python sources under `src/`, compared them with the
-layout of nano-vllm, Petals, Dask and etcd's raft, and ran a duplicate detector and vulture. The C
+A model that had not written the code read the Python sources under `src/`, compared them with notes
+on the style of projects such as Petals and Dask, and ran a duplicate detector and vulture. The C
 kernels and the dashboard were not read, and the tests only in part.
 
 The tools found little: three unused functions, one of which vulture missed because `str` has a
