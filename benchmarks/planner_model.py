@@ -19,10 +19,11 @@ from statistics import mean, median
 from typing import Any
 
 from benchmarks.planner_simulation import Simulation, create_manifest, create_nodes
-from layerpool.planner.interface import PoolNodeView, StandbyMode
+from layerpool.planner.interface import PoolNodeView
 from layerpool.planner.pool import plan_pool
 from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.plans import PoolLayout
+from layerpool.settings import StandbyMode
 
 Scenario = dict[str, Any]
 FAULT_AT_S = 30

@@ -15,7 +15,7 @@ from typing import Any
 
 from layerpool.models.interface import LayerFile, ModelManifest
 from layerpool.planner.cost_model import CostModel, Stages, scale_cost
-from layerpool.planner.interface import Decision, NodeView, PipelineView, StandbyMode
+from layerpool.planner.interface import Decision, NodeView, PipelineView
 from layerpool.planner.memory import get_layer_bytes
 from layerpool.planner.node_order import search_covering_order
 from layerpool.planner.partition import optimize_partition
@@ -23,6 +23,7 @@ from layerpool.planner.pipeline import PipelinePlanner
 from layerpool.planner.snapshot import find_warm_layers
 from layerpool.protocol.measurements import LayerCost, ProbeResult, StageSample
 from layerpool.protocol.plans import Holding, get_owners
+from layerpool.settings import StandbyMode
 
 STEP_S = 0.1
 WARM_UP_S = 30
@@ -199,10 +200,10 @@ class Simulation:
         for node in self.nodes.values():
             node.noise = 1 + self.random.uniform(-noise, noise)
 
-    def decide(self) -> None:
+    def compute_decision(self) -> None:
         view = self.create_view()
         started_s = time.thread_time()
-        self.decision = self.planner.decide(self.now_s, view)
+        self.decision = self.planner.compute_decision(self.now_s, view)
         self.decide_durations_s.append(time.thread_time() - started_s)
         for name, holdings in self.decision.holdings.items():
             node = self.nodes[name]
@@ -231,7 +232,7 @@ class Simulation:
         for node in self.live_nodes:
             self.probe_node(node)
         for _ in range(60):
-            self.decide()
+            self.compute_decision()
             for node in self.live_nodes:
                 node.weights = dict.fromkeys(node.weights, 1.0)
                 node.caches = dict.fromkeys(node.caches, 1.0)
@@ -387,7 +388,7 @@ class Simulation:
         if self.now_s >= 0 and self.now_s % 10 == 9:
             self.exposures.append((self.now_s, self.find_exposed_nodes()))
             self.send_loads.append(max(self.compute_send_loads().values(), default=0.0))
-        self.decide()
+        self.compute_decision()
         self.now_s = round(self.now_s + STEP_S, 1)
 
     def run(self) -> Simulation:

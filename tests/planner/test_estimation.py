@@ -79,7 +79,7 @@ def test_a_short_dip_and_a_common_slowdown_degrade_no_node():
     assert feed.estimator.scale == pytest.approx(1 / 0.3, rel=0.05)
 
 
-def test_only_probes_restore_a_node_and_a_relapse_takes_longer():
+def test_only_probes_restore_a_node_and_a_flapping_node_takes_longer():
     feed = Feed()
     feed.run(2, speeds={"c": 0.3})
     for _ in range(5):

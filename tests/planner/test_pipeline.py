@@ -15,9 +15,9 @@ from layerpool.planner.snapshot import find_warm_layers
 
 
 class CheckedSimulation(Simulation):
-    def decide(self):
+    def compute_decision(self):
         view = self.create_view()
-        super().decide()
+        super().compute_decision()
         decision, manifest = self.decision, self.manifest
         assert decision.holdings.keys() == view.nodes.keys()
         if not decision.fits:

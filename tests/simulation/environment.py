@@ -94,14 +94,6 @@ class MemoryPath:
     def __truediv__(self, name):
         return MemoryPath(self.files, name)
 
-    def read_bytes(self):
-        if self.name not in self.files:
-            raise FileNotFoundError(self.name)
-        return self.files[self.name]
-
-    def write_bytes(self, data):
-        self.files[self.name] = data
-
 
 class MemoryWeightFiles(WeightFiles):
     def __init__(self, directory, manifest):
@@ -141,6 +133,7 @@ def patch_environment(seed):
     replacements = {
         "time": SimpleNamespace(**vars(time) | dict.fromkeys(clock_names, get_local_time_s)),
         "random": ProcessRandom(),
+        "write_state": lambda path, state: None,
         "secrets": SimpleNamespace(
             randbits=entropy.getrandbits, token_hex=lambda size: entropy.randbytes(size).hex()
         ),

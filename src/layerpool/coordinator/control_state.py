@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections import Counter
 from dataclasses import dataclass, field
 
 import msgspec
@@ -18,6 +19,27 @@ LEADER_PREFIX = "control/leaders/"
 DRAINED_PREFIX = "control/drained/"
 
 
+def get_leader_key(pipeline_id: int) -> str:
+    return f"{LEADER_PREFIX}{pipeline_id}"
+
+
+def get_plan_prefix(pipeline_id: int) -> str:
+    return f"plans/{pipeline_id}/"
+
+
+def get_plan_key(pipeline_id: int) -> str:
+    return get_plan_prefix(pipeline_id) + "plan"
+
+
+def get_planner_key(pipeline_id: int) -> str:
+    return get_plan_prefix(pipeline_id) + "planner"
+
+
+def format_claim(coordinator: str, lease_id: int) -> str:
+    """Return the value of a leader's key."""
+    return f"{coordinator} {lease_id}"
+
+
 @dataclass
 class ControlState:
     layout: PoolLayout = field(default_factory=PoolLayout)
@@ -26,6 +48,16 @@ class ControlState:
     coordinators: dict[str, Address] = field(default_factory=dict)  # longest-running first
     leaders: dict[int, tuple[str, int]] = field(default_factory=dict)  # claim and its revision
     drained_nodes: set[str] = field(default_factory=set)
+
+    def assign_leaders(self, eligible_coordinators: list[str]) -> dict[int, str]:
+        """Give each leaderless pipeline to the eligible coordinator that leads the fewest."""
+        counts = Counter(claim.rpartition(" ")[0] for claim, _ in self.leaders.values())
+        leaders = {}
+        for pipeline_id in sorted(self.layout.pipelines.keys() - self.leaders.keys()):
+            if name := min(eligible_coordinators, key=counts.__getitem__, default=None):
+                leaders[pipeline_id] = name
+                counts[name] += 1
+        return leaders
 
 
 async def read_control_state(store: Store) -> ControlState:

@@ -74,7 +74,6 @@ class EpochManager:
         """The pending plan is durable."""
         plan, self.pending_plan = self.pending_plan, None
         assert plan is not None
-        is_revocation = plan.revocation_epoch == plan.epoch
         if self.stages:
             moved_count = len(get_owners(plan.stages).items() - get_owners(self.stages).items())
             self.cutovers.append(
@@ -84,10 +83,10 @@ class EpochManager:
                     unix_time_s,
                     plan.reason,
                     moved_count,
-                    is_revocation,
+                    plan.is_revocation,
                 )
             )
-        self.live_plans = (plan,) if is_revocation else (*self.live_plans, plan)
+        self.live_plans = (plan,) if plan.is_revocation else (*self.live_plans, plan)
         self.last_plan, self.last_change_s = plan, now_s
         self._drain_microbatch_id, self.handoff_serial = None, 0
         return plan

@@ -8,17 +8,23 @@ import time
 
 import msgspec
 
-from layerpool.coordinator.control_state import LAYOUT_KEY, ControlState
-from layerpool.coordinator.leader import get_plan_prefix
+from layerpool.coordinator.control_state import (
+    LAYOUT_KEY,
+    ControlState,
+    get_plan_key,
+    get_planner_key,
+)
 from layerpool.coordinator.router import Router
 from layerpool.coordinator.workers import WorkerRegistry
 from layerpool.models.interface import ModelManifest
+from layerpool.planner.cost_model import scale_cost
 from layerpool.planner.interface import PoolNodeView
 from layerpool.planner.pool import plan_pool
-from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.messages import WorkerReport
-from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, PoolSettings
+from layerpool.settings import PoolSettings
 from layerpool.store.interface import Store
+
+MAX_REMOVED_PIPELINE_COUNT = 60  # two keys each; etcd allows 128 operations per commit
 
 logger = logging.getLogger(__name__)
 
@@ -55,7 +61,7 @@ class LayoutManager:
         }
         if not layout.pipelines and len(nodes) < self._settings.min_worker_count:
             return
-        pipeline_ids = {name: key for key, p in layout.pipelines.items() for name in p.nodes}
+        pipeline_ids = layout.get_pipeline_ids()
         self._absent_since_s = {
             name: self._absent_since_s.get(name, now_s)
             for name in pipeline_ids.keys() - nodes.keys()
@@ -85,10 +91,11 @@ class LayoutManager:
         if version == layout.version:
             return
         new_layout = msgspec.structs.replace(new_layout, version=version)
+        removed_ids = sorted(layout.pipelines.keys() - new_layout.pipelines.keys())
         removed_keys = [
-            get_plan_prefix(key) + suffix
-            for key in sorted(layout.pipelines.keys() - new_layout.pipelines.keys())[:60]
-            for suffix in ("plan", "planner")
+            get_key(pipeline_id)
+            for pipeline_id in removed_ids[:MAX_REMOVED_PIPELINE_COUNT]
+            for get_key in (get_plan_key, get_planner_key)
         ]
         if await self._store.commit(
             {LAYOUT_KEY: msgspec.json.encode(new_layout)},
@@ -101,11 +108,10 @@ class LayoutManager:
 
 def _create_view(name: str, report: WorkerReport) -> PoolNodeView:
     assert report.probe is not None
-    cost, ratio = report.probe.cost, report.probe.sustained_ratio
     return PoolNodeView(
         name=name,
-        cost=LayerCost(cost.batch_s / ratio, cost.token_s / ratio, cost.context_s / ratio),
-        memory_bytes=max(report.memory_limit_bytes - RUNTIME_ALLOWANCE_BYTES, 0),
+        cost=scale_cost(report.probe.cost, 1 / report.probe.sustained_ratio),
+        memory_bytes=report.usable_memory_bytes,
         link_bytes_per_s=report.link_bytes_per_s,
         disk_layers=report.disk_layers,
         owns_layers=bool(report.owned_layers),

@@ -11,7 +11,12 @@ from collections.abc import Callable
 
 import msgspec
 
-from layerpool.coordinator.control_state import LEADER_PREFIX, ControlState
+from layerpool.coordinator.control_state import (
+    ControlState,
+    get_leader_key,
+    get_plan_key,
+    get_planner_key,
+)
 from layerpool.coordinator.lease import Lease
 from layerpool.coordinator.pipeline import TICK_INTERVAL_S, PipelineController
 from layerpool.coordinator.workers import WorkerRegistry
@@ -31,10 +36,6 @@ Gateway = Callable[[Message], None]
 """Delivers a message to the gateway of this or another coordinator."""
 
 logger = logging.getLogger(__name__)
-
-
-def get_plan_prefix(pipeline_id: int) -> str:
-    return f"plans/{pipeline_id}/"
 
 
 class PipelineLeader:
@@ -59,8 +60,8 @@ class PipelineLeader:
         self._store = store
         self._lease = lease
         self._workers = workers
-        self._plan_key = get_plan_prefix(self.pipeline_id) + "plan"
-        self._planner_key = get_plan_prefix(self.pipeline_id) + "planner"
+        self._plan_key = get_plan_key(self.pipeline_id)
+        self._planner_key = get_planner_key(self.pipeline_id)
         self._subscribers: dict[str, set[Gateway]] = {}
         self._plans_to_write: asyncio.Queue[Plan] = asyncio.Queue()
         entry = stored_entries.get(self._plan_key)
@@ -138,7 +139,7 @@ class PipelineLeader:
             await asyncio.sleep(TICK_INTERVAL_S)
 
     async def _commit_as_leader(self, key: str, value: bytes) -> bool:
-        condition = {f"{LEADER_PREFIX}{self.pipeline_id}": self.revision}
+        condition = {get_leader_key(self.pipeline_id): self.revision}
         with contextlib.suppress(StoreUnavailableError):
             return bool(await self._store.commit({key: value}, expected_revisions=condition))
         return False

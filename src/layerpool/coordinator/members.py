@@ -6,13 +6,13 @@ from dataclasses import dataclass
 
 from layerpool.protocol.messages import WorkerReport
 from layerpool.protocol.plans import Holding
-from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, Address
+from layerpool.settings import Address
 
 UNASSIGNED_TIMEOUT_S = 2.0
 """A worker that does not follow this leader yet reports less often."""
 
 QUARANTINE_DURATIONS_S = (1.0, 10.0, 20.0, 40.0, 80.0, 120.0)
-STRIKE_MEMORY_S = 300.0
+STALL_RETENTION_S = 300.0
 
 
 @dataclass(eq=False)
@@ -25,7 +25,7 @@ class Member:
     report: WorkerReport
     last_report_s: float
     is_following: bool = False  # it has accepted an assignment of this leader
-    is_silent: bool = False
+    has_timed_out: bool = False
     has_valid_cache: bool = False
     required_freed_count: int = 0
     holdings: tuple[Holding, ...] | None = None  # None until this leader has decided them
@@ -34,15 +34,11 @@ class Member:
     sent_revocation_epoch: int = 0
     probe_index: int = 0
 
-    @property
-    def memory_bytes(self) -> int:
-        return max(self.report.memory_limit_bytes - RUNTIME_ALLOWANCE_BYTES, 0)
-
 
 @dataclass
-class Strikes:
+class StallRecord:
     involved_count: int = 0
-    blamed_count: int = 0
+    quarantine_count: int = 0
     last_s: float = 0.0
     quarantine_end_s: float = 0.0
 
@@ -51,18 +47,18 @@ class MemberTable:
     def __init__(self, failure_timeout_s: float) -> None:
         self.connected: dict[str, Member] = {}
         self._failure_timeout_s = failure_timeout_s
-        self._strikes: dict[str, Strikes] = {}
+        self._stall_records: dict[str, StallRecord] = {}
 
-    def get_healthy_members(self, now_s: float) -> dict[str, Member]:
+    def update_healthy_members(self, now_s: float) -> dict[str, Member]:
         healthy = {}
         for name, member in sorted(self.connected.items()):
             timeout_s = max(
                 self._failure_timeout_s, UNASSIGNED_TIMEOUT_S * (not member.is_following)
             )
             if now_s - member.last_report_s > timeout_s:
-                member.is_silent, member.has_valid_cache = True, False
-            strikes = self._strikes.get(name)
-            if not member.is_silent and not (strikes and now_s < strikes.quarantine_end_s):
+                member.has_timed_out, member.has_valid_cache = True, False
+            record = self._stall_records.get(name)
+            if not member.has_timed_out and not (record and now_s < record.quarantine_end_s):
                 healthy[name] = member
         return healthy
 
@@ -72,23 +68,25 @@ class MemberTable:
             member.last_report_s += duration_s
 
     def has_brief_quarantine(self, now_s: float) -> bool:
-        strikes = self._strikes.values()
-        return any(s.blamed_count == 1 and now_s < s.quarantine_end_s for s in strikes)
+        records = self._stall_records.values()
+        return any(r.quarantine_count == 1 and now_s < r.quarantine_end_s for r in records)
 
     def quarantine_suspect(self, now_s: float, suspects: list[str]) -> str:
         """Exclude one end of a stalled hop: the one involved more often, or else the last."""
-        self._strikes = {
-            name: strikes
-            for name, strikes in self._strikes.items()
-            if now_s - strikes.last_s < STRIKE_MEMORY_S
+        self._stall_records = {
+            name: record
+            for name, record in self._stall_records.items()
+            if now_s - record.last_s < STALL_RETENTION_S
         }
         for name in suspects:
-            strikes = self._strikes.setdefault(name, Strikes())
-            strikes.involved_count += 1
-            strikes.last_s = now_s
-        blamed = max(reversed(suspects), key=lambda name: self._strikes[name].involved_count)
-        strikes = self._strikes[blamed]
-        index = min(strikes.blamed_count, len(QUARANTINE_DURATIONS_S) - 1)
-        strikes.blamed_count += 1
-        strikes.quarantine_end_s = now_s + QUARANTINE_DURATIONS_S[index]
-        return blamed
+            record = self._stall_records.setdefault(name, StallRecord())
+            record.involved_count += 1
+            record.last_s = now_s
+        excluded = max(
+            reversed(suspects), key=lambda name: self._stall_records[name].involved_count
+        )
+        record = self._stall_records[excluded]
+        index = min(record.quarantine_count, len(QUARANTINE_DURATIONS_S) - 1)
+        record.quarantine_count += 1
+        record.quarantine_end_s = now_s + QUARANTINE_DURATIONS_S[index]
+        return excluded

@@ -7,9 +7,10 @@ from collections.abc import Collection
 from enum import Enum
 from typing import Protocol
 
+from layerpool.coordinator.assignments import AssignmentSender
 from layerpool.coordinator.epochs import MAX_LIVE_PLAN_COUNT, EpochManager
 from layerpool.coordinator.members import Member, MemberTable
-from layerpool.coordinator.placement import PREEMPTION_DELAY_S, Placement
+from layerpool.coordinator.placement import PREEMPTION_DELAY_S, PlannerAdapter
 from layerpool.coordinator.sequence_log import SequenceLogWriter
 from layerpool.coordinator.stalls import StallDetector
 from layerpool.models.interface import ModelManifest
@@ -17,7 +18,6 @@ from layerpool.planner.interface import Decision
 from layerpool.protocol import epochs
 from layerpool.protocol.epochs import Stamp, Verdict
 from layerpool.protocol.messages import (
-    Assignment,
     Fence,
     FenceReport,
     LiveSequences,
@@ -90,19 +90,25 @@ class PipelineController:
         self.epochs = EpochManager(
             identity.pipeline_id, identity.node, identity.incarnation, stored_plan
         )
-        self.placement = Placement(manifest, settings, self.scheduler, self.epochs)
+        self.placement = PlannerAdapter(manifest, settings, self.scheduler, self.epochs)
         self._identity = identity
         self._manifest = manifest
         self._settings = settings
         self._port = port
         self._start_deadline_s = start_deadline_s
         self._member_names: Collection[str] = ()
-        self._layout_version = 0
+        self._assignments = AssignmentSender(
+            self.epochs,
+            self.members,
+            self.placement,
+            self._create_stamp,
+            self._create_fence,
+            port.send_to_worker,
+        )
         self._log_writer = SequenceLogWriter(self.scheduler)
         self._log_requested_s: float | None = None
         self._stalls = StallDetector()
         self._base_epoch = 0  # the last revocation under which microbatches were issued
-        self._serial = 0
         self._fence_reports: dict[str, dict[int, int]] = {}
         self._phase_start_s = 0.0
         self._failure_reason = ""
@@ -117,9 +123,9 @@ class PipelineController:
 
     def set_members(self, now_s: float, layout_version: int, names: Collection[str]) -> None:
         for member in self.members.connected.values():
-            if layout_version != self._layout_version and not member.is_following:
+            if layout_version != self._assignments.layout_version and not member.is_following:
                 member.sent_revocation_epoch = 0  # it may have refused the fence for its version
-        self._layout_version, self._member_names = layout_version, names
+        self._assignments.layout_version, self._member_names = layout_version, names
         for name in sorted(self.members.connected.keys() - names):
             if self.epochs.live_plans:
                 self.members.connected[name].holdings = ()
@@ -206,12 +212,16 @@ class PipelineController:
             is_in_pipeline and report.leader_incarnation == self._identity.incarnation
         )
         if not member.is_following or report.assignment_serial >= member.sent_serial:
-            member.is_silent = False  # what it reports is no longer from before its silence
+            member.has_timed_out = False  # what it reports is no longer from before its silence
         # Until it has freed finished sequences, its entry counts make an outdated cache look full.
-        if member.is_silent or not member.probe_index:
+        if member.has_timed_out or not member.probe_index:
             member.required_freed_count = self._freed_count
         is_current = report.freed_sequence_count >= member.required_freed_count
-        if is_in_pipeline and not member.is_silent and report.revocation_epoch >= self._base_epoch:
+        if (
+            is_in_pipeline
+            and not member.has_timed_out
+            and report.revocation_epoch >= self._base_epoch
+        ):
             member.has_valid_cache |= is_current
         is_measuring = self.placement.is_rebalancing_enabled
         if report.probe.probe_index != member.probe_index:
@@ -237,7 +247,7 @@ class PipelineController:
                 self._finish_start(now_s)
             return
         pending_plan = self.epochs.pending_plan
-        if pending_plan and pending_plan.revocation_epoch == pending_plan.epoch:
+        if pending_plan and pending_plan.is_revocation:
             return
         layers = [message.end_layer - 1] if isinstance(message, MicrobatchResult) else []
         verdict = epochs.validate_stamp(
@@ -285,7 +295,7 @@ class PipelineController:
     # Taking over.
 
     def _continue_start(self, now_s: float) -> None:
-        healthy = self.members.get_healthy_members(now_s)
+        healthy = self.members.update_healthy_members(now_s)
         if self._log_requested_s is None:
             if now_s < self._start_deadline_s and len(healthy) < len(self._member_names):
                 return
@@ -316,12 +326,12 @@ class PipelineController:
         """Detect failures, settle cutovers, follow the planner and tell the workers."""
         if self.epochs.pending_plan or not self.epochs.live_plans:
             return
-        healthy = self.members.get_healthy_members(now_s)
+        healthy = self.members.update_healthy_members(now_s)
         if self.phase is not Phase.RECOVERING and (reason := self._find_failure(now_s, healthy)):
             self.phase, self._phase_start_s, self._failure_reason = Phase.RECOVERING, now_s, reason
-            healthy = self.members.get_healthy_members(now_s)
+            healthy = self.members.update_healthy_members(now_s)
         if self.phase is Phase.RUNNING:
-            self.epochs.settle_plans(self.scheduler, healthy, self._serial)
+            self.epochs.settle_plans(self.scheduler, healthy, self._assignments.serial)
         if self.phase is not Phase.FENCING:
             is_recovering = self.phase is Phase.RECOVERING
             decision = self.placement.decide_placement(now_s, healthy, is_recovering)
@@ -397,7 +407,7 @@ class PipelineController:
         if plan.incarnations.get(report.stamp.node) != report.stamp.incarnation:
             return
         self._fence_reports[report.stamp.node] = report.lengths
-        healthy = self.members.get_healthy_members(now_s)
+        healthy = self.members.update_healthy_members(now_s)
         if len(self._fence_reports) < len(plan.stages) or self.epochs.find_failed_owner(healthy):
             return
         self.phase, self._phase_start_s, self._base_epoch = Phase.RUNNING, now_s, plan.epoch
@@ -416,45 +426,13 @@ class PipelineController:
             identity.pool_id, identity.pipeline_id, epoch, identity.node, identity.incarnation
         )
 
+    def _create_fence(self) -> Fence:
+        self._needs_live_sequences = True  # a worker forgets them at its fence
+        sequences = [sequence.trusted_cache for sequence in self.scheduler.admitted.values()]
+        return Fence(self._base_epoch, sequences)
+
     def _send_assignment(self, member: Member, is_pinned: bool) -> None:
-        """Send the member's instructions if they have changed."""
-        plans, connected = self.epochs.live_plans, self.members.connected
-        needs_fence = member.sent_revocation_epoch != plans[-1].revocation_epoch
-        if member.is_silent and not needs_fence:
-            return
-        holdings = self.placement.get_holdings(member, is_pinned)
-        owners = {stage.node for plan in plans for stage in plan.stages}
-        addresses = {name: m.address for name, m in connected.items() if name in owners}
-        degraded_nodes = frozenset(filter(self.placement.planner.is_degraded, addresses))
-        is_stopped = self.phase is Phase.RECOVERING
-        link_rate = self.placement.get_link_rate(member)
-        pacing = (degraded_nodes, is_stopped, link_rate)
-        incarnations = frozenset(other.incarnation for other in connected.values())
-        state = (plans, holdings, addresses, pacing, incarnations, self.epochs.handoff_serial)
-        if (self._layout_version, state) == member.sent_state:
-            return
-        fence = None
-        if needs_fence:
-            sequences = [sequence.trusted_cache for sequence in self.scheduler.admitted.values()]
-            fence = Fence(self._base_epoch, sequences)
-            self._needs_live_sequences = True
-        self._serial += 1
-        member.sent_state, member.sent_serial = (self._layout_version, state), self._serial
-        member.sent_revocation_epoch = plans[-1].revocation_epoch
-        assignment = Assignment(
-            self._create_stamp(),
-            self._layout_version,
-            self._serial,
-            plans,
-            holdings,
-            addresses,
-            degraded_nodes,
-            fence,
-            is_stopped,
-            link_rate,
-            incarnations,
-        )
-        self._port.send_to_worker(member.name, assignment)
+        self._assignments.send_assignment(member, is_pinned, self.phase is Phase.RECOVERING)
 
     def _advance_microbatches(self, now_s: float) -> None:
         """Commit what has returned, and keep the pipeline full. Both need a valid lease."""
@@ -477,7 +455,7 @@ class PipelineController:
             return
         stamp, members = self._create_stamp(), self.members.connected.values()
         if self.phase is Phase.RUNNING:
-            holders = [m for m in members if 0 in m.report.loaded_layers and not m.is_silent]
+            holders = [m for m in members if 0 in m.report.loaded_layers and not m.has_timed_out]
             allows_new_copy = now_s - self._phase_start_s > NEW_LOG_COPY_DELAY_S
             for member, update in self._log_writer.create_updates(
                 stamp, self._base_epoch, holders, allows_new_copy

@@ -11,6 +11,7 @@ from layerpool.coordinator.members import Member
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.interface import Decision, NodeView, PipelineView
 from layerpool.planner.pipeline import PipelinePlanner
+from layerpool.planner.snapshot import get_warm_backlog_limit
 from layerpool.protocol.messages import MemberStatus
 from layerpool.protocol.plans import Holding
 from layerpool.scheduler.scheduler import Scheduler
@@ -22,12 +23,11 @@ REPORT_AGE_S = 0.3
 PREEMPTION_DELAY_S = 6.0
 """A lower capacity preempts only after this time, in which layers can leave instead."""
 
-WARM_BACKLOG_RATIO = 0.02
 TYPICAL_LINK_RATIO = 1.3
 SLOW_LINK_RATIO = 3.0
 
 
-class Placement:
+class PlannerAdapter:
     def __init__(
         self,
         manifest: ModelManifest,
@@ -59,7 +59,7 @@ class Placement:
             for name, member in healthy.items()
         }
         is_unsettled = len(self._epochs.live_plans) > 1 and not needs_recovery
-        decision = self.planner.decide(
+        decision = self.planner.compute_decision(
             now_s,
             PipelineView(
                 nodes=self._views,
@@ -82,7 +82,7 @@ class Placement:
         return decision
 
     def get_holdings(self, member: Member, is_pinned: bool) -> tuple[Holding, ...]:
-        """Return the planner's holdings, or else the member's own, with its pinned layers (P6)."""
+        """Return the planner's holdings, or else the member's own, with its pinned layers."""
         holdings = member.holdings
         if holdings is None:
             cached_layers = member.report.cached_token_counts
@@ -108,7 +108,9 @@ class Placement:
             if cache_count := sum(holding.has_cache for holding in holdings):
                 weight_bytes = sum(self._manifest.layers[h.layer].size_bytes for h in holdings)
                 token_bytes = cache_count * self._manifest.cache_bytes_per_token
-                capacities.append(max(member.memory_bytes - weight_bytes, 0) // token_bytes)
+                capacities.append(
+                    max(member.report.usable_memory_bytes - weight_bytes, 0) // token_bytes
+                )
         capacity = min(capacities, default=0)
         self._capacities.append((now_s, capacity))
         while self._capacities[0][0] < now_s - PREEMPTION_DELAY_S:
@@ -140,7 +142,8 @@ class Placement:
 
     def _get_warm_layers(self, member: Member) -> frozenset[int]:
         backlogs = view.cache_backlogs if (view := self._views.get(member.name)) else {}
-        limit = WARM_BACKLOG_RATIO * self._scheduler.cache_token_count
+        scheduler = self._scheduler
+        limit = get_warm_backlog_limit(scheduler.cache_token_count, scheduler.demand.running_count)
         return frozenset(layer for layer, backlog in backlogs.items() if backlog <= limit)
 
     def _count_recent_entries(self, now_s: float) -> int:
@@ -174,7 +177,7 @@ class Placement:
         report = member.report
         return NodeView(
             name=member.name,
-            memory_bytes=member.memory_bytes,
+            memory_bytes=member.report.usable_memory_bytes,
             link_bytes_per_s=link_rate,
             is_leaving=report.is_paused or member.name in self.leaving_nodes,
             loaded_layers=report.loaded_layers,

@@ -177,8 +177,9 @@ class Router:
             if route and route.link and led.leadership_revision < route.revision:
                 continue
             if not route or (route.revision, route.link) != (led.leadership_revision, link):
-                route = Route(led.pipeline_id, led.leadership_revision, link, led.load, now_s, 0.0)
-                route.available_s = now_s
+                route = Route(
+                    led.pipeline_id, led.leadership_revision, link, led.load, now_s, now_s
+                )
                 self.routes[led.pipeline_id], self._needs_routing = route, True
             route.load, route.reported_s = led.load, now_s
             route.selected_count = route.opened_count = 0

@@ -11,13 +11,15 @@ from collections.abc import Callable, Sequence
 from layerpool.coordinator.control_state import (
     COORDINATOR_PREFIX,
     DRAINED_PREFIX,
-    LEADER_PREFIX,
     REBALANCING_DISABLED_KEY,
     ControlState,
+    format_claim,
+    get_leader_key,
+    get_plan_prefix,
     read_control_state,
 )
 from layerpool.coordinator.layout import LayoutManager
-from layerpool.coordinator.leader import Gateway, PipelineLeader, get_plan_prefix
+from layerpool.coordinator.leader import Gateway, PipelineLeader
 from layerpool.coordinator.lease import Lease
 from layerpool.coordinator.peers import PeerLinks
 from layerpool.coordinator.pipeline import WorkerMessage
@@ -90,7 +92,7 @@ class Coordinator:
             model.manifest, is_revoked, self._handle_worker_message, self._handle_disconnect
         )
         self._leaders: dict[int, PipelineLeader] = {}
-        self._leader_ids: dict[str, int] = {}  # pipeline id by node
+        self._pipeline_ids: dict[str, int] = {}  # by node
         self._gateways: set[Gateway] = set()
         self._has_peers = False  # another coordinator has been in the pool
         self._started_s = self._eligible_s = self._layout_changed_s = time.monotonic()
@@ -148,7 +150,7 @@ class Coordinator:
         )
 
     async def set_drained(self, node: str, is_drained: bool) -> None:
-        if node not in {*self._workers.sessions, *self._leader_ids, *self._state.drained_nodes}:
+        if node not in {*self._workers.sessions, *self._pipeline_ids, *self._state.drained_nodes}:
             raise UnknownNodeError(f"the pool has no node named {node!r}")
         await self._set_flag(DRAINED_PREFIX + node, is_drained)
 
@@ -161,7 +163,7 @@ class Coordinator:
     # Workers.
 
     def _get_leader(self, node: str) -> PipelineLeader | None:
-        return self._leaders.get(self._leader_ids.get(node, -1))
+        return self._leaders.get(self._pipeline_ids.get(node, -1))
 
     def _handle_worker_message(self, session: WorkerSession, message: Message) -> None:
         leader, now_s = self._get_leader(session.name), time.monotonic()
@@ -217,7 +219,10 @@ class Coordinator:
     def _create_report(self) -> CoordinatorReport:
         leaders = [leader for leader in self._leaders.values() if leader.is_lease_valid()]
         return CoordinatorReport(
-            [LedPipeline(x.pipeline_id, x.revision, x.controller.get_load()) for x in leaders],
+            [
+                LedPipeline(leader.pipeline_id, leader.revision, leader.controller.get_load())
+                for leader in leaders
+            ],
             sum(session.is_responsive for session in self._workers.sessions.values()),
             frozenset(
                 name
@@ -276,16 +281,16 @@ class Coordinator:
 
     def _apply_control_state(self, state: ControlState) -> None:
         pipelines = state.layout.pipelines
-        self._leader_ids = {name: key for key, p in pipelines.items() for name in p.nodes}
+        self._pipeline_ids = state.layout.get_pipeline_ids()
         self._peers.update_peers(state.coordinators)
         self._has_peers |= bool(state.coordinators.keys() - {self._settings.name})
         self._workers.announce_coordinators(state.coordinators.values())
         if pipelines and time.monotonic() - self._layout_changed_s > RELEASE_DELAY_S:
             for name, session in self._workers.sessions.items():
-                if name not in self._leader_ids and session.report and session.report.stamp:
+                if name not in self._pipeline_ids and session.report and session.report.stamp:
                     session.connection.send(Release(state.layout.version))
         for pipeline_id, leader in list(self._leaders.items()):
-            claim = f"{self._settings.name} {leader.lease_id}"
+            claim = format_claim(self._settings.name, leader.lease_id)
             if state.leaders.get(pipeline_id) != (claim, leader.revision):
                 logger.warning("no longer the leader of pipeline %d", pipeline_id)
                 self._leaders.pop(pipeline_id).close()
@@ -293,32 +298,25 @@ class Coordinator:
                 leader.apply_control_state(state)
 
     async def _update_leaderships(self, state: ControlState, lease_id: int) -> None:
-        """Each leaderless pipeline goes to the eligible coordinator that leads the fewest."""
         name, now_s = self._settings.name, time.monotonic()
-        claim = f"{name} {lease_id}"
+        claim = format_claim(name, lease_id)
         eligible = self._get_eligible_coordinators()
         if name in eligible:
             self._eligible_s = now_s
-        counts = dict.fromkeys(eligible, 0)
         for pipeline_id, (other_claim, revision) in state.leaders.items():
-            if (holder := other_claim.rpartition(" ")[0]) in counts:
-                counts[holder] += 1
             if other_claim != claim:
                 continue
             is_isolated = now_s - self._eligible_s > ISOLATION_TIMEOUT_S
             if is_isolated or pipeline_id not in state.layout.pipelines:
                 if leader := self._leaders.pop(pipeline_id, None):
                     leader.close()
-                key = f"{LEADER_PREFIX}{pipeline_id}"
+                key = get_leader_key(pipeline_id)
                 await self._store.commit({}, [key], {key: revision})
             elif pipeline_id not in self._leaders:  # the answer to the claim was lost
                 await self._start_leader(pipeline_id, lease_id, revision)
-        for pipeline_id in sorted(state.layout.pipelines.keys() - state.leaders.keys()):
-            candidate = min(counts, key=counts.__getitem__, default=None)
-            if candidate:
-                counts[candidate] += 1
+        for pipeline_id, candidate in state.assign_leaders(eligible).items():
             if candidate == name:
-                key = f"{LEADER_PREFIX}{pipeline_id}"
+                key = get_leader_key(pipeline_id)
                 puts = {key: claim.encode()}
                 if new_revision := await self._store.commit(puts, [], {key: 0}, lease_id):
                     await self._start_leader(pipeline_id, lease_id, new_revision)

@@ -13,7 +13,7 @@ UNKNOWN_MEMBER = MemberStatus(None, False, True, [], [])
 def describe_nodes(
     state: ControlState, sessions: dict[str, WorkerSession], members: dict[str, MemberStatus]
 ) -> list[NodeStatus]:
-    pipeline_ids = {name: key for key, p in state.layout.pipelines.items() for name in p.nodes}
+    pipeline_ids = state.layout.get_pipeline_ids()
     nodes = []
     for name in sorted({*sessions, *pipeline_ids, *state.drained_nodes}):
         session, member = sessions.get(name), members.get(name, UNKNOWN_MEMBER)

@@ -17,7 +17,8 @@ Stages = tuple[Stage, ...]
 MICROBATCH_TOKEN_COUNT = 32  # per node and cycle, decode and prefill together
 ATTENDED_TOKEN_COUNT = 700  # per token
 HOP_OVERHEAD_S = 0.001
-# A throttled node is descheduled for most of each 100 ms period once its share is spent.
+# Once its share is spent, a throttled node is descheduled until the next 100 ms period. That delays
+# its reception of a microbatch and its computation.
 DEGRADED_STALL_S = 0.12
 
 

@@ -26,9 +26,9 @@ AVERAGE_BLOCK_COUNT = 90
 PROBE_INTERVAL_S = 4.0
 MAX_PROBE_INTERVAL_S = 30.0
 MIN_HOLD_S = 1.0  # duration of healthy probes before a node is restored
-FLAP_HOLD_S = 20.0  # the same after one relapse; doubles with each further one
+FLAP_HOLD_S = 20.0  # the same after it has flapped once; doubles with each further one
 MAX_HOLD_S = 320.0
-RELAPSE_WINDOW_S = 60.0
+FLAP_WINDOW_S = 60.0
 FULL_SHARE_RATIO = 0.9  # of a core, sustained during a probe
 NEW_NORMAL_DELAY_S = 30.0  # a degraded node with a full share for this long keeps its new speed
 FACTOR_SAMPLE_COUNT = 15
@@ -60,7 +60,7 @@ class NodeEstimate:
     throttled_at_s: float = -math.inf  # of the last probe without a full share
     healthy_since_s: float | None = None
     restored_at_s: float = -math.inf
-    hold_s: float = MIN_HOLD_S
+    hold_down_s: float = MIN_HOLD_S
     probe_requested_at_s: float = -math.inf
     degraded_probes: deque[float] = field(default_factory=lambda: deque(maxlen=2))
 
@@ -97,7 +97,7 @@ class Estimator:
         if estimate.is_degraded and sustained_ratio < FULL_SHARE_RATIO:
             estimate.throttled_at_s = now_s
         full_share_s = now_s - max(estimate.throttled_at_s, estimate.degraded_at_s)
-        if estimate.is_degraded and full_share_s > NEW_NORMAL_DELAY_S + estimate.hold_s:
+        if estimate.is_degraded and full_share_s > NEW_NORMAL_DELAY_S + estimate.hold_down_s:
             # It has a whole core and does not stall, so the core itself has become slower.
             estimate.probe_layer_s = layer_s
             estimate.block_count = 0
@@ -168,7 +168,7 @@ class Estimator:
             last_s = max(estimate.probed_at_s, estimate.probe_requested_at_s)
             if not estimate.is_degraded:
                 last_s, interval_s = max(last_s, estimate.sampled_at_s), MAX_PROBE_INTERVAL_S
-            elif estimate.healthy_since_s is not None and estimate.hold_s == MIN_HOLD_S:
+            elif estimate.healthy_since_s is not None and estimate.hold_down_s == MIN_HOLD_S:
                 interval_s = MIN_HOLD_S
             else:
                 interval_s = max(PROBE_INTERVAL_S, (now_s - estimate.degraded_at_s) / 60)
@@ -266,9 +266,9 @@ class Estimator:
             return
         if estimate.healthy_layer_s is None:
             estimate.healthy_layer_s = estimate.layer_s
-            is_relapse = now_s - estimate.restored_at_s < RELAPSE_WINDOW_S + estimate.hold_s
-            backoff_s = min(max(FLAP_HOLD_S, 2 * estimate.hold_s), MAX_HOLD_S)
-            estimate.hold_s = backoff_s if is_relapse else MIN_HOLD_S
+            is_flapping = now_s - estimate.restored_at_s < FLAP_WINDOW_S + estimate.hold_down_s
+            backoff_s = min(max(FLAP_HOLD_S, 2 * estimate.hold_down_s), MAX_HOLD_S)
+            estimate.hold_down_s = backoff_s if is_flapping else MIN_HOLD_S
         estimate.layer_s = max(layer_s, recent_layer_s)
         estimate.degraded_at_s = estimate.probe_requested_at_s = now_s
         estimate.healthy_since_s = None
@@ -293,7 +293,7 @@ class Estimator:
                 self._record_event(f"{node} runs at {expected_s / slowest_s:.0%} of its speed")
         elif estimate.healthy_since_s is None:
             estimate.healthy_since_s = now_s
-        elif now_s - estimate.healthy_since_s >= estimate.hold_s:
+        elif now_s - estimate.healthy_since_s >= estimate.hold_down_s:
             self._restore_node(now_s, node, estimate.healthy_layer_s, "recovered its speed")
 
     def _restore_node(self, now_s: float, node: str, layer_s: float, description: str) -> None:

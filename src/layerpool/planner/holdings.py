@@ -3,11 +3,11 @@
 from __future__ import annotations
 
 from layerpool.planner.cost_model import Stages
-from layerpool.planner.interface import StandbyMode
 from layerpool.planner.memory import fit_holdings
 from layerpool.planner.snapshot import Snapshot, get_layers
 from layerpool.planner.standbys import Standbys, get_distance
 from layerpool.protocol.plans import Holding
+from layerpool.settings import StandbyMode
 
 Holdings = dict[str, tuple[Holding, ...]]
 

@@ -3,12 +3,9 @@
 from __future__ import annotations
 
 from dataclasses import dataclass
-from typing import Literal
 
 from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.plans import Holding, Stage
-
-StandbyMode = Literal["warm", "weights", "off"]
 
 
 @dataclass(frozen=True)

@@ -52,7 +52,7 @@ class CacheReserve:
 
     def __init__(self, manifest: ModelManifest) -> None:
         self._manifest = manifest
-        self._weight_bytes = sum(layer.size_bytes for layer in manifest.layers)
+        self._weight_bytes = manifest.weight_bytes
         self._token_count = 0
         self._used_at_s = 0.0
 

@@ -23,7 +23,7 @@ def _arrange_two_peaks(ascending: Sequence[str]) -> list[str]:
     return _arrange_peak(ascending[::2]) + _arrange_peak(ascending[1::2])
 
 
-def _interleave(outer: Sequence[str], inner: Sequence[str]) -> list[str]:
+def _interleave_nodes(outer: Sequence[str], inner: Sequence[str]) -> list[str]:
     """Spread `inner` evenly between the first and the last node of `outer`."""
     positions = {node: index / max(len(outer) - 1, 1) for index, node in enumerate(outer)}
     positions |= {node: (index + 0.5) / len(inner) for index, node in enumerate(inner)}
@@ -45,12 +45,16 @@ def design_order(sizes: Mapping[str, float], slot_counts: Mapping[str, int]) -> 
     count = len(by_spare) // 2 + 1
     flexible = sorted(by_spare[count:], key=sizes.__getitem__)
     if median(spare[node] for node in flexible) >= STAGE_GROWTH_RATIO * max(sizes.values()):
-        order = _interleave(_arrange_peak(by_spare[:count]), _arrange_two_peaks(flexible))
+        order = _interleave_nodes(_arrange_peak(by_spare[:count]), _arrange_two_peaks(flexible))
     else:
         last, first, *by_size = sorted(sizes, key=lambda n: (sizes[n], -slot_counts[n], n))
         small_count = (len(by_size) - 1) // 2
         large, small = by_size[small_count:], by_size[:small_count][::-1]
-        order = [first, *_interleave(_arrange_two_peaks(large), _arrange_two_peaks(small)), last]
+        order = [
+            first,
+            *_interleave_nodes(_arrange_two_peaks(large), _arrange_two_peaks(small)),
+            last,
+        ]
     return _reduce_deficit(order, sizes, slot_counts)
 
 

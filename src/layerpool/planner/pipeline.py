@@ -11,22 +11,21 @@ from collections.abc import Generator
 from dataclasses import replace
 from statistics import median
 
-import msgspec
-
 from layerpool.models.interface import ModelManifest
 from layerpool.planner import policy
 from layerpool.planner.cost_model import CostModel, Stages, scale_cost
 from layerpool.planner.estimation import DEGRADED_MARGIN, Estimator
 from layerpool.planner.holdings import Holdings, compose_holdings
-from layerpool.planner.interface import Decision, PipelineTiming, PipelineView, StandbyMode
+from layerpool.planner.interface import Decision, PipelineTiming, PipelineView
 from layerpool.planner.memory import CacheReserve, can_hold_model, limit_token_count
 from layerpool.planner.node_order import insert_node, merge_order
 from layerpool.planner.order_search import sort_by_position
 from layerpool.planner.policy import Target
 from layerpool.planner.snapshot import Snapshot
 from layerpool.planner.standbys import StandbyPlacement, Standbys
-from layerpool.planner.state import NodeState, PlannerState, decode_state
+from layerpool.planner.state import NodeState, decode_state, encode_state
 from layerpool.protocol.measurements import ProbeResult, StageSample
+from layerpool.settings import StandbyMode
 
 MOVING_INTERVAL_S = 0.5  # between evaluations while the target is not reached
 SETTLED_INTERVAL_S = 2.0
@@ -39,11 +38,11 @@ NOISE_GAIN_RATIO = 0.9  # gain required in addition, per unit of speed noise
 UNCALIBRATED_GAIN = 0.5  # before the first calibration
 SHARP_GAIN_RATIO = 1.1
 TARGET_TIMEOUT_S = 100.0  # a target that is not reached yet is revised after this time
-SHED_TIMEOUT_S = 7.0  # owned weights beyond a node's memory are released after this time
+EVICTION_TIMEOUT_S = 7.0  # owned weights beyond a node's memory are released after this time
 RETURN_TIMEOUT_S = 4.0  # a rebuild evicts no owned layer before this, as the owner may return
 STALL_TIMEOUT_S = 3.0  # a recovery stops waiting for cache copies that make no progress
 PLACEMENT_INTERVAL_S = 900.0
-PLACEMENT_STEP_COUNT = 6  # dynamic programs per call of `decide`
+PLACEMENT_STEP_COUNT = 6  # dynamic programs per call of `compute_decision`
 FIRST_STEP_COUNT = 20  # the same before the first plan, which waits for its standbys
 MAX_ABSENT_NODE_COUNT = 100  # whose index in the node order is remembered
 
@@ -100,37 +99,19 @@ class PipelinePlanner:
         return node in self._estimator.nodes and self._estimator.nodes[node].is_degraded
 
     def export_state(self) -> bytes:
-        estimator = self._estimator
-        nodes = {
-            node: NodeState(
-                e.layer_s, e.probe_layer_s, e.healthy_layer_s, e.variance, e.block_count
-            )
-            for node, e in estimator.nodes.items()
-        }
-        state = PlannerState(
-            order=self._order,
-            layer_factors=estimator.layer_factors,
-            measured_layers=sorted(estimator.measured_layers),
-            scale=estimator.scale,
-            sampled_duration_s=estimator.sampled_duration_s,
-            nodes=self._imported_nodes | nodes,
-        )
-        return msgspec.msgpack.encode(state)
+        return encode_state(self._estimator, self._order, self._imported_nodes)
 
     def import_state(self, now_s: float, data: bytes) -> None:
         """Adopt the result of `export_state`. Raise LayerpoolError if `data` is not one."""
         state = decode_state(data, self._manifest.layer_count)
         self._order = state.order
-        self._estimator.layer_factors = state.layer_factors
-        self._estimator.measured_layers = set(state.measured_layers)
-        self._estimator.scale = state.scale
-        self._estimator.sampled_duration_s = state.sampled_duration_s
+        state.restore_estimator(self._estimator)
         self._calibration_count = sum(t <= state.sampled_duration_s for t in CALIBRATION_TIMES_S)
         self._imported_nodes = dict(state.nodes)
         self._apply_imported_nodes(now_s)
         self._view_key = None
 
-    def decide(self, now_s: float, view: PipelineView) -> Decision:
+    def compute_decision(self, now_s: float, view: PipelineView) -> Decision:
         self._estimator.update_scale(now_s)
         members = {name: (node.memory_bytes, node.is_leaving) for name, node in view.nodes.items()}
         token_count = self._reserve.update_token_count(
@@ -150,7 +131,7 @@ class PipelinePlanner:
         )
         if view_key != self._view_key or now_s >= self._evaluate_at_s:
             self._view_key = view_key
-            decision = self._evaluate(now_s, view, members, token_count)
+            decision = self._evaluate_view(now_s, view, members, token_count)
             self._decision = replace(decision, stages=None, reason="", loses_cache=False)
         else:
             self._advance_placement(PLACEMENT_STEP_COUNT if view.stages else FIRST_STEP_COUNT)
@@ -163,10 +144,7 @@ class PipelinePlanner:
 
     def _apply_imported_nodes(self, now_s: float) -> None:
         for node in self._imported_nodes.keys() & self._estimator.nodes.keys():
-            state, estimate = self._imported_nodes.pop(node), self._estimator.nodes[node]
-            estimate.layer_s, estimate.probe_layer_s = state.layer_s, state.probe_layer_s
-            estimate.variance, estimate.block_count = state.variance, state.block_count
-            estimate.healthy_layer_s, estimate.degraded_at_s = state.healthy_layer_s, now_s
+            self._imported_nodes.pop(node).restore_estimate(now_s, self._estimator.nodes[node])
 
     def _create_model(self, degraded_margin: float) -> CostModel:
         estimator = self._estimator
@@ -244,7 +222,7 @@ class PipelinePlanner:
                 events.append(f"{node} now lends {memory_bytes / 1e9:.3g} GB")
         return events[0] if events else ""
 
-    def _evaluate(
+    def _evaluate_view(
         self,
         now_s: float,
         view: PipelineView,
@@ -259,10 +237,10 @@ class PipelinePlanner:
         snapshot = self._create_snapshot(view, token_count)
         loses_cache = False
         if view.needs_recovery:
-            cutover, loses_cache = self._recover(now_s, snapshot, event)
+            cutover, loses_cache = self._plan_recovery(now_s, snapshot, event)
         else:
             self._recovery_progress = (math.inf, now_s)
-            cutover = self._rebalance(now_s, snapshot, event)
+            cutover = self._plan_rebalancing(now_s, snapshot, event)
         if cutover == view.stages and not view.needs_recovery:
             cutover = ()
         snapshot = self._create_snapshot(view, token_count) if cutover else snapshot
@@ -277,7 +255,7 @@ class PipelinePlanner:
             loses_cache=loses_cache,
         )
 
-    def _recover(self, now_s: float, snapshot: Snapshot, event: str) -> tuple[Stages, bool]:
+    def _plan_recovery(self, now_s: float, snapshot: Snapshot, event: str) -> tuple[Stages, bool]:
         """Return the plan to run now, if any, and whether it loses cache."""
         view = snapshot.view
         is_stale = bool(event) or not snapshot.is_sustainable(self._target.stages)
@@ -356,7 +334,7 @@ class PipelinePlanner:
             return target
         return policy.revise_target(snapshot, min_gain, may_copy)
 
-    def _rebalance(self, now_s: float, snapshot: Snapshot, event: str) -> Stages:
+    def _plan_rebalancing(self, now_s: float, snapshot: Snapshot, event: str) -> Stages:
         """Revise the target, and return the plan to cut over to, if any."""
         view, previous = snapshot.view, self._target
         predict_cycle_s = snapshot.model.predict_cycle_s
@@ -437,7 +415,7 @@ class PipelinePlanner:
             snapshot = replace(snapshot, usable_nodes=order)
             has_cache = self._standby_mode == "warm"
             placement = StandbyPlacement(snapshot, target, has_cache, is_settling)
-            self._placement = placement.run(healthy_factors)
+            self._placement = placement.place_standbys(healthy_factors)
 
         # Old copies stay warm until their replacements are, so that no layer loses its cover.
         is_incomplete = self._placement is not None or any(
@@ -449,7 +427,7 @@ class PipelinePlanner:
         if view.needs_recovery:
             self._release_at_s = min(self._release_at_s, now_s + RETURN_TIMEOUT_S)
         elif not cutover and snapshot.exceeds_memory(view.stages, 0):
-            self._release_at_s = min(self._release_at_s, now_s + SHED_TIMEOUT_S)
+            self._release_at_s = min(self._release_at_s, now_s + EVICTION_TIMEOUT_S)
         else:
             self._release_at_s = math.inf
         return compose_holdings(

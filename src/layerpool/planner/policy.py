@@ -40,7 +40,7 @@ def _select_best(partitions: list[Partition | None]) -> Stages:
 def design_first_order(snapshot: Snapshot) -> list[str]:
     slot_counts = snapshot.count_slots(snapshot.token_count)
     nodes = sorted(snapshot.usable_nodes)
-    partition = snapshot.optimize(nodes, snapshot.get_move_penalties)
+    partition = snapshot.find_partition(nodes, snapshot.get_move_penalties)
     if partition is None:
         return []
     owned = get_layers(partition.stages)
@@ -63,8 +63,8 @@ def find_first_plan(snapshot: Snapshot, designed_order: list[str]) -> Stages:
         for node in usable
     }
     designed = [node for node in designed_order if node in usable]
-    best = _select_best([snapshot.optimize(designed, snapshot.get_move_penalties)])
-    best = best or _select_best([snapshot.optimize(usable, snapshot.get_move_penalties)])
+    best = _select_best([snapshot.find_partition(designed, snapshot.get_move_penalties)])
+    best = best or _select_best([snapshot.find_partition(usable, snapshot.get_move_penalties)])
     if not best or not any(stored.values()):
         return best
     orders = [designed, usable, merge_order(usable, sort_by_layers(stored))]
@@ -90,7 +90,11 @@ def find_failover(snapshot: Snapshot) -> Stages:
     in_use = max(snapshot.view.cache_token_count, snapshot.manifest.max_context_tokens)
     token_count = min(in_use, snapshot.token_count)
     return _select_best(
-        [snapshot.find_reachable(snapshot.warm_layers, snapshot.order, None, token_count, True)]
+        [
+            snapshot.find_reachable(
+                snapshot.warm_layers, snapshot.order, token_count=token_count, searches_orders=True
+            )
+        ]
     )
 
 
@@ -111,7 +115,11 @@ def find_cold_failover(snapshot: Snapshot, target: Stages) -> Stages:
 
     order = merge_order(snapshot.usable_nodes, [stage.node for stage in target])
     return _select_best(
-        [snapshot.find_reachable(snapshot.loaded_layers, order, get_penalties, None, True)]
+        [
+            snapshot.find_reachable(
+                snapshot.loaded_layers, order, get_penalties, searches_orders=True
+            )
+        ]
     )
 
 

@@ -61,7 +61,7 @@ class _PoolPlanner:
                 self.speeds[name] = 0.0
 
     @property
-    def active(self) -> list[_Pipeline]:
+    def active_pipelines(self) -> list[_Pipeline]:
         return [pipeline for pipeline in self.pipelines.values() if not pipeline.is_dissolving]
 
     def can_serve(self, members: Iterable[str]) -> bool:
@@ -83,20 +83,21 @@ class _PoolPlanner:
             return 0.0
         layer_count = self.manifest.layer_count
         cache_bytes = CACHE_TOKENS_PER_NODE * layer_count * self.manifest.cache_bytes_per_token
-        weight_bytes = sum(layer.size_bytes for layer in self.manifest.layers)
         spare_bytes = sum(view.memory_bytes / COPY_COUNT - cache_bytes for view in useful)
-        return min(len(useful) / PIPELINE_NODE_COUNT, spare_bytes / max(weight_bytes, 1))
+        return min(
+            len(useful) / PIPELINE_NODE_COUNT, spare_bytes / max(self.manifest.weight_bytes, 1)
+        )
 
-    def choose_count(self, fixed_count: int | None) -> int:
+    def choose_pipeline_count(self, fixed_count: int | None) -> int:
         if fixed_count is not None:
             return fixed_count
         capacity = self.estimate_capacity()
         members = [node for pipeline in self.pipelines.values() for node in pipeline.nodes]
         absent_count = sum(node not in self.nodes for node in members)
         tolerated = (capacity + absent_count / PIPELINE_NODE_COUNT) / SHRINK_RATIO
-        if len(self.active) > tolerated:
+        if len(self.active_pipelines) > tolerated:
             return max(1, int(tolerated))
-        return max(1, int(capacity), len(self.active))
+        return max(1, int(capacity), len(self.active_pipelines))
 
     def remove_absent_nodes(self, absent_durations_s: dict[str, float]) -> None:
         for pipeline in self.pipelines.values():
@@ -134,7 +135,7 @@ class _PoolPlanner:
         for pipeline_id in failed_ids:
             del self.pipelines[pipeline_id]
 
-    def deal_nodes(self, names: list[str], pipelines: list[_Pipeline]) -> None:
+    def distribute_nodes(self, names: list[str], pipelines: list[_Pipeline]) -> None:
         """Give each node, fastest first, to a pipeline with little speed that lacks its layers."""
         if not names:
             return
@@ -161,7 +162,7 @@ class _PoolPlanner:
         """Divide `names` into as many pipelines as can serve, and return whether any can."""
         for count in range(min(max_count, len(names)), 0, -1):
             created = [_Pipeline() for _ in range(count)]
-            self.deal_nodes(names, created)
+            self.distribute_nodes(names, created)
             if all(self.can_serve(pipeline.nodes) for pipeline in created):
                 self.release_nodes(names)
                 for pipeline in created:
@@ -189,9 +190,9 @@ class _PoolPlanner:
                 return node
         return None
 
-    def grow(self, count: int, free_nodes: list[str]) -> bool:
+    def add_pipelines(self, count: int, free_nodes: list[str]) -> bool:
         """Add pipelines, or start to vacate nodes for them. Return False if neither is possible."""
-        missing_count = count - len(self.active)
+        missing_count = count - len(self.active_pipelines)
         size = max(1, len(self.nodes) // count)
         ready_count = min(missing_count, int(len(free_nodes) / (SHRINK_RATIO * size)))
         if ready_count:
@@ -203,7 +204,7 @@ class _PoolPlanner:
         donations: list[tuple[_Pipeline, str]] = []
         names = list(free_nodes)
         while len(names) < size or not self.can_serve(names):
-            pipeline = max(self.active, key=lambda p: self.sum_speeds(p.staying_nodes))
+            pipeline = max(self.active_pipelines, key=lambda p: self.sum_speeds(p.staying_nodes))
             if (donor := self.select_donor(pipeline, len(donations))) is None:
                 for pipeline, node in donations:
                     pipeline.leaving_nodes.remove(node)
@@ -213,17 +214,21 @@ class _PoolPlanner:
             names.append(donor)
         return bool(donations) or self.create_pipelines(names, 1)
 
-    def shrink(self, count: int) -> None:
+    def dissolve_pipelines(self, count: int) -> None:
         """Dissolve the slowest pipelines, at most a quarter of all at a time."""
-        dissolving_count = len(self.pipelines) - len(self.active)
+        dissolving_count = len(self.pipelines) - len(self.active_pipelines)
         limit = max(1, len(self.pipelines) // 4) - dissolving_count
-        by_speed = sorted(self.active, key=lambda pipeline: self.sum_speeds(pipeline.nodes))
+        by_speed = sorted(
+            self.active_pipelines, key=lambda pipeline: self.sum_speeds(pipeline.nodes)
+        )
         for pipeline in by_speed[: max(0, min(len(by_speed) - count, limit))]:
             pipeline.is_dissolving, pipeline.leaving_nodes = True, []
 
-    def balance(self) -> None:
+    def balance_pipelines(self) -> None:
         """Vacate one node of the fastest pipeline if the slowest is far behind."""
-        by_speed = sorted(self.active, key=lambda pipeline: self.sum_speeds(pipeline.nodes))
+        by_speed = sorted(
+            self.active_pipelines, key=lambda pipeline: self.sum_speeds(pipeline.nodes)
+        )
         slowest, fastest = by_speed[0], by_speed[-1]
         has_more_nodes = len(fastest.nodes) >= len(slowest.nodes) + 3
         low_speed, high_speed = self.sum_speeds(slowest.nodes), self.sum_speeds(fastest.nodes)
@@ -232,21 +237,23 @@ class _PoolPlanner:
             if donor is not None and 2 * self.speeds[donor] < high_speed - low_speed:
                 fastest.leaving_nodes.append(donor)
 
-    def adapt(self, count: int) -> None:
+    def adapt_pipelines(self, count: int) -> None:
         for pipeline in self.pipelines.values():
-            if pipeline.is_dissolving and len(self.active) < count:
+            if pipeline.is_dissolving and len(self.active_pipelines) < count:
                 pipeline.is_dissolving = False
-        self.shrink(count)
+        self.dissolve_pipelines(count)
         leaving = [n for p in self.pipelines.values() for n in p.leaving_nodes if n in self.nodes]
         vacated = [node for node in leaving if not self.nodes[node].owns_layers]
         free_nodes = [*self.get_unassigned_nodes(), *vacated]
         is_vacating = len(vacated) < len(leaving)
-        if len(self.active) < count and (is_vacating or self.grow(count, free_nodes)):
+        if len(self.active_pipelines) < count and (
+            is_vacating or self.add_pipelines(count, free_nodes)
+        ):
             return
         self.release_nodes(vacated)
-        self.deal_nodes(free_nodes, self.active)
-        if not leaving and len(self.active) == len(self.pipelines):
-            self.balance()
+        self.distribute_nodes(free_nodes, self.active_pipelines)
+        if not leaving and len(self.active_pipelines) == len(self.pipelines):
+            self.balance_pipelines()
 
 
 def plan_pool(
@@ -265,9 +272,9 @@ def plan_pool(
     planner = _PoolPlanner(layout, nodes, manifest)
     planner.remove_absent_nodes(absent_durations_s)
     planner.remove_pipelines(idle_pipeline_ids, absent_durations_s)
-    count = planner.choose_count(pipeline_count)
+    count = planner.choose_pipeline_count(pipeline_count)
     if planner.pipelines:
-        planner.adapt(count)
+        planner.adapt_pipelines(count)
     elif not planner.create_pipelines(sorted(nodes), count):
         planner.add_pipeline(_Pipeline(sorted(nodes)))
     pipelines = {

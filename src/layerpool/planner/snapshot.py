@@ -32,13 +32,18 @@ def get_layers(stages: Stages) -> dict[str, range]:
     return {stage.node: stage.layers for stage in stages}
 
 
-def find_warm_layers(view: PipelineView) -> dict[str, frozenset[int]]:
-    """Return the layers that each node can own without a long replay."""
-    limit = max(
-        WARM_BACKLOG_FRACTION * view.cache_token_count,
-        WARM_BACKLOG_PER_SEQUENCE * view.running_count,
+def get_warm_backlog_limit(cache_token_count: int, running_count: int) -> float:
+    """Return how many entries a warm copy of a layer's cache may lack."""
+    return max(
+        WARM_BACKLOG_FRACTION * cache_token_count,
+        WARM_BACKLOG_PER_SEQUENCE * running_count,
         MIN_WARM_BACKLOG,
     )
+
+
+def find_warm_layers(view: PipelineView) -> dict[str, frozenset[int]]:
+    """Return the layers that each node can own without a long replay."""
+    limit = get_warm_backlog_limit(view.cache_token_count, view.running_count)
     owned = {} if view.needs_recovery else get_layers(view.stages)
     return {
         name: frozenset(
@@ -144,7 +149,7 @@ class Snapshot:
         penalty = MOVE_PENALTY / self.manifest.layer_count
         return self.create_mask(self.owned_layers.get(node, ()), 0.0, penalty)
 
-    def optimize(
+    def find_partition(
         self,
         order: Sequence[str],
         get_penalties: Callable[[str], FloatArray],
@@ -208,7 +213,7 @@ class Snapshot:
             penalties = (get_penalties or self.get_move_penalties)(node)
             return penalties + self.create_mask(available_layers[node], 0.0, FORBIDDEN)
 
-        partition = self.optimize(order, get_restricted_penalties, token_count=token_count)
+        partition = self.find_partition(order, get_restricted_penalties, token_count=token_count)
         if partition is None and searches_orders:
             covering = search_covering_order(
                 {node: available_layers[node] for node in order},
@@ -217,5 +222,5 @@ class Snapshot:
             )
             if covering is not None:
                 order = merge_order(order, covering)
-                return self.optimize(order, get_restricted_penalties, token_count=token_count)
+                return self.find_partition(order, get_restricted_penalties, token_count=token_count)
         return partition

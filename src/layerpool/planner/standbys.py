@@ -95,7 +95,9 @@ class StandbyPlacement:
         self._link_capacities = 1 / np.maximum(token_rate * cache_ratio * hops_s, 1e-9)  # standbys
         self._link_slots = MAX_LINK_SHARE * self._link_capacities
 
-    def run(self, healthy_factors: Mapping[str, float]) -> Generator[None, None, Standbys]:
+    def place_standbys(
+        self, healthy_factors: Mapping[str, float]
+    ) -> Generator[None, None, Standbys]:
         """Yield after each dynamic program. `healthy_factors` is for the degraded nodes."""
         by_size = sorted(self._target, key=lambda stage: -len(stage.layers))
         bottlenecks = {}
@@ -130,19 +132,19 @@ class StandbyPlacement:
         nodes first: in pipeline order they have no later use for it.
         """
         # Working failovers come first, so that no new copy evicts one of their layers.
-        exposed = []
+        uncovered_indexes = []
         cold_costs = np.where(self._copy_costs > EXISTING_COPY_COST, FORBIDDEN, 0.0)
         for index in sorted(bottlenecks):
             times = self._exclude_node(index)
             if not self._add_plan(times, bottlenecks[index], np.inf, cold_costs):
-                exposed.append(index)
+                uncovered_indexes.append(index)
             yield
         initial = deepcopy((self._standbys, self._is_missing, self._link_slots, self._budget))
         best, best_count = initial, -1
         for following_cost in (0.0, 2.0):
             self._standbys, self._is_missing, self._link_slots, self._budget = deepcopy(initial)
             covered_count = 0
-            for index in exposed:
+            for index in uncovered_indexes:
                 node_costs = np.zeros((len(self._order), 1))
                 node_costs[index:] = following_cost
                 times = self._exclude_node(index)
@@ -151,7 +153,7 @@ class StandbyPlacement:
             if covered_count > best_count:
                 best = self._standbys, self._is_missing, self._link_slots, self._budget
                 best_count = covered_count
-            if covered_count == len(exposed):
+            if covered_count == len(uncovered_indexes):
                 break
         self._standbys, self._is_missing, self._link_slots, self._budget = best
 

@@ -5,6 +5,7 @@ from __future__ import annotations
 import msgspec
 
 from layerpool.errors import LayerpoolError
+from layerpool.planner.estimation import Estimator, NodeEstimate
 
 FORMAT_VERSION = 1
 
@@ -16,6 +17,11 @@ class NodeState(msgspec.Struct, frozen=True, array_like=True):
     variance: float
     block_count: int
 
+    def restore_estimate(self, now_s: float, estimate: NodeEstimate) -> None:
+        estimate.layer_s, estimate.probe_layer_s = self.layer_s, self.probe_layer_s
+        estimate.variance, estimate.block_count = self.variance, self.block_count
+        estimate.healthy_layer_s, estimate.degraded_at_s = self.healthy_layer_s, now_s
+
 
 class PlannerState(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = FORMAT_VERSION
@@ -25,6 +31,30 @@ class PlannerState(msgspec.Struct, frozen=True, kw_only=True):
     scale: float
     sampled_duration_s: float
     nodes: dict[str, NodeState]
+
+    def restore_estimator(self, estimator: Estimator) -> None:
+        estimator.layer_factors = self.layer_factors
+        estimator.measured_layers = set(self.measured_layers)
+        estimator.scale = self.scale
+        estimator.sampled_duration_s = self.sampled_duration_s
+
+
+def encode_state(
+    estimator: Estimator, order: list[str], absent_nodes: dict[str, NodeState]
+) -> bytes:
+    nodes = {
+        node: NodeState(e.layer_s, e.probe_layer_s, e.healthy_layer_s, e.variance, e.block_count)
+        for node, e in estimator.nodes.items()
+    }
+    state = PlannerState(
+        order=order,
+        layer_factors=estimator.layer_factors,
+        measured_layers=sorted(estimator.measured_layers),
+        scale=estimator.scale,
+        sampled_duration_s=estimator.sampled_duration_s,
+        nodes=absent_nodes | nodes,
+    )
+    return msgspec.msgpack.encode(state)
 
 
 def decode_state(data: bytes, layer_count: int) -> PlannerState:

@@ -1,4 +1,4 @@
-"""What workers measure. All durations are wall-clock time on the compute thread."""
+"""What workers measure."""
 
 from __future__ import annotations
 
@@ -6,7 +6,7 @@ import msgspec
 
 
 class StageSample(msgspec.Struct, frozen=True, array_like=True):
-    """One microbatch on one node, without queueing and network time."""
+    """The elapsed time of one microbatch on one node, without queueing and network time."""
 
     start_layer: int
     token_count: int
@@ -29,5 +29,5 @@ class ProbeResult(msgspec.Struct, frozen=True, array_like=True):
     """The probe layer on one node, run in all idle time for about half a second."""
 
     probe_index: int  # counts this incarnation's probes
-    cost: LayerCost  # from the fastest repetitions: the burst speed
-    sustained_ratio: float  # work done over elapsed time, relative to `cost`; 0.3 under a 30% quota
+    cost: LayerCost  # median CPU time of the repetitions
+    sustained_ratio: float  # CPU time over elapsed time; 0.3 under a 30% quota

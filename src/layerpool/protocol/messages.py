@@ -12,7 +12,7 @@ from layerpool.protocol.measurements import ProbeResult, StageSample
 from layerpool.protocol.plans import Holding, Plan
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.protocol.status import PipelineLoad, PipelineStatus, Transfer
-from layerpool.settings import Address
+from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, Address
 
 PROTOCOL_VERSION = 1
 
@@ -178,6 +178,11 @@ class WorkerReport(Message, frozen=True):
     forwarded_microbatch_id: int
     compute_duration_s: float  # of the running microbatch so far
     freed_sequence_count: int = 0  # by the last `LiveSequences`
+
+    @property
+    def usable_memory_bytes(self) -> int:
+        """For weights and cache."""
+        return max(self.memory_limit_bytes - RUNTIME_ALLOWANCE_BYTES, 0)
 
 
 class OriginReport(Message, frozen=True):

@@ -39,6 +39,10 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     incarnations: dict[str, int]  # of the stages' nodes
     reason: str
 
+    @property
+    def is_revocation(self) -> bool:
+        return self.revocation_epoch == self.epoch
+
     def get_stage(self, layer: int) -> Stage | None:
         return next((s for s in self.stages if s.start_layer <= layer < s.end_layer), None)
 
@@ -56,6 +60,10 @@ class PoolLayout(msgspec.Struct, frozen=True, kw_only=True):
     version: int = 0
     next_pipeline_id: int = 0
     pipelines: dict[int, PipelineMembers] = {}
+
+    def get_pipeline_ids(self) -> dict[str, int]:
+        """Return the pipeline of each node."""
+        return {name: key for key, members in self.pipelines.items() for name in members.nodes}
 
 
 def get_owners(stages: tuple[Stage, ...]) -> dict[int, str]:

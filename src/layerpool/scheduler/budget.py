@@ -5,10 +5,16 @@ from __future__ import annotations
 import math
 from dataclasses import dataclass
 
+import numpy as np
+
 from layerpool.planner.interface import PipelineTiming
 
 FREE_PREFILL_GAP_S = 0.5
 """Prefill may always stretch the token gap to this."""
+QUEUED_REQUEST_GAP_S = 0.2
+"""With few streams, each queued request adds this: their load is mostly prefill."""
+DECODE_GAP_RATIOS = (1.3, 1.7)
+"""Few and many streams: the gap of their decodes over that of a single stream."""
 NORMAL_GAP_LIMIT_S = 1.3
 """Leaves room below a 3 s pause for detecting a failure and repeating one cycle."""
 MAX_GAP_LIMIT_S = 2.2
@@ -46,7 +52,7 @@ class Budget:
 
 
 class BudgetPolicy:
-    """Keeps the prefill rate near its long-run mean, because uneven microbatches form convoys."""
+    """Keeps the prefill rate near its mean, because a large microbatch delays those behind it."""
 
     def __init__(self) -> None:
         self._prefill_ratio = 1.0  # learned prefill tokens per decode token
@@ -68,7 +74,7 @@ class BudgetPolicy:
 
         def predict_gap_s(prefill_count: float) -> float:
             attended_count = demand.running_token_count + prefill_count * position
-            return self._gap_ratio * self._tune_microbatch_count(
+            return self._gap_ratio * self._minimize_gap_s(
                 timing, running_count + prefill_count, attended_count
             )
 
@@ -83,14 +89,20 @@ class BudgetPolicy:
 
         prefill_count = 0.0
         if demand.prefill_token_count and (allows_prefill or not running_count):
-            limit_s = min(max(1.5 * predict_gap_s(0), NORMAL_GAP_LIMIT_S), MAX_GAP_LIMIT_S)
+            decode_gap_s = predict_gap_s(0)
+            single_gap_s = self._gap_ratio * timing.predict_cycle_s(1, 1, 0)
+            limit_s = min(max(1.5 * decode_gap_s, NORMAL_GAP_LIMIT_S), MAX_GAP_LIMIT_S)
             if demand.has_replay:
                 limit_s = MAX_GAP_LIMIT_S
-            limit_s = max(limit_s, 1.5 * self._gap_ratio * timing.predict_cycle_s(1, 1, 0))
+            limit_s = max(limit_s, 1.5 * single_gap_s)
             prefill_count = find_prefill_count(limit_s)
             if running_count and not demand.has_replay:
-                free_count = find_prefill_count(FREE_PREFILL_GAP_S)
-                smooth_count = self._get_smooth_count(demand, free_count, prefill_count, elapsed_s)
+                weight = float(np.interp(decode_gap_s / single_gap_s, DECODE_GAP_RATIOS, (1, 0)))
+                queue_gap_s = weight * QUEUED_REQUEST_GAP_S * (demand.waiting_count - 1)
+                free_count = find_prefill_count(FREE_PREFILL_GAP_S + queue_gap_s)
+                smooth_count = self._update_smooth_count(
+                    demand, free_count, prefill_count, elapsed_s
+                )
                 prefill_count = min(prefill_count, max(free_count, smooth_count))
             prefill_count = max(prefill_count, float(not running_count))
 
@@ -105,7 +117,7 @@ class BudgetPolicy:
         decode_row_count = max(1, math.ceil(running_count / count) + spare_count)
         return Budget(count, decode_row_count, duration_s if prefill_count else 0.0, gap_s)
 
-    def _get_smooth_count(
+    def _update_smooth_count(
         self, demand: Demand, free_count: float, max_count: float, elapsed_s: float
     ) -> float:
         target_count = max(TARGET_WAITING_RATIO * demand.running_count, MIN_TARGET_WAITING_COUNT)
@@ -117,7 +129,7 @@ class BudgetPolicy:
             self._prefill_ratio *= factor ** (min(elapsed_s, 1.0) / RATIO_ADAPTATION_S)
         return count * max(1.0, pressure / 3, demand.longest_wait_s / LONG_WAIT_S) ** 2
 
-    def _tune_microbatch_count(
+    def _minimize_gap_s(
         self, timing: PipelineTiming, token_count: float, attended_count: float
     ) -> float:
         """Descend from the previous count to the one with the shortest gap; return that gap.

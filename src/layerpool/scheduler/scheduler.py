@@ -291,7 +291,7 @@ class Scheduler:
                 demand.prefill_token_count += length - sequence.committed_length
                 demand.prefill_attended_count += (length**2 - sequence.committed_length**2) / 2
                 demand.longest_wait_s = max(demand.longest_wait_s, now_s - sequence.arrival_s)
-                demand.has_replay |= sequence.priority[0] == 0
+                demand.has_replay |= sequence.is_replay
         self.demand = demand
 
         max_queued_count = max(self._manifest.max_context_tokens, self.cache_token_count // 50)

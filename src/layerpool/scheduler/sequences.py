@@ -35,6 +35,10 @@ class Sequence:
         return max(self.prompt_length + len(self.output_token_ids), self.committed_length)
 
     @property
+    def is_replay(self) -> bool:
+        return self.priority[0] == 0
+
+    @property
     def is_decoding(self) -> bool:
         missing_count = self.length - self.committed_length
         return missing_count <= MAX_DECODE_ROW_TOKENS and bool(self.output_token_ids)

@@ -33,7 +33,7 @@ class WaitingQueue:
         # Aging stops at the head's tag, so that a backlog of one key cannot outrank a new key.
         head = self.peek_sequence()
         aged_time = self._virtual_time + (now_s - self._updated_s) * AGING_TOKENS_PER_S
-        limit = head.priority[1] if head and head.priority[0] else aged_time
+        limit = head.priority[1] if head and not head.is_replay else aged_time
         self._virtual_time, self._updated_s = max(self._virtual_time, min(aged_time, limit)), now_s
         start = max(self._virtual_time, self._key_tags.get(api_key_id, 0.0))
         tag = start + sequence.length + REQUEST_OVERHEAD_TOKENS

@@ -6,8 +6,7 @@ import asyncio
 import logging
 import random
 
-import msgspec
-
+from layerpool.desktop.state_files import write_state
 from layerpool.errors import LayerpoolError
 from layerpool.models.interface import Backend, ByteArray, Model, ModelManifest
 from layerpool.models.registry import create_backend
@@ -65,6 +64,7 @@ class Worker:
         self._known_answer = ""
         self._port = 0
         self._addresses = dict.fromkeys(settings.coordinator_addresses)
+        self._saved_addresses: list[Address] = []
         self._connections: dict[int, Connection] = {}  # by the coordinator's incarnation
         self._registered_incarnations: set[int] = set()
         self._weight_sources: asyncio.Queue[WeightSources] = asyncio.Queue()
@@ -95,7 +95,6 @@ class Worker:
             "cache": self._serve_cache,
             "weights": self._weight_server.serve_weights,
         }
-        self._load_addresses()
         async with self._endpoint.listen(self._settings.listen_address, handlers) as self._port:
             for address in self._addresses:
                 self._tasks.start_task(self._maintain_connection(address))
@@ -120,22 +119,14 @@ class Worker:
     async def _serve_cache(self, connection: Connection) -> None:
         await self._get_runtime().publisher.serve_standby(connection)
 
-    def _load_addresses(self) -> None:
-        """The file only adds to the configured addresses, so a damaged one is ignored."""
-        try:
-            text = (self._settings.data_directory / ADDRESS_FILE_NAME).read_bytes()
-            for address in msgspec.json.decode(text, type=list[Address]):
-                self.add_coordinator_address(address)
-        except (OSError, msgspec.DecodeError) as error:
-            logger.debug("no saved coordinator addresses: %s", error)
-
     def _save_addresses(self, addresses: list[Address]) -> None:
         for address in addresses:
             self.add_coordinator_address(address)
         try:
-            path = self._settings.data_directory / ADDRESS_FILE_NAME
-            path.write_bytes(msgspec.json.encode(addresses))
-        except OSError as error:
+            if addresses != self._saved_addresses:
+                write_state(self._settings.data_directory / ADDRESS_FILE_NAME, addresses)
+                self._saved_addresses = addresses
+        except LayerpoolError as error:
             logger.warning("cannot save the coordinator addresses: %s", error)
 
     async def _maintain_connection(self, address: Address) -> None:
