@@ -21,6 +21,9 @@ class Subscription:
         self.is_live = True
         self._cache = cache
         self._sent_lengths: dict[int, IndexArray] = {}
+        self._pending_rows: list[tuple[IndexArray, IndexArray]] = []  # indexes and token counts
+        self._pending_layers: set[int] = set()
+        self.pending_entry_count = 0
         is_known = [sequence_id in cache.indexes for sequence_id in request.sequence_ids]
         indexes = cache.get_indexes(i for i in request.sequence_ids if i in cache.indexes)
         for layer, lengths in request.lengths.items():
@@ -38,19 +41,27 @@ class Subscription:
             if layer in self._cache.layers
         }
 
-    def collect_live_entries(self, job: Job) -> Entries:
-        """Take the entries that `job` added to sequences that the standby had in full."""
-        groups: dict[bytes, tuple[list[int], IndexArray, IndexArray]] = {}
-        indexes = job.sequence_indexes
-        for layer in range(job.microbatch.next_layer, job.end_layer):
-            if layer in self._sent_lengths and layer in self._cache.layers:
-                starts = self._sent_lengths[layer][indexes]
-                counts = self._cache.layers[layer].lengths[indexes] - starts
-                key = starts.tobytes() + counts.tobytes()
-                groups.setdefault(key, ([], starts, counts))[0].append(layer)
+    def record_job(self, job: Job) -> None:
+        if layers := self._sent_lengths.keys() & range(job.microbatch.next_layer, job.end_layer):
+            self._pending_rows.append((job.sequence_indexes, job.layout.token_counts))
+            self._pending_layers |= layers
+            self.pending_entry_count += len(layers) * len(job.layout.token_rows)
+
+    def collect_live_entries(self) -> Entries:
+        """Take what the recorded jobs added to sequences that the standby had in full."""
         entries: Entries = ([], [])
-        for layers, starts, counts in groups.values():
-            rows = (counts > 0) & (starts >= job.layout.start_positions)
+        if not self._pending_rows:
+            return entries
+        added_counts = np.bincount(*map(np.concatenate, zip(*self._pending_rows, strict=True)))
+        indexes = added_counts.nonzero()[0]
+        groups: dict[bytes, tuple[list[int], IndexArray]] = {}
+        for layer in sorted(self._pending_layers & self._cache.layers.keys()):
+            starts = self._sent_lengths[layer][indexes]
+            counts = self._cache.layers[layer].lengths[indexes] - starts
+            groups.setdefault(starts.tobytes() + counts.tobytes(), ([], counts))[0].append(layer)
+        self._pending_rows, self._pending_layers, self.pending_entry_count = [], set(), 0
+        for layers, counts in groups.values():
+            rows = (counts > 0) & (counts <= added_counts[indexes])
             self._take_entries(entries, layers, indexes[rows], counts[rows])
         return entries
 

@@ -26,6 +26,8 @@ EPOCH_TIMEOUT_S = 2.0
 CONGESTED_ROUND_TRIP_S = 0.4
 NEARLY_COMPLETE_RATIO = 0.1
 MAX_UNSENT_LIVE_BYTES = 4 * 2**20
+UPDATES_PER_JOB = 1
+"""An update costs the same CPU time whatever its size, so standbys take turns."""
 
 logger = logging.getLogger(__name__)
 
@@ -42,13 +44,23 @@ class CachePublisher:
         for connection in self._connections.values():
             connection.close()
 
-    def publish_entries(self, job: Job) -> None:
+    def record_job(self, job: Job) -> None:
         for name, subscription in self._node.subscriptions.items():
-            connection = self._connections[name]
-            if subscription.is_live and connection.unsent_bytes < MAX_UNSENT_LIVE_BYTES:
-                entries = subscription.collect_live_entries(job)
-                if entries[0]:
-                    self._send_update(connection, entries, None)
+            is_writable = self._connections[name].unsent_bytes < MAX_UNSENT_LIVE_BYTES
+            if subscription.is_live and is_writable:
+                subscription.record_job(job)
+
+    def publish_entries(self) -> None:
+        """Update the standbys that lack the most, or all of them during a cutover."""
+        subscriptions = self._node.subscriptions
+        names = sorted(subscriptions, key=lambda name: -subscriptions[name].pending_entry_count)
+        for name in names if len(self._node.plans) > 1 else names[:UPDATES_PER_JOB]:
+            self._send_live_entries(name)
+
+    def _send_live_entries(self, name: str) -> None:
+        entries = self._node.subscriptions[name].collect_live_entries()
+        if entries[0]:
+            self._send_update(self._connections[name], entries, None)
 
     async def serve_standby(self, connection: Connection) -> None:
         name = connection.peer.name
@@ -64,6 +76,7 @@ class CachePublisher:
                 if isinstance(message, Subscribe):
                     await self._accept_subscription(connection, message)
                 elif isinstance(message, CachePull) and name in self._node.subscriptions:
+                    self._send_live_entries(name)
                     subscription = self._node.subscriptions[name]
                     subscription.is_live = not message.is_congested
                     max_bytes = min(message.max_bytes, MAX_CHUNK_BYTES)

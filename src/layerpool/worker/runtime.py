@@ -160,12 +160,14 @@ class WorkerRuntime:
 
     def publish_entries(self, job: Job) -> None:
         if self.node.subscriptions:
-            loop = asyncio.get_running_loop()
-            loop.call_later(PUBLISH_DELAY_S, self.publisher.publish_entries, job)
+            self.publisher.record_job(job)
+            asyncio.get_running_loop().call_later(PUBLISH_DELAY_S, self.publisher.publish_entries)
 
     def handle_assignment(self, is_new_revocation: bool) -> None:
         if is_new_revocation:
             self.publisher.close_connections()
+        elif len(self.node.plans) > 1:
+            self.publisher.publish_entries()
         self.loader.update_layers()
         self._follower.update_sources(is_new_revocation)
         addresses = self._get_addresses()
