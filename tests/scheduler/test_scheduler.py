@@ -248,3 +248,19 @@ def test_adopted_sequence_continues_from_the_client_cursor():
     [row] = batch.rows
     assert (row.sequence_id, row.start_position, row.token_index) == (7, 11, 3)
     assert batch.token_ids == [101, 102]
+
+
+def test_stream_with_the_oldest_token_is_reissued_first():
+    pipeline = Pipeline()
+    scheduler = pipeline.scheduler
+    sequences = [pipeline.submit_request(str(index), max_tokens=50) for index in range(20)]
+    pipeline.run_until(lambda: all(sequence.output_token_ids for sequence in sequences))
+    first, second, *_ = pipeline.issue_microbatches()
+    pipeline.return_result(first)
+    scheduler.commit_results()
+    scheduler.discard_microbatches()
+    lengths = {sequence.sequence_id: sequence.committed_length for sequence in sequences}
+    scheduler.resume_sequences(pipeline.now_s, [(LAYER_COUNT, lengths)])
+    order = [sequence for batch in pipeline.issue_microbatches() for sequence in batch.sequences]
+    assert order[0] is second.sequences[0]
+    assert set(order[-len(first.sequences) :]) == set(first.sequences)

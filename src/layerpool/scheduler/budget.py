@@ -18,7 +18,8 @@ DECODE_GAP_RATIOS = (1.3, 1.7)
 NORMAL_GAP_LIMIT_S = 1.3
 """Leaves room below a 3 s pause for detecting a failure and repeating one cycle."""
 MAX_GAP_LIMIT_S = 2.2
-"""Applies during replay, and to pools whose decode alone is slow."""
+"""Applies to pools whose decode alone is slow."""
+REPLAY_GAP_LIMIT_S = 1.8
 
 TARGET_WAITING_RATIO = 0.02
 MIN_TARGET_WAITING_COUNT = 3
@@ -40,7 +41,7 @@ class Demand:
     prefill_token_count: int = 0  # not committed yet
     prefill_attended_count: float = 0.0
     longest_wait_s: float = 0.0
-    has_replay: bool = False
+    replay_token_count: int = 0  # part of `prefill_token_count`
 
 
 @dataclass(frozen=True)
@@ -88,23 +89,25 @@ class BudgetPolicy:
             return low
 
         prefill_count = 0.0
+        single_gap_s = self._gap_ratio * timing.predict_cycle_s(1, 1, 0)
         if demand.prefill_token_count and (allows_prefill or not running_count):
             decode_gap_s = predict_gap_s(0)
-            single_gap_s = self._gap_ratio * timing.predict_cycle_s(1, 1, 0)
             limit_s = min(max(1.5 * decode_gap_s, NORMAL_GAP_LIMIT_S), MAX_GAP_LIMIT_S)
-            if demand.has_replay:
-                limit_s = MAX_GAP_LIMIT_S
-            limit_s = max(limit_s, 1.5 * single_gap_s)
-            prefill_count = find_prefill_count(limit_s)
-            if running_count and not demand.has_replay:
+            prefill_count = find_prefill_count(max(limit_s, 1.5 * single_gap_s))
+            if running_count:
                 weight = float(np.interp(decode_gap_s / single_gap_s, DECODE_GAP_RATIOS, (1, 0)))
                 queue_gap_s = weight * QUEUED_REQUEST_GAP_S * (demand.waiting_count - 1)
                 free_count = find_prefill_count(FREE_PREFILL_GAP_S + queue_gap_s)
                 smooth_count = self._update_smooth_count(
-                    demand, free_count, prefill_count, elapsed_s
+                    demand, free_count, prefill_count, elapsed_s * (not demand.replay_token_count)
                 )
                 prefill_count = min(prefill_count, max(free_count, smooth_count))
             prefill_count = max(prefill_count, float(not running_count))
+        if demand.replay_token_count:
+            replay_gap_s = REPLAY_GAP_LIMIT_S if allows_prefill else NORMAL_GAP_LIMIT_S
+            replay_gap_s = max(replay_gap_s, 1.5 * single_gap_s)
+            replay_count = min(find_prefill_count(replay_gap_s), demand.replay_token_count)
+            prefill_count = max(prefill_count, replay_count)
 
         gap_s = predict_gap_s(prefill_count) / self._gap_ratio
         count = self._microbatch_count

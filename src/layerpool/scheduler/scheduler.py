@@ -168,7 +168,9 @@ class Scheduler:
         """Rewind to the `(end_layer, length by sequence id)` that each stage reported."""
         self._ready.clear()
         self._prefilling.clear()
-        for sequence_id, sequence in self.admitted.items():
+        # The stream that has waited longest goes first, which shortens the longest pause.
+        for sequence in sorted(self.admitted.values(), key=lambda s: s.last_microbatch_id):
+            sequence_id = sequence.sequence_id
             sequence.rewind_cache(
                 [(end_layer, lengths.get(sequence_id, 0)) for end_layer, lengths in stage_lengths]
             )
@@ -254,6 +256,7 @@ class Scheduler:
                 if token_id is None or row.token_index != len(output):
                     continue
                 output.append(token_id)
+                sequence.last_microbatch_id = batch.microbatch_id
                 runs.append(TokenRun(sequence.request_id, row.token_index, [token_id]))
                 assert sequence.request is not None
                 if sequence.request.is_finished(output, self._manifest.end_token_ids):
@@ -291,7 +294,8 @@ class Scheduler:
                 demand.prefill_token_count += length - sequence.committed_length
                 demand.prefill_attended_count += (length**2 - sequence.committed_length**2) / 2
                 demand.longest_wait_s = max(demand.longest_wait_s, now_s - sequence.arrival_s)
-                demand.has_replay |= sequence.is_replay
+                if sequence.is_replay:
+                    demand.replay_token_count += length - sequence.committed_length
         self.demand = demand
 
         max_queued_count = max(self._manifest.max_context_tokens, self.cache_token_count // 50)

@@ -8,7 +8,7 @@ from layerpool.models.interface import BLOCK_TOKEN_COUNT
 from layerpool.protocol.messages import RetainedLengths, Row, TrustedCache
 from layerpool.protocol.requests import GenerationRequest
 
-MAX_DECODE_ROW_TOKENS = 8
+MAX_DECODE_ROW_TOKENS = 32
 """A running sequence this close to its end is served as a decode, ahead of all prefill."""
 
 GROWTH_RESERVE_TOKENS = 48
@@ -26,6 +26,7 @@ class Sequence:
     sequence_id: int = 0  # 0 until admitted; new after each preemption
     committed_length: int = 0  # cache entries that every layer has
     issued_length: int = 0  # including microbatches in flight
+    last_microbatch_id: int = 0  # of its newest token
     retained_lengths: RetainedLengths = ()
     priority: tuple[int, float] = (1, 0.0)  # class 0 replays; lower values go first
     expiry_s: float | None = None  # set while no client reads it
