@@ -93,8 +93,11 @@ class Transport(asyncio.Transport):
         self.write(b"".join(list_of_data))
 
     def receive_data(self, data):
-        if not self._is_closing:
-            self._protocol.data_received(data)
+        while data and not self._is_closing:
+            buffer = self._protocol.get_buffer(len(data))
+            part, data = data[: len(buffer)], data[len(buffer) :]
+            buffer[: len(part)] = part
+            self._protocol.buffer_updated(len(part))
 
     def close(self):
         self.disconnect(notifies_peer=True)

@@ -9,19 +9,12 @@ from typing import TypeVar
 from layerpool.errors import LayerpoolError
 from layerpool.protocol.messages import Message, Refusal
 from layerpool.security.interface import PeerIdentity
-from layerpool.transport.frames import (
-    PREFIX,
-    Buffer,
-    ProtocolError,
-    decode_header,
-    decode_prefix,
-    encode_frame,
-)
+from layerpool.transport.frame_reader import FrameReader
+from layerpool.transport.frames import PREFIX, Buffer, ProtocolError, decode_header, encode_frame
 
 KEEP_ALIVE_INTERVAL_S = 1.0
 MAX_SILENT_INTERVAL_COUNT = 6
 MAX_SEND_BUFFER_BYTES = 128 * 2**20
-READ_SIZE_BYTES = 4 * 2**20
 
 MessageType = TypeVar("MessageType", bound=Message)
 
@@ -35,14 +28,11 @@ CONNECTION_ERRORS = (OSError, EOFError, ProtocolError, RefusedError)
 
 
 class Connection:
-    def __init__(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, peer: PeerIdentity
-    ) -> None:
+    def __init__(self, reader: FrameReader, peer: PeerIdentity) -> None:
         self.peer = peer
         self.peer_incarnation = 0
         self._reader = reader
-        self._writer = writer
-        self._transport = writer.transport
+        self._transport = reader.transport
         self._has_sent = False
         self._silent_interval_count = 0
         self._schedule_keep_alive()
@@ -53,7 +43,7 @@ class Connection:
 
     @property
     def local_host(self) -> str:
-        return str(self._writer.get_extra_info("sockname")[0])
+        return str(self._transport.get_extra_info("sockname")[0])
 
     @property
     def unsent_bytes(self) -> int:
@@ -65,21 +55,21 @@ class Connection:
             self.close()
         if not self.is_closed:
             self._has_sent = True
-            self._writer.writelines(encode_frame(message, payloads))
+            self._transport.writelines(encode_frame(message, payloads))
 
-    async def receive(self) -> tuple[Message, bytes]:
-        header_bytes = 0
-        while header_bytes == 0:
-            header_bytes, payload_bytes = decode_prefix(await self._read_exactly(PREFIX.size))
-        message = decode_header(await self._read_exactly(header_bytes))
+    async def receive(self) -> tuple[Message, Buffer]:
+        if (frame := await self._reader.read_frame()) is None:
+            raise EOFError(f"connection with {self.peer.name!r} closed")
+        header, payload = frame
+        message = decode_header(header)
         if isinstance(message, Refusal):
             raise RefusedError(message.reason)
         stamp = getattr(message, "stamp", None)
         if stamp and self.peer.role == "worker" and stamp.node != self.peer.name:
             raise ProtocolError(f"{self.peer.name!r} sent a frame stamped by {stamp.node!r}")
-        return message, await self._read_exactly(payload_bytes)
+        return message, payload
 
-    async def receive_expected(self, expected: type[MessageType]) -> tuple[MessageType, bytes]:
+    async def receive_expected(self, expected: type[MessageType]) -> tuple[MessageType, Buffer]:
         message, payload = await self.receive()
         if not isinstance(message, expected):
             raise ProtocolError(f"expected {expected.__name__}, got {type(message).__name__}")
@@ -88,35 +78,26 @@ class Connection:
     def refuse(self, reason: str) -> None:
         self.send(Refusal(reason))
         self._timer.cancel()
-        self._writer.close()
+        self._transport.close()
 
     def close(self) -> None:
         self._timer.cancel()
         if not self.is_closed:
             self._transport.abort()
 
-    async def _read_exactly(self, size_bytes: int) -> bytes:
-        """Read in parts, so that a large frame on a slow link counts as activity."""
-        parts = []
-        while size_bytes:
-            part = await self._reader.read(size_bytes)
-            if not part:
-                raise EOFError(f"connection with {self.peer.name!r} closed")
-            self._silent_interval_count = 0
-            size_bytes -= len(part)
-            parts.append(part)
-        return b"".join(parts)
-
     def _schedule_keep_alive(self) -> None:
         loop = asyncio.get_running_loop()
         self._timer = loop.call_later(KEEP_ALIVE_INTERVAL_S, self._send_keep_alive)
 
     def _send_keep_alive(self) -> None:
-        self._silent_interval_count += 1
+        self._silent_interval_count = (
+            1 if self._reader.has_received else self._silent_interval_count + 1
+        )
+        self._reader.has_received = False
         if self.is_closed or self._silent_interval_count > MAX_SILENT_INTERVAL_COUNT:
             self.close()
             return
         if not self._has_sent:
-            self._writer.write(PREFIX.pack(0, 0))
+            self._transport.write(PREFIX.pack(0, 0))
         self._has_sent = False
         self._schedule_keep_alive()

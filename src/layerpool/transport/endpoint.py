@@ -13,12 +13,8 @@ from layerpool.errors import LayerpoolError
 from layerpool.protocol.messages import PROTOCOL_VERSION, Channel, Hello
 from layerpool.security.interface import Credentials, Role
 from layerpool.settings import Address
-from layerpool.transport.connection import (
-    CONNECTION_ERRORS,
-    READ_SIZE_BYTES,
-    Connection,
-    RefusedError,
-)
+from layerpool.transport.connection import CONNECTION_ERRORS, Connection, RefusedError
+from layerpool.transport.frame_reader import FrameReader
 
 HANDSHAKE_TIMEOUT_S = 5.0
 LISTEN_BACKLOG = 1024
@@ -42,10 +38,10 @@ class Endpoint:
         self, address: Address, channel: Channel, expected_role: Role | None = None
     ) -> AsyncIterator[Connection]:
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-            reader, writer = await asyncio.open_connection(
-                *address, ssl=self._credentials.client_context, limit=READ_SIZE_BYTES
+            _, reader = await asyncio.get_running_loop().create_connection(
+                FrameReader, *address, ssl=self._credentials.client_context
             )
-        with contextlib.closing(self._create_connection(reader, writer)) as connection:
+        with contextlib.closing(self._create_connection(reader)) as connection:
             if expected_role not in (None, connection.peer.role):
                 raise RefusedError(f"{address} is a {connection.peer.role}, not a {expected_role}")
             connection.send(self._create_hello(channel))
@@ -56,9 +52,15 @@ class Endpoint:
     async def listen(self, address: Address, handlers: Mapping[str, Handler]) -> AsyncIterator[int]:
         """Serve each channel with its handler, and yield the bound port."""
         connections: set[Connection] = set()
+        tasks: set[asyncio.Task[None]] = set()
 
-        async def handle_client(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-            connection = self._create_connection(reader, writer)
+        def start_handler(reader: FrameReader) -> None:
+            task = asyncio.create_task(handle_client(reader))
+            tasks.add(task)
+            task.add_done_callback(tasks.discard)
+
+        async def handle_client(reader: FrameReader) -> None:
+            connection = self._create_connection(reader)
             connections.add(connection)
             try:
                 hello = await self._receive_hello(connection)
@@ -76,12 +78,11 @@ class Endpoint:
                 connection.close()
 
         try:
-            server = await asyncio.start_server(
-                handle_client,
+            server = await asyncio.get_running_loop().create_server(
+                lambda: FrameReader(start_handler),
                 *address,
                 ssl=self._credentials.server_context,
                 ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
-                limit=READ_SIZE_BYTES,
                 backlog=LISTEN_BACKLOG,
             )
         except OSError as error:
@@ -93,11 +94,9 @@ class Endpoint:
             for connection in connections:
                 connection.close()
 
-    def _create_connection(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
-    ) -> Connection:
-        certificate = writer.get_extra_info("ssl_object").getpeercert(binary_form=True)
-        return Connection(reader, writer, self._credentials.identify_peer(certificate))
+    def _create_connection(self, reader: FrameReader) -> Connection:
+        certificate = reader.transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
+        return Connection(reader, self._credentials.identify_peer(certificate))
 
     def _create_hello(self, channel: str) -> Hello:
         return Hello(

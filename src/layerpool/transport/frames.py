@@ -33,7 +33,7 @@ def encode_frame(message: Message, payloads: Sequence[Buffer] = ()) -> list[Buff
     return [PREFIX.pack(len(header), sum(map(len, payloads))) + header, *payloads]
 
 
-def decode_prefix(prefix: bytes) -> tuple[int, int]:
+def decode_prefix(prefix: Buffer) -> tuple[int, int]:
     header_bytes, payload_bytes = PREFIX.unpack(prefix)
     if header_bytes > MAX_HEADER_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
         raise ProtocolError(
@@ -45,7 +45,7 @@ def decode_prefix(prefix: bytes) -> tuple[int, int]:
     return header_bytes, payload_bytes
 
 
-def decode_header(header: bytes) -> Message:
+def decode_header(header: Buffer) -> Message:
     try:
         message: Message = _DECODER.decode(header)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import contextlib
+import ctypes
 import heapq
 import mmap
 import sys
+import weakref
 from collections.abc import Iterable
 from dataclasses import dataclass
 
@@ -18,6 +20,8 @@ from layerpool.protocol.messages import MAX_SEQUENCE_COUNT, TrustedCache
 # pays for large layers.
 MIN_HUGE_PAGE_MAPPING_BYTES = 256 * 2**20
 MIN_HUGE_PAGE_ENTRY_BYTES = 1024
+MADV_POPULATE_WRITE = 23  # Linux 5.14 and later
+POPULATE_CHUNK_BYTES = 2 * 2**20  # a call holds the process's memory map lock
 
 
 def map_memory(size_bytes: int) -> mmap.mmap:
@@ -46,6 +50,24 @@ class LayerCache:
     memory: mmap.mmap
     entries: ByteArray  # [slot, entry_bytes]
     lengths: IndexArray  # by sequence index: the contiguous prefix that is present
+
+
+def populate_pages(reference: weakref.ref[LayerCache], byte_ranges: list[tuple[int, int]]) -> None:
+    """Make page-aligned `byte_ranges` resident, without the GIL and without changing a byte.
+
+    Stops if the layer is released or the system refuses; the pages then fault when written.
+    """
+    if sys.platform == "linux" and byte_ranges:
+        madvise = ctypes.CDLL(None).madvise
+        madvise.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
+        for start, end in byte_ranges:
+            for offset in range(start, end, POPULATE_CHUNK_BYTES):
+                size_bytes = min(POPULATE_CHUNK_BYTES, end - offset)
+                if (cache := reference()) is None:
+                    return
+                if madvise(cache.entries.ctypes.data + offset, size_bytes, MADV_POPULATE_WRITE):
+                    return
+                del cache
 
 
 class PagedCache:
@@ -142,13 +164,22 @@ class PagedCache:
             return
         self._set_huge_pages(False)  # they would make the returned blocks resident again
         self._resident_free_blocks.clear()
-        blocks = np.sort(self._free_blocks)
-        for run in np.split(blocks, (np.diff(blocks) > 1).nonzero()[0] + 1):
-            start = -(-int(run[0]) * self._block_bytes // mmap.PAGESIZE) * mmap.PAGESIZE
-            end = (int(run[-1]) + 1) * self._block_bytes // mmap.PAGESIZE * mmap.PAGESIZE
-            if start < end:
-                for layer_cache in self.layers.values():
-                    layer_cache.memory.madvise(mmap.MADV_DONTNEED, start, end - start)
+        for start, end in self._get_page_ranges(np.sort(self._free_blocks)):
+            for layer_cache in self.layers.values():
+                layer_cache.memory.madvise(mmap.MADV_DONTNEED, start, end - start)
+
+    def get_used_page_ranges(self) -> list[tuple[int, int]]:
+        is_used = np.ones(self._next_block, np.bool_)
+        is_used[self._free_blocks] = False
+        return self._get_page_ranges(is_used.nonzero()[0])
+
+    def _get_page_ranges(self, sorted_blocks: IndexArray) -> list[tuple[int, int]]:
+        """Return the byte ranges of the pages that lie wholly inside `sorted_blocks`."""
+        first_blocks = sorted_blocks[np.diff(sorted_blocks, prepend=-2) > 1]
+        last_blocks = sorted_blocks[np.diff(sorted_blocks, append=self._next_block + 1) > 1]
+        starts = -(-first_blocks * self._block_bytes // mmap.PAGESIZE) * mmap.PAGESIZE
+        ends = (last_blocks + 1) * self._block_bytes // mmap.PAGESIZE * mmap.PAGESIZE
+        return list(zip(starts[starts < ends].tolist(), ends[starts < ends].tolist(), strict=True))
 
     def _set_huge_pages(self, is_enabled: bool) -> None:
         is_enabled &= self.entry_bytes >= MIN_HUGE_PAGE_ENTRY_BYTES

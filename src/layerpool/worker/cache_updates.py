@@ -8,6 +8,7 @@ import numpy as np
 
 from layerpool.models.interface import ByteArray, IndexArray
 from layerpool.protocol.messages import CacheSegment, Subscribe
+from layerpool.transport.frames import Buffer
 from layerpool.worker.cache import PagedCache, create_length_table
 from layerpool.worker.jobs import Job
 
@@ -96,7 +97,7 @@ class Subscription:
 
 
 def apply_segments(
-    cache: PagedCache, segments: list[CacheSegment], payload: bytes, is_live: Callable[[int], bool]
+    cache: PagedCache, segments: list[CacheSegment], payload: Buffer, is_live: Callable[[int], bool]
 ) -> bool:
     """Append the entries of live sequences. Returns False if some would have left a gap."""
     is_contiguous = True

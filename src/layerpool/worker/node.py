@@ -23,6 +23,7 @@ from layerpool.protocol.messages import (
     Subscribe,
 )
 from layerpool.protocol.plans import Holding, Plan
+from layerpool.transport.frames import Buffer
 from layerpool.worker.cache import PagedCache
 from layerpool.worker.cache_updates import Subscription, apply_segments
 from layerpool.worker.jobs import Job
@@ -227,7 +228,7 @@ class WorkerNode:
 
     # Microbatches.
 
-    def handle_microbatch(self, microbatch: Microbatch, payload: bytes) -> None:
+    def handle_microbatch(self, microbatch: Microbatch, payload: Buffer) -> None:
         if self.assignment is None:
             return  # it was sent to this worker's previous process
         verdict = self._validate_microbatch(microbatch)
@@ -372,7 +373,7 @@ class WorkerNode:
             self.subscriptions[request.stamp.node] = Subscription(self.cache, request)
         return verdict
 
-    def handle_cache_update(self, update: CacheUpdate, payload: bytes) -> Verdict:
+    def handle_cache_update(self, update: CacheUpdate, payload: Buffer) -> Verdict:
         """After REJECT, the standby must subscribe anew."""
         layers = [layer for segment in update.segments for layer in segment.layers]
         verdict = self.validate_stamp(update.stamp, layers)

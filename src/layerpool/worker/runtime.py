@@ -6,8 +6,10 @@ import asyncio
 import contextlib
 import random
 import time
+import weakref
 from collections import deque
 from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 
 import psutil
@@ -18,7 +20,7 @@ from layerpool.settings import Address, WorkerLimits, WorkerSettings
 from layerpool.transport.connection import CONNECTION_ERRORS, Connection
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.tasks import TaskSet
-from layerpool.worker.cache import PagedCache
+from layerpool.worker.cache import LayerCache, PagedCache, populate_pages
 from layerpool.worker.executor import Executor
 from layerpool.worker.jobs import Job
 from layerpool.worker.links import ActivationLink, measure_link
@@ -69,7 +71,7 @@ class WorkerRuntime:
             endpoint,
             locate_weights,
             lambda layer: self._memory.has_memory_for(layer),
-            self._follower.update_sources,
+            self._follow_layers,
         )
         layer_sizes = [file.size_bytes for file in manifest.layers]
         self._memory: MemoryGuard = MemoryGuard(self.node, self.loader, layer_sizes)
@@ -78,6 +80,8 @@ class WorkerRuntime:
         self._tasks = tasks
         self._send_to_leader = send_to_leader
         self._is_paused = False
+        self._populated_caches: weakref.WeakSet[LayerCache] = weakref.WeakSet()
+        self._page_populator = ThreadPoolExecutor(1, "page-populator")
         self._links: dict[str, ActivationLink] = {}
         self._link_rates: deque[float] = deque(maxlen=3)
         self._job_start_s = -BUSY_DURATION_S
@@ -169,7 +173,7 @@ class WorkerRuntime:
         elif len(self.node.plans) > 1:
             self.publisher.publish_entries()
         self.loader.update_layers()
-        self._follower.update_sources(is_new_revocation)
+        self._follow_layers(is_new_revocation)
         addresses = self._get_addresses()
         stages = self.node.plans[-1].stages
         successors = [b.node for a, b in pairwise(stages) if a.node == self.node.name]
@@ -180,6 +184,16 @@ class WorkerRuntime:
         for name in addresses.keys() & successors:
             self._get_link(name)
         self._send_to_leader(self.create_report(is_for_leader=True))
+
+    def _follow_layers(self, is_new_revocation: bool = False) -> None:
+        """Populate new layers' pages, so that copies into them do not fault on the event loop."""
+        cache = self.node.cache
+        for layer_cache in cache.layers.values():
+            if layer_cache not in self._populated_caches:
+                self._populated_caches.add(layer_cache)
+                byte_ranges = cache.get_used_page_ranges()
+                self._page_populator.submit(populate_pages, weakref.ref(layer_cache), byte_ranges)
+        self._follower.update_sources(is_new_revocation)
 
     def _get_addresses(self) -> dict[str, Address]:
         return self.node.assignment.addresses if self.node.assignment else {}

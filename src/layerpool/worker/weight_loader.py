@@ -18,6 +18,7 @@ from layerpool.protocol.status import Transfer
 from layerpool.settings import Address
 from layerpool.transport.connection import CONNECTION_ERRORS, Connection
 from layerpool.transport.endpoint import Endpoint
+from layerpool.transport.frames import Buffer
 from layerpool.transport.pacing import ChunkPacer
 from layerpool.transport.tasks import wait_for_event
 from layerpool.worker.cache import map_memory
@@ -67,6 +68,7 @@ class WeightLoader:
         self._has_memory_for = has_memory_for
         self._on_layer_loaded = on_layer_loaded
         self._changed = asyncio.Event()
+        self._copy: asyncio.Future[None] | None = None  # of the last chunk into its download
         self._corrupt_until_s: dict[tuple[str, int], float] = {}
         self._unreachable_until_s: dict[str, float] = {}
         self._disk_writer = ThreadPoolExecutor(1, "weight-writer")
@@ -160,7 +162,8 @@ class WeightLoader:
         except CONNECTION_ERRORS as error:
             logger.info("transfer of layer %d from %r failed: %r", layer, name, error)
             self._unreachable_until_s[name] = time.monotonic() + UNREACHABLE_SOURCE_DELAY_S
-            return "absent"
+            outcome = "absent"
+        await self._wait_for_copy()
         if outcome == "complete":
             if await asyncio.to_thread(self._files.is_valid, layer, download.weights):
                 return "complete"
@@ -191,7 +194,7 @@ class WeightLoader:
             if chunk.status != "ok" or len(payload) != size_bytes:
                 return "busy" if chunk.status == "busy" else "absent"
             duration_s = time.perf_counter() - start_s
-            download.weights.data[offset : offset + size_bytes] = payload
+            await self._store_chunk(download, offset, payload)
             download.completed_bytes += size_bytes
             self.received_bytes += size_bytes
             name, pacer.typical_round_trip_s = connection.peer.name, self._node.round_trip_s
@@ -199,3 +202,18 @@ class WeightLoader:
                 pacer.record_chunk(size_bytes, duration_s, is_urgent, name, assignment)
             )
         return "complete"
+
+    async def _store_chunk(self, download: Download, offset: int, payload: Buffer) -> None:
+        """Copy on a thread, while the next chunk is in transit.
+
+        The destination's page faults would block the event loop and hold the GIL.
+        """
+        await self._wait_for_copy()
+        destination = download.weights[offset : offset + len(payload)]
+        self._copy = asyncio.get_running_loop().run_in_executor(
+            None, np.copyto, destination, np.frombuffer(payload, np.uint8)
+        )
+
+    async def _wait_for_copy(self) -> None:
+        if self._copy:
+            await self._copy

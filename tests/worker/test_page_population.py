@@ -1,0 +1,66 @@
+import mmap
+import os
+import sys
+import weakref
+
+import numpy as np
+import psutil
+import pytest
+
+from layerpool.models.interface import BLOCK_TOKEN_COUNT
+from layerpool.worker.cache import PagedCache, populate_pages
+
+ENTRY_BYTES = 512  # below MIN_HUGE_PAGE_ENTRY_BYTES, so residency is exact to a page
+TOKEN_COUNT = 2**16
+SEQUENCE_BYTES = ENTRY_BYTES * TOKEN_COUNT
+
+
+def create_cache():
+    """Return a cache of three sequences' blocks, of which the second's are free."""
+    cache = PagedCache(ENTRY_BYTES, TOKEN_COUNT, 4 * SEQUENCE_BYTES)
+    indexes = cache.get_indexes([0, 1, 2])
+    cache.create_layout(indexes, np.zeros(3, np.int64), np.full(3, TOKEN_COUNT))
+    cache.release_sequences([1])
+    cache.add_layer(0)
+    return cache
+
+
+def test_used_page_ranges_exclude_free_blocks():
+    cache = create_cache()
+    expected = [(0, SEQUENCE_BYTES), (2 * SEQUENCE_BYTES, 3 * SEQUENCE_BYTES)]
+    assert cache.get_used_page_ranges() == expected
+    cache.release_sequences([0, 2])
+    assert cache.get_used_page_ranges() == []
+
+
+def test_trimming_keeps_a_page_that_a_used_block_shares():
+    cache = PagedCache(3 * mmap.PAGESIZE // 2 // BLOCK_TOKEN_COUNT, BLOCK_TOKEN_COUNT, 2**20)
+    cache.add_layer(0)
+    indexes = cache.get_indexes(range(6))
+    layout = cache.create_layout(indexes, np.zeros(6, np.int64), np.full(6, BLOCK_TOKEN_COUNT))
+    cache.layers[0].entries[layout.token_slots] = 7
+    cache.release_sequences([1, 2, 4])
+    cache.trim_memory(0)
+    used_slots = layout.token_slots[np.isin(layout.token_rows, [0, 3, 5])]
+    assert (cache.layers[0].entries[used_slots] == 7).all()
+
+
+@pytest.mark.skipif(
+    sys.platform != "linux" or list(map(int, os.uname().release.split(".")[:2])) < [5, 14],
+    reason="MADV_POPULATE_WRITE needs Linux 5.14",
+)
+def test_population_makes_used_pages_resident_and_keeps_their_content():
+    cache, process = create_cache(), psutil.Process()
+    cache.layers[0].entries[5] = 7
+    previous_bytes = process.memory_info().rss
+    populate_pages(weakref.ref(cache.layers[0]), cache.get_used_page_ranges())
+    added_bytes = process.memory_info().rss - previous_bytes
+    assert added_bytes == pytest.approx(2 * SEQUENCE_BYTES, rel=0.2)
+    assert cache.layers[0].entries.sum() == 7 * ENTRY_BYTES
+
+
+def test_population_skips_a_released_layer():
+    cache = create_cache()
+    reference = weakref.ref(cache.layers.pop(0))
+    populate_pages(reference, cache.get_used_page_ranges())
+    assert reference() is None
