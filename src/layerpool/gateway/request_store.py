@@ -7,6 +7,7 @@ import logging
 from collections import deque
 from dataclasses import dataclass
 from typing import Literal
+from itertools import islice
 
 import msgspec
 
@@ -24,6 +25,7 @@ CANCELLATION_PREFIX = "requests/cancelled/"
 WRITE_INDEX_PREFIX = "requests/written/"
 # Both fit etcd's defaults: 128 operations, of which the store's marker takes 2, and 1.5 MiB.
 MAX_COMMIT_OPERATIONS = MAX_OPERATION_COUNT - 2
+MAX_CONCURRENT_COMMIT_COUNT = 16
 MAX_BATCH_BYTES = 500_000  # one larger request is committed alone
 
 Api = Literal["completion", "chat", "response"]
@@ -128,25 +130,28 @@ class RequestStore:
         """Commit queued writes in groups, so that a burst of requests shares its disk flushes."""
         while True:
             await self._has_writes.wait()
-            batch = self._take_batch()
-            if not batch:
+            # A commit spans several iterations of the event loop, which are long under load.
+            if batches := list(islice(iter(self._take_batch, []), MAX_CONCURRENT_COMMIT_COUNT)):
+                await asyncio.gather(*map(self._commit_batch, batches))
+            else:
                 self._has_writes.clear()
-                continue
-            try:
-                await self._store.commit({k: v for write in batch for k, v in write.puts.items()})
-                is_saved = True
-            except (StoreUnavailableError, CommitTooLargeError) as error:
-                if isinstance(error, CommitTooLargeError) and len(batch) == 1:
-                    self._handle_oversized_write(batch[0], error)
-                    continue
-                logger.warning("cannot save %d requests or checkpoints: %s", len(batch), error)
-                is_saved = False
-                # The queued requests are refused now instead of after one timeout per batch.
-                batch.extend(self._urgent_writes)
-                self._urgent_writes.clear()
-            for write in batch:
-                if not write.is_saved.done():
-                    write.is_saved.set_result(is_saved)
+
+    async def _commit_batch(self, batch: list[_Write]) -> None:
+        try:
+            await self._store.commit({k: v for write in batch for k, v in write.puts.items()})
+            is_saved = True
+        except (StoreUnavailableError, CommitTooLargeError) as error:
+            if isinstance(error, CommitTooLargeError) and len(batch) == 1:
+                self._handle_oversized_write(batch[0], error)
+                return
+            logger.warning("cannot save %d requests or checkpoints: %s", len(batch), error)
+            is_saved = False
+            # The queued requests are refused now instead of after one timeout per batch.
+            batch.extend(self._urgent_writes)
+            self._urgent_writes.clear()
+        for write in batch:
+            if not write.is_saved.done():
+                write.is_saved.set_result(is_saved)
 
     def _handle_oversized_write(self, write: _Write, error: CommitTooLargeError) -> None:
         if write.puts.pop(CHECKPOINT_PREFIX + write.request_id, None) is not None:

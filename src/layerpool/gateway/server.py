@@ -7,6 +7,7 @@ import contextlib
 import gc
 import ipaddress
 import ssl
+import sys
 import time
 from collections.abc import Sequence
 
@@ -36,6 +37,8 @@ FINAL_USAGE_TIMEOUT_S = 1.0
 # At the default of 700, the objects of waiting streams reach the oldest generation and trigger
 # full collections, which block the event loop for 0.2 to 0.5 s at 5,000 connections.
 GARBAGE_COLLECTION_THRESHOLD = 50_000
+# SQLite's thread takes the GIL once per row. At Python's 5 ms, a busy event loop starves it.
+GIL_SWITCH_INTERVAL_S = 0.0001
 
 
 async def serve_gateway(
@@ -52,6 +55,7 @@ async def serve_gateway(
 ) -> None:
     """Serve until cancelled. `admin_routes` need an admin key, and must not start with /v1/."""
     gc.set_threshold(GARBAGE_COLLECTION_THRESHOLD)
+    sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
     model_name = model.manifest.name
     metrics = Metrics(model_name)
     requests = RequestStore(store)

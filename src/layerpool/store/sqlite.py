@@ -140,10 +140,12 @@ class SqliteStore:
                     return None
             execute("UPDATE counters SET revision = revision + 1")
             revision: int = execute("SELECT revision FROM counters").fetchone()[0]
-            self._connection.executemany(
-                "INSERT OR REPLACE INTO entries VALUES (?, ?, ?, ?)",
-                [(key, revision, lease_id, value) for key, value in encoded_puts],
-            )
+            if encoded_puts:  # one statement, because each one waits for the GIL
+                placeholders = ", ".join(["(?, ?, ?, ?)"] * len(encoded_puts))
+                execute(
+                    f"INSERT OR REPLACE INTO entries VALUES {placeholders}",
+                    [v for key, value in encoded_puts for v in (key, revision, lease_id, value)],
+                )
             self._connection.executemany("DELETE FROM entries WHERE key = ?", encoded_deletes)
             return revision
 
