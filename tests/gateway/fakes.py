@@ -99,7 +99,8 @@ class FakeStream:
             await self._changed.wait()
 
     def close(self):
-        self.is_closed = True
+        self.is_closed = self.is_finished = True
+        self._changed.set()
 
 
 class FakeBackend:

@@ -70,7 +70,9 @@ class RoutedStream:
     async def wait_for_tokens(self, known_count: int) -> None:
         while len(self.token_ids) <= known_count and not self.is_finished:
             waiter = asyncio.get_running_loop().create_future()
-            self._waiters = [*(other for other in self._waiters if not other.done()), waiter]
+            if self._waiters:
+                self._waiters = [other for other in self._waiters if not other.done()]
+            self._waiters.append(waiter)
             await waiter
 
     def wake_readers(self) -> None:
@@ -80,7 +82,9 @@ class RoutedStream:
         self._waiters.clear()
 
     def close(self) -> None:
+        self.is_finished = True
         self._router.remove_stream(self)
+        self.wake_readers()
 
 
 class Router:
@@ -154,7 +158,7 @@ class Router:
         if isinstance(message, RequestFailure):
             for stream in list(self._streams.get(message.request_id, ())):
                 stream.error = message.reason
-                self._finish_stream(stream)
+                stream.close()
             return
         for run in message.runs:
             for stream in list(self._streams.get(run.request_id, ())):
@@ -163,7 +167,7 @@ class Router:
                     self._waiting_counts[stream.request.api_key_id] -= not stream.token_ids
                     stream.token_ids += run.token_ids[offset:]
                     if stream.request.is_finished(stream.token_ids, self._manifest.end_token_ids):
-                        self._finish_stream(stream)
+                        stream.close()
                     stream.wake_readers()
 
     def handle_coordinator_report(self, link: LeaderLink, report: CoordinatorReport) -> None:
@@ -276,8 +280,3 @@ class Router:
         route = self._submitted_routes.pop(request_id, None)
         if route and route.link:
             route.link(Detach(route.pipeline_id, request_id))
-
-    def _finish_stream(self, stream: RoutedStream) -> None:
-        stream.is_finished = True
-        self.remove_stream(stream)
-        stream.wake_readers()

@@ -30,7 +30,7 @@ class TokenStream(Protocol):
         """Return once `len(token_ids) > known_count` or `is_finished`. Safe to cancel."""
 
     def close(self) -> None:
-        """Stop the computation; the cache is freed after a grace period. Idempotent."""
+        """Stop the computation and set `is_finished`. The cache is freed after a grace period."""
 
 
 class PoolBackend(Protocol):

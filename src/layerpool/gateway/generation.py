@@ -52,7 +52,6 @@ class Generation:
         self._is_stopped = False  # by a stop string
         self._observed_count = 0
         self._accounted_count = 0
-        self._interrupts: set[asyncio.Timeout] = set()
 
     @property
     def token_ids(self) -> list[int]:
@@ -102,9 +101,6 @@ class Generation:
             stream, self._stream = self._stream, None
             self._token_ids, self._pipeline_id = list(stream.token_ids), stream.pipeline_id
             stream.close()
-            for interrupt in self._interrupts:
-                if not interrupt.expired():
-                    interrupt.reschedule(0)
             if self.is_complete:
                 self._metrics.record_completion(time.monotonic() - self._created_s)
 
@@ -170,16 +166,7 @@ class Generation:
         if self._stream is None:
             assert self.error is not None
             raise self.error
-        try:
-            # No timer is created: `stop` expires the timeout to wake this reader.
-            async with asyncio.timeout(None) as interrupt:
-                self._interrupts.add(interrupt)
-                try:
-                    await self._stream.wait_for_tokens(known_count)
-                finally:
-                    self._interrupts.remove(interrupt)
-        except TimeoutError:
-            pass
+        await self._stream.wait_for_tokens(known_count)
         self.poll()
 
     def _observe_tokens(self) -> None:

@@ -6,8 +6,8 @@ import asyncio
 import logging
 from collections import deque
 from dataclasses import dataclass
-from typing import Literal
 from itertools import islice
+from typing import Literal
 
 import msgspec
 

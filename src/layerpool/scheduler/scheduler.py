@@ -28,9 +28,9 @@ PREFILL_PAUSE_S = 1.0
 MAX_ADMITTED_COUNT = MAX_SEQUENCE_COUNT * 3 // 4  # the rest is for frees that are under way
 MAX_MICROBATCH_BYTES = 8 * 2**20
 MAX_PREFILL_TOKEN_COUNT = 2048
-# Demand is recounted in a pass over all sequences; this keeps that below 1% of a core.
+# Demand is recounted in a pass over all sequences; this keeps that to a few percent of a core.
 REFRESH_INTERVAL_PER_SEQUENCE_S = 0.0002
-MAX_REFRESH_INTERVAL_S = 0.2
+MAX_REFRESH_INTERVAL_S = 0.6
 DESIRED_CACHE_DECAY_S = 300.0
 
 

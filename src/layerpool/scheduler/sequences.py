@@ -33,7 +33,8 @@ class Sequence:
 
     @property
     def length(self) -> int:
-        return max(self.prompt_length + len(self.output_token_ids), self.committed_length)
+        known_count = self.prompt_length + len(self.output_token_ids)
+        return known_count if known_count > self.committed_length else self.committed_length
 
     @property
     def is_replay(self) -> bool:
