@@ -6,8 +6,9 @@ The scheduler and the planner were tuned on synthetic layers, whose cost is exac
 choices suit real ones? The goals, for the 1.7B model, are 3x for four workers against one, and 2x for
 rebalancing against fixed boundaries with one worker at 30% speed.
 
-All runs below use SmolLM2-135M, 64 streams of 16 + 48 tokens, and one virtual core per worker. The
-same in-cache multiplication ran at 83 to 145 GFLOP/s on those cores, so small differences mean little.
+All runs use 64 streams of 16 + 48 tokens. Up to [the 1.7B model](#the-17b-model), they use SmolLM2-135M
+and one virtual core per worker. The same in-cache multiplication ran at 83 to 145 GFLOP/s on those
+cores, so small differences mean little.
 
 ## First result
 
@@ -45,7 +46,47 @@ instead of 8, so the error should be smaller there.
 ## The throttled worker
 
 In both rounds the planner took all layers from it. Its stalls of 70 ms are nearly a whole token gap
-(90 ms). Whether it keeps a share with the 1.7B model's longer gap is not measured.
+(90 ms).
+
+## The 1.7B model
+
+Commit 422811e, two virtual cores per worker, on an idle machine with 32 Zen 3 virtual cores (AVX2).
+[checkpoints.md](../docs/checkpoints.md#throughput-of-a-pool) has the command and every run. Ten minutes
+held four runs of one worker, but only two rounds of each pool.
+
+One worker made 32.6 tokens/s: 2.8x conda-forge's llama.cpp, and 1.6x a native build. The native build
+had beaten our default on Zen 5, whose bfloat16 instruction this processor lacks. Our bfloat16 inputs
+gained nothing here either (31.7). Rebalancing gained 2.2x. Four workers made 2.4x one, and missed 3x.
+
+### Why 2.4x
+
+| | Round 1 | Round 2 |
+| --- | --- | --- |
+| Four workers against the median of one | 2.6x | 2.2x |
+| Mean busy share of the stages | 81% | 83% |
+| Sum of their busy times; one worker needs 94 s | 117 s | 142 s |
+| Busy time of three stages, over their time while the fourth is throttled | 1.05 to 1.22 | 1.20 to 1.29 |
+
+- **Contention is the larger loss.** The same layers on the same cores took up to 29% longer when all
+  stages computed at once. At 13 rows a worker reads weights at 12.8 GB/s, against 2.7 GB/s at 64 rows.
+  Four need 51 GB/s, and eight cores of this machine read 44 to 51 GB/s with nothing else running. The
+  virtual cores also seem to share physical ones: the FMA test gave 102 GFLOP/s per thread on one or two
+  threads, and 51 on eight. These runs do not separate the two effects.
+- **Idle stages cost 18%.** All 64 requests start together, so the time includes filling and emptying
+  the pipeline. The busiest stage was 87 and 91% busy, and the least busy 74%.
+- **Small microbatches alone cost little.** The kernel reached 166 GFLOP/s at 13 rows, 174 at 16 and
+  176 at 64. The microbatch count was not recorded; 13 rows correspond to five.
+- **Standbys are not the cause.** One run without them made 72.4 tokens/s, 2.2x one worker.
+
+Without contention, these figures predict 4 x 0.82 x 166 / 176 = 3.1x. That is an estimate: the next
+measurement should put each worker on its own machine, as in an office. On one machine, 3x needs fewer
+reads of the weights, that is, more rows per microbatch from more streams, or stages that are almost
+never idle. Nothing was tuned after these runs.
+
+### The throttled worker
+
+The planner again ended with no layers on it, in all four rounds of both input types, although the token
+gap is now 0.7 s. The other three made 89% of the throughput of four, which also points to contention.
 
 ## A failed download
 

@@ -76,7 +76,6 @@ The medians agree within the goal of 5%; the second pair does not. Each tool's o
 so three repetitions cannot resolve a smaller bias. The time windows also differ: aiperf starts on an
 empty pool and waits for its last requests (91 to 95 s), and `bench` counts 90 s of a running load.
 
-Layers moved in every run: one cutover under aiperf, and 22 layers
-under `bench`. All 123,849 tokens of the `bench` runs equalled the reference;
-aiperf does not check tokens. `bench` reached 71 to 75% of this scenario's ceiling, and 68 to 77%
-before the throttle. That distance was not investigated.
+Layers moved in every run: one cutover under aiperf, and 22 layers under `bench`. All 123,849 tokens of
+the `bench` runs equalled the reference; aiperf does not check tokens. `bench` reached 71 to 75% of
+this scenario's ceiling, and 68 to 77% before the throttle. That distance was not investigated.
