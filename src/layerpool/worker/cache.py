@@ -4,11 +4,14 @@ from __future__ import annotations
 
 import contextlib
 import ctypes
+import functools
 import heapq
 import mmap
+import queue
 import sys
+import threading
 import weakref
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 import numpy as np
@@ -22,13 +25,59 @@ MIN_HUGE_PAGE_MAPPING_BYTES = 256 * 2**20
 MIN_HUGE_PAGE_ENTRY_BYTES = 1024
 MADV_POPULATE_WRITE = 23  # Linux 5.14 and later
 POPULATE_CHUNK_BYTES = 2 * 2**20  # a call holds the process's memory map lock
+RELEASE_CHUNK_BYTES = 16 * 2**20
+
+
+class _LargeMapping(mmap.mmap):
+    """Returns its pages in chunks, on a thread, after its last reference is dropped.
+
+    One `munmap` of a layer takes 0.13 s without huge pages. A CPU quota then freezes the process
+    for the excess, and the leader declares it unreachable (journal/real-size.md).
+    """
+
+    release_queue: queue.SimpleQueue[_LargeMapping]
+
+    def __del__(self) -> None:
+        if not self.closed:
+            self.release_queue.put(self)
+
+    def release_pages(self) -> None:
+        address = np.frombuffer(self, np.uint8).ctypes.data
+        for offset in range(0, len(self), RELEASE_CHUNK_BYTES):
+            size_bytes = min(RELEASE_CHUNK_BYTES, len(self) - offset)
+            _load_madvise()(address + offset, size_bytes, mmap.MADV_DONTNEED)
+        self.close()
+
+
+@functools.cache
+def _start_release_thread() -> queue.SimpleQueue[_LargeMapping]:
+    mappings: queue.SimpleQueue[_LargeMapping] = queue.SimpleQueue()
+
+    def release_forever() -> None:
+        while True:
+            mappings.get().release_pages()
+
+    threading.Thread(target=release_forever, name="page-releaser", daemon=True).start()
+    return mappings
+
+
+@functools.cache
+def _load_madvise() -> Callable[[int, int, int], int]:
+    """Unlike `mmap.madvise`, this binding releases the GIL."""
+    madvise = ctypes.CDLL(None).madvise
+    madvise.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
+    return madvise
 
 
 def map_memory(size_bytes: int) -> mmap.mmap:
     """Return zeroed pages that become resident when written, and are returned when dropped."""
     if sys.platform == "win32":
         return mmap.mmap(-1, size_bytes)
-    memory = mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE)
+    if sys.platform != "linux" or size_bytes < MIN_HUGE_PAGE_MAPPING_BYTES:
+        memory = mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE)
+    else:
+        memory = _LargeMapping(-1, size_bytes, flags=mmap.MAP_PRIVATE)
+        memory.release_queue = _start_release_thread()
     set_huge_pages(memory, size_bytes >= MIN_HUGE_PAGE_MAPPING_BYTES)
     return memory
 
@@ -57,9 +106,8 @@ def populate_pages(reference: weakref.ref[LayerCache], byte_ranges: list[tuple[i
 
     Stops if the layer is released or the system refuses; the pages then fault when written.
     """
-    if sys.platform == "linux" and byte_ranges:
-        madvise = ctypes.CDLL(None).madvise
-        madvise.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
+    if sys.platform == "linux":
+        madvise = _load_madvise()
         for start, end in byte_ranges:
             for offset in range(start, end, POPULATE_CHUNK_BYTES):
                 size_bytes = min(POPULATE_CHUNK_BYTES, end - offset)

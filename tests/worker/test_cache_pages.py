@@ -1,6 +1,7 @@
 import mmap
 import os
 import sys
+import time
 import weakref
 
 import numpy as np
@@ -8,7 +9,12 @@ import psutil
 import pytest
 
 from layerpool.models.interface import BLOCK_TOKEN_COUNT
-from layerpool.worker.cache import PagedCache, populate_pages
+from layerpool.worker.cache import (
+    MIN_HUGE_PAGE_MAPPING_BYTES,
+    PagedCache,
+    map_memory,
+    populate_pages,
+)
 
 ENTRY_BYTES = 512  # below MIN_HUGE_PAGE_ENTRY_BYTES, so residency is exact to a page
 TOKEN_COUNT = 2**16
@@ -64,3 +70,20 @@ def test_population_skips_a_released_layer():
     reference = weakref.ref(cache.layers.pop(0))
     populate_pages(reference, cache.get_used_page_ranges())
     assert reference() is None
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="other systems unmap at once")
+def test_large_mapping_is_released_only_after_its_last_view():
+    process = psutil.Process()
+    array = np.frombuffer(map_memory(MIN_HUGE_PAGE_MAPPING_BYTES), np.uint8)
+    array[:] = 7
+    view = array[5:].reshape(1, -1)[0].data
+    del array
+    time.sleep(0.2)
+    assert view[0] == view[-1] == 7
+    max_resident_bytes = process.memory_info().rss - 0.9 * MIN_HUGE_PAGE_MAPPING_BYTES
+    del view
+    deadline_s = time.monotonic() + 20
+    while process.memory_info().rss > max_resident_bytes:
+        assert time.monotonic() < deadline_s
+        time.sleep(0.01)
