@@ -74,3 +74,16 @@ which starts at most ten times a second. A negative cache was the alternative; i
 
 A list of refused parameters would silently ignore the next one that OpenAI adds, and every typo. So the lists name
 what is harmless, and the rest gets a 400. The openai packages, LangChain and LiteLLM needed no exception.
+
+## A saturated coordinator
+
+The figures above had a fake pool and a fixed rate. With `cheap-layers.toml`, real workers are faster than
+the coordinator, so its event loop never idles and one iteration takes 0.1 to 0.3 s. Everything that does
+one step per iteration then collapsed. Each row adds one change; one run each, on a shared machine.
+
+| Change | Running streams of 5,000 | Tokens/s | What the run showed |
+| --- | --- | --- | --- |
+| none | 420 to 690 | about 7,500 | uvloop accepts one connection per iteration: 20 a second. Clients timed out. |
+| Accept up to 128 per iteration | 1,300 to 1,700 | 4,850 | No admission for tens of seconds, and over 100,000 refusals. |
+| A GIL switch interval of 0.1 ms, one INSERT per commit | 2,250 to 2,570 | 5,670 | The same. My guess that SQLite's thread was starved explained little. |
+| Up to 16 commits at once | 4,760 to 4,880 | 9,120 and 8,770 | A commit of 63 requests spans about six iterations, and there was one at a time. |

@@ -1,0 +1,54 @@
+# How layers change owner
+
+## Problem
+
+A 30% node stretches the token gap 3.3 times until its layers have left. At peak load the healthy
+gap is 1.06 s, so the cutover decides whether the 3 s promise holds. The starting design had two
+mechanisms: an in-band barrier for unhurried moves, and revoke-and-reissue for sharp slowdowns,
+because a barrier queues behind the microbatches that wait at the slow node.
+
+## Options
+
+All three are in the code, behind `--cutover-mode`. They differ in one field of the plan.
+
+- **barrier.** The new plan applies from a given microbatch on. Earlier ones finish on the old path.
+- **revoke.** Everything in flight is discarded, caches are truncated, and the pipeline refills.
+  It costs about one cycle of output at every move.
+- **reroute** (default). The barrier is set at microbatch 0, so every worker applies the new plan to
+  whatever it holds or receives next. The slow node hands its queue, uncomputed, to the new owners.
+  Nothing is discarded and nothing waits behind the slow node.
+
+Rerouting was not in the starting design. It became possible once two other decisions were made: a
+microbatch names its next layer, not its next stage, and a row waits for its cache prefix wherever
+it arrives. A microbatch may then cross from one plan to the next at any hop. Each layer is still
+computed by its owner in a plan that was stored first and is not revoked, and commits stay in order.
+
+render-peak.toml on a quiet machine, one run each, at commit 16e0246:
+
+| Mode | Share of the ceiling | Longest pause | Back to 80% |
+| --- | --- | --- | --- |
+| barrier | 0.882 | 4.42 s | 5 s |
+| revoke | 0.867 | 11.21 s | 2 s |
+| **reroute** | 0.898 | 2.23 s | 1 s |
+
+The barrier's pause is what the starting design predicted (3.6 to 4.4 s). Revocation was predicted at
+2.8 s. Its 11 s were not traced; the likely cause is that the throttled node had not yet sent its newest
+entries, which a revocation then has to compute again and a reroute merely waits for.
+
+## When the old plan ends
+
+A fixed delay would have been simplest, and wrong on a throttled source. The leader instead waits
+for three facts: all owners know the new plan; all earlier microbatches are committed; and each new
+owner has pulled from the previous one afterwards and found nothing missing. Until then both keep
+the layer. Up to four plans may be live, so a second slowdown need not wait for the first cutover.
+
+## What went wrong
+
+- **A woken node looked warm.** The leader judges a standby by its entry count against the committed
+  count. A node that had been frozen for 60 s still held the entries of sequences that had finished
+  since, so its count was full. The planner cut over to it, rows waited for their prefixes, and the
+  stall detector revoked the epoch: a 4.1 s pause in crash.toml, with exact tokens. A returning node
+  now counts only after it has applied the current list of live sequences.
+- **Tombstones were not needed.** The design asked for them, because a free can overtake an update.
+  The leader sends the live ids and the next unused id instead; any other id is finished. That is
+  3 KB per finished request and worker, and has no state to expire.

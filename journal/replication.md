@@ -1,0 +1,78 @@
+# Copying cache to standbys, and pacing bulk transfers
+
+## Problem
+
+A standby must follow about 1,050 new entries a second for each layer, catch up on 440,000 older
+ones, and never delay activations on a link that is a plain FIFO queue.
+
+## State instead of a queue
+
+An owner keeps, for each standby and layer, the length that it has sent of each sequence. The
+difference to its own lengths is the only backlog. New entries are pushed after each job for
+sequences that are complete on the standby; everything else is pulled. A first copy, a lagging
+standby, a reconnection and the tail at a cutover are therefore one code path, and memory is bounded
+without dropping anything. A queue of updates would have needed an overflow policy and a separate
+resynchronization.
+
+## Pacing
+
+A token bucket needs the link rate, which changes. Each transfer instead has one chunk outstanding,
+sized so that it occupies the link for a few milliseconds.
+
+| Version | Standby repair on a busy 7.3 MB/s link | Consequence |
+| --- | --- | --- |
+| Chunk size from delay alone, 5 ms, 70% idle | about 1 MB/s | crash.toml: 36 standbys still missing 180 s after the crash; the next failover ran at 0.54 of the ceiling |
+| With a floor of link rate times delay, 7 ms, 40% idle | 1.1 to 4.8 MB/s per transfer | kept |
+
+**Wrong guess:** that delay alone would find the rate. Activations and live updates also delay a
+chunk, so the size fell to its minimum and stayed there. The same happened to 24 workers that shared
+the origin: 16 KB chunks made the origin CPU-bound at about 70 MB/s, and the first plan took 42 to
+45 s. With 50 ms chunks while a pipeline is stopped, and a download that yields to a file found on
+disk, a preloaded pool starts in 4 s. The two changes were not measured apart.
+
+real-size.md has the further changes that a 4 ms round trip needed.
+
+## Measuring the link
+
+Single probes read 2.6 to 7.9 MB/s on that link. The planner took the noise for real: it moved
+123 layers in 210 s of render.toml, and placed standbys again without end (76% of the ceiling). The
+leader now reports one rate for all links within a factor of three of the median, and a probe keeps
+the fastest of three downloads. It then reads 8 to 10 MB/s when idle, because the shaper allows a
+burst; the scheduler's feedback absorbs that (scheduling.md).
+
+## Copying cache against recomputing it
+
+A layer's cache at peak load is 1.8 GB, or 15 s of a 1 Gb/s link, and tokens flow meanwhile.
+Recomputing it means prefilling 440,000 tokens through every layer before it, while the streams
+stand still: about 280 s by the cost model, for one layer or for many. So cache is copied whenever a
+copy exists, even from a throttled node, and recomputed only when none does.
+
+A run of crash-cold.toml without standbys needed over 340 s for that replay (scheduling.md).
+
+## What is held in advance
+
+render.toml on a quiet machine, one run each, at commit 16e0246:
+
+| Standbys | Share of the ceiling | Longest pause | Back to 80% |
+| --- | --- | --- | --- |
+| none, and no rebalancing | 0.332 | 3.43 s | never |
+| none: copying on demand | 0.634 | 3.82 s | 130 s |
+| weights | 0.715 | 3.88 s | 103 s |
+
+docs/performance.md has the current figures of warm standbys.
+
+## Standbys take turns
+
+Deeper standbys (standby-placement.md) raised their number from about 120 to 210, and an owner sent an
+update to each of its four or five followers after every job. Sending only every third job would have
+tripled the bursts in front of activations. Instead, each job is followed by one update, to the follower
+that lacks the most. The bytes per job stay the same. During a cutover all followers are updated at once.
+
+Two pools side by side for 75 s of steady.toml, sleeping instead of computing, one run each:
+
+| Updates per job | Process CPU, mean of seven workers | Elapsed over CPU time in the layers | Tokens/s |
+| --- | --- | --- | --- |
+| one per follower | 0.34 cores | 1.06 | 473 |
+| **one** | 0.30 cores | 1.05 | 480 |
+
+The gain in throughput is within the noise.
