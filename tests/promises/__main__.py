@@ -1,4 +1,4 @@
-"""Usage: python -m tests.promises {run,record,check} --help. See docs/guarantees.md."""
+"""Usage: python -m tests.promises {run,soak,record,check} --help. See docs/guarantees.md."""
 
 import argparse
 import json
@@ -9,6 +9,7 @@ import tempfile
 import time
 from pathlib import Path
 
+from layerpool.gateway.expiry import DEFAULT_RETENTION_S
 from layerpool.models.directory import open_model
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, PoolSettings
 from layerpool.testbed.admin import read_cluster
@@ -27,7 +28,8 @@ from tests.promises.driver import (
 )
 from tests.promises.history import History, get_time_s, read_history, write_history
 from tests.promises.pool import FaultyPool
-from tests.promises.recorder import Recorder
+from tests.promises.recorder import PROMPT_MARKER, Recorder
+from tests.promises.soak import run_soak, summarize_samples
 
 DEFAULT_MODEL = ModelTable(
     layer_count=16,
@@ -43,10 +45,16 @@ MIN_WORKER_COUNT = 3
 WORKER_MODEL_SHARE = 0.48  # of the model's size: two workers cannot hold it, and three can
 CACHE_RELEASE_TIMEOUT_S = 30.0
 MAX_PRINTED_VIOLATIONS = 20
+FORBIDDEN_LOG_TEXTS = {
+    "Traceback (most recent call last)": "crash",
+    PROMPT_MARKER: "privacy",
+    "sk-lp-": "privacy",
+}
 
 
 def create_recorder(cluster, history, options):
-    return Recorder(cluster, history, options.seed, options.concurrency, options.max_output_tokens)
+    load = options.concurrency, options.text_concurrency, options.max_output_tokens
+    return Recorder(cluster, history, options.seed, *load)
 
 
 def check_cache_release(recorder, history):
@@ -79,7 +87,8 @@ def create_pool(options, state_directory):
         ),
     )
     disk_bytes = sum(sizes) + 500_000_000 if is_isolated else None
-    return FaultyPool(spec, state_directory, options.output_directory / "logs", disk_bytes)
+    log_directory = options.output_directory / "logs"
+    return FaultyPool(spec, state_directory, log_directory, disk_bytes, options.retention_s)
 
 
 def run_local_pool(options, history):
@@ -88,7 +97,10 @@ def run_local_pool(options, history):
         pool.set_links_limited(True)
         with create_recorder(pool.get_cluster(), history, options) as recorder:
             driver = Driver(pool, recorder, history, MIN_WORKER_COUNT, options.persistent)
-            driver.run_faults(options.seed, options.fault_count, options.kinds)
+            if options.command == "soak":
+                run_soak(driver, options.seed, options.duration_s, options.output_directory)
+            else:
+                driver.run_faults(options.seed, options.fault_count, options.kinds)
             recorder.finish_requests()
             check_cache_release(recorder, history)
             for action in (pool.kill, pool.start_host):  # the audit must read from the disks
@@ -96,8 +108,9 @@ def run_local_pool(options, history):
                     action(host)
             recorder.audit_requests()
     for path in pool.log_directory.glob("*.log"):
-        if count := path.read_text(errors="replace").count("Traceback (most recent call last)"):
-            history.add_violation("crash", f"{path.name} has {count} tracebacks")
+        for text, promise in FORBIDDEN_LOG_TEXTS.items():
+            if count := path.read_text(errors="replace").count(text):
+                history.add_violation(promise, f"{path.name} contains {text!r} {count} times")
 
 
 def record_attached_pool(options, history):
@@ -119,29 +132,42 @@ def parse_arguments(arguments):
     parser = argparse.ArgumentParser(prog="python -m tests.promises")
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", help="start a local pool, inject faults, record and check")
+    soak = commands.add_parser("soak", help="like run, for a fixed time, with resource samples")
     record = commands.add_parser("record", help="record and check a pool whose faults are external")
     check = commands.add_parser("check", help="check a recorded history again")
-    for command in (run, record, check):
+    for command in (run, soak, record, check):
         command.add_argument("output_directory", type=Path)
         command.add_argument("--model", type=Path, help="default: a 320 MB synthetic model")
-    for command in (run, record):
+    for command in (run, soak, record):
         command.add_argument("--seed", type=int, default=0)
         command.add_argument("--concurrency", type=int, default=32)
+        command.add_argument(
+            "--text-concurrency",
+            type=int,
+            default=4,
+            help="additional clients with chat, stop strings and other API keys",
+        )
         command.add_argument("--max-output-tokens", type=int, default=400)
         command.add_argument("--stall-timeout-s", type=float, default=PoolSettings.stall_timeout_s)
     run.add_argument("--fault-count", type=int, default=50)
     run.add_argument("--kinds", nargs="+", default=[], help="default: every kind of fault")
-    run.add_argument("--workers", type=int, default=6, help="at least 4")
-    run.add_argument("--coordinators", type=int, default=3)
-    run.add_argument("--pipelines", type=int, default=1, help="0: the pool chooses")
-    run.add_argument("--standby-mode")
-    run.add_argument("--cutover-mode")
+    for command in (run, soak):
+        command.add_argument("--workers", type=int, default=6, help="at least 4")
+        command.add_argument("--coordinators", type=int, default=3)
+        command.add_argument("--pipelines", type=int, default=1, help="0: the pool chooses")
+        command.add_argument("--standby-mode")
+        command.add_argument("--cutover-mode")
+        command.add_argument("--loopback", action="store_true", help="no link faults or full disks")
     run.add_argument(
         "--persistent",
         action="store_true",
         help="one fault at a time, for 20 s, during which streams must continue; needs etcd",
     )
-    run.add_argument("--loopback", action="store_true", help="no link faults and no full disks")
+    soak.add_argument("--duration-s", type=float, default=1800)
+    soak.add_argument("--retention-s", type=float, default=240, help="of stored requests")
+    soak.set_defaults(persistent=False)
+    for command in (run, record):
+        command.set_defaults(retention_s=DEFAULT_RETENTION_S)
     record.add_argument("--cluster", type=Path, required=True, help="the pool's cluster.json")
     record.add_argument("--duration-s", type=float, default=300, help="SIGINT ends it early")
     return parser.parse_args(arguments)
@@ -156,16 +182,17 @@ def main(arguments=None):
             create_synthetic_model(options.model, DEFAULT_MODEL)
     if options.command != "check":
         raise_file_limit()
-        history = History(stall_timeout_s=options.stall_timeout_s)
+        history = History(stall_timeout_s=options.stall_timeout_s, retention_s=options.retention_s)
         try:
-            (run_local_pool if options.command == "run" else record_attached_pool)(options, history)
+            is_attached = options.command == "record"
+            (record_attached_pool if is_attached else run_local_pool)(options, history)
         finally:
             write_history(history, options.output_directory)
     history = read_history(options.output_directory)
     violations = check_history(history, options.model)
     summary = summarize_history(history) | {"violation_count": len(violations)}
     (options.output_directory / "summary.json").write_text(json.dumps(summary, indent=1))
-    print(json.dumps(summary))
+    print(json.dumps(summary), *summarize_samples(options.output_directory), sep="\n")
     for violation in violations[:MAX_PRINTED_VIOLATIONS]:
         print(f"{violation.time_s:.1f} BROKEN {violation.promise}: {violation.message}")
     return 1 if violations else 0

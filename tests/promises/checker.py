@@ -2,8 +2,10 @@
 
 import bisect
 import itertools
+import math
 from collections import Counter, defaultdict
 
+from layerpool.models.directory import open_model
 from layerpool.models.reference import verify_streams
 from tests.promises.history import Violation
 
@@ -12,16 +14,22 @@ MAX_PLANNED_PAUSE_S = 3.0
 STALL_TOLERANCE_S = 4.0  # a frozen gateway sends no error, and the client leaves it after 3 s
 MAX_FAILOVER_PAUSE_S = 15.0
 PLAN_PROPAGATION_S = 1.0  # until a plan that was stored before a fault appears in the status
+MAX_RETENTION_FACTOR = 2.0  # 1.5 as documented, plus the time in which the store was unavailable
 
 
 def check_history(history, model_path):
+    model = open_model(model_path)
     checks = [
         history.violations,
-        check_tokens(history, model_path),
-        check_indexes(history),
+        check_tokens(history, model),
+        check_indexes(history, model),
+        check_seeds(history),
         check_durability(history),
+        check_expiry(history),
+        check_keys(history),
         check_endings(history),
         check_stalls(history),
+        check_audit_retries(history),
         check_epochs(history),
         check_refusals(history),
         check_planned_moves(history),
@@ -47,22 +55,61 @@ def get_first_chunks(exchanges):
     return chunks
 
 
-def check_tokens(history, model_path):
+def list_received_chunks(request):
+    """Return the chunks from index 0 to the first missing one."""
+    chunks = get_first_chunks(request.exchanges + request.audit)
+    return [chunks[index] for index in itertools.takewhile(chunks.__contains__, itertools.count())]
+
+
+def list_seeds(request):
+    """Return the seed of the request's body, if it has one, and that of each response."""
+    seeds = [request.body.get("seed"), *(x.seed for x in request.exchanges + request.audit)]
+    return [seed for seed in seeds if seed is not None]
+
+
+def check_tokens(history, model):
     requests, streams = list_admitted(history), []
     for request in requests:
-        chunks = get_first_chunks(request.exchanges + request.audit)
-        indexes = itertools.takewhile(chunks.__contains__, itertools.count())
-        streams.append(request.body | {"token_ids": [chunks[i].token_id for i in indexes]})
-    for request, index in zip(requests, verify_streams(model_path, streams), strict=True):
+        stream = request.body | {"seed": next(iter(list_seeds(request)), 0)}
+        if "messages" in stream:
+            stream["prompt"] = model.tokenizer.encode_chat(stream["messages"])
+        streams.append(stream | {"token_ids": [x.token_id for x in list_received_chunks(request)]})
+    for request, index in zip(requests, verify_streams(model.path, streams), strict=True):
         if index is not None:
             time_s = get_first_chunks(request.exchanges + request.audit)[index].time_s
             yield Violation("P1", time_s, f"{request.request_id}: token {index} is wrong")
 
 
-def check_indexes(history):
+def check_seeds(history):
+    for request in list_admitted(history):
+        if len(seeds := set(list_seeds(request))) > 1:
+            message = f"{request.request_id} has the seeds {sorted(seeds)}"
+            yield Violation("P1", request.exchanges[0].sent_s, message)
+
+
+def compute_expected_output(body, chunks, model):
+    """Return the token count, the finish reason and the text that `chunks` imply."""
+    detokenizer, text = model.tokenizer.create_detokenizer(), ""
+    for token_count, chunk in enumerate(chunks, 1):
+        if not body["ignore_eos"] and chunk.token_id in model.manifest.end_token_ids:
+            return token_count, "stop", text
+        text += detokenizer.decode_next(chunk.token_id)
+        if offsets := [text.index(stop) for stop in body.get("stop", []) if stop in text]:
+            return token_count, "stop", text[: min(offsets)]
+    return body["max_tokens"], "length", text
+
+
+def check_indexes(history, model):
     for request in list_admitted(history):
         exchanges, name = request.exchanges + request.audit, request.request_id
-        first_chunks, max_tokens = get_first_chunks(exchanges), request.body["max_tokens"]
+        first_chunks, chunks = get_first_chunks(exchanges), list_received_chunks(request)
+        expected_count, reason, expected_text = compute_expected_output(request.body, chunks, model)
+        text = "".join(chunk.text for chunk in chunks)
+        if len(chunks) < expected_count and "stop" in request.body:  # a suffix may be held back
+            expected_text = expected_text[: len(text)]
+        if text != expected_text:
+            message = f"{name}: the text ends with {text[-20:]!r}; expected {expected_text[-20:]!r}"
+            yield Violation("text", chunks[-1].time_s, message)
         for exchange in exchanges:
             for expected, chunk in enumerate(exchange.chunks, exchange.starting_after + 1):
                 first = first_chunks[chunk.index]
@@ -70,30 +117,69 @@ def check_indexes(history):
                     problem = f"index {chunk.index}; expected {expected}"
                 elif (chunk.token_id, chunk.text) != (first.token_id, first.text):
                     problem = f"token {chunk.index} differs from its first delivery"
-                elif chunk.finish_reason != ("length" if expected == max_tokens - 1 else None):
+                elif expected >= expected_count:
+                    problem = f"index {expected} follows the last token"
+                elif chunk.finish_reason != (reason if expected == expected_count - 1 else None):
                     problem = f"finish_reason {chunk.finish_reason!r} at index {expected}"
                 else:
                     continue
                 yield Violation("P2", chunk.time_s, f"{name}: {problem}")
                 break
             token_count = exchange.starting_after + 1 + len(exchange.chunks)
-            if exchange.ending == "done" and token_count != max_tokens:
-                message = f"{name}: [DONE] after {token_count} of {max_tokens} tokens"
+            if exchange.ending == "done" and token_count != expected_count:
+                message = f"{name}: [DONE] after {token_count} of {expected_count} tokens"
                 yield Violation("P2", exchange.ended_s, message)
 
 
-def is_rolled_back(history, request):
-    """Return whether the only copy of the store was replaced by one from before `request`."""
-    first = request.exchanges[0]
+def is_rolled_back(history, start_s, end_s):
+    """Return whether the store was replaced by a copy from before a write in that interval."""
     windows = list_windows(history, "rollback")
-    return any(first.answered_s >= item.start_s and first.sent_s <= item.end_s for item in windows)
+    return any(end_s >= item.start_s and start_s <= item.end_s for item in windows)
+
+
+def get_idle_time_s(request, resume):
+    """Return the time from the last 200 or chunk of `request` until `resume` was answered."""
+    exchanges = [x for x in request.exchanges if x.status == 200 and x.sent_s < resume.sent_s]
+    last = exchanges[-1]
+    return resume.answered_s - (last.chunks[-1].time_s if last.chunks else last.answered_s)
+
+
+def check_expiry(history):
+    for request in list_admitted(history):
+        resume = next((item for item in request.audit if item.status not in (None, 503)), None)
+        if resume and resume.status == 200:
+            idle_time_s = request.audit[0].sent_s - request.exchanges[-1].ended_s
+            if idle_time_s > MAX_RETENTION_FACTOR * history.retention_s:
+                message = f"{request.request_id} is stored {idle_time_s:.0f} s after its last use"
+                yield Violation("expiry", resume.sent_s, message)
+
+
+def check_keys(history):
+    for request in history.requests:
+        if request.foreign_status not in (None, 404, 503):
+            message = (
+                f"{request.request_id}: a resume with another key got {request.foreign_status}"
+            )
+            yield Violation("keys", request.exchanges[0].sent_s, message)
+    for key in history.keys:
+        if is_rolled_back(history, key.start_s, key.end_s):
+            continue
+        if set(key.statuses) - {None, 200, 503}:
+            yield Violation("keys", key.start_s, f"a new key got the statuses {key.statuses}")
+        expected = {False: [{200}], True: [{401}], None: [{200}, {401}]}[key.is_revoked]
+        if set(key.audit_statuses) not in expected:
+            message = f"a key with is_revoked={key.is_revoked} got {key.audit_statuses}"
+            yield Violation("keys", key.start_s, f"{message} after the last fault")
 
 
 def check_durability(history):
     for request in list_admitted(history):
-        name = request.request_id
+        name, first = request.request_id, request.exchanges[0]
         for exchange in request.exchanges[1:] + request.audit:
-            if exchange.status == 404 and is_rolled_back(history, request):
+            if exchange.status == 404 and (
+                is_rolled_back(history, first.sent_s, first.answered_s)
+                or get_idle_time_s(request, exchange) > history.retention_s
+            ):
                 break
             if exchange.status not in (None, 200, 503):
                 message = f"{name} had a 200, but its resume got {exchange.status}"
@@ -126,6 +212,20 @@ def check_stalls(history):
                 if end_s - start_s > history.stall_timeout_s + STALL_TOLERANCE_S:
                     message = f"{request.request_id}: no token or error for {end_s - start_s:.0f} s"
                     yield Violation("P4", start_s, message)
+
+
+def check_audit_retries(history):
+    """The audit retries a stalled or broken resume, which is allowed only with a cause."""
+    healthy_s = min((x.start_s for x in list_windows(history, "healthy")), default=math.inf)
+    for request in list_admitted(history):
+        for exchange in request.audit:
+            duration_s = exchange.ended_s - request.audit[0].sent_s
+            if exchange.error_code == "stream_stalled" and duration_s < history.stall_timeout_s:
+                message = f"{request.request_id} got stream_stalled after only {duration_s:.1f} s"
+                yield Violation("P4", exchange.sent_s, message)
+            elif exchange.ending == "broken" and exchange.sent_s > healthy_s:
+                message = f"{request.request_id}: a resume broke or fell silent in a healthy pool"
+                yield Violation("P2", exchange.sent_s, message)
 
 
 def check_epochs(history):
@@ -216,6 +316,13 @@ def check_failovers(history):
             yield Violation("failover", window.start_s, f"a stream paused for {pause_s:.1f} s")
 
 
+def count_migrations(history):
+    """Return the number of observed epochs in which a layer changed its owner."""
+    plans = {(x.pipeline_id, x.epoch): x.stages for x in history.observations if x.stages}
+    pairs = itertools.pairwise(sorted(plans))
+    return sum(old[0] == new[0] and plans[old] != plans[new] for old, new in pairs)
+
+
 def summarize_history(history):
     """Return counts, and the longest pause of each fault that overlapped no other one."""
     pauses, pauses_by_kind = list_pauses(history), defaultdict(list)
@@ -224,6 +331,8 @@ def summarize_history(history):
             pause_s = get_longest_pause_s(pauses, fault.start_s, fault.end_s)
             pauses_by_kind[fault.kind].append(round(pause_s, 1))
     exchanges = [item for request in history.requests for item in request.exchanges]
+    text_requests = [request for request in list_admitted(history) if request.key_index]
+    last_chunks = [chunk for item in text_requests for chunk in list_received_chunks(item)[-1:]]
     return {
         "fault_count": len(history.faults),
         "faults": Counter(fault.kind for fault in history.faults),
@@ -232,6 +341,12 @@ def summarize_history(history):
         "token_count": sum(len(item.chunks) for item in exchanges),
         "resume_count": sum(x.status == 200 for r in history.requests for x in r.exchanges[1:]),
         "epoch_count": len({(item.pipeline_id, item.epoch) for item in history.observations}),
+        "migration_count": count_migrations(history),
+        "planned_migration_count": len(history.planned_epochs),
+        "text_request_count": len(text_requests),
+        "stopped_count": sum(chunk.finish_reason == "stop" for chunk in last_chunks),
+        "key_count": len(history.keys),
+        "audit_statuses": Counter(r.audit[-1].status for r in history.requests if r.audit),
         "longest_pause_s": round(max((end - start for start, end in pauses), default=0), 1),
         "single_fault_pauses_s": pauses_by_kind,
     }

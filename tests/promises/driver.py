@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import random
 import threading
 import time
@@ -98,8 +99,9 @@ class Injection:
 
     def claim_host(self, role):
         """`role` is owner, leader, worker, gateway or a host's name."""
+        excluded_hosts = self._driver.excluded_hosts.get(self._fault.kind, set())
         with self._driver.lock:
-            if not (hosts := sorted(set(self.list_hosts(role)) - self._claims)):
+            if not (hosts := sorted(set(self.list_hosts(role)) - self._claims - excluded_hosts)):
                 raise NoTargetError(role)
             self._claims.add(host := self.generator.choice(hosts))
         self._fault.hosts.append(host)
@@ -166,6 +168,7 @@ class Driver:
         self.is_persistent = is_persistent
         self.workers = [worker.name for worker in pool.spec.workers]
         self.lock = threading.Lock()
+        self.excluded_hosts = {}  # kind -> the hosts that it never selects
         self._partitions = []
 
     @contextlib.contextmanager
@@ -183,7 +186,7 @@ class Driver:
         finally:
             update_partitions(self._partitions.remove)
 
-    def run_faults(self, seed, fault_count, kinds):
+    def run_faults(self, seed, fault_count, kinds, duration_s=math.inf):
         """Return False if the pool did not recover. `kinds` restricts the faults if not empty."""
         generator = random.Random(seed)
         shared, exclusive = list_faults(self.pool)
@@ -194,8 +197,8 @@ class Driver:
             return False
         for host in self.pool.spec.host_names:
             self.pool.snapshot_disk(host)
-        queue = []
-        while len(self.history.faults) < fault_count:
+        queue, deadline_s = [], get_time_s() + duration_s
+        while len(self.history.faults) < fault_count and get_time_s() < deadline_s:
             queue = queue or generator.sample(kinds or list(functions), len(kinds or functions))
             names = [queue.pop()]
             if names[0] in shared and not self.is_persistent:

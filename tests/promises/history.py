@@ -35,6 +35,7 @@ class Exchange(msgspec.Struct):
     chunks: list[Chunk] = []
     ending: str = "broken"
     ended_s: float = 0.0
+    seed: int | None = None  # that of the last chunk
 
 
 class Request(msgspec.Struct):
@@ -45,6 +46,18 @@ class Request(msgspec.Struct):
     exchanges: list[Exchange] = []
     outcome: str = "open"
     audit: list[Exchange] = []  # resumes after the last fault
+    key_index: int = 0
+    foreign_status: int | None = None  # of a resume with another API key
+
+
+class KeyRecord(msgspec.Struct):
+    """An API key that was created under faults. `end_s` is the end of its last write."""
+
+    start_s: float
+    end_s: float = 0.0
+    is_revoked: bool | None = False  # None: the revocation was not confirmed
+    statuses: list[int | None] = []  # of each coordinator, right after the creation
+    audit_statuses: list[int | None] = []  # of each coordinator, after the last fault
 
 
 class Observation(msgspec.Struct):
@@ -70,7 +83,7 @@ class Fault(msgspec.Struct):
 class Window(msgspec.Struct):
     """An interval with an additional rule.
 
-    `kind` is no_memory, no_majority, planned_move, persistent or rollback.
+    `kind` is healthy, no_memory, no_majority, planned_move, persistent or rollback.
     """
 
     kind: str
@@ -88,8 +101,11 @@ class History(msgspec.Struct):
     format_version: int = 1
     layer_count: int = 0
     stall_timeout_s: float = 600.0
+    retention_s: float = 3600.0
     requests: list[Request] = []
+    keys: list[KeyRecord] = []
     observations: list[Observation] = []
+    planned_epochs: set[tuple[int, int]] = set()  # pipeline and epoch of moves without revocation
     faults: list[Fault] = []
     windows: list[Window] = []
     violations: list[Violation] = []  # those that only the running pool shows

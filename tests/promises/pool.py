@@ -7,6 +7,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+from layerpool.gateway.expiry import DEFAULT_RETENTION_S
 from layerpool.testbed.pool import LocalPool
 from layerpool.testbed.processes import ProcessGroup
 from layerpool.testbed.scenario import ORIGIN
@@ -14,12 +15,19 @@ from layerpool.testbed.scenario import ORIGIN
 DUPLICATE_PORT = 9000
 
 
+def add_site_directory(environment, name):
+    """Make a process import `sitecustomize.py` from the subdirectory `name`."""
+    paths = [str(Path(__file__).parent / name), environment.get("PYTHONPATH")]
+    environment["PYTHONPATH"] = os.pathsep.join(filter(None, paths))
+
+
 class FaultyPool(LocalPool):
     """With `disk_bytes`, which needs root, each host's disk is a tmpfs of that size."""
 
-    def __init__(self, spec, state_directory, log_directory, disk_bytes):
+    def __init__(self, spec, state_directory, log_directory, disk_bytes, retention_s):
         super().__init__(spec, state_directory, log_directory=log_directory)
         self.disk_bytes = disk_bytes
+        self.retention_s = retention_s
         self.is_synthetic = self.model.manifest.backend == "synthetic"
         self._mounts = contextlib.ExitStack()
 
@@ -44,9 +52,11 @@ class FaultyPool(LocalPool):
     def _get_environment(self, host):
         environment = super()._get_environment(host)
         if host in self._workers and self.is_synthetic:
-            paths = [str(Path(__file__).parent / "wrong_values"), environment.get("PYTHONPATH")]
-            environment["PYTHONPATH"] = os.pathsep.join(filter(None, paths))
+            add_site_directory(environment, "wrong_values")
             environment["PROMISES_WRONG_VALUES_FLAG"] = str(self.get_wrong_values_flag(host))
+        if host in self.spec.coordinator_names and self.retention_s != DEFAULT_RETENTION_S:
+            add_site_directory(environment, "short_retention")
+            environment["PROMISES_RETENTION_S"] = str(self.retention_s)
         return environment
 
     def snapshot_disk(self, host):

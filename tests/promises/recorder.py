@@ -8,7 +8,15 @@ import threading
 
 import aiohttp
 
-from tests.promises.history import Chunk, Exchange, Observation, Request, get_time_s
+from tests.promises.history import (
+    Chunk,
+    Exchange,
+    KeyRecord,
+    Observation,
+    Request,
+    Window,
+    get_time_s,
+)
 
 SILENCE_TIMEOUT_S = 3.0  # the gateway sends a keep-alive comment every second
 ANSWER_TIMEOUT_S = 10.0
@@ -18,18 +26,27 @@ FINISH_TIMEOUT_S = 120.0
 AUDIT_TIMEOUT_S = 180.0
 AUDIT_CONCURRENCY = 48
 CONNECTION_ERRORS = (aiohttp.ClientError, TimeoutError)
+TEXT_KEY_COUNT = 2
+KEY_INTERVAL_S = 10.0
+MAX_KEY_COUNT = 60  # the store keeps revoked keys, which must not dominate its size in a soak
+PROMPT_MARKER = "confidential"  # no log may contain it
+WORDS = ["the", "pool", "moves", "a", "layer", "and", "streams", "café", "日本語", "🙂", "why?"]
+STOP_STRINGS = ["e t", "s a", "ing ", "ed ", "n t", ". T", "er", "\n\n", "é"]
 
 
 class Recorder:
     """Runs its event loop on a thread. The public methods block."""
 
-    def __init__(self, cluster, history, seed, concurrency, max_output_tokens):
+    def __init__(self, cluster, history, seed, concurrency, text_concurrency, max_output_tokens):
         self.statuses = {}  # url -> (time_s, the last /admin/status)
         self._cluster = cluster
         self._history = history
         self._seed = seed
         self._concurrency = concurrency
+        self._text_concurrency = text_concurrency
         self._max_output_tokens = max_output_tokens
+        self._api_keys = [cluster.api_key]
+        self._key_secrets = []  # in the order of `history.keys`
         self._is_sending = True
         self._request_tasks = set()
         self._loop = asyncio.new_event_loop()
@@ -65,6 +82,15 @@ class Recorder:
         for index in range(self._concurrency):
             self._start_request_task(self._run_client(random.Random(f"{self._seed}/{index}")))
         self._start_request_task(self._send_probes())
+        if self._text_concurrency:
+            while len(self._api_keys) <= TEXT_KEY_COUNT:
+                if key := await self._create_key(self._cluster.urls[0]):
+                    self._api_keys.append(key["key"])
+                await asyncio.sleep(PROBE_INTERVAL_S)
+            self._start_request_task(self._create_and_revoke_keys())
+        for index in range(self._text_concurrency):
+            generator = random.Random(f"{self._seed}/text/{index}")
+            self._start_request_task(self._run_text_client(generator))
         self._observers = [asyncio.create_task(self._observe(url)) for url in self._cluster.urls]
 
     def _start_request_task(self, coroutine):
@@ -93,30 +119,77 @@ class Recorder:
         while self._is_sending:
             prompt_length = min(1 + int(generator.lognormvariate(3.5, 1.0)), 600)
             max_tokens = generator.randint(1, self._max_output_tokens)
-            request = await self._send_request(generator, prompt_length, max_tokens)
+            request = _create_token_request(generator, prompt_length, max_tokens)
+            await self._send_request(generator, request)
             if request.request_id is None:
                 await asyncio.sleep(0.3)
+
+    async def _run_text_client(self, generator):
+        while self._is_sending:
+            request = _create_text_request(generator, generator.randint(1, self._max_output_tokens))
+            await self._send_request(generator, request)
+            if request.request_id is None:
+                await asyncio.sleep(0.3)
+            else:
+                url = f"{generator.choice(self._cluster.urls)}/v1/streams/{request.request_id}"
+                foreign_key = self._api_keys[request.key_index - 1]
+                request.foreign_status, _ = await self._call_api("GET", url, foreign_key)
+
+    async def _call_api(self, method, url, key, body=None):
+        """Return the status and the JSON body; each is None if it did not arrive."""
+        status, headers = None, {"Authorization": f"Bearer {key}"}
+        with contextlib.suppress(*CONNECTION_ERRORS):
+            async with (
+                asyncio.timeout(ANSWER_TIMEOUT_S),
+                self._session.request(method, url, json=body, headers=headers) as response,
+            ):
+                status = response.status
+                return status, await response.json()
+        return status, None
+
+    async def _create_key(self, url):
+        arguments = f"{url}/admin/keys", self._cluster.admin_key, {"name": "check"}
+        status, key = await self._call_api("POST", *arguments)
+        return key if status == 200 else None
+
+    async def _get_key_statuses(self, secret):
+        calls = [self._call_api("GET", f"{url}/v1/models", secret) for url in self._cluster.urls]
+        return [status for status, _ in await asyncio.gather(*calls)]
+
+    async def _create_and_revoke_keys(self):
+        generator, urls = random.Random(f"{self._seed}/keys"), self._cluster.urls
+        while self._is_sending and len(self._history.keys) < MAX_KEY_COUNT:
+            record = KeyRecord(get_time_s())
+            if key := await self._create_key(generator.choice(urls)):
+                record.statuses = await self._get_key_statuses(key["key"])
+                if generator.random() < 0.5:
+                    url = f"{generator.choice(urls)}/admin/keys/{key['id']}"
+                    status, _ = await self._call_api("DELETE", url, self._cluster.admin_key)
+                    record.is_revoked = True if status == 200 else None
+                record.end_s = get_time_s()
+                self._history.keys.append(record)
+                self._key_secrets.append(key["key"])
+            while self._is_sending and get_time_s() < record.start_s + KEY_INTERVAL_S:
+                await asyncio.sleep(PROBE_INTERVAL_S)
+
+    async def _audit_keys(self):
+        for record, secret in zip(self._history.keys, self._key_secrets, strict=True):
+            record.audit_statuses = await self._get_key_statuses(secret)
+            while {None, 503} & set(record.audit_statuses):
+                await asyncio.sleep(0.2)
+                record.audit_statuses = await self._get_key_statuses(secret)
 
     async def _send_probes(self):
         """Open loop: admission is also tested while every client waits for its stream."""
         generator = random.Random(f"{self._seed}/probes")
         while self._is_sending:
-            self._start_request_task(self._send_request(random.Random(generator.random()), 4, 2))
+            probe_generator = random.Random(generator.random())
+            request = _create_token_request(probe_generator, 4, 2)
+            self._start_request_task(self._send_request(probe_generator, request))
             await asyncio.sleep(PROBE_INTERVAL_S)
 
-    async def _send_request(self, generator, prompt_length, max_tokens):
-        request = Request(
-            {
-                "prompt": [generator.randrange(10, 250) for _ in range(prompt_length)],
-                "max_tokens": max_tokens,
-                "seed": generator.getrandbits(62),
-                "temperature": generator.choice([0.0, 0.7, 1.0, 1.0]),
-                "top_p": generator.choice([1.0, 1.0, 0.9]),
-                "ignore_eos": True,
-                "return_token_ids": True,
-                "stream": True,
-            }
-        )
+    async def _send_request(self, generator, request):
+        max_tokens = request.body["max_tokens"]
         # 0 closes the connection right after the 200, and so tests durability on another gateway.
         disconnect_count = generator.choice([*[None] * 8, 0, generator.randrange(max_tokens)])
         is_cancelled = generator.random() < 0.3
@@ -131,7 +204,6 @@ class Recorder:
             request.outcome = "cancelled"
         else:
             request.outcome = await self._resume_until_end(request, urls, generator)
-        return request
 
     async def _resume_until_end(self, request, urls, generator):
         while True:
@@ -163,12 +235,23 @@ class Recorder:
 
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(AUDIT_TIMEOUT_S):
-                await asyncio.gather(*map(audit_next_requests, range(AUDIT_CONCURRENCY)))
+                audits = map(audit_next_requests, range(AUDIT_CONCURRENCY))
+                await asyncio.gather(self._record_healthy_window(), *audits)
+                await self._audit_keys()
+
+    async def _record_healthy_window(self):
+        """The window starts once every coordinator is ready, and no fault follows it."""
+        start_s = get_time_s()
+        for url in self._cluster.urls:
+            while not (self.statuses[url][0] > start_s and self.statuses[url][1]["is_ready"]):
+                await asyncio.sleep(STATUS_INTERVAL_S)
+        self._history.windows.append(Window("healthy", get_time_s(), start_s + AUDIT_TIMEOUT_S))
 
     async def _run_exchange(self, request, exchange, max_chunk_count):
-        headers = {"Authorization": f"Bearer {self._cluster.api_key}"}
+        headers = {"Authorization": f"Bearer {self._api_keys[request.key_index]}"}
         if request.request_id is None:
-            url = f"{exchange.url}/v1/completions"
+            route = "chat/completions" if "messages" in request.body else "completions"
+            url = f"{exchange.url}/v1/{route}"
             pending = self._session.post(url, json=request.body, headers=headers)
         else:
             url = f"{exchange.url}/v1/streams/{request.request_id}"
@@ -205,12 +288,49 @@ class Recorder:
             self.statuses[url] = sent_s, status
             self._history.layer_count = status["layer_count"]
             for pipeline in status["pipelines"]:
+                self._history.planned_epochs.update(
+                    (cutover["pipeline_id"], cutover["epoch"])
+                    for cutover in pipeline["cutovers"]
+                    if cutover["moved_layer_count"] and not cutover["is_revocation"]
+                )
                 stages = [(s["node"], s["start_layer"], s["end_layer"]) for s in pipeline["stages"]]
                 fields = pipeline["epoch"], pipeline["leader"], pipeline["load"]["state"], stages
                 if previous.get(pipeline["pipeline_id"]) != fields:
                     previous[pipeline["pipeline_id"]] = fields
                     observation = Observation(get_time_s(), url, pipeline["pipeline_id"], *fields)
                     self._history.observations.append(observation)
+
+
+def _create_token_request(generator, prompt_length, max_tokens):
+    return Request(
+        {
+            "prompt": [generator.randrange(10, 250) for _ in range(prompt_length)],
+            "max_tokens": max_tokens,
+            "seed": generator.getrandbits(62),
+            "temperature": generator.choice([0.0, 0.7, 1.0, 1.0]),
+            "top_p": generator.choice([1.0, 1.0, 0.9]),
+            "ignore_eos": True,
+            "return_token_ids": True,
+            "stream": True,
+        }
+    )
+
+
+def _create_text_request(generator, max_tokens):
+    """Return a chat or text request that may have stop strings, an end token and no seed."""
+    text = " ".join([PROMPT_MARKER, *generator.choices(WORDS, k=generator.randint(1, 30))])
+    chat_prompt = {"messages": [{"role": "user", "content": text}]}
+    body = {
+        **generator.choice([chat_prompt, chat_prompt, {"prompt": text}]),
+        **generator.choice([{}, {"seed": -generator.getrandbits(62)}]),
+        **generator.choice([{}, {"stop": generator.sample(STOP_STRINGS, 2)}]),
+        "max_tokens": max_tokens,
+        "top_k": generator.choice([0, 40]),
+        "ignore_eos": generator.random() < 0.5,
+        "return_token_ids": True,
+        "stream": True,
+    }
+    return Request(body, key_index=generator.randint(1, TEXT_KEY_COUNT))
 
 
 def _is_retryable(exchange):
@@ -238,6 +358,8 @@ async def _read_events(response, exchange, max_chunk_count):
                 return
             (choice,) = event["choices"]
             (token_id,) = choice["token_ids"]
-            fields = choice["token_index"], token_id, choice["text"], choice["finish_reason"]
+            text = choice["delta"]["content"] if "delta" in choice else choice["text"]
+            fields = choice["token_index"], token_id, text, choice["finish_reason"]
+            exchange.seed = event["seed"]
             exchange.chunks.append(Chunk(*fields, get_time_s()))
     exchange.ending = "closed"

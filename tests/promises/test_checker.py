@@ -2,9 +2,10 @@ import copy
 
 import pytest
 
+from layerpool.models.directory import open_model
 from layerpool.models.reference import generate_reference
 from tests.promises.checker import check_history
-from tests.promises.history import Chunk, Exchange, History, Observation, Request, Window
+from tests.promises.history import Chunk, Exchange, History, KeyRecord, Observation, Request, Window
 
 BODY = {"prompt": [11, 12, 13], "max_tokens": 6, "seed": 5, "ignore_eos": True}
 STAGES = [("a", 0, 4), ("b", 4, 8)]
@@ -14,8 +15,15 @@ STAGES = [("a", 0, 4), ("b", 4, 8)]
 def history(tiny_model_path):
     """One correct stream that broke after index 2 and was resumed after index 1."""
     (token_ids,) = generate_reference(tiny_model_path, [BODY])
+    decode_next = open_model(tiny_model_path).tokenizer.create_detokenizer().decode_next
     chunks = [
-        Chunk(index, token_id, "x", "length" if index == 5 else None, 10 + index / 10)
+        Chunk(
+            index,
+            token_id,
+            decode_next(token_id),
+            "length" if index == 5 else None,
+            10 + index / 10,
+        )
         for index, token_id in enumerate(token_ids)
     ]
 
@@ -40,7 +48,63 @@ def test_correct_history_passes(list_broken_promises):
 
 def test_wrong_token(history, list_broken_promises):
     history.requests[0].exchanges[1].chunks[2].token_id ^= 1
+    assert list_broken_promises() - {"text"} == {"P1"}
+
+
+def test_wrong_text(history, list_broken_promises):
+    history.requests[0].exchanges[1].chunks[2].text += "x"
+    assert list_broken_promises() == {"text"}
+
+
+def test_ignored_stop_string(history, list_broken_promises):
+    request = history.requests[0]
+    request.body = BODY | {"stop": ["no output contains this"]}
+    assert list_broken_promises() == set()
+    request.body = BODY | {"stop": ["".join(x.text for x in request.exchanges[0].chunks[1:])]}
+    assert list_broken_promises() == {"text", "P2"}
+
+
+def test_seed_that_changes_in_a_resume(history, list_broken_promises):
+    history.requests[0].exchanges[1].seed = BODY["seed"] + 1
     assert list_broken_promises() == {"P1"}
+
+
+def test_resume_with_another_key(history, list_broken_promises):
+    history.requests[0].foreign_status = 200
+    assert list_broken_promises() == {"keys"}
+
+
+@pytest.mark.parametrize(
+    "is_revoked, statuses, audit_statuses",
+    [(False, [200, 401], [200, 200]), (False, [200], [401]), (True, [200], [401, 200])],
+)
+def test_inconsistent_key(history, list_broken_promises, is_revoked, statuses, audit_statuses):
+    history.keys = [KeyRecord(1.0, 2.0, is_revoked, statuses, audit_statuses)]
+    assert list_broken_promises() == {"keys"}
+
+
+def test_request_that_does_not_expire(history, list_broken_promises):
+    history.requests[0].audit[0].sent_s = 3 * history.retention_s
+    assert list_broken_promises() == {"expiry"}
+
+
+def test_request_that_expires(history, list_broken_promises):
+    for time_s, expected in [(3000.0, {"durability"}), (4000.0, set())]:
+        history.requests[0].audit = [Exchange("url", time_s, 4, 404, time_s, ending="refused")]
+        assert list_broken_promises() == expected
+
+
+def test_audit_that_stalls_early(history, list_broken_promises):
+    stalled = Exchange("url", 8.0, 4, 200, 8.1, error_code="stream_stalled", ending="error")
+    history.requests[0].audit.insert(0, stalled)
+    assert list_broken_promises() == {"P4"}
+
+
+def test_audit_that_breaks_in_a_healthy_pool(history, list_broken_promises):
+    history.requests[0].audit.insert(0, Exchange("url", 8.0, 4, 200, 8.1))
+    assert list_broken_promises() == set()
+    history.windows = [Window("healthy", 7.0, 100.0)]
+    assert list_broken_promises() == {"P2"}
 
 
 def test_retracted_token(history, list_broken_promises):

@@ -1,0 +1,7 @@
+"""Shortens a coordinator's retention time, which has no option, so that a soak spans several."""
+
+import os
+
+from layerpool.gateway import expiry
+
+expiry.DEFAULT_RETENTION_S = float(os.environ["PROMISES_RETENTION_S"])
