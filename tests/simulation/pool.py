@@ -140,10 +140,10 @@ class SimulatedPool:
     def _allow_first_plan(self):
         """A first plan waits for `min_worker_count` workers, which a permanent fault denies."""
         layout = self.store.get(LAYOUT_KEY)
-        if self.counts["permanent_fault"] and not (
-            layout and msgspec.json.decode(layout.value, type=PoolLayout).pipelines
-        ):
-            object.__setattr__(self.settings, "min_worker_count", 1)
+        if not (layout and msgspec.json.decode(layout.value, type=PoolLayout).pipelines):
+            usable_count = sum(not (m.is_removed or m.is_always_paused) for m in self.workers)
+            min_worker_count = min(self.settings.min_worker_count, usable_count)
+            object.__setattr__(self.settings, "min_worker_count", min_worker_count)
 
     def _check_recovery(self):
         self.clients.append(Client(self, random.Random(self._random.random()), 3))
