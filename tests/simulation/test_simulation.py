@@ -12,10 +12,11 @@ from tests.simulation.__main__ import run_seed
 from tests.simulation.pool import SimulatedPool
 
 QUICK_SEED_COUNT = 30
+REGRESSION_SEEDS = (271,)
 MAX_DETECTION_SEED_COUNT = 200
 
 
-@pytest.mark.parametrize("seed", range(QUICK_SEED_COUNT))
+@pytest.mark.parametrize("seed", [*range(QUICK_SEED_COUNT), *REGRESSION_SEEDS])
 def test_invariants_hold(seed):
     pool = SimulatedPool(seed)
     pool.run()

@@ -226,4 +226,7 @@ def find_unblocking_step(snapshot: Snapshot, target: Stages) -> Stages:
 
     warm = snapshot.warm_layers
     step = _select_best([snapshot.find_reachable(warm, snapshot.order, get_penalties, 1)])
-    return step if count_matches(step) > count_matches(snapshot.view.stages) else ()
+    current = snapshot.view.stages
+    if count_matches(step) <= count_matches(current) and not snapshot.is_sustainable(current):
+        step = snapshot.find_cheapest_warm_plan(get_penalties)  # a node must be vacated
+    return step if count_matches(step) > count_matches(current) else ()

@@ -14,7 +14,15 @@ from layerpool.planner.interface import PipelineView
 from layerpool.planner.memory import get_layer_bytes
 from layerpool.planner.node_order import merge_order, search_covering_order
 from layerpool.planner.order_search import search_balanced_stages, sort_by_position
-from layerpool.planner.partition import FORBIDDEN, FloatArray, Partition, optimize_partition
+from layerpool.planner.partition import (
+    FORBIDDEN,
+    FloatArray,
+    Partition,
+    minimize_sum,
+    optimize_partition,
+    sum_stages,
+    tabulate_times,
+)
 
 WARM_BACKLOG_FRACTION = 0.02
 WARM_BACKLOG_PER_SEQUENCE = 4  # about one second of entries
@@ -198,6 +206,19 @@ class Snapshot:
             convexity,
             budgets,
         )
+
+    def find_cheapest_warm_plan(self, get_penalties: Callable[[str], FloatArray]) -> Stages:
+        """Return the warm plan with the least penalties, however slow; empty if there is none."""
+        memory_bytes = (self.memory_bytes[node] for node in self.order)
+        sizes = get_layer_bytes(self.manifest, 1)
+        times = tabulate_times(self.model, self.order, sizes, memory_bytes)
+        penalties = [
+            get_penalties(node) + self.create_mask(self.warm_layers[node], 0.0, FORBIDDEN)
+            for node in self.order
+        ]
+        costs = sum_stages(np.array(penalties), times.shape[1] - 1)
+        times[costs >= FORBIDDEN / 2] = np.inf
+        return next((stages for stages, _ in minimize_sum(self.order, times, costs, [np.inf])), ())
 
     def find_reachable(
         self,
