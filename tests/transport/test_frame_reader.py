@@ -18,9 +18,9 @@ from layerpool.transport.frames import MAX_PAYLOAD_BYTES, PREFIX, ProtocolError
 SIZES = st.integers(1, 20) | st.integers(STAGING_BUFFER_BYTES - 30, 3 * STAGING_BUFFER_BYTES)
 
 
-def create_reader():
+def create_reader(transport=None):
     reader = FrameReader()
-    reader.connection_made(mock.Mock(is_closing=lambda: False))
+    reader.connection_made(transport or mock.Mock())
     return reader
 
 
@@ -84,11 +84,13 @@ async def test_large_payload_is_aligned():
 
 @pytest.mark.parametrize("payload_bytes", [0, 2**20])
 async def test_reading_pauses_until_the_queue_is_consumed(payload_bytes):
-    reader, data, frame_count = create_reader(), encode_frames([(b"a", bytes(payload_bytes))]), 0
-    while not reader.transport.pause_reading.called:
+    transport = mock.Mock(is_closing=lambda: False)
+    reader = create_reader(transport)
+    data, frame_count = encode_frames([(b"a", bytes(payload_bytes))]), 0
+    while not transport.pause_reading.called:
         assert frame_count * len(data) <= MAX_QUEUED_BYTES + len(data)
         feed_bytes(reader, data)
         frame_count += 1
     for _ in range(frame_count):
         await reader.read_frame()
-    reader.transport.resume_reading.assert_called_once()
+    transport.resume_reading.assert_called_once()

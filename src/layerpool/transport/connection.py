@@ -28,11 +28,13 @@ CONNECTION_ERRORS = (OSError, EOFError, ProtocolError, RefusedError)
 
 
 class Connection:
-    def __init__(self, reader: FrameReader, peer: PeerIdentity) -> None:
+    def __init__(
+        self, reader: FrameReader, transport: asyncio.Transport, peer: PeerIdentity
+    ) -> None:
         self.peer = peer
         self.peer_incarnation = 0
         self._reader = reader
-        self._transport = reader.transport
+        self._transport = transport
         self._has_sent = False
         self._silent_interval_count = 0
         self._schedule_keep_alive()

@@ -38,10 +38,10 @@ class Endpoint:
         self, address: Address, channel: Channel, expected_role: Role | None = None
     ) -> AsyncIterator[Connection]:
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-            _, reader = await asyncio.get_running_loop().create_connection(
+            transport, reader = await asyncio.get_running_loop().create_connection(
                 FrameReader, *address, ssl=self._credentials.client_context
             )
-        with contextlib.closing(self._create_connection(reader)) as connection:
+        with contextlib.closing(self._create_connection(reader, transport)) as connection:
             if expected_role not in (None, connection.peer.role):
                 raise RefusedError(f"{address} is a {connection.peer.role}, not a {expected_role}")
             connection.send(self._create_hello(channel))
@@ -54,13 +54,13 @@ class Endpoint:
         connections: set[Connection] = set()
         tasks: set[asyncio.Task[None]] = set()
 
-        def start_handler(reader: FrameReader) -> None:
-            task = asyncio.create_task(handle_client(reader))
+        def start_handler(reader: FrameReader, transport: asyncio.Transport) -> None:
+            task = asyncio.create_task(handle_client(reader, transport))
             tasks.add(task)
             task.add_done_callback(tasks.discard)
 
-        async def handle_client(reader: FrameReader) -> None:
-            connection = self._create_connection(reader)
+        async def handle_client(reader: FrameReader, transport: asyncio.Transport) -> None:
+            connection = self._create_connection(reader, transport)
             connections.add(connection)
             try:
                 hello = await self._receive_hello(connection)
@@ -94,9 +94,9 @@ class Endpoint:
             for connection in connections:
                 connection.close()
 
-    def _create_connection(self, reader: FrameReader) -> Connection:
-        certificate = reader.transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
-        return Connection(reader, self._credentials.identify_peer(certificate))
+    def _create_connection(self, reader: FrameReader, transport: asyncio.Transport) -> Connection:
+        certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
+        return Connection(reader, transport, self._credentials.identify_peer(certificate))
 
     def _create_hello(self, channel: str) -> Hello:
         return Hello(

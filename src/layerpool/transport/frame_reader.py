@@ -22,11 +22,12 @@ Frame = tuple[Buffer, Buffer]  # header and payload
 class FrameReader(asyncio.BufferedProtocol):
     """`asyncio.StreamReader` copies each byte four times with the GIL (journal/real-size.md)."""
 
-    transport: asyncio.Transport
-
-    def __init__(self, on_connected: Callable[[FrameReader], None] | None = None) -> None:
+    def __init__(
+        self, on_connected: Callable[[FrameReader, asyncio.Transport], None] | None = None
+    ) -> None:
         self.has_received = False  # set by any byte, so a large frame on a slow link is activity
         self._on_connected = on_connected
+        self._transport: asyncio.Transport | None = None
         self._staging = memoryview(bytearray(STAGING_BUFFER_BYTES))
         self._staged_bytes = 0  # of an incomplete prefix
         self._incomplete_frame: Frame = (b"", b"")
@@ -50,16 +51,17 @@ class FrameReader(asyncio.BufferedProtocol):
         self._queued_bytes -= _get_queue_size(frame)
         if self._is_paused and self._queued_bytes <= MAX_QUEUED_BYTES // 2:
             self._is_paused = False
-            if not self.transport.is_closing():
-                self.transport.resume_reading()
+            if self._transport and not self._transport.is_closing():
+                self._transport.resume_reading()
         return frame
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self.transport = cast(asyncio.Transport, transport)
+        self._transport = cast(asyncio.Transport, transport)
         if self._on_connected:
-            self._on_connected(self)
+            self._on_connected(self, self._transport)
 
     def connection_lost(self, error: Exception | None) -> None:
+        self._transport = None  # a reference cycle would retain its TLS buffers
         self._set_error(error or EOFError())
 
     def eof_received(self) -> None:
@@ -106,9 +108,9 @@ class FrameReader(asyncio.BufferedProtocol):
         self._frames.append(frame)
         self._queued_bytes += _get_queue_size(frame)
         self._changed.set()
-        if self._queued_bytes > MAX_QUEUED_BYTES and not self._is_paused:
+        if self._queued_bytes > MAX_QUEUED_BYTES and not self._is_paused and self._transport:
             self._is_paused = True
-            self.transport.pause_reading()
+            self._transport.pause_reading()
 
     def _set_error(self, error: Exception) -> None:
         self._error = self._error or error
