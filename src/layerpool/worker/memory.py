@@ -2,7 +2,10 @@
 
 from __future__ import annotations
 
+import ctypes
+import gc
 import logging
+import platform
 
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
 from layerpool.worker.node import WorkerNode
@@ -11,8 +14,17 @@ from layerpool.worker.weight_loader import WeightLoader
 STANDBY_EVICTION_DELAY_S = 2.0
 OWNED_EVICTION_DELAY_S = 8.0
 MIN_TRIMMED_BLOCK_COUNT = 64
+MAX_RUNTIME_BYTES = 0.7 * RUNTIME_ALLOWANCE_BYTES  # resident besides weights and cache
+HEAP_TRIM_INTERVAL_S = 20.0
 
 logger = logging.getLogger(__name__)
+
+
+def trim_heap() -> None:
+    """Return free pages to the system. glibc keeps those that lie below a live allocation."""
+    gc.collect()
+    if platform.libc_ver()[0] == "glibc":
+        ctypes.CDLL(None).malloc_trim(0)
 
 
 class MemoryGuard:
@@ -22,6 +34,14 @@ class MemoryGuard:
         self._loader = loader
         self._layer_sizes = layer_sizes
         self._within_limit_s = 0.0
+        self._trimmed_s = 0.0
+
+    def limit_runtime_memory(self, now_s: float, resident_bytes: int) -> None:
+        """Trim the heap if the buffers of past transfers approach the runtime's allowance."""
+        is_due = now_s - self._trimmed_s > HEAP_TRIM_INTERVAL_S
+        if is_due and resident_bytes - self._get_used_bytes() > MAX_RUNTIME_BYTES:
+            self._trimmed_s = now_s
+            trim_heap()
 
     def has_memory_for(self, layer: int) -> bool:
         cache = self._node.cache
@@ -54,8 +74,10 @@ class MemoryGuard:
         return bool(candidates)
 
     def _get_free_bytes(self) -> int:
+        return self.limit_bytes - RUNTIME_ALLOWANCE_BYTES - self._get_used_bytes()
+
+    def _get_used_bytes(self) -> int:
         cache = self._node.cache
         layers = self._node.layers.keys() | self._loader.downloads.keys()
         weight_bytes = sum(self._layer_sizes[layer] for layer in layers)
-        cache_bytes = len(cache.layers) * cache.resident_bytes_per_layer
-        return self.limit_bytes - RUNTIME_ALLOWANCE_BYTES - weight_bytes - cache_bytes
+        return weight_bytes + len(cache.layers) * cache.resident_bytes_per_layer

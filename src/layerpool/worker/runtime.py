@@ -218,6 +218,7 @@ class WorkerRuntime:
                 await asyncio.to_thread(self._files.scan_directory)
             self._resident_bytes = process.memory_info().rss
             self._peak_resident_bytes = max(self._peak_resident_bytes, self._resident_bytes)
+            self._memory.limit_runtime_memory(time.monotonic(), self._resident_bytes)
             await asyncio.sleep(MAINTENANCE_INTERVAL_S)
 
     async def _measure_link(self) -> None:
