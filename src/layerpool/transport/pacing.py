@@ -20,24 +20,15 @@ THROTTLED_SOURCE_DELAY_S = 0.15
 # background delay grow in proportion, up to the given factor (journal/real-size.md).
 SHORT_ROUND_TRIP_S = 0.001
 MAX_DELAY_FACTOR = 3.0
-# From this round trip on, an urgent chunk is requested in parts, and each answer triggers the next
-# request. The bytes in flight stay the same, but the link is never idle (journal/real-size.md).
-MIN_PIPELINED_ROUND_TRIP_S = 0.002
-PIPELINED_REQUEST_COUNT = 3
 
 
 class ChunkPacer:
-    """Sizes a transfer's bytes in flight, `chunk_bytes`, whatever the link's present rate."""
+    """Sizes the single outstanding chunk of a transfer, whatever the link's present rate."""
 
     def __init__(self) -> None:
         self.chunk_bytes = MIN_CHUNK_BYTES
-        self.request_count = 1  # outstanding requests that share `chunk_bytes`
         self.typical_round_trip_s = 0.0
         self._round_trip_s = math.inf
-
-    @property
-    def request_bytes(self) -> int:
-        return self.chunk_bytes // self.request_count
 
     def record_chunk(
         self,
@@ -47,7 +38,7 @@ class ChunkPacer:
         source: str,
         assignment: Assignment,
     ) -> float:
-        """Adapt `chunk_bytes` to the last answer, and return the delay before the next request."""
+        """Adapt `chunk_bytes` to the last chunk, and return the delay before the next."""
         self._round_trip_s = min(self._round_trip_s, duration_s)
         factor = min(max(self.typical_round_trip_s / SHORT_ROUND_TRIP_S, 1.0), MAX_DELAY_FACTOR)
         urgent_delay_s = URGENT_DELAY_S * factor
@@ -57,13 +48,10 @@ class ChunkPacer:
             delay_s = THROTTLED_SOURCE_DELAY_S
         else:
             delay_s = STOPPED_PIPELINE_DELAY_S if assignment.is_stopped else urgent_delay_s
-        if size_bytes >= self.request_bytes // 2:
+        if size_bytes >= self.chunk_bytes // 2:
             ratio = min(max((self._round_trip_s + delay_s) / max(duration_s, 1e-6), 0.7), 1.25)
-            ratio **= 1 / self.request_count
             # Other traffic also delays a chunk; the floor keeps it from starving the transfer.
             floor_bytes = assignment.link_bytes_per_s * min(delay_s, urgent_delay_s)
             chunk_bytes = max(self.chunk_bytes * ratio, floor_bytes, MIN_CHUNK_BYTES)
             self.chunk_bytes = int(min(chunk_bytes, MAX_CHUNK_BYTES))
-        is_pipelined = is_urgent and self.typical_round_trip_s >= MIN_PIPELINED_ROUND_TRIP_S
-        self.request_count = PIPELINED_REQUEST_COUNT if is_pipelined else 1
         return 0.0 if is_urgent else min(duration_s, 4 * delay_s) * BACKGROUND_IDLE_RATIO

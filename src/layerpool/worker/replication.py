@@ -5,11 +5,10 @@ from __future__ import annotations
 import asyncio
 import logging
 import time
-from collections import deque
 from dataclasses import dataclass, field
 
 from layerpool.protocol.epochs import Verdict
-from layerpool.protocol.messages import Assignment, CachePull, CacheUpdate, Subscribe
+from layerpool.protocol.messages import CachePull, CacheUpdate, Subscribe
 from layerpool.protocol.status import Transfer
 from layerpool.transport.connection import CONNECTION_ERRORS, Connection
 from layerpool.transport.endpoint import Endpoint
@@ -219,19 +218,14 @@ class CacheFollower:
         self, source: Source, connection: Connection, answers: asyncio.Queue[int]
     ) -> None:
         pacer, duration_s = ChunkPacer(), 0.0
-        requests: deque[tuple[Assignment, float]] = deque()  # unanswered, with their start times
         while assignment := self._node.assignment:
-            # An answer that precedes a subscription must not count as synchronized with it.
-            if source.needs_subscription and not requests:
+            source.changed.clear()
+            if source.needs_subscription:
                 source.needs_subscription = False
                 connection.send(self._node.create_subscribe(source.layers))
-            while len(requests) < pacer.request_count and not source.needs_subscription:
-                source.changed.clear()
-                requests.append((assignment, time.perf_counter()))
-                is_congested = duration_s > CONGESTED_ROUND_TRIP_S and not self._is_handoff(source)
-                layers = self._sort_layers(source)
-                connection.send(CachePull(layers, pacer.request_bytes, is_congested))
-            assignment, start_s = requests.popleft()
+            start_s = time.perf_counter()
+            is_congested = duration_s > CONGESTED_ROUND_TRIP_S and not self._is_handoff(source)
+            connection.send(CachePull(self._sort_layers(source), pacer.chunk_bytes, is_congested))
             size_bytes = await answers.get()
             duration_s = time.perf_counter() - start_s
             lagging = [layer for layer in source.layers if source.backlogs.get(layer)]
@@ -245,5 +239,5 @@ class CacheFollower:
             delay_s = pacer.record_chunk(size_bytes, duration_s, is_urgent, source.name, assignment)
             if not is_urgent and self._get_next_holding_layer() not in lagging:
                 delay_s = POLL_INTERVAL_S
-            if delay_s and not requests:
+            if delay_s:
                 await wait_for_event(source.changed, delay_s)

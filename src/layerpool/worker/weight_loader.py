@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import logging
 import time
-from collections import deque
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -179,7 +178,6 @@ class WeightLoader:
     ) -> Outcome:
         pacer, holdings = ChunkPacer(), self._node.holdings
         first_missing = self._get_missing_layers()[:1]
-        requests: deque[tuple[int, float]] = deque()  # unanswered: size and start time
         while (offset := download.completed_bytes) < len(download.weights):
             assignment, is_on_disk = self._node.assignment, layer in self._files.layers
             if self.downloads.get(layer) is not download or is_on_disk or not assignment:
@@ -189,13 +187,9 @@ class WeightLoader:
                 if self._get_missing_layers()[:1] not in (first_missing, [layer]):
                     return "interrupted"
             is_urgent = holdings[layer].is_urgent
-            next_offset = offset + sum(size_bytes for size_bytes, _ in requests)
-            while len(requests) < pacer.request_count and next_offset < len(download.weights):
-                size_bytes = min(pacer.request_bytes, len(download.weights) - next_offset)
-                requests.append((size_bytes, time.perf_counter()))
-                connection.send(WeightRequest(layer, next_offset, size_bytes, is_urgent))
-                next_offset += size_bytes
-            size_bytes, start_s = requests.popleft()
+            size_bytes = min(pacer.chunk_bytes, len(download.weights) - offset)
+            start_s = time.perf_counter()
+            connection.send(WeightRequest(layer, offset, size_bytes, is_urgent))
             chunk, payload = await connection.receive_expected(WeightChunk)
             if chunk.status != "ok" or len(payload) != size_bytes:
                 return "busy" if chunk.status == "busy" else "absent"
