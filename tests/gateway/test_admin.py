@@ -2,7 +2,6 @@ import asyncio
 
 import aiohttp
 import pytest
-from aiohttp import web
 from prometheus_client.parser import text_string_to_metric_families
 
 from layerpool.errors import LayerpoolError, PoolUnavailableError
@@ -18,10 +17,7 @@ def create_headers(key):
 
 
 async def test_routes_need_the_right_key(start_gateway, api_key, admin_key):
-    async def get_extra(request):
-        return web.json_response({})
-
-    gateway = await start_gateway(admin_routes=[web.get("/admin/extra", get_extra)])
+    gateway = await start_gateway()
     expected_statuses = {
         "/health": [200, 200, 200, 200],
         "/": [200, 200, 200, 200],
@@ -29,7 +25,6 @@ async def test_routes_need_the_right_key(start_gateway, api_key, admin_key):
         "/admin/status": [401, 401, 403, 200],
         "/admin/traffic": [401, 401, 403, 200],
         "/admin/keys": [401, 401, 403, 200],
-        "/admin/extra": [401, 401, 403, 200],
         "/v1/unknown": [404, 404, 404, 404],
     }
     headers = [{}, *map(create_headers, ["wrong-é", api_key, admin_key])]

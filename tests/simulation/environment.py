@@ -9,8 +9,8 @@ from types import SimpleNamespace
 from unittest import mock
 
 from layerpool.protocol.measurements import LayerCost, ProbeResult
-from layerpool.worker.executor import PROBE_DURATION_S
 from layerpool.worker.jobs import run_job
+from layerpool.worker.speed_probe import PROBE_DURATION_S
 from layerpool.worker.weight_files import WeightFiles
 from tests.simulation.loop import Simulator
 from tests.simulation.model import Backend, Layer

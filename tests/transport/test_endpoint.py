@@ -13,7 +13,7 @@ from layerpool.security.authority import create_identity, create_pool_authority
 from layerpool.security.credentials import create_tls_context, issue_credentials
 from layerpool.settings import Address
 from layerpool.transport import connection as connection_module
-from layerpool.transport.connection import CONNECTION_ERRORS, RefusedError
+from layerpool.transport.connection import CONNECTION_ERRORS, PeerRefusedError
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.frames import (
     MAX_HEADER_BYTES,
@@ -158,7 +158,7 @@ async def test_invalid_hello_is_refused_by_value(server, changes):
 
 
 async def test_unexpected_role_is_refused(server):
-    with pytest.raises(RefusedError, match="is a coordinator, not a worker"):
+    with pytest.raises(PeerRefusedError, match="is a coordinator, not a worker"):
         async with server.client.connect(server.address, "control", "worker"):
             pass
 

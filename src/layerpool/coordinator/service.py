@@ -48,7 +48,7 @@ from layerpool.protocol.status import PoolStatus
 from layerpool.security.interface import Credentials, PeerIdentity
 from layerpool.settings import Address, CoordinatorSettings
 from layerpool.store.interface import Store, StoreUnavailableError
-from layerpool.transport.connection import Connection, RefusedError
+from layerpool.transport.connection import Connection, PeerRefusedError
 from layerpool.transport.endpoint import Endpoint, Handler
 from layerpool.transport.tasks import TaskSet
 from layerpool.worker.weight_server import WeightServer
@@ -188,7 +188,7 @@ class Coordinator:
 
     async def _serve_gateway(self, connection: Connection) -> None:
         if connection.peer.role != "coordinator" or self._is_revoked(connection.peer):
-            raise RefusedError(f"{connection.peer.name!r} is not a coordinator of this pool")
+            raise PeerRefusedError(f"{connection.peer.name!r} is not a coordinator of this pool")
         self._gateways.add(connection.send)
         try:
             connection.send(self._create_report())

@@ -20,7 +20,7 @@ from layerpool.protocol.messages import (
 )
 from layerpool.security.interface import PeerIdentity
 from layerpool.settings import Address
-from layerpool.transport.connection import Connection, RefusedError
+from layerpool.transport.connection import Connection, PeerRefusedError
 
 SESSION_TIMEOUT_S = 2.0
 MAX_WEIGHT_SOURCE_COUNT = 6
@@ -86,7 +86,7 @@ class WorkerRegistry:
     async def serve_worker(self, connection: Connection) -> None:
         name = connection.peer.name
         if self._is_revoked(connection.peer):
-            raise RefusedError(f"the certificate of {name!r} is revoked")
+            raise PeerRefusedError(f"the certificate of {name!r} is revoked")
         connection.send(Welcome(self._manifest))
         registration, _ = await connection.receive_expected(Registration)
         self._validate_registration(connection, registration)
@@ -113,15 +113,15 @@ class WorkerRegistry:
     def _validate_registration(self, connection: Connection, registration: Registration) -> None:
         name, manifest = connection.peer.name, self._manifest
         if registration.model_digest != manifest.digest:
-            raise RefusedError(
+            raise PeerRefusedError(
                 f"{name!r} has model {registration.model_digest}; the pool has {manifest.digest}"
             )
         if not registration.is_origin and registration.known_answer != manifest.known_answer:
-            raise RefusedError(f"{name!r} fails the known-answer test of {manifest.name!r}")
+            raise PeerRefusedError(f"{name!r} fails the known-answer test of {manifest.name!r}")
         previous = self.sessions.get(name)
         is_same = previous and previous.connection.peer_incarnation == connection.peer_incarnation
         if previous and previous.is_responsive and not is_same:
-            raise RefusedError(
+            raise PeerRefusedError(
                 f"the name {name!r} is in use by the worker at {previous.registration.address}"
             )
 

@@ -9,7 +9,6 @@ import ipaddress
 import ssl
 import sys
 import time
-from collections.abc import Sequence
 
 from aiohttp import web
 
@@ -49,11 +48,10 @@ async def serve_gateway(
     address: Address,
     ssl_context: ssl.SSLContext | None,
     stall_timeout_s: float,
-    admin_routes: Sequence[web.RouteDef] = (),
     *,
     retention_s: float = DEFAULT_RETENTION_S,
 ) -> None:
-    """Serve until cancelled. `admin_routes` need an admin key, and must not start with /v1/."""
+    """Serve until cancelled."""
     gc.set_threshold(GARBAGE_COLLECTION_THRESHOLD)
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
     model_name = model.manifest.name
@@ -79,7 +77,6 @@ async def serve_gateway(
             *_get_model_routes(model.manifest),
             *AdminApi(backend, api_keys, metrics).get_routes(),
             *dashboard_routes,
-            *admin_routes,
         ]
     )
     runner = web.AppRunner(

@@ -19,11 +19,11 @@ MAX_SEND_BUFFER_BYTES = 128 * 2**20
 MessageType = TypeVar("MessageType", bound=Message)
 
 
-class RefusedError(LayerpoolError):
+class PeerRefusedError(LayerpoolError):
     """The peer refused the connection and gave a reason."""
 
 
-CONNECTION_ERRORS = (OSError, EOFError, ProtocolError, RefusedError)
+CONNECTION_ERRORS = (OSError, EOFError, ProtocolError, PeerRefusedError)
 """Everything that ends one connection and nothing else. Includes timeouts and TLS errors."""
 
 
@@ -65,7 +65,7 @@ class Connection:
         header, payload = frame
         message = decode_header(header)
         if isinstance(message, Refusal):
-            raise RefusedError(message.reason)
+            raise PeerRefusedError(message.reason)
         stamp = getattr(message, "stamp", None)
         if stamp and self.peer.role == "worker" and stamp.node != self.peer.name:
             raise ProtocolError(f"{self.peer.name!r} sent a frame stamped by {stamp.node!r}")

@@ -13,7 +13,7 @@ from layerpool.errors import LayerpoolError
 from layerpool.protocol.messages import PROTOCOL_VERSION, Channel, Hello
 from layerpool.security.interface import Credentials, Role
 from layerpool.settings import Address
-from layerpool.transport.connection import CONNECTION_ERRORS, Connection, RefusedError
+from layerpool.transport.connection import CONNECTION_ERRORS, Connection, PeerRefusedError
 from layerpool.transport.frame_reader import FrameReader
 
 HANDSHAKE_TIMEOUT_S = 5.0
@@ -43,7 +43,9 @@ class Endpoint:
             )
         with contextlib.closing(self._create_connection(reader, transport)) as connection:
             if expected_role not in (None, connection.peer.role):
-                raise RefusedError(f"{address} is a {connection.peer.role}, not a {expected_role}")
+                raise PeerRefusedError(
+                    f"{address} is a {connection.peer.role}, not a {expected_role}"
+                )
             connection.send(self._create_hello(channel))
             await self._receive_hello(connection)
             yield connection
@@ -65,10 +67,10 @@ class Endpoint:
             try:
                 hello = await self._receive_hello(connection)
                 if hello.channel not in handlers:
-                    raise RefusedError(f"{self.name!r} has no channel {hello.channel!r}")
+                    raise PeerRefusedError(f"{self.name!r} has no channel {hello.channel!r}")
                 connection.send(self._create_hello(hello.channel))
                 await handlers[hello.channel](connection)
-            except RefusedError as error:
+            except PeerRefusedError as error:
                 logger.warning("refused %r: %s", connection.peer.name, error)
                 connection.refuse(str(error))
             except CONNECTION_ERRORS as error:
@@ -107,13 +109,13 @@ class Endpoint:
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
             hello, _ = await connection.receive_expected(Hello)
         if hello.protocol_version != PROTOCOL_VERSION:
-            raise RefusedError(
+            raise PeerRefusedError(
                 f"{hello.node!r} runs layerpool {hello.software_version} with protocol "
                 f"{hello.protocol_version}, but {self.name!r} runs layerpool {__version__} with "
                 f"protocol {PROTOCOL_VERSION}"
             )
         if (hello.pool_id, hello.node) != (self.pool_id, connection.peer.name):
-            raise RefusedError(
+            raise PeerRefusedError(
                 f"{hello.node!r} of pool {hello.pool_id!r} presented the certificate of "
                 f"{connection.peer.name!r} of pool {self.pool_id!r}"
             )

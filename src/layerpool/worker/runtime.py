@@ -21,12 +21,14 @@ from layerpool.transport.connection import CONNECTION_ERRORS, Connection
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.tasks import TaskSet
 from layerpool.worker.cache import LayerCache, PagedCache, populate_pages
+from layerpool.worker.cache_follower import CacheFollower
+from layerpool.worker.cache_publisher import CachePublisher
 from layerpool.worker.executor import Executor
 from layerpool.worker.jobs import Job
-from layerpool.worker.links import ActivationLink, measure_link
+from layerpool.worker.link_probe import measure_link
+from layerpool.worker.links import ActivationLink
 from layerpool.worker.memory import MemoryGuard
 from layerpool.worker.node import WorkerNode
-from layerpool.worker.replication import CacheFollower, CachePublisher
 from layerpool.worker.weight_files import WeightFiles
 from layerpool.worker.weight_loader import WeightLoader
 

@@ -24,7 +24,7 @@ from layerpool.protocol.messages import (
 )
 from layerpool.security.interface import Credentials
 from layerpool.settings import Address, WorkerLimits, WorkerSettings
-from layerpool.transport.connection import CONNECTION_ERRORS, Connection, RefusedError
+from layerpool.transport.connection import CONNECTION_ERRORS, Connection, PeerRefusedError
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.frames import ProtocolError
 from layerpool.transport.tasks import TaskSet
@@ -140,7 +140,7 @@ class Worker:
                     else:
                         await self._serve_coordinator(connection)
             except CONNECTION_ERRORS as error:
-                if isinstance(error, RefusedError):
+                if isinstance(error, PeerRefusedError):
                     delay_s = REFUSED_RECONNECT_DELAY_S
                 if repr(error) != last_error:
                     logger.warning("no connection to the coordinator at %s: %r", address, error)

@@ -1,4 +1,4 @@
-"""The connections that carry cache from owners to standbys."""
+"""Receives the cache of the layers that a worker follows, and pulls what it lacks."""
 
 from __future__ import annotations
 
@@ -6,105 +6,24 @@ import asyncio
 import logging
 import time
 from dataclasses import dataclass, field
+from functools import partial
 
 from layerpool.protocol.epochs import Verdict
-from layerpool.protocol.messages import CachePull, CacheUpdate, Subscribe
+from layerpool.protocol.messages import CachePull, CacheUpdate
 from layerpool.protocol.status import Transfer
 from layerpool.transport.connection import CONNECTION_ERRORS, Connection
 from layerpool.transport.endpoint import Endpoint
-from layerpool.transport.frames import ProtocolError
-from layerpool.transport.pacing import MAX_CHUNK_BYTES, MIN_CHUNK_BYTES, ChunkPacer
+from layerpool.transport.pacing import MIN_CHUNK_BYTES, ChunkPacer
 from layerpool.transport.tasks import TaskSet, wait_for_event
-from layerpool.worker.cache_updates import Entries
-from layerpool.worker.jobs import Job
+from layerpool.worker.cache_publisher import wait_for_verdict
 from layerpool.worker.node import WorkerNode
 
 POLL_INTERVAL_S = 0.5
 RETRY_DELAY_S = 0.1
-EPOCH_POLL_INTERVAL_S = 0.005
-EPOCH_TIMEOUT_S = 2.0
 CONGESTED_ROUND_TRIP_S = 0.4
 NEARLY_COMPLETE_RATIO = 0.1
-MAX_UNSENT_LIVE_BYTES = 4 * 2**20
-UPDATES_PER_JOB = 1
-"""An update costs the same CPU time whatever its size, so standbys take turns."""
 
 logger = logging.getLogger(__name__)
-
-
-class CachePublisher:
-    """The owner's side: pushes new entries after each job, and answers pulls for older ones."""
-
-    def __init__(self, node: WorkerNode) -> None:
-        self.sent_bytes = 0
-        self._node = node
-        self._connections: dict[str, Connection] = {}
-
-    def close_connections(self) -> None:
-        for connection in self._connections.values():
-            connection.close()
-
-    def record_job(self, job: Job) -> None:
-        for name, subscription in self._node.subscriptions.items():
-            is_writable = self._connections[name].unsent_bytes < MAX_UNSENT_LIVE_BYTES
-            if subscription.is_live and is_writable:
-                subscription.record_job(job)
-
-    def publish_entries(self) -> None:
-        """Update the standbys that lack the most, or all of them during a cutover."""
-        subscriptions = self._node.subscriptions
-        names = sorted(subscriptions, key=lambda name: -subscriptions[name].pending_entry_count)
-        for name in names if len(self._node.plans) > 1 else names[:UPDATES_PER_JOB]:
-            self._send_live_entries(name)
-
-    def _send_live_entries(self, name: str) -> None:
-        entries = self._node.subscriptions[name].collect_live_entries()
-        if entries[0]:
-            self._send_update(self._connections[name], entries, None)
-
-    async def serve_standby(self, connection: Connection) -> None:
-        name = connection.peer.name
-        if previous := self._connections.get(name):
-            previous.close()
-        self._node.subscriptions.pop(name, None)
-        self._connections[name] = connection
-        try:
-            while True:
-                message, _ = await connection.receive()
-                if connection.is_closed:
-                    return
-                if isinstance(message, Subscribe):
-                    await self._accept_subscription(connection, message)
-                elif isinstance(message, CachePull) and name in self._node.subscriptions:
-                    self._send_live_entries(name)
-                    subscription = self._node.subscriptions[name]
-                    subscription.is_live = not message.is_congested
-                    max_bytes = min(message.max_bytes, MAX_CHUNK_BYTES)
-                    entries = subscription.collect_backlog_entries(message.layers, max_bytes)
-                    self._send_update(connection, entries, subscription.count_backlogs())
-                else:
-                    raise ProtocolError(f"unexpected {type(message).__name__} from {name!r}")
-        finally:
-            if self._connections.get(name) is connection:
-                del self._connections[name]
-                self._node.subscriptions.pop(name, None)
-
-    async def _accept_subscription(self, connection: Connection, request: Subscribe) -> None:
-        verdict = Verdict.REJECT
-        async with asyncio.timeout(EPOCH_TIMEOUT_S):
-            while not connection.is_closed:
-                if (verdict := self._node.handle_subscribe(request)) is not Verdict.WAIT:
-                    break
-                await asyncio.sleep(EPOCH_POLL_INTERVAL_S)
-        if verdict is not Verdict.ACCEPT:
-            raise ProtocolError(f"subscription of epoch {request.stamp.epoch} is stale")
-
-    def _send_update(
-        self, connection: Connection, entries: Entries, backlogs: dict[int, int] | None
-    ) -> None:
-        payloads = [array.data.cast("B") for array in entries[1]]
-        self.sent_bytes += sum(map(len, payloads))
-        connection.send(CacheUpdate(self._node.stamp, entries[0], backlogs), payloads)
 
 
 @dataclass(eq=False)
@@ -202,11 +121,9 @@ class CacheFollower:
     ) -> None:
         while True:
             update, payload = await connection.receive_expected(CacheUpdate)
-            if (verdict := self._node.handle_cache_update(update, payload)) is Verdict.WAIT:
-                async with asyncio.timeout(EPOCH_TIMEOUT_S):
-                    while verdict is Verdict.WAIT:
-                        await asyncio.sleep(EPOCH_POLL_INTERVAL_S)
-                        verdict = self._node.handle_cache_update(update, payload)
+            verdict = await wait_for_verdict(
+                partial(self._node.handle_cache_update, update, payload)
+            )
             if verdict is Verdict.REJECT:
                 source.needs_subscription = True
                 source.changed.set()

@@ -1,0 +1,63 @@
+"""Measures the cost of a layer on this worker, and the share of a core that it gets."""
+
+from __future__ import annotations
+
+import statistics
+import time
+
+import numpy as np
+
+from layerpool.models.interface import BLOCK_TOKEN_COUNT, Backend, BatchLayout, ModelManifest
+from layerpool.protocol.measurements import LayerCost, ProbeResult
+
+PROBE_DURATION_S = 0.5
+PROBE_ROW_COUNT = 16
+PROBE_CONTEXT_TOKENS = 2048
+
+
+class SpeedProbe:
+    """Times three batch shapes that separate the per-batch, per-token and per-context cost.
+
+    The thread has work throughout a probe, so its CPU time over the elapsed time is the share
+    that it can sustain. Short bursts alone would run at full speed under any quota.
+    """
+
+    def __init__(self, backend: Backend, manifest: ModelManifest) -> None:
+        position = min(PROBE_CONTEXT_TOKENS, manifest.max_context_tokens) - 2
+        self._layouts = [
+            _create_probe_layout(1, 1, 0),
+            _create_probe_layout(PROBE_ROW_COUNT, 2, 0),
+            _create_probe_layout(PROBE_ROW_COUNT, 2, position),
+        ]
+        self._layer = backend.create_probe_layer()
+        self._activations = np.zeros((2 * PROBE_ROW_COUNT, manifest.activation_bytes), np.uint8)
+        slot_count = PROBE_ROW_COUNT * BLOCK_TOKEN_COUNT
+        self._cache = np.zeros((slot_count, manifest.cache_bytes_per_token), np.uint8)
+        self._durations_s: list[float] = []
+        self._start_s, self._start_cpu_s = time.perf_counter(), time.thread_time()
+
+    @property
+    def has_expired(self) -> bool:
+        return time.perf_counter() - self._start_s >= PROBE_DURATION_S
+
+    def run_step(self, probe_index: int) -> ProbeResult | None:
+        """Run one batch, and return the result if it was the last."""
+        layout = self._layouts[len(self._durations_s) % 3]
+        start_cpu_s = time.thread_time()
+        self._layer.forward(self._activations[: len(layout.token_rows)], layout, self._cache)
+        self._durations_s.append(time.thread_time() - start_cpu_s)
+        if not self.has_expired or len(self._durations_s) < 3:
+            return None
+        share = (time.thread_time() - self._start_cpu_s) / (time.perf_counter() - self._start_s)
+        single_s, wide_s, deep_s = (statistics.median(self._durations_s[i::3]) for i in range(3))
+        token_s = max(wide_s - single_s, 1e-6) / (2 * PROBE_ROW_COUNT - 1)
+        context_s = max(deep_s - wide_s, 0.0) / self._layouts[2].attended_token_count
+        cost = LayerCost(max(single_s - token_s, 1e-6), token_s, context_s)
+        return ProbeResult(probe_index, cost, min(max(share, 0.01), 1.0))
+
+
+def _create_probe_layout(row_count: int, token_count: int, position: int) -> BatchLayout:
+    """Give each row one block, repeated over its whole context."""
+    block_count = (position + token_count) // BLOCK_TOKEN_COUNT + 1
+    tables = np.repeat(np.arange(row_count, dtype=np.int32)[:, None], block_count, axis=1)
+    return BatchLayout(np.full(row_count, position), np.full(row_count, token_count), tables)
