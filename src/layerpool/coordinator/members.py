@@ -13,6 +13,8 @@ UNASSIGNED_TIMEOUT_S = 2.0
 
 QUARANTINE_DURATIONS_S = (1.0, 10.0, 20.0, 40.0, 80.0, 120.0)
 STALL_RETENTION_S = 300.0
+STALL_SERIES_GAP_S = 15.0
+"""A node's earlier stalls count against it until it has been in service for this long."""
 
 
 @dataclass(eq=False)
@@ -80,13 +82,16 @@ class MemberTable:
         }
         for name in suspects:
             record = self._stall_records.setdefault(name, StallRecord())
+            if now_s - max(record.last_s, record.quarantine_end_s) > STALL_SERIES_GAP_S:
+                record.involved_count = 0
             record.involved_count += 1
             record.last_s = now_s
         excluded = max(
             reversed(suspects), key=lambda name: self._stall_records[name].involved_count
         )
         record = self._stall_records[excluded]
-        index = min(record.quarantine_count, len(QUARANTINE_DURATIONS_S) - 1)
-        record.quarantine_count += 1
+        # The brief first quarantine is for a single lost frame, not for a series of stalls.
+        record.quarantine_count = max(record.quarantine_count + 1, min(record.involved_count, 2))
+        index = min(record.quarantine_count, len(QUARANTINE_DURATIONS_S)) - 1
         record.quarantine_end_s = now_s + QUARANTINE_DURATIONS_S[index]
         return excluded
