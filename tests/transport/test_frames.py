@@ -15,6 +15,7 @@ from layerpool.protocol.messages import (
     Hello,
     Message,
     Microbatch,
+    Revocation,
     Row,
     TrustedCache,
 )
@@ -31,7 +32,7 @@ from layerpool.transport.frames import (
 )
 
 STAMP = Stamp("pool", 1, 2, "désk", 2**62)
-FENCE = Fence(1, [TrustedCache(1, 2, ((3, 4),))])
+FENCE = Fence(Revocation(1, 5), [TrustedCache(1, 2, ((3, 4),))])
 MESSAGES = [
     Hello(1, "1.0", "pool", "desk", 5, "control"),
     Microbatch(STAMP, 3, 0, [Row(1, 0, 2, 8, SamplingParameters(-(2**63)), 0)], [5, 6]),

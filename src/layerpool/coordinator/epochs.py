@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Collection
 
 from layerpool.coordinator.members import Member
-from layerpool.protocol.epochs import get_owned_layers
+from layerpool.protocol.epochs import Stamp, get_owned_layers
 from layerpool.protocol.plans import Plan, Stage, get_owners
 from layerpool.protocol.status import Cutover
 from layerpool.scheduler.scheduler import Scheduler
@@ -23,18 +23,17 @@ class EpochManager:
     3. The new owners confirm that they have all that the previous owners wrote.
     """
 
-    def __init__(
-        self, pipeline_id: int, leader: str, leader_incarnation: int, stored_plan: Plan | None
-    ) -> None:
+    def __init__(self, identity: Stamp, stored_plan: Plan | None) -> None:
         self.live_plans: tuple[Plan, ...] = ()
         self.pending_plan: Plan | None = None  # being written to the store
         self.last_plan = stored_plan
         self.last_change_s = 0.0
         self.handoff_serial = 0  # step 3 needs an assignment from this serial on; 0 before that
         self.cutovers: deque[Cutover] = deque(maxlen=MAX_CUTOVER_HISTORY_COUNT)
-        self._pipeline_id = pipeline_id
-        self._leader = leader
-        self._leader_incarnation = leader_incarnation
+        self.max_epoch = max(identity.epoch, stored_plan.epoch if stored_plan else 0)
+        self._pipeline_id = identity.pipeline_id
+        self._leader = identity.node
+        self._leader_incarnation = identity.incarnation
         self._drain_microbatch_id: int | None = None
 
     @property
@@ -55,7 +54,7 @@ class EpochManager:
         """
         stamps = [m.report.stamp for m in members if m.report.stamp]
         known_epochs = [stamp.epoch for stamp in stamps if stamp.pipeline_id == self._pipeline_id]
-        epoch = max([self.last_plan.epoch if self.last_plan else 0, *known_epochs]) + 1
+        self.max_epoch = epoch = max([self.max_epoch, *known_epochs]) + 1
         is_revocation = first_microbatch_id is None
         self.pending_plan = Plan(
             pipeline_id=self._pipeline_id,

@@ -27,6 +27,7 @@ from layerpool.protocol.messages import (
     MicrobatchResult,
     ProbeRequest,
     RequestFailure,
+    Revocation,
     SequenceLog,
     TokenRun,
     WorkerReport,
@@ -83,13 +84,11 @@ class PipelineController:
         port: PipelinePort,
         start_deadline_s: float,
     ) -> None:
-        """The epoch in `identity` is ignored. Members have until `start_deadline_s` to report."""
+        """Epochs start above `identity.epoch`. Members have until `start_deadline_s` to report."""
         self.phase = Phase.STARTING
         self.scheduler = Scheduler(manifest)
         self.members = MemberTable(settings.failure_timeout_s)
-        self.epochs = EpochManager(
-            identity.pipeline_id, identity.node, identity.incarnation, stored_plan
-        )
+        self.epochs = EpochManager(identity, stored_plan)
         self.placement = PlannerAdapter(manifest, settings, self.scheduler, self.epochs)
         self._identity = identity
         self._manifest = manifest
@@ -108,7 +107,7 @@ class PipelineController:
         self._log_writer = SequenceLogWriter(self.scheduler)
         self._log_requested_s: float | None = None
         self._stalls = StallDetector()
-        self._base_epoch = 0  # the last revocation under which microbatches were issued
+        self._base = Revocation(0, 0)  # the last one under which microbatches were issued
         self._fence_reports: dict[str, dict[int, int]] = {}
         self._phase_start_s = 0.0
         self._failure_reason = ""
@@ -220,7 +219,7 @@ class PipelineController:
         if (
             is_in_pipeline
             and not member.has_timed_out
-            and report.revocation_epoch >= self._base_epoch
+            and report.revocation_epoch >= self._base.epoch
         ):
             member.has_valid_cache |= is_current
         is_measuring = self.placement.is_rebalancing_enabled
@@ -243,7 +242,7 @@ class PipelineController:
             if self.phase is Phase.STARTING and member and is_in_pipeline:
                 self.scheduler.adopt_sequences(now_s, message.entries)
                 self._log_writer.adopt_copy(member, message)
-                self._base_epoch = message.base_epoch
+                self._base = message.base
                 self._finish_start(now_s)
             return
         pending_plan = self.epochs.pending_plan
@@ -312,7 +311,7 @@ class PipelineController:
     def _finish_start(self, now_s: float) -> None:
         """Revoke the previous leader's epochs, but keep its owners with their weights and cache."""
         for member in self.members.connected.values():
-            member.has_valid_cache &= member.report.revocation_epoch >= self._base_epoch
+            member.has_valid_cache &= member.report.revocation_epoch >= self._base.epoch
         plan = self.epochs.last_plan
         reason = f"{self._identity.node} became the leader"
         self._revoke_epochs(now_s, self.epochs.stages, plan.incarnations if plan else {}, reason)
@@ -327,6 +326,10 @@ class PipelineController:
         if self.epochs.pending_plan or not self.epochs.live_plans:
             return
         healthy = self.members.update_healthy_members(now_s)
+        if self.phase is Phase.RECOVERING and (reason := self._find_foreign_epoch(healthy)):
+            plan = self.epochs.live_plans[-1]  # the recovery may need that worker to load layers
+            self._revoke_epochs(now_s, plan.stages, plan.incarnations, reason)
+            return
         if self.phase is not Phase.RECOVERING and (reason := self._find_failure(now_s, healthy)):
             self.phase, self._phase_start_s, self._failure_reason = Phase.RECOVERING, now_s, reason
             healthy = self.members.update_healthy_members(now_s)
@@ -353,13 +356,8 @@ class PipelineController:
         plan = self.epochs.live_plans[-1]
         if not plan.stages:
             return "first plan"
-        if reason := self.epochs.find_failed_owner(healthy):
+        if reason := self.epochs.find_failed_owner(healthy) or self._find_foreign_epoch(healthy):
             return reason
-        for member in healthy.values():
-            stamp = member.report.stamp
-            is_foreign = stamp and stamp.pipeline_id == plan.pipeline_id and not member.is_following
-            if stamp and is_foreign and stamp.epoch >= plan.revocation_epoch:
-                return f"{member.name} is at epoch {stamp.epoch} of another leader"
         age_s = now_s - self.epochs.last_change_s
         if self.phase is Phase.FENCING:
             return "an owner did not answer the fence" if age_s > FENCE_TIMEOUT_S else None
@@ -369,6 +367,16 @@ class PipelineController:
         oldest_id = next((b.microbatch_id for b in batches if b.sampled_token_ids is None), None)
         if suspects := self._stalls.find_suspects(now_s, oldest_id, plan.stages, healthy):
             return f"microbatches stall at {self.members.quarantine_suspect(now_s, suspects)}"
+        return None
+
+    def _find_foreign_epoch(self, healthy: dict[str, Member]) -> str | None:
+        """Describe a worker that refuses this leader's plans, as after a restore of the store."""
+        plan = self.epochs.live_plans[-1]
+        for member in healthy.values():
+            stamp = member.report.stamp
+            is_foreign = stamp and stamp.pipeline_id == plan.pipeline_id and not member.is_following
+            if stamp and is_foreign and stamp.epoch >= plan.revocation_epoch:
+                return f"{member.name} is at epoch {stamp.epoch} of another leader"
         return None
 
     def _apply_decision(self, now_s: float, decision: Decision, healthy: dict[str, Member]) -> None:
@@ -410,7 +418,8 @@ class PipelineController:
         healthy = self.members.update_healthy_members(now_s)
         if len(self._fence_reports) < len(plan.stages) or self.epochs.find_failed_owner(healthy):
             return
-        self.phase, self._phase_start_s, self._base_epoch = Phase.RUNNING, now_s, plan.epoch
+        self.phase, self._phase_start_s = Phase.RUNNING, now_s
+        self._base = Revocation(plan.epoch, plan.leader_incarnation)
         self._needs_live_sequences = True
         self._stalls.reset_deadline(now_s)
         self.placement.update_scheduler(now_s, healthy)
@@ -429,7 +438,7 @@ class PipelineController:
     def _create_fence(self) -> Fence:
         self._needs_live_sequences = True  # a worker forgets them at its fence
         sequences = [sequence.trusted_cache for sequence in self.scheduler.admitted.values()]
-        return Fence(self._base_epoch, sequences)
+        return Fence(self._base, sequences)
 
     def _send_assignment(self, member: Member, is_pinned: bool) -> None:
         self._assignments.send_assignment(member, is_pinned, self.phase is Phase.RECOVERING)
@@ -458,7 +467,7 @@ class PipelineController:
             holders = [m for m in members if 0 in m.report.loaded_layers and not m.has_timed_out]
             allows_new_copy = now_s - self._phase_start_s > NEW_LOG_COPY_DELAY_S
             for member, update in self._log_writer.create_updates(
-                stamp, self._base_epoch, holders, allows_new_copy
+                stamp, self._base, holders, allows_new_copy
             ):
                 self._port.send_to_worker(member.name, update)
         live_ids = self.scheduler.get_live_sequence_ids()

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from layerpool.coordinator.members import Member
 from layerpool.protocol.epochs import Stamp
-from layerpool.protocol.messages import LogEntry, SequenceLog
+from layerpool.protocol.messages import LogEntry, Revocation, SequenceLog
 from layerpool.scheduler.scheduler import Scheduler
 
 LOG_COPY_COUNT = 2
@@ -14,14 +14,14 @@ class SequenceLogWriter:
     def __init__(self, scheduler: Scheduler) -> None:
         self._scheduler = scheduler
         self._serial = 0
-        self._base_epoch = 0
+        self._base = Revocation(0, 0)
         self._sent_counts: dict[Member, dict[int, int]] = {}  # output tokens by sequence id
 
     def adopt_copy(self, member: Member, log: SequenceLog) -> None:
         self._sent_counts[member] = {e.cache.sequence_id: len(e.token_ids) for e in log.entries}
 
     def create_updates(
-        self, stamp: Stamp, base_epoch: int, holders: list[Member], allows_new_copy: bool
+        self, stamp: Stamp, base: Revocation, holders: list[Member], allows_new_copy: bool
     ) -> list[tuple[Member, SequenceLog]]:
         """A new copy starts with the whole log, which would delay a pipeline that is refilling."""
         admitted = self._scheduler.admitted
@@ -29,7 +29,7 @@ class SequenceLogWriter:
         changed.sort(key=lambda sequence: sequence.sequence_id)
         self._scheduler.changed_sequences.clear()
         self._serial += 1
-        is_new_base, self._base_epoch = base_epoch != self._base_epoch, base_epoch
+        is_new_base, self._base = base != self._base, base
         holders = sorted(holders, key=lambda member: member not in self._sent_counts)
         previous_counts, self._sent_counts = self._sent_counts, {}
         updates = []
@@ -49,5 +49,5 @@ class SequenceLogWriter:
                     LogEntry(sequence.trusted_cache, sequence.request_id, index, output[index:])
                 )
             if entries or is_new_copy or is_new_base:
-                updates.append((member, SequenceLog(stamp, base_epoch, self._serial, entries)))
+                updates.append((member, SequenceLog(stamp, base, self._serial, entries)))
         return updates

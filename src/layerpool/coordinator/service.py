@@ -93,6 +93,8 @@ class Coordinator:
         )
         self._leaders: dict[int, PipelineLeader] = {}
         self._pipeline_ids: dict[str, int] = {}  # by node
+        # By pipeline. One process never reuses an epoch, even if the store is restored.
+        self._max_epochs: dict[int, int] = {}
         self._gateways: set[Gateway] = set()
         self._has_peers = False  # another coordinator has been in the pool
         self._started_s = self._eligible_s = self._layout_changed_s = time.monotonic()
@@ -293,7 +295,7 @@ class Coordinator:
             claim = format_claim(self._settings.name, leader.lease_id)
             if state.leaders.get(pipeline_id) != (claim, leader.revision):
                 logger.warning("no longer the leader of pipeline %d", pipeline_id)
-                self._leaders.pop(pipeline_id).close()
+                self._close_leader(pipeline_id)
             else:
                 leader.apply_control_state(state)
 
@@ -308,8 +310,7 @@ class Coordinator:
                 continue
             is_isolated = now_s - self._eligible_s > ISOLATION_TIMEOUT_S
             if is_isolated or pipeline_id not in state.layout.pipelines:
-                if leader := self._leaders.pop(pipeline_id, None):
-                    leader.close()
+                self._close_leader(pipeline_id)
                 key = get_leader_key(pipeline_id)
                 await self._store.commit({}, [key], {key: revision})
             elif pipeline_id not in self._leaders:  # the answer to the claim was lost
@@ -321,14 +322,19 @@ class Coordinator:
                 if new_revision := await self._store.commit(puts, [], {key: 0}, lease_id):
                     await self._start_leader(pipeline_id, lease_id, new_revision)
 
+    def _close_leader(self, pipeline_id: int) -> None:
+        if leader := self._leaders.pop(pipeline_id, None):
+            self._max_epochs[pipeline_id] = leader.controller.epochs.max_epoch
+            leader.close()
+
     async def _start_leader(self, pipeline_id: int, lease_id: int, revision: int) -> None:
         entries = await self._store.get_prefix(get_plan_prefix(pipeline_id))
         if lease_id != self._lease.lease_id:
             return
         logger.info("leading pipeline %d", pipeline_id)
-        endpoint = self._endpoint
+        endpoint, epoch = self._endpoint, self._max_epochs.get(pipeline_id, 0)
         self._leaders[pipeline_id] = leader = PipelineLeader(
-            Stamp(endpoint.pool_id, pipeline_id, 0, endpoint.name, endpoint.incarnation),
+            Stamp(endpoint.pool_id, pipeline_id, epoch, endpoint.name, endpoint.incarnation),
             self._model.manifest,
             self._settings.pool,
             self._store,

@@ -75,10 +75,17 @@ class TrustedCache(Record, frozen=True):
         return max(self.committed_length, retained)
 
 
+class Revocation(Record, frozen=True):
+    """Identifies a revoking plan. After a store's restore, another leader may reuse `epoch`."""
+
+    epoch: int
+    leader_incarnation: int
+
+
 class Fence(Record, frozen=True):
     """Truncates a worker's cache when it first learns of a revocation."""
 
-    base_epoch: int  # a worker that missed this revocation discards all cache
+    base: Revocation  # a worker that missed this revocation discards all cache
     sequences: list[TrustedCache]
 
 
@@ -117,7 +124,7 @@ class SequenceLog(Message, frozen=True):
     """Progress that holders of layer 0 keep for the next leader: an update, or the whole log."""
 
     stamp: Stamp
-    base_epoch: int
+    base: Revocation
     serial: int
     entries: list[LogEntry]
 

@@ -19,6 +19,7 @@ from layerpool.protocol.messages import (
     Message,
     Microbatch,
     MicrobatchResult,
+    Revocation,
     SequenceLog,
     Subscribe,
 )
@@ -31,6 +32,7 @@ from layerpool.worker.sequence_log import SequenceLogReplica
 
 MAX_QUEUED_MICROBATCH_COUNT = 1024
 MAX_SAMPLE_COUNT = 64
+MAX_REVOCATION_COUNT = 64
 MAX_JOB_COUNT = 2
 """With one job prepared ahead, the compute thread does not wait for the event loop."""
 
@@ -86,6 +88,8 @@ class WorkerNode:
         self._port = port
         self._queue: dict[int, tuple[Microbatch, ByteArray]] = {}
         self._deferred_messages: deque[LeaderMessage] = deque()
+        # The bases under which this worker's cache may be trusted.
+        self._revocations: deque[Revocation] = deque(maxlen=MAX_REVOCATION_COUNT)
         self._live_sequence_ids: set[int] = set()
         self._next_sequence_id = 0
 
@@ -168,12 +172,17 @@ class WorkerNode:
 
     def _apply_fence(self, assignment: Assignment, previous: Plan | None) -> None:
         fence = assignment.fence
-        if fence and previous and previous.revocation_epoch >= fence.base_epoch:
+        if previous is None:
+            self._revocations.clear()
+            self.sequence_log = SequenceLogReplica()
+        if fence and fence.base in self._revocations:
             self.cache.truncate_sequences(fence.sequences)
         else:
             self.cache.truncate_sequences([])
-        if previous is None:
-            self.sequence_log = SequenceLogReplica()
+            self._revocations.clear()
+        plan = assignment.live_plans[-1]
+        self._revocations += [fence.base] if fence else []
+        self._revocations.append(Revocation(plan.revocation_epoch, plan.leader_incarnation))
         self._live_sequence_ids, self._next_sequence_id = set(), 0
         self.forwarded_microbatch_id = -1
         self.subscriptions.clear()

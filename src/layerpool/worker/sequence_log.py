@@ -7,22 +7,22 @@ from collections.abc import Callable
 import msgspec
 
 from layerpool.protocol.epochs import Stamp
-from layerpool.protocol.messages import LogEntry, SequenceLog
+from layerpool.protocol.messages import LogEntry, Revocation, SequenceLog
 
 
 class SequenceLogReplica:
     def __init__(self) -> None:
         self.version = (0, 0)
-        self._base_epoch = 0
+        self._base = Revocation(0, 0)
         self._entries: dict[int, LogEntry] = {}
 
     def apply_update(self, update: SequenceLog) -> None:
         """Entries that a new base epoch does not repeat describe caches that no longer exist."""
         previous_entries = self._entries
-        if update.base_epoch != self._base_epoch:
+        if update.base != self._base:
             self._entries = {}
         self.version = (update.stamp.epoch, update.serial)
-        self._base_epoch = update.base_epoch
+        self._base = update.base
         for entry in update.entries:
             sequence_id = entry.cache.sequence_id
             previous = previous_entries.get(sequence_id)
@@ -37,4 +37,4 @@ class SequenceLogReplica:
         self._entries = {key: entry for key, entry in self._entries.items() if is_live(key)}
 
     def export_log(self, stamp: Stamp) -> SequenceLog:
-        return SequenceLog(stamp, self._base_epoch, self.version[1], list(self._entries.values()))
+        return SequenceLog(stamp, self._base, self.version[1], list(self._entries.values()))
