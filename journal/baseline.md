@@ -45,3 +45,15 @@ One attempt on the same machine was ended by a timeout of 870 s, before it wrote
 and warm-up took 285 s, which left less than the scenario's 600 s. Allow 16 minutes. The only baseline
 figure without faults is that of the first 30 s of crash-cold.toml, 91% of the ceiling, and that window
 is too short to stand in for this scenario.
+
+## render.toml against a later commit
+
+Alternately on an idle machine with 32 cores. Each commit ran its own testbed; all tokens were exact.
+
+| | 2cab7eb | bd0bc76 |
+| --- | --- | --- |
+| Share of the ceiling | 79.7%, 83.3%, 80.8% | 88.1%, 89.0%, 88.3% |
+| Back to 80% | 18, 18, 2 s | 2, 2, 2 s |
+| Longest pause | 1.80, 1.68, 1.78 s | 1.95, 1.84, 1.78 s |
+| Time to first token, median | 7.8, 8.4, 8.4 s | 8.8, 8.7, 8.5 s |
+| Time to first token, p99 | 38, 37, 35 s | 26, 27, 29 s |

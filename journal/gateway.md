@@ -87,3 +87,7 @@ one step per iteration then collapsed. Each row adds one change; one run each, o
 | Accept up to 128 per iteration | 1,300 to 1,700 | 4,850 | No admission for tens of seconds, and over 100,000 refusals. |
 | A GIL switch interval of 0.1 ms, one INSERT per commit | 2,250 to 2,570 | 5,670 | The same. My guess that SQLite's thread was starved explained little. |
 | Up to 16 commits at once | 4,760 to 4,880 | 9,120 and 8,770 | A commit of 63 requests spans about six iterations, and there was one at a time. |
+
+On an idle 32-core machine, the last row's code with a few smaller savings (bd0bc76) streamed 11,968 tokens/s.
+Those savings, among them no timeout object per token, were not measured alone: the shared machine gave
+7,700 for them, so its noise is larger than their effect.

@@ -87,3 +87,20 @@ After healing, all open streams completed within 7 s at the median and 69 s at m
   stretched recovery to about a minute (seed 957).
 - Not simulated: duplicate node names, the automatic pipeline count, send buffers that fill, and
   races between the compute thread and the event loop.
+
+## 10,000 seeds
+
+The first full run (bd0bc76, 200 s on 32 cores) failed 14 seeds. The 1,400 seeds of earlier runs had shown
+none of these.
+
+| Seeds | Symptom | Cause | Change |
+| --- | --- | --- | --- |
+| 6126 | **A wrong token** | After a restore of the store, a new leader reused epoch 4 before it had heard from a worker of the old epoch 4. Sequence ids derive from the epoch, and the fence compared only numbers, so that worker kept another sequence's cache. | A fence names its base by epoch and leader. A worker keeps its cache only if it has seen that very revocation. |
+| 9338 | The provenance check failed; no token was wrong | One coordinator ran through a restore and reused its own epoch, which also defeats the fix above. | A process remembers the highest epoch of each pipeline that it has led. |
+| 4923 | A recovery never ended | A worker at a higher epoch of the lost history refused the assignment to load layers, and the leader looked for such workers only while running. | It also looks during a recovery. |
+| 271 and ten more | A drain never ended | With exactly enough memory, the only step towards the target was over 1.5 times slower than the best plan, and so outside the search. | A forced move may take any warm step. |
+
+Seed 4923 passed again after unrelated changes, through timing alone; its fix was therefore tested on the
+old commit. For the same reason, `tests/worker/test_fence.py` holds the first case without a seed.
+
+At c25e094 all 10,000 seeds pass, in 214 s on 30 cores.
