@@ -76,7 +76,10 @@ class Coordinator:
         credentials: Credentials,
         model: Model,
         is_revoked: Callable[[PeerIdentity], bool],
+        is_voting: Callable[[], bool] | None = None,
     ) -> None:
+        """`is_voting` is for a coordinator that runs a member of the store."""
+        self._is_voting = is_voting
         self._settings = settings
         self._store = store
         self._model = model
@@ -131,7 +134,9 @@ class Coordinator:
         return self._router.open_stream(request, known_token_ids, pipeline_id)
 
     def is_ready(self) -> bool:
-        return self._lease.is_valid(self._lease.lease_id) and self._router.is_ready
+        """A rolling restart waits for this, so the member must vote before the next one stops."""
+        is_voting = self._is_voting is None or self._is_voting()
+        return is_voting and self._lease.is_valid(self._lease.lease_id) and self._router.is_ready
 
     def is_isolated(self) -> bool:
         return self._has_peers and (self._router.has_unreachable_leader or self._lease.has_lapsed)

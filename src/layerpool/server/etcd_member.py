@@ -92,6 +92,9 @@ class EtcdMember:
 
         return EtcdClient(get_endpoints, self.process.client_context)
 
+    def is_voting(self) -> bool:
+        return self._has_quorum.is_set()
+
     async def wait_until_voting(self) -> None:
         await self._has_quorum.wait()
 

@@ -77,7 +77,12 @@ async def serve_pool(
             config.name, Address(config.host, config.port), node.address.host, pool_settings
         )
         coordinator = Coordinator(
-            settings, node.store, node.credentials, model, node.policies.is_revoked
+            settings,
+            node.store,
+            node.credentials,
+            model,
+            node.policies.is_revoked,
+            node.member.is_voting if node.member else None,
         )
         api_keys = ApiKeys(node.store)
         coroutines = [
