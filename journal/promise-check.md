@@ -36,8 +36,21 @@ written the product.
 4. **That fix was incomplete:** it also stopped keep-alives at once after a restart, before the first
    leader had reported. The audit timed out on 14 resumes. It now counts its 5 s from the layout's arrival.
 5. **A leader on a saturated link** (c874e17, seed 62; 20 kB/s for 20 s) stalled the whole pool for 9 s,
-   until its lease lapsed, and five streams on it for 19 s. That exceeds the check's 15 s. It is open: after the fixes of 3 and 4
-   the same seed gave 18.7 s. A guess, not verified: some leader reports still arrive, so keep-alives continue.
+   until its lease lapsed, and five streams on it for 19 s. That exceeds the check's 15 s. After the fixes of 3 and 4 the same seed
+   gave 18.7 s. Since 777d99c keep-alives stop when the lease has lapsed, and it gives 8.9 and 10.4 s. The first
+   runs' options were not recorded; `--kinds slow_link` makes this the second fault of seed 62.
+6. **A drain never completed** (bd0bc76, simulation seed 271). Fixed by e78fb16; seeds 0 to 399 then passed.
+7. **Workers that never restart outgrew their allowance** (bd0bc76, soak 201). Memory beside the weights rose from
+   about 100 to 198 to 213 MB in 30 minutes, and three limits were broken. Workers that restarted stayed at 105 MB,
+   which is why no earlier run showed it. With 81c2421 and a7ee5d8 together the same seed ends at 128 to 131 MB.
+8. **The healthy end of a stalled hop was excluded twice before the faulty one** (e70737e): 19.0 s with the last
+   stage at 20 kB/s (seed 62), and 15.7 s with the first stage cut off from all workers (seed 305). After 168d638
+   these faults gave 0.7 s and 1.8 to 4.5 s, but the plans differ between runs. A one-way cut of seed 305 still
+   blamed the healthy end twice, and paused streams for 13.4 s.
+9. **A restarted coordinator was ready before its etcd member voted** (168d638, seed 305). The next kill removed the
+   quorum, and streams paused for 31 s. A rolling restart would do the same. Fixed by 9594536.
+10. **Open: coordinators' memory and etcd's database still rise after 30 minutes**, by 1 to 6 MB and 0.5 MB per
+    5 minutes. No rule is broken, and the cause is unknown. `docs/guarantees.md` has the series.
 
 ## Errors of the check itself
 
@@ -48,6 +61,15 @@ Each was corrected without loosening a rule. Seeds 42 and 63, which showed the f
 | A fault's second partition replaced its first | Two coordinators kept a majority, and their 200s and new epoch were reported as broken promises. |
 | The no-majority fault chose its worker after the leader had died | It found none, and its rules were skipped silently in about half of the draws. |
 | The audit took `stream_stalled` or a broken connection as final | With a stall timeout of 3 s, 48 requests counted as not durable. It now reconnects, and still requires the right token. |
+
+A later review of these corrections, and of one in the simulation:
+
+| Commit | As strict as before? | Change |
+| --- | --- | --- |
+| 17cdf04; the partitions of 81659f6 | Stricter: faults that were skipped now happen. | None |
+| The audit of 81659f6 | No: a premature `stream_stalled` was retried. | It breaks P4 unless the stall timeout has passed. |
+| 52188fe | No: a resume could break or fall silent in a healthy pool. | It breaks P2 once all coordinators are ready. |
+| 2808d04 | Stricter for workers. But a coordinator's permanent fault also lowered `min_worker_count`, and to 1. | It is lowered only by the absent workers. |
 
 ## Runs
 
@@ -63,6 +85,14 @@ Each was corrected without loosening a rule. Seeds 42 and 63, which showed the f
 | b823190, 17cdf04, and the previous row's | Five machines, SQLite and etcd | 23 power losses, 15 partitions, 10 clock jumps | Tokens and durability clean; findings 2 and 3 in the first |
 | 6193ff6 with the fix of d194e97 | Persistent (61, 62) | 20 | 61 is clean, with pauses of up to 7.3 s; 62 repeats finding 5 |
 | 09fa59f | 90 to 92, 94; persistent (63) | 67 | Clean. `shrink.toml` refused both bursts and lost no stream. |
+| bd0bc76 | Soak, etcd (201) | 442 | Finding 7 |
+| a7ee5d8; e70737e | Soak, etcd (201); SQLite (202) | 464; 498 | Clean; finding 10 |
+| e70737e | 301 to 303; SmolLM2-135M (304) | 306 | Clean |
+| e70737e | Persistent (62 with all kinds, 62 with `slow_link`, 305) | 40 | The first is clean; finding 8 in the others |
+| e70737e | Five machines, etcd (306) and SQLite (307) | 9 power losses, 6 partitions | Clean |
+| 168d638 | 311, 312; persistent (62 with `slow_link`, 305) | 130; 26 | Clean, except for finding 9 |
+| c25e094 | 313 | 46 | Clean |
+| 9594536 | 314; SmolLM2-135M (315); persistent (305) | 87; 20 | Clean |
 
 Requests were lost only where the check rolled SQLite's disk back, and only those admitted after the copy.
 The last 200 before a refusal came at most 0.83 s after the workers froze or were cut off.
@@ -70,7 +100,10 @@ The last 200 before a refusal came at most 0.83 s after the workers froze or wer
 ## Not covered
 
 - Throughput after a throttle (P5), and the order of a handover (P6): a client cannot see the latter.
-- Chat and Responses streams, stop strings, several API keys and 429s. The gateway's tests cover them without faults.
+- The Responses API, requests without streaming, 429s, and the end of a revoked key's open streams.
+- A repeated token counts as progress in a recovery, so a pause can also be attributed to the next fault.
+- Soaks longer than 30 minutes, or at the default retention. The product has no option for the retention, so the
+  soak replaces the constant in each coordinator.
 - Five coordinators, an external etcd, `--lost-coordinator`, and an empty disk under SQLite.
 - A suspended machine, and clocks that drift instead of jumping.
 - `record` cannot know when external faults happen, so it checks neither refusals nor memory.
