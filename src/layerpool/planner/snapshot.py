@@ -33,6 +33,7 @@ MIN_WARM_BACKLOG = 256
 TRANSFER_PENALTY = 0.1
 TRANSFER_CONVEXITY = 24.0  # a node that must copy 1/24 of the model pays double
 MOVE_PENALTY = 0.008
+LAG_PENALTY_PER_S = 0.04  # per layer: tokens wait while a new owner pulls what its copy lacks
 DISK_TRANSFER_SHARE = 0.2  # of a weight transfer
 
 
@@ -154,8 +155,12 @@ class Snapshot:
         return has_usable_nodes and not self.exceeds_memory(stages, self.token_count)
 
     def get_move_penalties(self, node: str) -> FloatArray:
-        penalty = MOVE_PENALTY / self.manifest.layer_count
-        return self.create_mask(self.owned_layers.get(node, ()), 0.0, penalty)
+        view, owned = self.view.nodes[node], self.owned_layers.get(node, ())
+        penalties = self.create_mask(owned, 0.0, MOVE_PENALTY / self.manifest.layer_count)
+        entry_s = self.manifest.cache_bytes_per_token / (view.link_bytes_per_s or np.inf)
+        for layer in self.warm_layers[node].difference(owned):
+            penalties[layer] += LAG_PENALTY_PER_S * entry_s * view.cache_backlogs.get(layer, 0)
+        return penalties
 
     def find_partition(
         self,
