@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import aiohttp
+import numpy as np
 import psutil
 
 from layerpool.testbed.admin import AdminClient, Cluster
@@ -55,6 +56,7 @@ class Run:
             scenario, pool, self._record_event, self._count_connections
         )
         self._first_link_bytes: dict[str, tuple[int, int]] = {}
+        self._first_cpu_times_s = _read_cpu_times_s()
         self._warnings: list[str] = []
         self.monitor = StatusMonitor(self._admin)
         self.start_s: float | None = None  # `time.monotonic()` at the end of the warm-up
@@ -120,6 +122,7 @@ class Run:
 
     async def _reset_counters(self) -> None:
         self.monitor.reset_counters()
+        self._first_cpu_times_s = _read_cpu_times_s()
         if self._pool:
             self._first_link_bytes = await asyncio.to_thread(self._pool.network.read_link_bytes)
 
@@ -181,12 +184,14 @@ class Run:
             self._record_warning(
                 f"the load generator lagged by up to {self.monitor.max_loop_delay_s:.2f} s"
             )
+        stolen_s, runnable_s = np.subtract(_read_cpu_times_s(), self._first_cpu_times_s)
         node_names = {node.name for node in self._scenario.expand_nodes()}
         return {
             "start_unix_time_s": self._get_start_s() + self._unix_offset_s,
             "is_rebalancing_enabled": self._options.is_rebalancing_enabled,
             "warnings": self._warnings + (self._runner.warnings if self._runner else []),
             "max_load_generator_delay_s": self.monitor.max_loop_delay_s,
+            "cpu_steal_ratio": float(stolen_s / max(runnable_s, 1e-9)),
             "workers": {name: value for name, value in workers.items() if name in node_names},
             "other_hosts": {
                 name: value for name, value in workers.items() if name not in node_names
@@ -208,6 +213,13 @@ class Run:
         write_lines(directory / "events.jsonl", events)
         write_lines(directory / "cutovers.jsonl", self.monitor.list_cutovers(start_unix_time_s))
         write_lines(directory / "status.jsonl", self.monitor.iterate_samples(start_s))
+
+
+def _read_cpu_times_s() -> tuple[float, float]:
+    """Return the CPU time that a hypervisor withheld from this machine, and the time requested."""
+    times = psutil.cpu_times()
+    stolen_s = getattr(times, "steal", 0.0)
+    return stolen_s, sum(times) - times.idle - getattr(times, "iowait", 0.0)
 
 
 def _read_peak_memory(pid: int | None) -> int:

@@ -28,6 +28,7 @@ def format_summary(report: Report) -> str:
             f"{n} {name}" for name, n in sorted(report["outcome_counts"].items())
         ),
         "Moved layers": report["moved_layer_count"],
+        "CPU steal": f"{report.get('cpu_steal_ratio', 0):.1%} of this machine's runnable time",
         "Reference": f"{verification['token_count']} tokens compared, "
         f"{verification['wrong_stream_count']} streams differ"
         if verification
