@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import math
+import socket
 
 import pytest
 from msgspec.structs import replace
@@ -100,6 +102,17 @@ async def test_frames_arrive_in_order_with_their_payloads(server):
         for index, payload in enumerate(payloads):
             message, received = await connection.receive()
             assert (message, bytes(received)) == (LocateWeights(index), payload)
+
+
+async def test_pacing_options_reach_the_socket_and_are_ignored_once_it_is_closed(server):
+    async with server.client.connect(server.address, "control") as connection:
+        get_option = connection._transport.get_extra_info("socket").getsockopt
+        for rate, expected in ((250_000.5, 250_000), (math.inf, 2**31 - 1)):
+            connection.set_pacing_rate(rate)
+            assert get_option(socket.SOL_SOCKET, connection_module.SO_MAX_PACING_RATE) == expected
+        connection.disable_pacing()
+        assert get_option(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 4) == b"reno"
+    connection.set_pacing_rate(1)
 
 
 @pytest.mark.parametrize("kind", ["plain text", "no certificate", "other authority"])

@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import asyncio
+import socket
+import sys
 from collections.abc import Sequence
 from typing import TypeVar
 
@@ -15,6 +17,8 @@ from layerpool.transport.frames import PREFIX, Buffer, ProtocolError, decode_hea
 KEEP_ALIVE_INTERVAL_S = 1.0
 MAX_SILENT_INTERVAL_COUNT = 6
 MAX_SEND_BUFFER_BYTES = 128 * 2**20
+SO_MAX_PACING_RATE, TCP_CONGESTION = 47, 13  # Linux socket options
+MAX_PACING_BYTES_PER_S = 2**31 - 1
 
 MessageType = TypeVar("MessageType", bound=Message)
 
@@ -58,6 +62,20 @@ class Connection:
         if not self.is_closed:
             self._has_sent = True
             self._transport.writelines(encode_frame(message, payloads))
+
+    def set_pacing_rate(self, bytes_per_s: float) -> None:
+        """Have the kernel space this connection's packets."""
+        rate = int(min(bytes_per_s, MAX_PACING_BYTES_PER_S))
+        self._set_linux_option(socket.SOL_SOCKET, SO_MAX_PACING_RATE, rate)
+
+    def disable_pacing(self) -> None:
+        """Select Reno, which every user may. A default of BBR would delay each burst."""
+        self._set_linux_option(socket.IPPROTO_TCP, TCP_CONGESTION, b"reno")
+
+    def _set_linux_option(self, level: int, option: int, value: int | bytes) -> None:
+        if sys.platform == "linux" and not self.is_closed:
+            with contextlib.suppress(OSError):  # these options affect only latency
+                self._transport.get_extra_info("socket").setsockopt(level, option, value)
 
     async def receive(self) -> tuple[Message, Buffer]:
         if (frame := await self._reader.read_frame()) is None:

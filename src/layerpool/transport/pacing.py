@@ -1,4 +1,4 @@
-"""Paces bulk transfers by delay, so that they cannot build a queue in front of activations."""
+"""Paces bulk transfers and cache updates, so that they build no queue in front of activations."""
 
 from __future__ import annotations
 
@@ -20,6 +20,29 @@ THROTTLED_SOURCE_DELAY_S = 0.15
 # background delay grow in proportion, up to the given factor (journal/real-size.md).
 SHORT_ROUND_TRIP_S = 0.001
 MAX_DELAY_FACTOR = 3.0
+
+MAX_UPDATE_DELAY_S = 0.2
+MIN_UPDATE_LINK_SHARE = 0.05
+
+
+class UpdatePacer:
+    """Spreads a standby's updates over the time between them (journal/replication.md).
+
+    The decaying sum of the sizes is an upper bound of the unsent bytes, so the rate sends each
+    update within MAX_UPDATE_DELAY_S.
+    """
+
+    def __init__(self) -> None:
+        self._recent_bytes = 0.0
+        self._updated_at_s = -math.inf
+
+    def record_update(self, now_s: float, size_bytes: int, link_bytes_per_s: float) -> float:
+        """Return the rate at which to send; unlimited until the link is measured."""
+        self._recent_bytes *= math.exp((self._updated_at_s - now_s) / MAX_UPDATE_DELAY_S)
+        self._recent_bytes += size_bytes
+        self._updated_at_s = now_s
+        min_rate = MIN_UPDATE_LINK_SHARE * (link_bytes_per_s or math.inf)
+        return max(self._recent_bytes / MAX_UPDATE_DELAY_S, min_rate)
 
 
 class ChunkPacer:

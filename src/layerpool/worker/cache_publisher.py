@@ -3,13 +3,15 @@
 from __future__ import annotations
 
 import asyncio
+import math
+import time
 from collections.abc import Callable
 
 from layerpool.protocol.epochs import Verdict
 from layerpool.protocol.messages import CachePull, CacheUpdate, Subscribe
 from layerpool.transport.connection import Connection
 from layerpool.transport.frames import ProtocolError
-from layerpool.transport.pacing import MAX_CHUNK_BYTES
+from layerpool.transport.pacing import MAX_CHUNK_BYTES, UpdatePacer
 from layerpool.worker.cache_updates import Entries
 from layerpool.worker.jobs import Job
 from layerpool.worker.node import WorkerNode
@@ -38,6 +40,7 @@ class CachePublisher:
         self.sent_bytes = 0
         self._node = node
         self._connections: dict[str, Connection] = {}
+        self._pacers: dict[str, UpdatePacer] = {}  # of the standbys that have caught up
 
     def close_connections(self) -> None:
         for connection in self._connections.values():
@@ -58,14 +61,39 @@ class CachePublisher:
 
     def _send_live_entries(self, name: str) -> None:
         entries = self._node.subscriptions[name].collect_live_entries()
+        if len(self._node.plans) > 1:
+            self._stop_pacing(name)
+        elif entries[0] and name in self._pacers and (assignment := self._node.assignment):
+            size_bytes = sum(array.nbytes for array in entries[1])
+            rate = self._pacers[name].record_update(
+                time.monotonic(), size_bytes, assignment.link_bytes_per_s
+            )
+            self._connections[name].set_pacing_rate(rate)
         if entries[0]:
             self._send_update(self._connections[name], entries, None)
+
+    def _stop_pacing(self, name: str) -> None:
+        if self._pacers.pop(name, None):
+            self._connections[name].set_pacing_rate(math.inf)
+
+    def _answer_pull(self, name: str, pull: CachePull) -> None:
+        self._send_live_entries(name)
+        subscription = self._node.subscriptions[name]
+        subscription.is_live = not pull.is_congested
+        max_bytes = min(pull.max_bytes, MAX_CHUNK_BYTES)
+        entries = subscription.collect_backlog_entries(pull.layers, max_bytes)
+        if entries[0] or pull.is_congested:
+            self._stop_pacing(name)
+        else:
+            self._pacers.setdefault(name, UpdatePacer())
+        self._send_update(self._connections[name], entries, subscription.count_backlogs())
 
     async def serve_standby(self, connection: Connection) -> None:
         name = connection.peer.name
         if previous := self._connections.get(name):
             previous.close()
         self._node.subscriptions.pop(name, None)
+        self._pacers.pop(name, None)
         self._connections[name] = connection
         try:
             while True:
@@ -75,17 +103,13 @@ class CachePublisher:
                 if isinstance(message, Subscribe):
                     await self._accept_subscription(connection, message)
                 elif isinstance(message, CachePull) and name in self._node.subscriptions:
-                    self._send_live_entries(name)
-                    subscription = self._node.subscriptions[name]
-                    subscription.is_live = not message.is_congested
-                    max_bytes = min(message.max_bytes, MAX_CHUNK_BYTES)
-                    entries = subscription.collect_backlog_entries(message.layers, max_bytes)
-                    self._send_update(connection, entries, subscription.count_backlogs())
+                    self._answer_pull(name, message)
                 else:
                     raise ProtocolError(f"unexpected {type(message).__name__} from {name!r}")
         finally:
             if self._connections.get(name) is connection:
                 del self._connections[name]
+                self._pacers.pop(name, None)
                 self._node.subscriptions.pop(name, None)
 
     async def _accept_subscription(self, connection: Connection, request: Subscribe) -> None:
