@@ -101,3 +101,17 @@ def test_a_slower_core_without_throttling_becomes_the_normal_speed():
         feed.estimator.record_probe(feed.now_s, "c", ProbeResult(0, scale_cost(COST, 2), 1.0))
     assert feed.get_degraded_nodes() == []
     assert feed.estimator.nodes["c"].layer_s == pytest.approx(2 * LAYER_S, rel=0.02)
+
+
+def test_probes_raise_a_contradicted_estimate_late_and_without_an_event():
+    feed = Feed()
+    feed.run(3, speeds={"c": 0.3})
+    feed.run(3, speeds={"c": 0.1})
+    event_count, layer_durations_s = feed.estimator.event_count, []
+    for _ in range(20):
+        feed.run(4, speeds={"c": 0.3})
+        feed.probe_node("c", 0.3)
+        layer_durations_s.append(feed.estimator.nodes["c"].layer_s)
+    assert min(layer_durations_s[:12]) > 7 * LAYER_S
+    assert layer_durations_s[-1] == pytest.approx(LAYER_S / 0.3)
+    assert feed.estimator.event_count == event_count

@@ -195,3 +195,15 @@ def test_invalid_state_is_refused():
         planner.import_state(0, b"\x01")
     with pytest.raises(LayerpoolError, match="80 layers; expected 1 and 4"):
         planner.import_state(0, Simulation(load_scenario("steady")).planner.export_state())
+
+
+def test_failovers_stay_balanced_when_memory_barely_holds_two_copies():
+    scenario = load_scenario("real-size", events=[], duration_s=0)
+    for node in scenario["nodes"]:
+        node["memory_gb"] = 26.8
+    run = CheckedSimulation(scenario).run()
+    assert run.find_exposed_nodes() == []
+    warm_layers = find_warm_layers(run.create_view())
+    # The first node is the slowest; it must not be the only standby of the second stage.
+    _, second, third = run.stages[:3]
+    assert second.end_layer - 1 in warm_layers[third.node]

@@ -58,6 +58,7 @@ class NodeEstimate:
     healthy_layer_s: float | None = None  # set while the node is degraded
     degraded_at_s: float = 0.0
     throttled_at_s: float = -math.inf  # of the last probe without a full share
+    overestimated_at_s: float = -math.inf  # when samples last contradicted a degraded estimate
     healthy_since_s: float | None = None
     restored_at_s: float = -math.inf
     hold_down_s: float = MIN_HOLD_S
@@ -269,6 +270,8 @@ class Estimator:
             is_flapping = now_s - estimate.restored_at_s < FLAP_WINDOW_S + estimate.hold_down_s
             backoff_s = min(max(FLAP_HOLD_S, 2 * estimate.hold_down_s), MAX_HOLD_S)
             estimate.hold_down_s = backoff_s if is_flapping else MIN_HOLD_S
+        else:
+            estimate.overestimated_at_s = now_s
         estimate.layer_s = max(layer_s, recent_layer_s)
         estimate.degraded_at_s = estimate.probe_requested_at_s = now_s
         estimate.healthy_since_s = None
@@ -286,11 +289,12 @@ class Estimator:
             estimate.healthy_since_s = None
             estimate.degraded_probes.append(probe_layer_s)
             slowest_s, fastest_s = max(estimate.degraded_probes), min(estimate.degraded_probes)
-            is_faster = slowest_s * DEGRADED_MARGIN < estimate.layer_s
+            # An owner spends part of its share on I/O, so a node without layers probes faster.
+            may_raise = now_s - estimate.overestimated_at_s > FLAP_WINDOW_S
+            is_faster = may_raise and slowest_s * DEGRADED_MARGIN < estimate.layer_s
             is_slower = fastest_s > estimate.layer_s * DEGRADED_MARGIN
             if len(estimate.degraded_probes) > 1 and (is_faster or is_slower):
-                estimate.layer_s = slowest_s
-                self._record_event(f"{node} runs at {expected_s / slowest_s:.0%} of its speed")
+                estimate.layer_s = slowest_s  # no event, which would abandon running transfers
         elif estimate.healthy_since_s is None:
             estimate.healthy_since_s = now_s
         elif now_s - estimate.healthy_since_s >= estimate.hold_down_s:

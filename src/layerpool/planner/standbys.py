@@ -128,8 +128,9 @@ class StandbyPlacement:
     def _cover_layers(self, bottlenecks: Mapping[int, float]) -> Generator[None, None, None]:
         """Give every node's layers a second copy, as far as memory allows.
 
-        If an even split between both neighbours leaves gaps, fill the memory of the preceding
-        nodes first: in pipeline order they have no later use for it.
+        If an even split between both neighbours leaves gaps, repeat it without the memory that
+        the later stages need. If gaps remain, fill the memory of the preceding nodes first: that
+        covers the most stages, but with unbalanced plans.
         """
         # Working failovers come first, so that no new copy evicts one of their layers.
         uncovered_indexes = []
@@ -141,14 +142,17 @@ class StandbyPlacement:
             yield
         initial = deepcopy((self._standbys, self._is_missing, self._link_slots, self._budget))
         best, best_count = initial, -1
-        for following_cost in (0.0, 2.0):
+        for following_cost, reserves_memory in ((0.0, False), (0.0, True), (2.0, False)):
             self._standbys, self._is_missing, self._link_slots, self._budget = deepcopy(initial)
             covered_count = 0
             for index in uncovered_indexes:
                 node_costs = np.zeros((len(self._order), 1))
                 node_costs[index:] = following_cost
                 times = self._exclude_node(index)
-                covered_count += self._add_plan(times, bottlenecks[index], np.inf, node_costs)
+                reserved_bytes = self._compute_reserved_bytes(index) if reserves_memory else 0.0
+                covered_count += self._add_plan(
+                    times, bottlenecks[index], np.inf, node_costs, reserved_bytes
+                )
                 yield
             if covered_count > best_count:
                 best = self._standbys, self._is_missing, self._link_slots, self._budget
@@ -156,6 +160,19 @@ class StandbyPlacement:
             if covered_count == len(uncovered_indexes):
                 break
         self._standbys, self._is_missing, self._link_slots, self._budget = best
+
+    def _compute_reserved_bytes(self, index: int) -> FloatArray:
+        """Return the memory that the nodes after `index` need on their predecessors."""
+        layer_bytes = self._snapshot.layer_bytes.mean()
+        free_counts = [*np.maximum(self._get_free_bytes(), 0) // layer_bytes, 0]
+        has_one_copy = (1 - self._is_missing).sum(axis=0) == 1
+        counts = np.zeros(len(self._order) + 1)
+        for later in range(len(self._order) - 1, index, -1):
+            layer_count = has_one_copy[list(self._owned.get(self._order[later], ()))].sum()
+            remainder = max(layer_count - free_counts[later + 1] + counts[later + 1], 0)
+            counts[later - 1] = min(remainder, free_counts[later - 1])
+        reserved_bytes: FloatArray = layer_bytes * counts[:-1]
+        return reserved_bytes
 
     def _exclude_node(self, index: int) -> FloatArray:
         times = self._times.copy()
@@ -179,6 +196,7 @@ class StandbyPlacement:
         bottleneck: float,
         limit_ratio: float,
         extra_costs: FloatArray | float = 0.0,
+        reserved_bytes: FloatArray | float = 0.0,
     ) -> bool:
         """Add the cheapest copies that allow a plan within `limit_ratio * bottleneck`.
 
@@ -191,7 +209,7 @@ class StandbyPlacement:
         max_count = int((times <= min(limit, 1e300)).any(axis=(0, 2)).sum()) - 1
         times = times[:, : max_count + 1]
         sizes = sum_stages(self._is_missing * self._snapshot.layer_bytes, max_count)
-        free_bytes = self._get_free_bytes()
+        free_bytes = self._get_free_bytes() - reserved_bytes
         is_minor = limit_ratio < SETTLING_LIMIT_RATIOS[-1] and self._snapshot.view.stages
         if is_optional and (self._is_settling or is_minor):
             # Evict no warm copy for a minor gain, or while the end of a fault may need it.
