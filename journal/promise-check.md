@@ -97,6 +97,40 @@ A later review of these corrections, and of one in the simulation:
 Requests were lost only where the check rolled SQLite's disk back, and only those admitted after the copy.
 The last 200 before a refusal came at most 0.83 s after the workers froze or were cut off.
 
+## The check of 4ac9b98
+
+403 random faults on machines of 6 or 8 cores, and 23 on five separate machines, all with warm standbys. All 1,405,083
+tokens were exact, and all 20,746 admitted requests resumed after the last fault. Each seed ran once. SmolLM2-135M
+ran with `--concurrency 8 --max-output-tokens 100`.
+
+| Seed | Pool | Faults | Tokens | Longest pause | Result |
+| --- | --- | --- | --- | --- | --- |
+| 401 | etcd, 6 workers | 120 | 206,371 | 18.7 s | Clean |
+| 402 | Two pipelines, 8 workers | 100 | 260,226 | 20.4 s | Clean |
+| 403 | Persistent | 31 | 339,283 | 10.4 s | Clean |
+| 404 | SmolLM2-135M | 50 | 19,148 | 21.0 s | Clean |
+| 405 | SQLite | 50 | 81,329 | 14.7 s | Clean |
+| 406 | Five machines, etcd, 200 Mbit/s; finally 50 Mbit/s with 1% loss | 9 power losses (4 of all), 6 partitions | 163,373 | 60.9 s | Exit code 1: finding 12 |
+| 407 | Five machines, SQLite, SmolLM2-135M, 200 Mbit/s | 5 power losses (2 of all), 3 partitions | 24,914 | 26.3 s | Clean |
+| 408 | Persistent, two pipelines, 8 workers | 12 | 219,410 | 10.3 s | Clean |
+| 409 | Five coordinators | 40 | 91,029 | 25.7 s | Clean |
+
+11. **The simulation crashes in 99 of seeds 40000 to 40099.** `Connection._set_linux_option` calls `setsockopt` on
+    the socket of the simulated transport, which is `None`. No real process logged this error. With a stub socket
+    injected for diagnosis, all 100 seeds pass; that is this check's only evidence for the order of a handover (P6).
+12. **Seed 406 reported 65 violations of P2,** "a resume broke or fell silent in a healthy pool". The packet loss was
+    still active during the audit, and one lost handshake packet exceeds the client's connect timeout of 1 s.
+    All 68 broken attempts of 2,550 (2.7%) ended after 1.0 s without a status, and each request then resumed exactly.
+    An empty aiohttp server on the same link timed out in 168 of 7,101 (2.4%). The run was not repeated.
+13. **Slow links lengthen the pauses.** A power loss of the whole pool paused streams for 26 to 35 s at 200 Mbit/s
+    (38 s for two in a row), and for 61 s at 50 Mbit/s. Weight files are written without fsync: in the last case,
+    11 of the 16 owners' files were missing or corrupt and were fetched again. Cutting off the leader and two workers
+    paused streams for 16.6 s, and a power loss of one machine with a coordinator and a worker for up to 10.0 s.
+14. **`small-render.toml` does not confirm P5's throughput.** One run gave 75% of the ceiling in the 60 s after the
+    throttle, and 78% before it. The longest pause was 0.7 s.
+
+No run drew a rollback of SQLite or reached the stall timeout. Soaks and clock jumps were not repeated.
+
 ## Not covered
 
 - Throughput after a throttle (P5), and the order of a handover (P6): a client cannot see the latter.
@@ -104,6 +138,6 @@ The last 200 before a refusal came at most 0.83 s after the workers froze or wer
 - A repeated token counts as progress in a recovery, so a pause can also be attributed to the next fault.
 - Soaks longer than 30 minutes, or at the default retention. The product has no option for the retention, so the
   soak replaces the constant in each coordinator.
-- Five coordinators, an external etcd, `--lost-coordinator`, and an empty disk under SQLite.
+- An external etcd, `--lost-coordinator`, and an empty disk under SQLite.
 - A suspended machine, and clocks that drift instead of jumping.
 - `record` cannot know when external faults happen, so it checks neither refusals nor memory.
