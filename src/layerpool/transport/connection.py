@@ -74,9 +74,10 @@ class Connection:
         self._set_linux_option(socket.IPPROTO_TCP, TCP_CONGESTION, b"reno")
 
     def _set_linux_option(self, level: int, option: int, value: int | bytes) -> None:
-        if sys.platform == "linux" and not self.is_closed:
+        tcp_socket = None if self.is_closed else self._transport.get_extra_info("socket")
+        if sys.platform == "linux" and tcp_socket is not None:
             with contextlib.suppress(OSError):  # these options affect only latency
-                self._transport.get_extra_info("socket").setsockopt(level, option, value)
+                tcp_socket.setsockopt(level, option, value)
 
     async def receive(self) -> tuple[Message, Buffer]:
         if (frame := await self._reader.read_frame()) is None:
