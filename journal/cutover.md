@@ -52,3 +52,9 @@ the layer. Up to four plans may be live, so a second slowdown need not wait for 
 - **Tombstones were not needed.** The design asked for them, because a free can overtake an update.
   The leader sends the live ids and the next unused id instead; any other id is finished. That is
   3 KB per finished request and worker, and has no state to expire.
+- **A warm copy that lagged.** In one run of office-day.toml, a cutover gave a node five layers whose copies
+  each lacked up to 2%, from a source with a saturated link. Rows waited for 1.7 s, the stall detector
+  revoked the epoch, and streams paused for 4.2 s. The planner now charges 4% of the cycle time for each
+  second of link time that a copy lacks. That left the fluid model's result at 0.914, and one real run cannot
+  show that it removes so rare a case. A lower limit for "warm" was not tried, because it would also turn
+  warm failovers into cold ones.

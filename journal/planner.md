@@ -84,3 +84,12 @@ Crashes were run for each node of one pipeline, against that pipeline's own ceil
 was 12 nodes per pipeline, for its throughput. A stage of such a pipeline is twice as long, and
 32 GB neighbours cannot hold half of it. The default is 16: 96% of the 300-node ceiling of 7,395,
 and one pipeline for 24 nodes.
+
+## A degraded node's estimate
+
+Probes of a throttled node vary with its transfers. Each change was an event, which replaced the target and
+abandoned its transfers: four of the 20 cutovers in one run of office-day.toml named such a change. It is no event
+now, so a running target is kept. A node also probes faster without layers than it runs with them, and at real
+size it was given a layer and lost it again twice. After samples have contradicted a degraded estimate, probes
+therefore do not raise it for 60 s. The fluid model has exact probes and cannot show a gain (0.913, against 0.914);
+neither change was measured alone on real processes.

@@ -164,8 +164,8 @@ Not kept, both switched at random within a run:
 | Moving a layer with its cache | 30 s at the link's rate | 58 s in run 3, about 70 s in run 5 |
 | A transfer's effect on its endpoints | little CPU | a large part of a throttled node's quota |
 
-real-size.toml also has less memory than render.toml, and it was not run at `--scale 16` for comparison. So
-the missed recovery cannot be split between memory and size.
+real-size.toml also has less memory than render.toml. standby-placement.md ("Seven layers a node") has that
+memory at `--scale 16`.
 
 ## What to try next
 

@@ -76,3 +76,35 @@ Two pools side by side for 75 s of steady.toml, sleeping instead of computing, o
 | **one** | 0.30 cores | 1.05 | 480 |
 
 The gain in throughput is within the noise.
+
+## Updates are spread over time
+
+Taking turns made each update large. `ss -ti` on a running worker showed bursts of about 150 KB, which is 20 ms of
+its link, and the switch dropped packets where several owners sent to one standby. The kernel now paces each
+standby's connection (`SO_MAX_PACING_RATE`) at a rate that sends every update within 0.2 s. A cutover or a backlog
+lifts the limit.
+
+The same output showed that this machine's default congestion control is BBR, which also paces activations. Those
+connections now select Reno.
+
+One run of steady.toml for 100 s changed the variant every 5 s. Each row has about 11,000 hops.
+
+| Variant | Mean hop, ms | p90 | p99 |
+| --- | --- | --- | --- |
+| Bursts | 5.18 | 9.5 | 22.4 |
+| Paced within 0.1 s | 4.72 | 7.1 | 16.4 |
+| Paced within 0.2 s | 4.63 | 7.2 | 11.8 |
+| **The same, and Reno for activations** | 4.33 | 6.7 | 12.2 |
+| The same, and Reno for updates too | 4.46 | 7.2 | 13.5 |
+
+Over 22 hops, that is 19 ms of a 0.8 s cycle. The price is that a standby lags by up to 0.2 s more.
+
+## Why a pool without standbys misses P5
+
+- **The pause.** Nothing can leave the throttled node for the first 40 s, so every token passes it at 30% speed.
+  The microbatches in flight were sized for a cycle of 0.8 to 1.1 s, and take 3.3 times as long there: 2.7 to 3.7 s,
+  before the quota's stalls. Only later cycles can omit prefill.
+- **The recovery.** A layer with its cache is 3.5 GB, or 30 s of a link that carries nothing else. The throttled
+  node is the only source of its caches, and sends them within its quota. Stages are contiguous, so its two
+  neighbours each receive two or three layers, one after another, while they pass on their own: 60 to 90 s at the
+  full link rate, and 80 to 120 s beside the activations.

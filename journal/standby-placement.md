@@ -170,3 +170,23 @@ Each node as the victim: the share in seconds 2 to 12, and the victims of 24 tha
 
 The worst victim of the 12-node pools became worse. Before the order for little memory was added,
 their least values were 0.74 and 0.53, so the choice between the two orders is wrong for one of them.
+
+## Seven layers a node
+
+The real-size workers lent 26.8 GB instead of 30: 168 slots, of which two copies of each layer need 160. With that
+memory the fluid model reproduces their poor failovers. An even split left gaps, so the placement filled the
+preceding nodes first, and a node of speed 0.25 was the only standby of four layers. It now repeats the even split
+without the slots that later stages need, which one backward pass computes.
+
+Share of the new ceiling in seconds 2 to 12 of a render, with each node as the victim: mean (least).
+
+| Variant | Speeds of real-size.toml | Random speeds | Other random speeds |
+| --- | --- | --- | --- |
+| Preceding nodes first | 0.855 (0.35) | 0.887 (0.62) | 0.841 (0.48) |
+| **Even split with reserved slots** | 0.882 (0.61) | 0.892 (0.68) | 0.880 (0.58) |
+| Preceding first; order from 10,000 annealing steps on the estimated overload | 0.842 (0.59) | 0.843 (0.53) | 0.837 (0.41) |
+| Reserved slots; medium stages beside the largest | 0.610 (0.38) | 0.875 (0.57) | 0.888 (0.55) |
+| Reserved slots; two small stages between large ones | 0.858 (0.50) | 0.760 (0.42) | 0.877 (0.54) |
+
+**Wrong guess:** that the node order was at fault. Filling the preceding nodes remains the last attempt, because
+with six slots a node it covers one more stage.
