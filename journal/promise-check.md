@@ -131,6 +131,24 @@ ran with `--concurrency 8 --max-output-tokens 100`.
 
 No run drew a rollback of SQLite or reached the stall timeout. Soaks and clock jumps were not repeated.
 
+### Findings 12 and 14, each run once more on fffb9ae
+
+**Seed 406 exited with 1 again, with 3 violations of P2 instead of 65.** The first run's packet loss during the audit
+was a set-up error. The second run had the same 9 power losses and 6 partitions, reconstructed from the logs, and an
+unchanged checker. The 1% loss ended after the last recovery and 27 s before the audit; 50 Mbit/s and a delay of 5 ms
+each way remained. All 209,361 tokens were exact, all 2,739 admitted requests resumed, and the longest pause was 54.6 s.
+
+The 3 failures in 2,742 attempts were again connect timeouts of 1.0 s. The same coordinator answered 28 to 141 other
+resumes during each, and no listen queue overflowed. The probable cause is the rate limiter, which drops packets when
+its queue is full: with the pool stopped, 0 of 7,488 TCP connects timed out on the idle link, and 1,106 of 4,325 on the
+saturated one. No packets were captured, so this is unproven. Neither history has a retracted, repeated or skipped
+token, but seed 406 has no clean run. The audit of `record` needs links without packet loss or a low rate limit.
+
+**`small-render.toml` misses P5's throughput** with `duration_s = 210`, at scale 1 on 8 cores of an AMD EPYC: 75.1% of
+the ceiling before the throttle, and 73.3% in the 180 s after it. It never reached 80%. The longest pause was 0.54 s,
+and all 72,921 tokens were exact. The cutover came after 1.0 s, to a three-worker plan with 96% of the ceiling. The
+limit is the steady state: those workers each used 98 to 100% of a core, but only 82% on the modelled computation.
+
 ## Not covered
 
 - Throughput after a throttle (P5), and the order of a handover (P6): a client cannot see the latter.
