@@ -115,3 +115,14 @@ def test_probes_raise_a_contradicted_estimate_late_and_without_an_event():
     assert min(layer_durations_s[:12]) > 7 * LAYER_S
     assert layer_durations_s[-1] == pytest.approx(LAYER_S / 0.3)
     assert feed.estimator.event_count == event_count
+
+
+def test_a_new_division_of_a_stage_time_does_not_change_its_prediction():
+    feed = Feed()
+    estimator = feed.estimator
+    sample = StageSample(0, 32, 22_400, [1.25 * LAYER_S, 0.75 * LAYER_S])
+    for _ in range(30):
+        estimator.record_samples(feed.now_s, "a", [sample])
+    assert estimator.layer_factors[0] == pytest.approx(1.25 / 0.75)
+    predicted_s = sum(estimator.layer_factors[:2]) * estimator.nodes["a"].layer_s
+    assert predicted_s == pytest.approx(2 * LAYER_S, rel=0.01)

@@ -216,8 +216,12 @@ class Estimator:
             if abs(factor - 1) < FACTOR_TOLERANCE:
                 factor = 1.0
             if abs(factor / self.layer_factors[layer] - 1) > FACTOR_TOLERANCE / 2:
+                stage = slice(sample.start_layer, sample.start_layer + len(durations_s))
+                previous_sum = sum(self.layer_factors[stage])
                 self.layer_factors[layer] = factor
-                if layer not in self.measured_layers:  # the average included the factor
+                if layer in self.measured_layers:  # ratios divide the stage's time, and add none
+                    estimate.layer_s *= previous_sum / sum(self.layer_factors[stage])
+                else:  # the average included the factor
                     estimate.block_count = 0
                     estimate.reset_block()
             self.measured_layers.add(layer)
