@@ -93,3 +93,20 @@ now, so a running target is kept. A node also probes faster without layers than 
 size it was given a layer and lost it again twice. After samples have contradicted a degraded estimate, probes
 therefore do not raise it for 60 s. The fluid model has exact probes and cannot show a gain (0.913, against 0.914);
 neither change was measured alone on real processes.
+
+## A false move in noise
+
+One run of noise.toml moved five layers at 200 s for a predicted gain of 18%, and gained nothing. No node's speed
+or link had changed, but the predicted gap had jumped by that much, which leaves a layer factor as the cause; factors
+are not logged. A factor is a ratio within one stage, so it says how the stage's time divides. Raising it also raised
+the stage's predicted total, until the node's long average followed. The node's estimate is now rescaled at once.
+The next run moved nothing, which is weak evidence for so rare a case; a unit test reproduces the mechanism.
+
+## One or two pipelines, on real processes
+
+| Tokens/s and longest pause | One pipeline | Two (one run each) |
+| --- | --- | --- |
+| render.toml | see docs/performance.md | 495, 1.9 s |
+| office-day.toml | 436 to 446, at most 2.5 s | 455, 4.6 s |
+
+Two pipelines gain about 2%, but three of office-day's slowdowns paused them for over 3 s. The default stays one.

@@ -99,6 +99,17 @@ One run of steady.toml for 100 s changed the variant every 5 s. Each row has abo
 
 Over 22 hops, that is 19 ms of a 0.8 s cycle. The price is that a standby lags by up to 0.2 s more.
 
+Whole runs, alternately on an idle machine. The later commits also have three small planner changes.
+
+| Share of the ceiling | 3e71cdb | 4ac9b98 or 3c6ae26 |
+| --- | --- | --- |
+| steady.toml | 89.0% | 92.8% |
+| office-day.toml | 84.3% | 85.1% |
+| render-peak.toml | 93.1%, 93.8% | 94.4%, 94.7% |
+
+On a machine whose hypervisor withheld 2% and then about 10% of the CPU time, 3e71cdb reached 82.0% in office-day.toml,
+and 79.7% in render.toml with a SIGSTOP duty cycle, with a recovery of 80 s. `bench` now reports that share.
+
 ## Why a pool without standbys misses P5
 
 - **The pause.** Nothing can leave the throttled node for the first 40 s, so every token passes it at 30% speed.

@@ -190,3 +190,18 @@ Share of the new ceiling in seconds 2 to 12 of a render, with each node as the v
 
 **Wrong guess:** that the node order was at fault. Filling the preceding nodes remains the last attempt, because
 with six slots a node it covers one more stage.
+
+On real processes, with that memory at `--scale 16` and one run each, the fastest desktop's render was recovered
+after 71 s before the change and after 67 s with it; both paused for 2.0 s. So little memory explains about 70 s of
+the 159 s at real size.
+
+## The last stage
+
+A render on the owner of the last layer was recovered after 28 s and 1 s in two runs of earlier commits, and not
+within 100 s in one of 3c6ae26, whose status was not kept. In the standbys of ten other runs of this pool with the
+same last node, before and after that commit, the best plan without it has a slowest stage of 9 to 11 layer times;
+without the first node it is 7.5, and the optimum is 6.8. The last stage has five layers, one of them costly, and one
+neighbour of speed 0.5, which can pass layers only to a 32 GB node. Once a plan runs, only the 1.6 pass may evict a warm
+copy, and that pass accepts 10.8.
+
+Not tried: letting the 1.3 pass evict copies too, and a first order that counts an end's single neighbour.
