@@ -106,7 +106,7 @@ The next run moved nothing, which is weak evidence for so rare a case; a unit te
 
 | Tokens/s and longest pause | One pipeline | Two (one run each) |
 | --- | --- | --- |
-| render.toml | see docs/performance.md | 495, 1.9 s |
+| render.toml | 470, 2.0 s | 495, 1.9 s |
 | office-day.toml | 436 to 446, at most 2.5 s | 455, 4.6 s |
 
-Two pipelines gain about 2%, but three of office-day's slowdowns paused them for over 3 s. The default stays one.
+Two pipelines gain 2 to 5%, but three of office-day's slowdowns paused them for over 3 s. The default stays one.

@@ -198,7 +198,8 @@ the 159 s at real size.
 ## The last stage
 
 A render on the owner of the last layer was recovered after 28 s and 1 s in two runs of earlier commits, and not
-within 100 s in one of 3c6ae26, whose status was not kept. In the standbys of ten other runs of this pool with the
+within 100 s in one of 3c6ae26, whose status was not kept. A second run of that commit took 15 s; the
+victim kept one layer. In the standbys of ten other runs of this pool with the
 same last node, before and after that commit, the best plan without it has a slowest stage of 9 to 11 layer times;
 without the first node it is 7.5, and the optimum is 6.8. The last stage has five layers, one of them costly, and one
 neighbour of speed 0.5, which can pass layers only to a 32 GB node. Once a plan runs, only the 1.6 pass may evict a warm
