@@ -191,7 +191,7 @@ Share of the new ceiling in seconds 2 to 12 of a render, with each node as the v
 **Wrong guess:** that the node order was at fault. Filling the preceding nodes remains the last attempt, because
 with six slots a node it covers one more stage.
 
-On real processes, with that memory at `--scale 16` and one run each, the fastest desktop's render was recovered
+On real processes, with that memory at `--scale 16` and one run each, the largest stage's render was recovered
 after 71 s before the change and after 67 s with it; both paused for 2.0 s. So little memory explains about 70 s of
 the 159 s at real size.
 
