@@ -179,7 +179,7 @@ def run_pipelines(name, model_path, core_sets, arguments):
             yield measure_server(server, "four", arguments, round_index)
             stages = pool.get_status().pipelines[0].stages
             pool.admin.set_rebalancing(False)
-            pool.throttle(stages[(round_index + 1) % len(stages)].node, THROTTLE_FACTOR)
+            pool.throttle_host(stages[(round_index + 1) % len(stages)].node, THROTTLE_FACTOR)
             yield measure_server(server, "throttled, fixed", arguments, round_index)
             pool.admin.set_rebalancing(True)
             for condition in ("throttled, moving", "throttled, rebalanced"):

@@ -22,7 +22,7 @@ because each copy had different lines.
 | `models/reference.py`, 349 lines | 161, with `reference_requests.py`, `reference_runner.py` |
 | `chat` among the admin commands; text formatting in the report | `cli/chat.py`, `testbed/summary.py` |
 | Unused `LocalPool.partition` and `heal`; `sample_token`, which only a test called | removed |
-| Names such as `facts`, `figures`, `_poll`, `_create`, `_rate_pool` | `metadata`, `metrics`, verb and noun |
+| Names such as `facts`, `figures`, `_poll`, `_create`, `_rate_pool`, `LocalPool.kill`, `admit` | `metadata`, `metrics`, verb and noun |
 
 ## Not changed
 
@@ -32,5 +32,3 @@ because each copy had different lines.
 - **Option declarations** of `worker` and `coordinator`, the detector's top pair. They share names,
   but mostly differ in defaults and help.
 - **`_send_stream`** in the two gateway APIs. Three statements do not repay a base class.
-- **`LocalPool.kill`, `pause`, `resume`, `throttle`, `drain`**, and the gateway's `admit`, `find` and
-  `Generation.start`, lack a noun. Their callers in fault tests and benchmarks were being edited.

@@ -56,7 +56,7 @@ def test_pause_moves_layers_away_and_survives_a_crash(local_pool):
     with create_load(pool) as load:
         run_local_command(pool, worker, "pause")
         wait_for_state(pool, worker, "drained")
-        pool.kill(worker)
+        pool.kill_host(worker)
         restart_worker(pool, worker)
         wait_for_state(pool, worker, "drained")
         load.wait_for_tokens()
@@ -78,10 +78,10 @@ def test_drain_survives_restarts_of_the_worker_and_the_coordinator(local_pool):
     pool = local_pool
     worker = list_owners(pool.get_status())[0]
     (coordinator,) = pool.spec.coordinator_names
-    pool.drain(worker)
+    pool.drain_host(worker)
     wait_for_state(pool, worker, "drained")
-    pool.kill(worker)
-    pool.kill(coordinator)
+    pool.kill_host(worker)
+    pool.kill_host(coordinator)
     pool.start_host(coordinator)
     restart_worker(pool, worker)
     pool.wait_until_ready()
@@ -144,7 +144,7 @@ def test_documented_proxy_keeps_streams_through_the_leaders_death(start_pool, tm
             admin = AdminClient(urls, pool.admin_key)
             pool.wait_until(admin.is_ready, "nginx to listen")
             with BackgroundLoad(urls, pool.api_key, pool.model.path, retry_refusals=True) as load:
-                pool.kill(admin.get_status().pipelines[0].leader)
+                pool.kill_host(admin.get_status().pipelines[0].leader)
                 load.wait_for_new_request()
             assert all(admin.is_ready() for _ in pool.urls)
         finally:

@@ -59,7 +59,7 @@ async def test_client_resumes_after_a_coordinator_restart(local_pool, expected_t
     async with AsyncClient(pool.urls, pool.api_key) as client:
         stream = client.stream_completion(REQUEST | EXTENSIONS)
         chunks = [await anext(stream)]
-        pool.kill("coordinator-0")
+        pool.kill_host("coordinator-0")
         await asyncio.to_thread(pool.start_host, "coordinator-0")
         async with asyncio.timeout(60):
             chunks += [chunk async for chunk in stream]

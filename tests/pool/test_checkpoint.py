@@ -140,9 +140,9 @@ def vacate_node(pool, node, crash_disk=None):
     """Return the cutovers that moved layers when `node` was drained, or killed if `crash_disk`."""
     epoch = pool.get_status().pipelines[0].epoch
     if crash_disk:
-        pool.kill(node, crash_disk)
+        pool.kill_host(node, crash_disk)
     else:
-        pool.drain(node)
+        pool.drain_host(node)
     pool.wait_until(lambda: node not in (list_owners(pool.get_status()) or [node]), "a cutover")
     cutovers = pool.get_status().pipelines[0].cutovers
     return [cutover for cutover in cutovers if cutover.epoch > epoch and cutover.moved_layer_count]
@@ -197,7 +197,7 @@ def test_streams_equal_reference_through_migrations_and_crashes(start_pool, mode
                 if previous_owners[layer] == source
             }
             streams.wait_for_tokens()
-            pool.drain(source, False)
+            pool.drain_host(source, False)
     assert crash_count == len(CRASHES)
     assert {name for pair in transitions for name in pair} == set(instruction_sets.values())
     pool.stop()
@@ -220,7 +220,7 @@ def test_bfloat16_inputs_stay_exact_on_portable_worker(start_pool, tmp_path):
             vacate_node(pool, source)
             assert list_owners(pool.get_status()) == [destination]
             streams.wait_for_tokens()
-            pool.drain(source, False)
+            pool.drain_host(source, False)
     assert_equal_to_reference(streams, model)
 
 
@@ -255,7 +255,7 @@ def test_split_characters_survive_resume_after_coordinator_crash(start_pool, mod
     assert split_indexes
     assert set("".join(texts)) <= set("🦒漢")
 
-    pool.kill("coordinator-0")
+    pool.kill_host("coordinator-0")
     pool.start_host("coordinator-0")
     pool.wait_until_ready()
     for index in split_indexes:

@@ -14,7 +14,7 @@ MEMORY_BYTES = 400_000_000
 
 
 def vacate_node(pool, node):
-    pool.drain(node)
+    pool.drain_host(node)
     pool.wait_until(lambda: get_node(pool.get_status(), node).state == "drained", "the drain")
 
 
@@ -36,7 +36,7 @@ def test_openai_sdk_streams_through_a_migration_and_a_crash(start_pool, tiny_mod
             if len(choices) == 10:
                 vacate_node(pool, list_owners(pool.get_status())[0])
                 victim = list_owners(pool.get_status())[-1]
-                pool.kill(victim)
+                pool.kill_host(victim)
                 pool.wait_until(lambda: victim not in list_owners(pool.get_status()), "failover")  # noqa: B023
                 pipeline = pool.get_status().pipelines[0]
                 assert pipeline.generated_token_count < request["max_tokens"]
@@ -60,9 +60,9 @@ def test_tokens_are_exact_in_every_mode(start_pool, standby_mode, cutover_mode):
         drained = list_owners(pool.get_status())[0]
         vacate_node(pool, drained)
         load.wait_for_tokens()
-        pool.drain(drained, False)
+        pool.drain_host(drained, False)
         victim = list_owners(pool.get_status())[0]
-        pool.kill(victim)
+        pool.kill_host(victim)
         load.wait_for_new_request()
         assert victim not in list_owners(pool.get_status())
 
@@ -71,7 +71,7 @@ def test_corrupt_weight_files_are_fetched_again(start_pool):
     pool = start_pool(workers=1)
     directory = pool.get_data_directory("desk-0") / "layers"
     pool.wait_until(lambda: len(list(directory.glob("*.bin"))) == 8, "the weight files")
-    pool.kill("desk-0")
+    pool.kill_host("desk-0")
     truncated, altered, *_ = sorted(directory.glob("*.bin"))
     truncated.write_bytes(truncated.read_bytes()[:1000])
     altered.write_bytes(b"error 500" + altered.read_bytes()[9:])

@@ -42,10 +42,10 @@ def test_streams_survive_a_frozen_owner_and_its_return(local_pool):
     pool = local_pool
     with create_load(pool) as load:
         victim = list_owners(pool.get_status())[-1]
-        pool.pause(victim)
+        pool.pause_host(victim)
         pool.wait_until(lambda: victim not in list_owners(pool.get_status()), "the failover")
         load.wait_for_tokens()
-        pool.resume(victim)
+        pool.resume_host(victim)
         wait_for_state(pool, victim, "serving", "spare")
         load.wait_for_new_request()
 
@@ -56,7 +56,7 @@ def test_streams_survive_the_loss_of_an_owner_and_of_its_replacement(start_pool)
     with create_load(pool) as load:
         for _ in range(2):
             killed_workers.append(list_owners(pool.get_status())[-1])
-            pool.kill(killed_workers[-1])
+            pool.kill_host(killed_workers[-1])
             pool.wait_until(
                 lambda: list_owners(pool.get_status())[-1:] not in ([], killed_workers[-1:]),
                 "a new owner of the last layer",
@@ -69,7 +69,7 @@ def test_twenty_restarts_leave_one_identity(start_pool):
     pool = start_pool(workers=2)
     with create_load(pool, retry_refusals=True) as load:
         for restart_index in range(20):
-            pool.kill("desk-0", disk="empty" if restart_index % 5 == 4 else "keep")
+            pool.kill_host("desk-0", disk="empty" if restart_index % 5 == 4 else "keep")
             restart_worker(pool, "desk-0")
         wait_for_state(pool, "desk-0", "serving", "spare")
         load.wait_for_new_request()
@@ -113,8 +113,8 @@ def test_memory_returns_to_its_baseline_after_100_layer_moves(start_pool, large_
         return get_node(pool.get_status(), worker).memory_used_bytes
 
     def move_all_layers(source, destination):
-        pool.drain(destination, False)
-        pool.drain(source)
+        pool.drain_host(destination, False)
+        pool.drain_host(source)
         pool.wait_until(lambda: list_owners(pool.get_status()) == [destination], "the move")
         wait_for_state(pool, source, "drained")
 
@@ -144,7 +144,7 @@ def test_warm_restart_transfers_no_weights(start_pool):
         lambda: len(list(layer_directory.glob("*.bin"))) == TINY_MODEL.layer_count, "layer files"
     )
     for host in pool.spec.host_names:
-        pool.kill(host)
+        pool.kill_host(host)
     for host in pool.spec.host_names:
         pool.start_host(host)
     pool.wait_until_ready()

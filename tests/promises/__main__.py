@@ -103,7 +103,7 @@ def run_local_pool(options, history):
                 driver.run_faults(options.seed, options.fault_count, options.kinds)
             recorder.finish_requests()
             check_cache_release(recorder, history)
-            for action in (pool.kill, pool.start_host):  # the audit must read from the disks
+            for action in (pool.kill_host, pool.start_host):  # the audit must read from the disks
                 for host in pool.spec.coordinator_names:
                     action(host)
             recorder.audit_requests()

@@ -127,7 +127,7 @@ class Injection:
     def drain_host(self, host):
         def set_drained(is_drained):
             with contextlib.suppress(AdminError):
-                self.pool.drain(host, is_drained)
+                self.pool.drain_host(host, is_drained)
                 return True
 
         try:

@@ -28,13 +28,13 @@ def disable_hosts(injection, hosts, method):
             stack.enter_context(injection.block_pairs(pairs))
         elif method == "freeze":
             for host in hosts:
-                pool.pause(host)
-                stack.callback(pool.resume, host)
+                pool.pause_host(host)
+                stack.callback(pool.resume_host, host)
         else:
             for host in hosts:
-                pool.pause(host)  # all stop at once, although replacing a disk takes time
+                pool.pause_host(host)  # all stop at once, although replacing a disk takes time
             for host in hosts:
-                pool.kill(host, method)
+                pool.kill_host(host, method)
                 stack.callback(pool.start_host, host)
         yield
 
@@ -75,9 +75,9 @@ def limit_link(injection):
 def throttle_host(injection):
     host = injection.claim_host(injection.generator.choice(["owner", "owner", "leader"]))
     injection.add_detail(factor := injection.generator.choice([0.03, 0.1, 0.3]))
-    injection.pool.throttle(host, factor)
+    injection.pool.throttle_host(host, factor)
     injection.hold_fault()
-    injection.pool.throttle(host, 1.0)
+    injection.pool.throttle_host(host, 1.0)
 
 
 def drain_worker(injection):
@@ -131,7 +131,7 @@ def damage_weights(injection, is_truncated):
 def fill_disk(injection, role):
     pool, host = injection.pool, injection.claim_host(role)
     if role == "owner":
-        pool.kill(host)
+        pool.kill_host(host)
         for path in pool.get_data_directory(host).glob("layers/*"):
             path.unlink()
     with pool.fill_disk(host):
@@ -175,21 +175,21 @@ def move_layers(injection, is_drain):
             with injection.drain_host(host):
                 injection.wait_until_vacated(host, DRAIN_TIMEOUT_S)
         else:
-            injection.pool.throttle(host, 0.3)
+            injection.pool.throttle_host(host, 0.3)
             time.sleep(6)
-            injection.pool.throttle(host, 1.0)
+            injection.pool.throttle_host(host, 1.0)
 
 
 def wake_wrong_node(injection):
     """A frozen owner wakes with work in its queues, and computes wrong values from then on."""
     pool, host = injection.pool, injection.claim_host("owner")
-    pool.pause(host)
+    pool.pause_host(host)
     is_vacated = injection.wait_until_vacated(host, FAILOVER_TIMEOUT_S)
     with injection.drain_host(host):  # a wrong node that owns layers is outside the promises
         time.sleep(1)
         if is_vacated:
             pool.get_wrong_values_flag(host).touch()
-        pool.resume(host)
+        pool.resume_host(host)
         time.sleep(2)
         with disable_hosts(injection, [host], "keep"):
             pool.get_wrong_values_flag(host).unlink(missing_ok=True)
@@ -227,7 +227,7 @@ def lose_majority_disks(injection):
         with injection.record_window("rollback"):
             time.sleep(MAX_REPLICATION_LAG_S)
             for host in hosts:
-                injection.pool.pause(host)
+                injection.pool.pause_host(host)
         for host in hosts:
             disk = injection.generator.choice(["empty", "old"])
             stack.enter_context(disable_hosts(injection, [host], disk))
@@ -248,7 +248,7 @@ def roll_back_store(injection):
         with disable_hosts(injection, [injection.claim_host("owner")], "keep"):
             time.sleep(2)
         time.sleep(2)
-        injection.pool.kill(host, "old")
+        injection.pool.kill_host(host, "old")
     injection.pool.start_host(host)
 
 

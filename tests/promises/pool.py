@@ -63,14 +63,14 @@ class FaultyPool(LocalPool):
         """Copy the disk of the frozen host, so that the copy is one that a crash could leave."""
         snapshot = self.state_directory / "snapshots" / host
         shutil.rmtree(snapshot, ignore_errors=True)
-        self.pause(host)
+        self.pause_host(host)
         try:
             shutil.copytree(self.get_data_directory(host), snapshot)
         finally:
-            self.resume(host)
+            self.resume_host(host)
 
-    def kill(self, host, disk="keep"):
-        super().kill(host, "keep" if disk == "keep" else "empty")
+    def kill_host(self, host, disk="keep"):
+        super().kill_host(host, "keep" if disk == "keep" else "empty")
         if disk == "old":  # without hard links: other faults corrupt weight files in place
             snapshot = self.state_directory / "snapshots" / host
             shutil.copytree(snapshot, self.get_data_directory(host))

@@ -58,11 +58,13 @@ class Client:
     async def _read_stream(self, registry):
         try:
             if self.request_id is None:
-                generation = await registry.admit("completion", self._body, self._key)
+                generation = await registry.admit_request("completion", self._body, self._key)
                 self.request_id = generation.request_id
                 self._pool.checker.check_durability(self.request_id)
             else:
-                generation = await registry.find(self.request_id, self._key, ("completion",))
+                generation = await registry.find_generation(
+                    self.request_id, self._key, ("completion",)
+                )
                 self._pool.counts["resumed_stream"] += 1
         except ApiError as error:
             if not self.may_be_unknown:

@@ -110,7 +110,7 @@ async def test_pacing_options_reach_the_socket_and_are_ignored_once_it_is_closed
         for rate, expected in ((250_000.5, 250_000), (math.inf, 2**31 - 1)):
             connection.set_pacing_rate(rate)
             assert get_option(socket.SOL_SOCKET, connection_module.SO_MAX_PACING_RATE) == expected
-        connection.disable_pacing()
+        connection.select_reno()
         assert get_option(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 4) == b"reno"
     connection.set_pacing_rate(1)
 

@@ -147,7 +147,7 @@ class CompletionsApi:
         self, request: web.Request, api: Api, body_type: type[GenerationBody]
     ) -> web.StreamResponse:
         body = parse_body(await read_json_object(request), body_type, self._model_name)
-        generation = await self._registry.admit(api, body, request[API_KEY])
+        generation = await self._registry.admit_request(api, body, request[API_KEY])
         if body.stream:
             return await self._send_stream(request, generation, cursor=-1)
         with self._registry.attach_reader(generation):
@@ -157,7 +157,7 @@ class CompletionsApi:
 
     async def _resume_stream(self, request: web.Request) -> web.StreamResponse:
         cursor = parse_cursor(request.query.get("starting_after"))
-        generation = await self._registry.find(
+        generation = await self._registry.find_generation(
             request.match_info["id"], request[API_KEY], ("completion", "chat")
         )
         max_tokens = generation.record.request.max_tokens

@@ -86,7 +86,7 @@ class Generation:
         """Mark the first tokens as accounted for by another gateway."""
         self._accounted_count = max(self._accounted_count, token_count)
 
-    def start(self) -> None:
+    def start_computation(self) -> None:
         """Start the computation, unless it is running or unnecessary."""
         if self._stream is None and self.error is None and not self.is_complete:
             self.progress_s = time.monotonic()
@@ -162,7 +162,7 @@ class Generation:
                 await asyncio.sleep(0)
 
     async def _wait_for_tokens(self, known_count: int) -> None:
-        self.start()
+        self.start_computation()
         if self._stream is None:
             assert self.error is not None
             raise self.error

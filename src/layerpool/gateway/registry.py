@@ -66,7 +66,7 @@ class GenerationRegistry:
         self._idle_token_count = 0
         self._tokenizer_threads = ThreadPoolExecutor(2, thread_name_prefix="tokenizer")
 
-    async def admit(self, api: Api, body: GenerationBody, key: ApiKey) -> Generation:
+    async def admit_request(self, api: Api, body: GenerationBody, key: ApiKey) -> Generation:
         """Validate a request, reserve a pipeline and make the request durable, in that order."""
         manifest = self._model.manifest
         prompt_token_ids, max_tokens = await asyncio.get_running_loop().run_in_executor(
@@ -107,10 +107,12 @@ class GenerationRegistry:
         self._api_keys.add_usage(key.id, "prompt_token_count", len(prompt_token_ids))
         generation = self._activate_generation(record)
         generation.saved_s = time.monotonic()
-        generation.start()
+        generation.start_computation()
         return generation
 
-    async def find(self, request_id: str, key: ApiKey, apis: tuple[Api, ...]) -> Generation:
+    async def find_generation(
+        self, request_id: str, key: ApiKey, apis: tuple[Api, ...]
+    ) -> Generation:
         """Return a request of `key`. Requests of other keys appear not to exist."""
         generation = self._get_cached_generation(request_id)
         checkpoint, is_cancelled = None, False

@@ -164,7 +164,7 @@ class ResponsesApi:
 
     async def _start_response(self, request: web.Request) -> web.StreamResponse:
         body = parse_body(await read_json_object(request), ResponseBody, self._model_name)
-        generation = await self._registry.admit("response", body, request[API_KEY])
+        generation = await self._registry.admit_request("response", body, request[API_KEY])
         if body.stream:
             return await self._send_stream(request, generation, cursor=-1)
         return await self._send_object(generation, is_waiting=not body.background)
@@ -173,7 +173,7 @@ class ResponsesApi:
         cursor = parse_cursor(request.query.get("starting_after"))
         generation = await self._find_generation(request)
         if generation.record.is_background:
-            generation.start()  # the gateway that ran it may have failed
+            generation.start_computation()  # the gateway that ran it may have failed
         if request.query.get("stream", "").lower() == "true":
             generation.exclude_from_usage(cursor + 1 - FIRST_DELTA_NUMBER)
             return await self._send_stream(request, generation, cursor)
@@ -188,7 +188,9 @@ class ResponsesApi:
             return await self._send_object(generation, is_waiting=False)
 
     async def _find_generation(self, request: web.Request) -> Generation:
-        return await self._registry.find(request.match_info["id"], request[API_KEY], ("response",))
+        return await self._registry.find_generation(
+            request.match_info["id"], request[API_KEY], ("response",)
+        )
 
     async def _send_object(self, generation: Generation, is_waiting: bool) -> web.Response:
         with self._registry.attach_reader(generation):

@@ -170,9 +170,9 @@ class EventRunner:
         active = [fault.event for fault in faults if host in fault.hosts]
         match event.action:
             case "throttle":
-                pool.throttle(host, min((e.factor or 1.0 for e in active), default=1.0))
+                pool.throttle_host(host, min((e.factor or 1.0 for e in active), default=1.0))
             case "kill" if not is_undo:
-                pool.kill(host, event.disk or "keep")
+                pool.kill_host(host, event.disk or "keep")
             case "kill" if not active:
                 is_offline = any(w.name == host and not w.is_online for w in pool.spec.workers)
                 if not is_offline or host in self._started_hosts:
@@ -181,7 +181,7 @@ class EventRunner:
                 self._started_hosts.add(host)
                 pool.start_host(host)
             case "pause":
-                (pool.pause if active else pool.resume)(host)
+                (pool.pause_host if active else pool.resume_host)(host)
             case "partition":
                 pool.set_blocked_pairs(
                     {
@@ -200,4 +200,4 @@ class EventRunner:
                 limits = (scale_memory(e.memory_gb or 0, scale) for e in active)
                 pool.limit_memory(host, min(limits, default=None))
             case "drain":
-                pool.drain(host, bool(active))
+                pool.drain_host(host, bool(active))

@@ -312,17 +312,17 @@ class LocalPool:
         with self._lock:
             self.network.set_blocked_pairs(pairs)
 
-    def throttle(self, host: str, factor: float) -> None:
+    def throttle_host(self, host: str, factor: float) -> None:
         """Limit `host` to `factor` of one core, also across restarts. 1 removes the limit."""
         self._supervisor.set_throttle(host, factor)
 
-    def pause(self, host: str) -> None:
+    def pause_host(self, host: str) -> None:
         self._supervisor.pause_process(host)
 
-    def resume(self, host: str) -> None:
+    def resume_host(self, host: str) -> None:
         self._supervisor.resume_process(host)
 
-    def kill(self, host: str, disk: Literal["keep", "empty", "old"] = "keep") -> None:
+    def kill_host(self, host: str, disk: Literal["keep", "empty", "old"] = "keep") -> None:
         """SIGKILL `host`. `disk="old"` restores the copy that `snapshot_disk` made."""
         self._supervisor.kill_process(host)
         if disk != "keep":
@@ -340,7 +340,7 @@ class LocalPool:
         """None restores the limit of the spec."""
         write_overrides(self.get_data_directory(host), memory_bytes=memory_bytes)
 
-    def drain(self, host: str, is_drained: bool = True) -> None:
+    def drain_host(self, host: str, is_drained: bool = True) -> None:
         self.admin.set_drained(host, is_drained)
 
 

@@ -18,7 +18,7 @@ from layerpool.transport.frames import PREFIX, Buffer, ProtocolError, decode_hea
 KEEP_ALIVE_INTERVAL_S = 1.0
 MAX_SILENT_INTERVAL_COUNT = 6
 MAX_SEND_BUFFER_BYTES = 128 * 2**20
-SO_MAX_PACING_RATE, TCP_CONGESTION = 47, 13  # Linux socket options
+SO_MAX_PACING_RATE = 47  # a Linux socket option that the socket module lacks
 MAX_PACING_BYTES_PER_S = 2**31 - 1
 
 MessageType = TypeVar("MessageType", bound=Message)
@@ -69,9 +69,10 @@ class Connection:
         rate = int(min(bytes_per_s, MAX_PACING_BYTES_PER_S))
         self._set_linux_option(socket.SOL_SOCKET, SO_MAX_PACING_RATE, rate)
 
-    def disable_pacing(self) -> None:
+    def select_reno(self) -> None:
         """Select Reno, which every user may. A default of BBR would delay each burst."""
-        self._set_linux_option(socket.IPPROTO_TCP, TCP_CONGESTION, b"reno")
+        if sys.platform == "linux":
+            self._set_linux_option(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
 
     def _set_linux_option(self, level: int, option: int, value: int | bytes) -> None:
         tcp_socket = None if self.is_closed else self._transport.get_extra_info("socket")

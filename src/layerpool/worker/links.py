@@ -43,7 +43,7 @@ class ActivationLink:
         while True:
             try:
                 async with endpoint.connect(self.address, "activations", "worker") as connection:
-                    connection.disable_pacing()
+                    connection.select_reno()
                     self._connection = connection
                     for _ in range(len(self._pending)):
                         self.send_microbatch(*self._pending.popleft())
