@@ -92,13 +92,17 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
     try:
         return await handler(request)
     except ApiError as error:
-        api_error = error
+        return _create_error_response(error)
     except LayerpoolError as error:
         status, code = _STATUS_AND_CODE.get(type(error), (400, "invalid_request"))
-        api_error = ApiError(status, code, str(error))
+        return _create_error_response(ApiError(status, code, str(error)))
     except web.HTTPClientError as error:
         message = f"{request.method} {request.path}: {error.reason}"
-        api_error = ApiError(error.status, error.reason.lower().replace(" ", "_"), message)
+        code = error.reason.lower().replace(" ", "_")
+        return _create_error_response(ApiError(error.status, code, message))
+
+
+def _create_error_response(api_error: ApiError) -> web.Response:
     response = create_json_response({"error": api_error.to_json()}, api_error.status)
     if api_error.status in (429, 503):
         response.headers["Retry-After"] = str(RETRY_AFTER_S)

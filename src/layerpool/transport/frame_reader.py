@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import copy
 from collections import deque
 from collections.abc import Callable
 from typing import cast
@@ -44,7 +45,8 @@ class FrameReader(asyncio.BufferedProtocol):
             if isinstance(self._error, EOFError):
                 return None
             if self._error:
-                raise self._error
+                # A traceback on `_error` would form a reference cycle with the TLS buffers.
+                raise copy.copy(self._error)
             self._changed.clear()
             await self._changed.wait()
         frame = self._frames.popleft()
@@ -113,7 +115,7 @@ class FrameReader(asyncio.BufferedProtocol):
             self._transport.pause_reading()
 
     def _set_error(self, error: Exception) -> None:
-        self._error = self._error or error
+        self._error = self._error or copy.copy(error)  # without its traceback
         self._changed.set()
 
 
