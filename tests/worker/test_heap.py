@@ -1,17 +1,21 @@
 import platform
+from unittest import mock
 
 import psutil
 import pytest
 
-from layerpool.worker.memory import trim_heap
+from layerpool.transport.heap import HEAP_TRIM_INTERVAL_S
+from layerpool.worker.memory import MemoryGuard
 
 
 @pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="needs glibc")
-def test_trimming_returns_freed_buffers_between_live_ones():
+def test_freed_buffers_between_live_ones_are_returned_far_below_the_allowance():
+    node = mock.Mock(layers={}, cache=mock.Mock(layers={}, resident_bytes_per_layer=0))
+    guard = MemoryGuard(node, mock.Mock(downloads={}), [])
     buffers = [b"x" * (60_000 + index) for index in range(1000)]
     live_buffers = buffers[::20]
     del buffers
     resident_bytes = psutil.Process().memory_info().rss
-    trim_heap()
+    guard.limit_runtime_memory(HEAP_TRIM_INTERVAL_S + 1, resident_bytes=0)
     assert resident_bytes - psutil.Process().memory_info().rss > 40e6
     assert len(live_buffers) == 50

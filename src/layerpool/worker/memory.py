@@ -2,12 +2,11 @@
 
 from __future__ import annotations
 
-import ctypes
 import gc
 import logging
-import platform
 
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
+from layerpool.transport.heap import HEAP_TRIM_INTERVAL_S, trim_heap
 from layerpool.worker.node import WorkerNode
 from layerpool.worker.weight_loader import WeightLoader
 
@@ -15,16 +14,8 @@ STANDBY_EVICTION_DELAY_S = 2.0
 OWNED_EVICTION_DELAY_S = 8.0
 MIN_TRIMMED_BLOCK_COUNT = 64
 MAX_RUNTIME_BYTES = 0.7 * RUNTIME_ALLOWANCE_BYTES  # resident besides weights and cache
-HEAP_TRIM_INTERVAL_S = 20.0
 
 logger = logging.getLogger(__name__)
-
-
-def trim_heap() -> None:
-    """Return free pages to the system. glibc keeps those that lie below a live allocation."""
-    gc.collect()
-    if platform.libc_ver()[0] == "glibc":
-        ctypes.CDLL(None).malloc_trim(0)
 
 
 class MemoryGuard:
@@ -37,10 +28,11 @@ class MemoryGuard:
         self._trimmed_s = 0.0
 
     def limit_runtime_memory(self, now_s: float, resident_bytes: int) -> None:
-        """Trim the heap if the buffers of past transfers approach the runtime's allowance."""
-        is_due = now_s - self._trimmed_s > HEAP_TRIM_INTERVAL_S
-        if is_due and resident_bytes - self._get_used_bytes() > MAX_RUNTIME_BYTES:
+        """Trim the heap. Collect garbage, which stalls the stage, only near the allowance."""
+        if now_s - self._trimmed_s > HEAP_TRIM_INTERVAL_S:
             self._trimmed_s = now_s
+            if resident_bytes - self._get_used_bytes() > MAX_RUNTIME_BYTES:
+                gc.collect()
             trim_heap()
 
     def has_memory_for(self, layer: int) -> bool:
