@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import gc
 import ipaddress
 import ssl
 import sys
@@ -22,6 +21,7 @@ from layerpool.gateway.event_stream import EventStreams
 from layerpool.gateway.expiry import DEFAULT_RETENTION_S, expire_requests_forever
 from layerpool.gateway.http import MAX_BODY_BYTES, convert_errors, create_json_response
 from layerpool.gateway.listener import accept_connections_forever, open_listeners
+from layerpool.gateway.memory import reclaim_memory_forever
 from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.parameters import check_model_name
 from layerpool.gateway.registry import GenerationRegistry
@@ -33,9 +33,6 @@ from layerpool.store.interface import Store
 
 SHUTDOWN_TIMEOUT_S = 0.1  # open streams are cut, and their clients resume elsewhere
 FINAL_USAGE_TIMEOUT_S = 1.0
-# At the default of 700, the objects of waiting streams reach the oldest generation and trigger
-# full collections, which block the event loop for 0.2 to 0.5 s at 5,000 connections.
-GARBAGE_COLLECTION_THRESHOLD = 50_000
 # SQLite's thread takes the GIL once per row. At Python's 5 ms, a busy event loop starves it.
 GIL_SWITCH_INTERVAL_S = 0.0001
 
@@ -52,7 +49,6 @@ async def serve_gateway(
     retention_s: float = DEFAULT_RETENTION_S,
 ) -> None:
     """Serve until cancelled."""
-    gc.set_threshold(GARBAGE_COLLECTION_THRESHOLD)
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
     model_name = model.manifest.name
     metrics = Metrics(model_name)
@@ -99,6 +95,7 @@ async def serve_gateway(
                 tasks.create_task(api_keys.refresh_forever())
                 tasks.create_task(api_keys.save_usage_forever())
                 tasks.create_task(metrics.sample_forever())
+                tasks.create_task(reclaim_memory_forever(runner.server))
     finally:
         await runner.cleanup()
         registry.close()

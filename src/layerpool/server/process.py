@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import gc
 import logging
 import signal
 import ssl
@@ -61,6 +62,8 @@ def run_coordinator_process(config: CoordinatorConfig, report_ready: ReadyCallba
                 await task
 
         raise_descriptor_limit(FILE_DESCRIPTOR_LIMIT)
+        gc.collect()
+        gc.freeze()  # later collections skip the imported modules and the model
         run_event_loop(serve_until_signal())
 
 
