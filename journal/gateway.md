@@ -30,6 +30,36 @@ connection would stop the computation under its successor.
 Marks need the store, so an outage does not age requests, and a frozen gateway can advance time by one mark at
 most. The index of last writes is a separate small key in 256 shards, so that a sweep reads no prompts.
 
+## One outcome per background response
+
+The independent check found, with three coordinators and no fault, in 3 of 3 attempts each: a confirmed cancellation
+that later read as finished, a finished response that was then cancelled, and one that went back to `in_progress`.
+"Recompute the rest" works because everything follows from the request. A cancellation does not: it races with the
+last token, and nothing decided that race. The cancellation key was written unconditionally, and a final status
+was sent without the store.
+
+| Option | Outcome |
+| --- | --- |
+| Read the cancellation key before the final event | Rejected unbuilt: a cancellation can be committed after the read. |
+| Forward a cancellation to the gateway that runs the response | Rejected unbuilt: it may be dead, and several gateways can run one response. |
+| A final flag in the checkpoint | Rejected unbuilt: checkpoints are unconditional, batched writes, so a late one would erase the flag. |
+| A write-once key with the status and the tokens | Chosen. A gateway proposes its local state by compare-and-set before it reports a final status. If the key exists, it adopts that value, even one with fewer tokens. |
+
+- The outcome is proposed only when a client is about to see it. A response that finishes without a reader writes its
+  usual checkpoint, and the first `GET` or cancellation proposes from that. So the supervisor has no retry state, and a crash
+  before the commit loses nothing that was reported.
+- The commit also requires the request's record. Otherwise a gateway that was suspended past the expiry could store a
+  second outcome.
+- A commit whose acknowledgement is lost needs no special case: the next proposal fails its comparison and reads the value.
+- A `GET` without `stream` reads the key until the outcome is cached, also on the gateway that runs the response. That
+  gateway used to answer during a store outage and now returns 503, because its `in_progress` could follow another
+  gateway's final status.
+- The cancellation key remains as an index in the same commit, so the poll each second reads no tokens.
+
+The cost is one read and one commit per background response, and one read per poll. Deltas, completions, chat and
+foreground responses have no new store operation. Outcome commits are not batched, since one failed comparison would fail
+the batch; at most 8 run at once, so that a burst leaves commits for admissions. Their peak rate is not measured.
+
 ## Cost per token
 
 `python -m tests.gateway.measure_throughput`: 5,000 connections, 10,000 tokens/s, 20 s, fake pool, real tokenizer,

@@ -11,7 +11,7 @@ from layerpool.gateway.api_keys import ApiKeys
 from layerpool.gateway.backend import PoolBackend, TokenStream
 from layerpool.gateway.http import ApiError
 from layerpool.gateway.metrics import Metrics
-from layerpool.gateway.request_store import Checkpoint, RequestRecord
+from layerpool.gateway.request_store import Checkpoint, Outcome, RequestRecord
 from layerpool.gateway.text import FinishReason, OutputDecoder
 from layerpool.models.interface import Model
 
@@ -33,7 +33,7 @@ class Generation:
         self.record = record
         self.request_id = record.request.request_id
         self.reader_count = 0
-        self.is_cancelled = False
+        self.outcome: Outcome | None = None  # of a background response, once it is stored
         self.error: ApiError | None = None
         self.progress_s = time.monotonic()  # of the last new token, or of the start
         self.saved_s = -math.inf  # of this gateway's last write to the store
@@ -110,9 +110,14 @@ class Generation:
         self._metrics.record_stream_error(error.code)
         self.stop()
 
-    def cancel(self) -> None:
-        if not self.is_cancelled and not self.is_complete:
-            self.is_cancelled = True
+    def apply_outcome(self, outcome: Outcome) -> None:
+        """Replace the local state with the stored `outcome`, which may have fewer tokens."""
+        if self.outcome is not None:
+            return
+        self.stop()
+        self.outcome, self._token_ids, self.error = outcome, outcome.token_ids, None
+        self.saved_token_count = len(outcome.token_ids)
+        if outcome.is_cancelled:
             self.fail(ApiError(400, "cancelled", f"{self.request_id} was cancelled"))
 
     def poll(self) -> None:

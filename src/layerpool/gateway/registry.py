@@ -19,7 +19,13 @@ from layerpool.gateway.generation import Generation
 from layerpool.gateway.http import ApiError
 from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.parameters import GenerationBody, ResponseBody, encode_prompt
-from layerpool.gateway.request_store import Api, RequestRecord, RequestStore
+from layerpool.gateway.request_store import (
+    Api,
+    Outcome,
+    RequestNotFoundError,
+    RequestRecord,
+    RequestStore,
+)
 from layerpool.models.interface import Model
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.store.interface import StoreUnavailableError
@@ -28,6 +34,7 @@ CHECKPOINT_TOKEN_COUNT = 128
 SUPERVISION_INTERVAL_S = 0.5
 SUPERVISION_BATCH_SIZE = 256  # generations between yields to the event loop
 CANCELLATION_INTERVAL_S = 1.0
+OUTCOME_RETRY_INTERVAL_S = 0.5
 IDLE_CACHE_TIME_S = 300.0
 IDLE_CACHE_TOKEN_COUNT = 1_000_000
 
@@ -111,39 +118,66 @@ class GenerationRegistry:
         return generation
 
     async def find_generation(
-        self, request_id: str, key: ApiKey, apis: tuple[Api, ...]
+        self, request_id: str, key: ApiKey, apis: tuple[Api, ...], is_streamed: bool = True
     ) -> Generation:
-        """Return a request of `key`. Requests of other keys appear not to exist."""
+        """Return a request of `key`. Requests of other keys appear not to exist.
+
+        Without `is_streamed`, a background response has any outcome that was stored before the
+        call. A stream needs the outcome only at its end, so it can resume without the store.
+        """
         generation = self._get_cached_generation(request_id)
-        checkpoint, is_cancelled = None, False
+        checkpoint, outcome = None, None
         record = None if generation is None else generation.record
         if record is None and _ID_PATTERN.fullmatch(request_id):
             record, checkpoint = await asyncio.gather(
                 self._requests.load_record(request_id), self._requests.load_checkpoint(request_id)
             )
         if record is None or record.request.api_key_id != key.id or record.api not in apis:
-            message = f"request {request_id[:100]!r} does not exist or has expired"
-            raise ApiError(404, "request_not_found", message)
+            raise RequestNotFoundError(request_id)
         if record.model_digest != self._model.manifest.digest:
             message = f"{request_id} needs model {record.model_name!r} ({record.model_digest})"
             raise ApiError(410, "model_changed", f"{message}, which this pool no longer serves")
-        if record.is_background and not (generation and generation.is_running):
-            # Another gateway may have continued or cancelled it.
-            is_cancelled = bool(await self._requests.load_cancelled_ids(request_id))
-            checkpoint = checkpoint or await self._requests.load_checkpoint(request_id)
+        if record.is_background and not (generation and generation.outcome):
+            # Another gateway may have continued, finished or cancelled it.
+            is_local = generation and (generation.is_running or generation.is_complete)
+            if not (is_local and is_streamed):
+                outcome = await self._requests.load_outcome(request_id)
+            if not (is_local or outcome or checkpoint):
+                checkpoint = await self._requests.load_checkpoint(request_id)
         generation = self._activate_generation(record)
-        if checkpoint is not None:
-            generation.restore(checkpoint)
-        if is_cancelled:
-            generation.cancel()
-        elif generation.reader_count == 0 and not generation.is_cancelled:
-            generation.error = None  # a failed request may be tried again
+        if outcome is not None:
+            generation.apply_outcome(outcome)
+        if generation.outcome is None:
+            if checkpoint is not None:
+                generation.restore(checkpoint)
+            if generation.reader_count == 0:
+                generation.error = None  # a failed request may be tried again
         return generation
 
-    async def cancel(self, generation: Generation) -> None:
-        if not generation.is_complete:
-            await self._save_now(generation.record, is_cancelled=True)
-            generation.cancel()
+    async def decide_outcome(self, generation: Generation) -> None:
+        """End a background response: as finished if it is complete, otherwise as cancelled.
+
+        An outcome that any gateway has stored earlier takes precedence.
+        """
+        if generation.outcome is None:
+            proposal = Outcome(
+                is_cancelled=not generation.is_complete, token_ids=list(generation.token_ids)
+            )
+            outcome = await self._requests.propose_outcome(generation.request_id, proposal)
+            generation.apply_outcome(outcome)
+
+    async def confirm_completion(self, generation: Generation) -> None:
+        """Wait until a complete background response is stored as finished, or raise `ApiError`."""
+        deadline_s = time.monotonic() + self._stall_timeout_s
+        while generation.outcome is None:
+            try:
+                await self.decide_outcome(generation)
+            except StoreUnavailableError as error:
+                if time.monotonic() > deadline_s:
+                    raise ApiError(503, "store_unavailable", str(error)) from None
+                await asyncio.sleep(OUTCOME_RETRY_INTERVAL_S)
+        if generation.error is not None:
+            raise generation.error
 
     @contextlib.contextmanager
     def attach_reader(self, generation: Generation) -> Iterator[None]:
@@ -172,19 +206,19 @@ class GenerationRegistry:
             if any(item.record.is_background for item in self._active.values()):
                 with contextlib.suppress(StoreUnavailableError):
                     for request_id in await self._requests.load_cancelled_ids():
-                        if request_id in self._active:
-                            self._active[request_id].cancel()
+                        generation = self._active.get(request_id)
+                        if generation is None or generation.outcome is not None:
+                            continue
+                        if outcome := await self._requests.load_outcome(request_id):
+                            generation.apply_outcome(outcome)
 
     def close(self) -> None:
         for generation in self._active.values():
             generation.stop()
         self._tokenizer_threads.shutdown(wait=False, cancel_futures=True)
 
-    async def _save_now(self, record: RequestRecord, is_cancelled: bool = False) -> None:
-        is_saved = await self._requests.save(
-            record.request.request_id, record=record, is_cancelled=is_cancelled, is_urgent=True
-        )
-        if not is_saved:
+    async def _save_now(self, record: RequestRecord) -> None:
+        if not await self._requests.save(record.request.request_id, record=record, is_urgent=True):
             raise StoreUnavailableError("the request cannot be saved: the store is unavailable")
 
     def _get_cached_generation(self, request_id: str) -> Generation | None:

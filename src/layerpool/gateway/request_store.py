@@ -1,4 +1,4 @@
-"""Durable requests and their token checkpoints."""
+"""Durable requests, their token checkpoints, and the outcomes of background responses."""
 
 from __future__ import annotations
 
@@ -7,7 +7,7 @@ import logging
 from collections import deque
 from dataclasses import dataclass
 from itertools import islice
-from typing import Literal
+from typing import Literal, TypeVar
 
 import msgspec
 
@@ -19,16 +19,27 @@ from layerpool.store.validation import MAX_OPERATION_COUNT, CommitTooLargeError
 logger = logging.getLogger(__name__)
 
 FORMAT_VERSION = 1
+INDEX_VALUE = b"%d" % FORMAT_VERSION
 REQUEST_PREFIX = "requests/"
 CHECKPOINT_PREFIX = "checkpoints/"
-CANCELLATION_PREFIX = "requests/cancelled/"
+OUTCOME_PREFIX = "requests/outcomes/"
+CANCELLATION_PREFIX = "requests/cancelled/"  # an index of the cancelled outcomes, without tokens
 WRITE_INDEX_PREFIX = "requests/written/"
 # Both fit etcd's defaults: 128 operations, of which the store's marker takes 2, and 1.5 MiB.
 MAX_COMMIT_OPERATIONS = MAX_OPERATION_COUNT - 2
 MAX_CONCURRENT_COMMIT_COUNT = 16
 MAX_BATCH_BYTES = 500_000  # one larger request is committed alone
+MAX_CONCURRENT_OUTCOME_COUNT = 8  # leaves half of the etcd store's concurrent commits to others
+OUTCOME_TIMEOUT_S = 10.0  # includes the wait behind other outcomes
 
 Api = Literal["completion", "chat", "response"]
+T = TypeVar("T")
+
+
+class RequestNotFoundError(ApiError):
+    def __init__(self, request_id: str) -> None:
+        message = f"request {request_id[:100]!r} does not exist or has expired"
+        super().__init__(404, "request_not_found", message)
 
 
 class RequestRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -56,6 +67,14 @@ class Checkpoint(msgspec.Struct, frozen=True, kw_only=True):
     pipeline_id: int | None
 
 
+class Outcome(msgspec.Struct, frozen=True, kw_only=True):
+    """The final state of a background response. It is written once, before any client sees it."""
+
+    format_version: int = FORMAT_VERSION
+    is_cancelled: bool
+    token_ids: list[int]
+
+
 class _Versioned(msgspec.Struct):
     format_version: int
 
@@ -72,12 +91,17 @@ def get_write_index_key(request_id: str) -> str:
     return f"{WRITE_INDEX_PREFIX}{request_id[-2:]}/{request_id}"
 
 
+def _create_size_error(parameter: str, error: CommitTooLargeError) -> ParameterError:
+    return ParameterError(parameter, f"too large for the state store: {error}", "request_too_large")
+
+
 class RequestStore:
     def __init__(self, store: Store) -> None:
         self._store = store
         self._urgent_writes: deque[_Write] = deque()
         self._background_writes: deque[_Write] = deque()
         self._has_writes = asyncio.Event()
+        self._outcome_semaphore = asyncio.Semaphore(MAX_CONCURRENT_OUTCOME_COUNT)
 
     def save(
         self,
@@ -85,34 +109,42 @@ class RequestStore:
         *,
         record: RequestRecord | None = None,
         checkpoint: Checkpoint | None = None,
-        is_cancelled: bool = False,
         is_urgent: bool = False,
     ) -> asyncio.Future[bool]:
         """Queue an atomic write, which also restarts the request's retention time.
 
         The future raises `ParameterError` if `record` is too large for the store.
         """
-        puts = {get_write_index_key(request_id): b"%d" % FORMAT_VERSION}
+        puts = {get_write_index_key(request_id): INDEX_VALUE}
         if record is not None:
             puts[REQUEST_PREFIX + request_id] = msgspec.msgpack.encode(record)
         if checkpoint is not None:
             puts[CHECKPOINT_PREFIX + request_id] = msgspec.msgpack.encode(checkpoint)
-        if is_cancelled:
-            puts[CANCELLATION_PREFIX + request_id] = b"%d" % FORMAT_VERSION
         write = _Write(request_id, puts, asyncio.get_running_loop().create_future())
         (self._urgent_writes if is_urgent else self._background_writes).append(write)
         self._has_writes.set()
         return write.is_saved
 
+    async def propose_outcome(self, request_id: str, proposal: Outcome) -> Outcome:
+        """Store `proposal` unless the request has an outcome, and return the stored outcome."""
+        try:
+            async with asyncio.timeout(OUTCOME_TIMEOUT_S), self._outcome_semaphore:
+                if await self._commit_outcome(request_id, proposal):
+                    return proposal
+        except TimeoutError:
+            message = f"the outcome of {request_id} was not saved within {OUTCOME_TIMEOUT_S:g} s"
+            raise StoreUnavailableError(message) from None
+        except CommitTooLargeError as error:
+            raise _create_size_error("max_output_tokens", error) from None
+        if (outcome := await self.load_outcome(request_id)) is None:
+            raise RequestNotFoundError(request_id)
+        return outcome
+
     async def load_record(self, request_id: str) -> RequestRecord | None:
-        entry = await self._store.get(REQUEST_PREFIX + request_id)
-        if entry is None:
-            return None
-        version = msgspec.msgpack.decode(entry.value, type=_Versioned).format_version
-        if version != FORMAT_VERSION:
-            message = f"{request_id} has format version {version}; expected {FORMAT_VERSION}"
-            raise ApiError(503, "version_mismatch", message)
-        return msgspec.msgpack.decode(entry.value, type=RequestRecord)
+        return await self._load_value(REQUEST_PREFIX, request_id, RequestRecord)
+
+    async def load_outcome(self, request_id: str) -> Outcome | None:
+        return await self._load_value(OUTCOME_PREFIX, request_id, Outcome)
 
     async def load_checkpoint(self, request_id: str) -> Checkpoint | None:
         entry = await self._store.get(CHECKPOINT_PREFIX + request_id)
@@ -122,8 +154,8 @@ class RequestStore:
             return None
         return msgspec.msgpack.decode(entry.value, type=Checkpoint)
 
-    async def load_cancelled_ids(self, id_prefix: str = "") -> set[str]:
-        entries = await self._store.get_prefix(CANCELLATION_PREFIX + id_prefix)
+    async def load_cancelled_ids(self) -> set[str]:
+        entries = await self._store.get_prefix(CANCELLATION_PREFIX)
         return {key.removeprefix(CANCELLATION_PREFIX) for key in entries}
 
     async def write_forever(self) -> None:
@@ -135,6 +167,30 @@ class RequestStore:
                 await asyncio.gather(*map(self._commit_batch, batches))
             else:
                 self._has_writes.clear()
+
+    async def _load_value(self, prefix: str, request_id: str, value_type: type[T]) -> T | None:
+        entry = await self._store.get(prefix + request_id)
+        if entry is None:
+            return None
+        version = msgspec.msgpack.decode(entry.value, type=_Versioned).format_version
+        if version != FORMAT_VERSION:
+            message = f"{request_id} has format version {version}; expected {FORMAT_VERSION}"
+            raise ApiError(503, "version_mismatch", message)
+        return msgspec.msgpack.decode(entry.value, type=value_type)
+
+    async def _commit_outcome(self, request_id: str, outcome: Outcome) -> bool:
+        record_key, outcome_key = REQUEST_PREFIX + request_id, OUTCOME_PREFIX + request_id
+        # Expiry deletes the outcome with the record, and must not permit a second outcome.
+        if (record_entry := await self._store.get(record_key)) is None:
+            return False
+        puts = {
+            get_write_index_key(request_id): INDEX_VALUE,
+            outcome_key: msgspec.msgpack.encode(outcome),
+        }
+        if outcome.is_cancelled:
+            puts[CANCELLATION_PREFIX + request_id] = INDEX_VALUE
+        revisions = {record_key: record_entry.revision, outcome_key: 0}
+        return await self._store.commit(puts, expected_revisions=revisions) is not None
 
     async def _commit_batch(self, batch: list[_Write]) -> None:
         try:
@@ -159,8 +215,7 @@ class RequestStore:
         elif write.is_saved.done():
             return
         elif REQUEST_PREFIX + write.request_id in write.puts:
-            problem = f"too large for the state store: {error}"
-            write.is_saved.set_exception(ParameterError("body", problem, "request_too_large"))
+            write.is_saved.set_exception(_create_size_error("body", error))
         else:
             write.is_saved.set_result(False)
 

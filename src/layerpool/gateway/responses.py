@@ -78,11 +78,12 @@ def _create_response(record: RequestRecord, status: str, texts: list[str]) -> di
 
 
 async def _collect_response(generation: Generation, is_waiting: bool) -> dict[str, Any]:
+    outcome = generation.outcome  # an outcome that arrives during the read may not match `tokens`
     tokens = [token async for batch in generation.read_tokens(is_waiting) for token in batch]
     status = "in_progress"
-    if generation.is_cancelled:
+    if outcome and outcome.is_cancelled:
         status = "cancelled"
-    elif tokens and tokens[-1][3] is not None:
+    elif (outcome or is_waiting) and tokens[-1][3] is not None:
         status = _STATUS_BY_FINISH_REASON[tokens[-1][3]]
     body = _create_response(generation.record, status, [token[2] for token in tokens])
     if generation.record.returns_token_ids:
@@ -99,7 +100,9 @@ def _encode_events(events: list[Event], first_number: int, cursor: int) -> bytes
     )
 
 
-async def _generate_events(generation: Generation, cursor: int) -> AsyncGenerator[bytes]:
+async def _generate_events(
+    registry: GenerationRegistry, generation: Generation, cursor: int
+) -> AsyncGenerator[bytes]:
     record = generation.record
     position = {"item_id": _get_item_id(record), "output_index": 0, "content_index": 0}
     response = _create_response(record, "in_progress", [])
@@ -127,6 +130,8 @@ async def _generate_events(generation: Generation, cursor: int) -> AsyncGenerato
                     status = _STATUS_BY_FINISH_REASON[finish_reason]
             if data := _encode_events(deltas, FIRST_DELTA_NUMBER + batch[0][0], cursor):
                 yield data
+        if record.is_background:
+            await registry.confirm_completion(generation)
     except ApiError as error:
         # The event repeats the last sequence number, so that a resume after it skips no token.
         # The openai SDKs raise an exception only for the nested `error` object.
@@ -171,29 +176,32 @@ class ResponsesApi:
 
     async def _retrieve_response(self, request: web.Request) -> web.StreamResponse:
         cursor = parse_cursor(request.query.get("starting_after"))
-        generation = await self._find_generation(request)
+        is_streamed = request.query.get("stream", "").lower() == "true"
+        generation = await self._find_generation(request, is_streamed)
         if generation.record.is_background:
             generation.start_computation()  # the gateway that ran it may have failed
-        if request.query.get("stream", "").lower() == "true":
+        if is_streamed:
             generation.exclude_from_usage(cursor + 1 - FIRST_DELTA_NUMBER)
             return await self._send_stream(request, generation, cursor)
         return await self._send_object(generation, is_waiting=not generation.record.is_background)
 
     async def _cancel_response(self, request: web.Request) -> web.StreamResponse:
-        generation = await self._find_generation(request)
+        generation = await self._find_generation(request, is_streamed=False)
         if not generation.record.is_background:
             raise ApiError(400, "not_background", "only background responses can be cancelled")
         with self._registry.attach_reader(generation):
-            await self._registry.cancel(generation)
+            await self._registry.decide_outcome(generation)
             return await self._send_object(generation, is_waiting=False)
 
-    async def _find_generation(self, request: web.Request) -> Generation:
+    async def _find_generation(self, request: web.Request, is_streamed: bool) -> Generation:
         return await self._registry.find_generation(
-            request.match_info["id"], request[API_KEY], ("response",)
+            request.match_info["id"], request[API_KEY], ("response",), is_streamed
         )
 
     async def _send_object(self, generation: Generation, is_waiting: bool) -> web.Response:
         with self._registry.attach_reader(generation):
+            if generation.record.is_background and generation.is_complete:
+                await self._registry.decide_outcome(generation)
             response = create_json_response(await _collect_response(generation, is_waiting))
         response.headers["X-Request-Id"] = generation.request_id
         return response
@@ -202,5 +210,5 @@ class ResponsesApi:
         self, request: web.Request, generation: Generation, cursor: int
     ) -> web.StreamResponse:
         with self._registry.attach_reader(generation):
-            events = _generate_events(generation, cursor)
+            events = _generate_events(self._registry, generation, cursor)
             return await self._event_streams.send(request, generation.request_id, events)

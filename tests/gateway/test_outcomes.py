@@ -1,0 +1,179 @@
+"""A background response has one final outcome, which every gateway reports identically."""
+
+import asyncio
+
+import pytest
+
+from layerpool.store.interface import StoreUnavailableError
+from tests.gateway.events import read_event, read_events, read_json
+from tests.gateway.fakes import wait_until
+from tests.gateway.test_resume import wait_for_checkpoint
+
+TOKEN_COUNT = 10
+PAUSE_TOKEN_COUNT = 3
+
+
+class BackgroundResponse:
+    def __init__(self, session, response_id):
+        self._session = session
+        self.id = response_id
+
+    def _get_url(self, gateway):
+        return f"{gateway.url}/v1/responses/{self.id}"
+
+    async def get_body(self, gateway, expected_status=200):
+        return await read_json(self._session.get(self._get_url(gateway)), expected_status)
+
+    async def send_cancellation(self, gateway, expected_status=200):
+        url = f"{self._get_url(gateway)}/cancel"
+        return await read_json(self._session.post(url), expected_status)
+
+    def open_stream(self, gateway):
+        return self._session.get(self._get_url(gateway), params={"stream": "true"})
+
+
+@pytest.fixture(autouse=True)
+def disable_cancellation_polling(monkeypatch):
+    monkeypatch.setattr("layerpool.gateway.registry.CANCELLATION_INTERVAL_S", 3600)
+
+
+@pytest.fixture
+async def gateways(start_gateway):
+    return [await start_gateway() for _ in range(3)]
+
+
+async def start_paused_response(session, gateway, token_count=TOKEN_COUNT):
+    gateway.backend.token_limit = PAUSE_TOKEN_COUNT
+    body = {"input": "hi", "background": True, "max_output_tokens": token_count}
+    response = await read_json(session.post(f"{gateway.url}/v1/responses", json=body))
+    await wait_until(lambda: len(gateway.backend.streams[-1].token_ids) == PAUSE_TOKEN_COUNT)
+    return BackgroundResponse(session, response["id"])
+
+
+async def finish_computation(gateway):
+    gateway.backend.token_limit = 10**9
+    await wait_until(lambda: gateway.backend.streams[-1].is_finished)
+
+
+@pytest.mark.parametrize("is_computed", [False, True])
+async def test_cancellation_is_final(gateways, session, is_computed):
+    response = await start_paused_response(session, gateways[0])
+    expected = await response.send_cancellation(gateways[1])
+    assert expected["status"] == "cancelled"
+    if is_computed:
+        await finish_computation(gateways[0])
+        await wait_for_checkpoint(gateways[0].store, response.id, TOKEN_COUNT)
+    for gateway in gateways * 2:
+        assert await response.get_body(gateway) == expected
+        assert await response.send_cancellation(gateway) == expected
+
+
+async def test_cancelled_stream_has_no_closing_events(gateways, session):
+    response = await start_paused_response(session, gateways[0])
+    stream = await response.open_stream(gateways[0])
+    expected = await response.send_cancellation(gateways[1])
+    await finish_computation(gateways[0])
+    *_, delta, error = await read_events(stream)
+    assert (delta["type"], error["code"]) == ("response.output_text.delta", "cancelled")
+    assert error["sequence_number"] == delta["sequence_number"]
+    assert await response.get_body(gateways[0]) == expected
+
+
+@pytest.mark.parametrize("is_streamed", [False, True])
+async def test_reported_completion_survives_a_crash(gateways, session, is_streamed):
+    response = await start_paused_response(session, gateways[0])
+    await finish_computation(gateways[0])
+    if is_streamed:
+        expected = (await read_events(response.open_stream(gateways[0])))[-1]["response"]
+    else:
+        expected = await response.get_body(gateways[0])
+    await gateways[0].stop()
+    assert expected["status"] == "incomplete"
+    assert await response.get_body(gateways[1]) == expected
+    assert await response.send_cancellation(gateways[2]) == expected
+    assert not gateways[1].backend.streams
+
+
+async def test_concurrent_proposals_have_one_outcome(gateways, session):
+    response = await start_paused_response(session, gateways[0])
+    for gateway in gateways:
+        gateway.store.commits_allowed.clear()
+    await finish_computation(gateways[0])
+    pending_bodies = asyncio.gather(
+        response.get_body(gateways[0]), *map(response.send_cancellation, gateways[1:])
+    )
+    await asyncio.sleep(0.3)
+    for gateway in gateways:
+        gateway.store.commits_allowed.set()
+    first, second, third = await pending_bodies
+    assert first == second == third
+
+
+async def test_stream_adopts_the_tokens_of_a_stored_outcome(gateways, session):
+    response = await start_paused_response(session, gateways[0])
+    paused_stream = await response.open_stream(gateways[0])
+    expected = await read_events(response.open_stream(gateways[1]))
+    assert await response.get_body(gateways[0]) == expected[-1]["response"]
+    assert await read_events(paused_stream) == expected
+
+
+async def test_store_outage_delays_only_the_closing_events(gateway, session):
+    response = await start_paused_response(session, gateway)
+    gateway.store.is_down = True
+    await response.get_body(gateway, 503)
+    await response.send_cancellation(gateway, 503)
+    stream = await response.open_stream(gateway)
+    await finish_computation(gateway)
+    while (await read_event(stream)).get("token_index") != TOKEN_COUNT - 1:
+        pass
+    closing_events = asyncio.create_task(read_events(stream))
+    await response.get_body(gateway, 503)
+    assert not closing_events.done()
+    gateway.store.is_down = False
+    expected = (await closing_events)[-1]["response"]
+    gateway.store.is_down = True
+    assert await response.get_body(gateway) == expected
+
+
+async def test_store_outage_ends_the_stream_after_the_stall_timeout(start_gateway, session):
+    gateway = await start_gateway(stall_timeout_s=2)
+    response = await start_paused_response(session, gateway)
+    await finish_computation(gateway)
+    gateway.store.is_down = True
+    assert (await read_events(response.open_stream(gateway)))[-1]["code"] == "store_unavailable"
+    gateway.store.is_down = False
+    assert (await response.get_body(gateway))["status"] == "incomplete"
+
+
+async def test_unacknowledged_commit_decides_the_outcome(gateways, session, store, monkeypatch):
+    async def commit_and_fail(*arguments, **options):
+        await store.commit(*arguments, **options)
+        raise StoreUnavailableError("the acknowledgement was lost")
+
+    response = await start_paused_response(session, gateways[0])
+    with monkeypatch.context() as patch:
+        patch.setattr(gateways[0].store, "commit", commit_and_fail)
+        await response.send_cancellation(gateways[0], 503)
+    await finish_computation(gateways[0])
+    for gateway in gateways:
+        body = await response.get_body(gateway)
+        assert (body["status"], body["usage"]["output_tokens"]) == ("cancelled", PAUSE_TOKEN_COUNT)
+
+
+async def test_expiry_deletes_the_outcome_and_permits_no_other(start_gateway, session, store):
+    first, second = await start_gateway(), await start_gateway(retention_s=2.4)
+    response = await start_paused_response(session, first)
+    await response.send_cancellation(second)
+    async with asyncio.timeout(30):
+        while [key for key in await store.get_prefix("") if response.id in key]:
+            await asyncio.sleep(0.1)
+    await finish_computation(first)
+    await response.get_body(first, 404)
+
+
+async def test_outcome_above_the_commit_size_limit(gateway, session, monkeypatch):
+    gateway.backend.tokens_per_step = 100
+    response = await start_paused_response(session, gateway, token_count=1500)
+    monkeypatch.setattr("layerpool.store.validation.MAX_COMMIT_BYTES", 1000)
+    await finish_computation(gateway)
+    assert (await response.get_body(gateway, 400))["error"]["code"] == "request_too_large"
