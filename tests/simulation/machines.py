@@ -6,6 +6,7 @@ from types import SimpleNamespace
 from layerpool.coordinator.service import Coordinator
 from layerpool.gateway.registry import GenerationRegistry
 from layerpool.gateway.request_store import RequestStore
+from layerpool.protocol.messages import RevokedCertificates
 from layerpool.settings import (
     RUNTIME_ALLOWANCE_BYTES,
     Address,
@@ -116,7 +117,7 @@ class CoordinatorMachine(Machine):
         settings = CoordinatorSettings(
             self.name, Address(self.name, PORT), self.name, pool.settings
         )
-        self.service = Coordinator(settings, store, Credentials(), pool.model, lambda peer: False)
+        self.service = Coordinator(settings, store, Credentials(), pool.model, RevokedCertificates)
         requests = RequestStore(store)
         api_keys = SimpleNamespace(add_usage=recorder.add_usage, is_revoked=lambda key_id: False)
         stall_timeout_s = pool.settings.stall_timeout_s

@@ -10,7 +10,13 @@ from msgspec.structs import replace
 
 from layerpool import __version__
 from layerpool.protocol.epochs import Stamp
-from layerpool.protocol.messages import PROTOCOL_VERSION, FenceReport, Hello, LocateWeights
+from layerpool.protocol.messages import (
+    PROTOCOL_VERSION,
+    FenceReport,
+    Hello,
+    LocateWeights,
+    RevokedCertificates,
+)
 from layerpool.security.authority import create_identity, create_pool_authority
 from layerpool.security.credentials import create_tls_context, issue_credentials
 from layerpool.settings import Address
@@ -189,3 +195,14 @@ async def test_silent_peer_is_disconnected(server, monkeypatch):
     data = encode_messages(server.hello)
     [hello] = await server.exchange_bytes(data, server.credentials.client_context)
     assert hello.node == "server"
+
+
+async def test_client_disconnects_from_a_revoked_server_and_refuses_it(server):
+    async with server.client.connect(server.address, "control") as connection:
+        server.client.set_revoked_certificates(RevokedCertificates(("token",), {"other": 1}))
+        assert not connection.is_closed
+        server.client.set_revoked_certificates(RevokedCertificates(("token",), {"server": 1}))
+        assert connection.is_closed
+    with pytest.raises(PeerRefusedError, match="'server' is revoked"):
+        async with server.client.connect(server.address, "control"):
+            pass

@@ -37,6 +37,7 @@ from layerpool.protocol.messages import (
     Message,
     Release,
     RequestFailure,
+    RevokedCertificates,
     StatusReply,
     StatusRequest,
     Submit,
@@ -45,7 +46,7 @@ from layerpool.protocol.messages import (
 )
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.protocol.status import PoolStatus
-from layerpool.security.interface import Credentials, PeerIdentity
+from layerpool.security.interface import Credentials
 from layerpool.settings import Address, CoordinatorSettings
 from layerpool.store.interface import Store, StoreUnavailableError
 from layerpool.transport.connection import Connection, PeerRefusedError
@@ -75,7 +76,7 @@ class Coordinator:
         store: Store,
         credentials: Credentials,
         model: Model,
-        is_revoked: Callable[[PeerIdentity], bool],
+        get_revoked_certificates: Callable[[], RevokedCertificates],
         is_voting: Callable[[], bool] | None = None,
     ) -> None:
         """`is_voting` is for a coordinator that runs a member of the store."""
@@ -83,7 +84,7 @@ class Coordinator:
         self._settings = settings
         self._store = store
         self._model = model
-        self._is_revoked = is_revoked
+        self._get_revoked_certificates = get_revoked_certificates
         self._endpoint = Endpoint(settings.name, credentials)
         self._address = Address(settings.advertised_host, settings.listen_address.port)
         self._tasks = TaskSet()
@@ -92,7 +93,7 @@ class Coordinator:
         self._router = Router(model.manifest, settings.pool.max_waiting_requests)
         self._peers = PeerLinks(self._endpoint, self._router, self._tasks)
         self._workers = WorkerRegistry(
-            model.manifest, is_revoked, self._handle_worker_message, self._handle_disconnect
+            model.manifest, self._handle_worker_message, self._handle_disconnect
         )
         self._leaders: dict[int, PipelineLeader] = {}
         self._pipeline_ids: dict[str, int] = {}  # by node
@@ -109,6 +110,7 @@ class Coordinator:
             "peer": self._serve_gateway,
             "weights": WeightServer(lambda layer: None, origin_model).serve_weights,
         }
+        self._apply_revoked_certificates()
         async with self._endpoint.listen(self._settings.listen_address, handlers):
             self._started_s = time.monotonic()
             self._tasks.start_task(self._lease.maintain_forever())
@@ -169,6 +171,11 @@ class Coordinator:
 
     # Workers.
 
+    def _apply_revoked_certificates(self) -> None:
+        revoked_certificates = self._get_revoked_certificates()
+        self._endpoint.set_revoked_certificates(revoked_certificates)
+        self._workers.announce_revoked_certificates(revoked_certificates)
+
     def _get_leader(self, node: str) -> PipelineLeader | None:
         return self._leaders.get(self._pipeline_ids.get(node, -1))
 
@@ -194,7 +201,7 @@ class Coordinator:
     # Gateways.
 
     async def _serve_gateway(self, connection: Connection) -> None:
-        if connection.peer.role != "coordinator" or self._is_revoked(connection.peer):
+        if connection.peer.role != "coordinator":
             raise PeerRefusedError(f"{connection.peer.name!r} is not a coordinator of this pool")
         self._gateways.add(connection.send)
         try:
@@ -258,7 +265,7 @@ class Coordinator:
         while True:
             self._broadcast_report()
             self._router.update_routes(self._state.layout)
-            self._workers.disconnect_revoked_workers()
+            self._apply_revoked_certificates()
             await asyncio.sleep(REPORT_INTERVAL_S)
 
     # Leadership.

@@ -8,17 +8,19 @@ import time
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from layerpool.models.interface import ModelManifest
 from layerpool.protocol.messages import (
     CoordinatorList,
     Message,
     OriginReport,
     Registration,
+    RevokedCertificates,
     WeightSources,
     Welcome,
     WorkerReport,
 )
-from layerpool.security.interface import PeerIdentity
 from layerpool.settings import Address
 from layerpool.transport.connection import Connection, PeerRefusedError
 
@@ -46,27 +48,27 @@ class WorkerRegistry:
     def __init__(
         self,
         manifest: ModelManifest,
-        is_revoked: Callable[[PeerIdentity], bool],
         on_message: Callable[[WorkerSession, Message], None],
         on_disconnect: Callable[[WorkerSession], None],
     ) -> None:
         self.sessions: dict[str, WorkerSession] = {}
         self._manifest = manifest
-        self._is_revoked = is_revoked
         self._on_message = on_message
         self._on_disconnect = on_disconnect
         self._coordinator_list = CoordinatorList([])
 
     def announce_coordinators(self, addresses: Collection[Address]) -> None:
         if not set(addresses) <= set(self._coordinator_list.addresses):
-            self._coordinator_list = CoordinatorList(sorted(addresses))
-            for session in self.sessions.values():
-                session.connection.send(self._coordinator_list)
+            self._broadcast_list(replace(self._coordinator_list, addresses=sorted(addresses)))
 
-    def disconnect_revoked_workers(self) -> None:
+    def announce_revoked_certificates(self, certificates: RevokedCertificates) -> None:
+        if certificates != self._coordinator_list.revoked_certificates:
+            self._broadcast_list(replace(self._coordinator_list, revoked_certificates=certificates))
+
+    def _broadcast_list(self, coordinator_list: CoordinatorList) -> None:
+        self._coordinator_list = coordinator_list
         for session in self.sessions.values():
-            if self._is_revoked(session.connection.peer):
-                session.connection.close()
+            session.connection.send(coordinator_list)
 
     def locate_weights(self, layer: int, degraded_nodes: Collection[str]) -> WeightSources:
         peers, origins = [], []
@@ -85,8 +87,6 @@ class WorkerRegistry:
 
     async def serve_worker(self, connection: Connection) -> None:
         name = connection.peer.name
-        if self._is_revoked(connection.peer):
-            raise PeerRefusedError(f"the certificate of {name!r} is revoked")
         connection.send(Welcome(self._manifest))
         registration, _ = await connection.receive_expected(Registration)
         self._validate_registration(connection, registration)

@@ -59,8 +59,26 @@ class Welcome(Message, frozen=True):
     manifest: ModelManifest
 
 
+class RevokedCertificates(Record, frozen=True):
+    """The part of the pool's policy that decides whether a certificate is revoked."""
+
+    token_ids: tuple[str, ...] = ()  # of all join tokens, in order of creation
+    # By node name: len(token_ids) at its revocation.
+    token_counts: dict[str, int] = msgspec.field(default_factory=dict)
+
+    @property
+    def version(self) -> int:
+        """Grows with every change, except a restore of the store."""
+        return len(self.token_ids) + sum(self.token_counts.values())
+
+    def is_revoked(self, name: str, token_id: str) -> bool:
+        token_count = self.token_counts.get(name)
+        return token_count is not None and token_id not in self.token_ids[token_count:]
+
+
 class CoordinatorList(Message, frozen=True):
     addresses: list[Address]
+    revoked_certificates: RevokedCertificates = RevokedCertificates()
 
 
 class TrustedCache(Record, frozen=True):

@@ -13,6 +13,7 @@ from pathlib import Path
 import msgspec
 
 from layerpool.errors import LayerpoolError
+from layerpool.protocol.messages import RevokedCertificates
 from layerpool.security.authority import get_token_id
 from layerpool.security.files import Document, decode_document, read_document, write_document
 from layerpool.security.interface import PeerIdentity, Role
@@ -48,11 +49,12 @@ class PoolPolicy(Document):
         valid = (token for token in self.tokens if token.role == role and not token.is_revoked)
         return next(valid, None)
 
+    def get_revoked_certificates(self) -> RevokedCertificates:
+        token_ids = tuple(token.token_id for token in self.tokens)
+        return RevokedCertificates(token_ids, dict(self.revoked_nodes))
+
     def is_revoked(self, identity: PeerIdentity) -> bool:
-        if identity.name not in self.revoked_nodes:
-            return False
-        later_tokens = self.tokens[self.revoked_nodes[identity.name] :]
-        return all(token.token_id != get_token_id(identity) for token in later_tokens)
+        return self.get_revoked_certificates().is_revoked(identity.name, get_token_id(identity))
 
 
 def create_token_record(role: Role, label: str) -> TokenRecord:
@@ -67,6 +69,9 @@ class PolicyCache:
         self._saved_policy = self.current = read_document(path, PoolPolicy)
         self._revision = 0
         self._save_lock = asyncio.Lock()
+
+    def get_revoked_certificates(self) -> RevokedCertificates:
+        return self.current.get_revoked_certificates() if self.current else RevokedCertificates()
 
     def is_revoked(self, identity: PeerIdentity) -> bool:
         return self.current is not None and self.current.is_revoked(identity)

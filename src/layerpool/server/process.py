@@ -84,7 +84,7 @@ async def serve_pool(
             node.store,
             node.credentials,
             model,
-            node.policies.is_revoked,
+            node.policies.get_revoked_certificates,
             node.member.is_voting if node.member else None,
         )
         api_keys = ApiKeys(node.store)

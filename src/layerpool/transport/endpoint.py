@@ -6,12 +6,13 @@ import asyncio
 import contextlib
 import logging
 import secrets
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping
 
 from layerpool import __version__
 from layerpool.errors import LayerpoolError
-from layerpool.protocol.messages import PROTOCOL_VERSION, Channel, Hello
-from layerpool.security.interface import Credentials, Role
+from layerpool.protocol.messages import PROTOCOL_VERSION, Channel, Hello, RevokedCertificates
+from layerpool.security.authority import get_token_id
+from layerpool.security.interface import Credentials, PeerIdentity, Role
 from layerpool.settings import Address
 from layerpool.transport.connection import CONNECTION_ERRORS, Connection, PeerRefusedError
 from layerpool.transport.frame_reader import FrameReader
@@ -32,6 +33,15 @@ class Endpoint:
         self.pool_id = credentials.pool_id
         self.incarnation = secrets.randbits(62) + 1
         self._credentials = credentials
+        self._connections: set[Connection] = set()
+        self._revoked_certificates = RevokedCertificates()
+
+    def set_revoked_certificates(self, revoked_certificates: RevokedCertificates) -> None:
+        """Close and refuse all connections with revoked peers, in both directions."""
+        self._revoked_certificates = revoked_certificates
+        for connection in self._connections:
+            if self._is_revoked(connection.peer):
+                connection.close()
 
     @contextlib.asynccontextmanager
     async def connect(
@@ -41,7 +51,7 @@ class Endpoint:
             transport, reader = await asyncio.get_running_loop().create_connection(
                 FrameReader, *address, ssl=self._credentials.client_context
             )
-        with contextlib.closing(self._create_connection(reader, transport)) as connection:
+        with self._open_connection(reader, transport) as connection:
             if expected_role not in (None, connection.peer.role):
                 raise PeerRefusedError(
                     f"{address} is a {connection.peer.role}, not a {expected_role}"
@@ -53,7 +63,6 @@ class Endpoint:
     @contextlib.asynccontextmanager
     async def listen(self, address: Address, handlers: Mapping[str, Handler]) -> AsyncIterator[int]:
         """Serve each channel with its handler, and yield the bound port."""
-        connections: set[Connection] = set()
         tasks: set[asyncio.Task[None]] = set()
 
         def start_handler(reader: FrameReader, transport: asyncio.Transport) -> None:
@@ -62,22 +71,18 @@ class Endpoint:
             task.add_done_callback(tasks.discard)
 
         async def handle_client(reader: FrameReader, transport: asyncio.Transport) -> None:
-            connection = self._create_connection(reader, transport)
-            connections.add(connection)
-            try:
-                hello = await self._receive_hello(connection)
-                if hello.channel not in handlers:
-                    raise PeerRefusedError(f"{self.name!r} has no channel {hello.channel!r}")
-                connection.send(self._create_hello(hello.channel))
-                await handlers[hello.channel](connection)
-            except PeerRefusedError as error:
-                logger.warning("refused %r: %s", connection.peer.name, error)
-                connection.refuse(str(error))
-            except CONNECTION_ERRORS as error:
-                logger.debug("connection from %r ended: %r", connection.peer.name, error)
-            finally:
-                connections.discard(connection)
-                connection.close()
+            with self._open_connection(reader, transport) as connection:
+                try:
+                    hello = await self._receive_hello(connection)
+                    if hello.channel not in handlers:
+                        raise PeerRefusedError(f"{self.name!r} has no channel {hello.channel!r}")
+                    connection.send(self._create_hello(hello.channel))
+                    await handlers[hello.channel](connection)
+                except PeerRefusedError as error:
+                    logger.warning("refused %r: %s", connection.peer.name, error)
+                    connection.refuse(str(error))
+                except CONNECTION_ERRORS as error:
+                    logger.debug("connection from %r ended: %r", connection.peer.name, error)
 
         try:
             server = await asyncio.get_running_loop().create_server(
@@ -93,12 +98,24 @@ class Endpoint:
             yield server.sockets[0].getsockname()[1]
         finally:
             server.close()
-            for connection in connections:
+            for connection in self._connections:
                 connection.close()
 
-    def _create_connection(self, reader: FrameReader, transport: asyncio.Transport) -> Connection:
+    @contextlib.contextmanager
+    def _open_connection(
+        self, reader: FrameReader, transport: asyncio.Transport
+    ) -> Iterator[Connection]:
         certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
-        return Connection(reader, transport, self._credentials.identify_peer(certificate))
+        connection = Connection(reader, transport, self._credentials.identify_peer(certificate))
+        self._connections.add(connection)
+        try:
+            yield connection
+        finally:
+            self._connections.discard(connection)
+            connection.close()
+
+    def _is_revoked(self, peer: PeerIdentity) -> bool:
+        return self._revoked_certificates.is_revoked(peer.name, get_token_id(peer))
 
     def _create_hello(self, channel: str) -> Hello:
         return Hello(
@@ -119,5 +136,7 @@ class Endpoint:
                 f"{hello.node!r} of pool {hello.pool_id!r} presented the certificate of "
                 f"{connection.peer.name!r} of pool {self.pool_id!r}"
             )
+        if self._is_revoked(connection.peer):
+            raise PeerRefusedError(f"the certificate of {hello.node!r} is revoked")
         connection.peer_incarnation = hello.incarnation
         return hello

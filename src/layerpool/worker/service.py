@@ -19,6 +19,7 @@ from layerpool.protocol.messages import (
     ProbeRequest,
     Registration,
     Release,
+    RevokedCertificates,
     WeightSources,
     Welcome,
 )
@@ -67,6 +68,7 @@ class Worker:
         self._saved_addresses: list[Address] = []
         self._connections: dict[int, Connection] = {}  # by the coordinator's incarnation
         self._registered_incarnations: set[int] = set()
+        self._revoked_certificates: dict[str, RevokedCertificates] = {}  # by coordinator name
         self._weight_sources: asyncio.Queue[WeightSources] = asyncio.Queue()
 
     @property
@@ -93,7 +95,7 @@ class Worker:
         handlers = {
             "activations": self._serve_activations,
             "cache": self._serve_cache,
-            "weights": self._weight_server.serve_weights,
+            "weights": self._serve_weights,
         }
         async with self._endpoint.listen(self._settings.listen_address, handlers) as self._port:
             for address in self._addresses:
@@ -118,6 +120,23 @@ class Worker:
 
     async def _serve_cache(self, connection: Connection) -> None:
         await self._get_runtime().publisher.serve_standby(connection)
+
+    async def _serve_weights(self, connection: Connection) -> None:
+        if not self._revoked_certificates:  # an origin has weights before it registers
+            raise PeerRefusedError(f"{self._settings.name!r} has not registered with a coordinator")
+        await self._weight_server.serve_weights(connection)
+
+    def _update_revoked_certificates(self, coordinator: str, revoked: RevokedCertificates) -> None:
+        """Apply the highest version among the coordinators, since one without a quorum may lag.
+
+        A change discards the lists of disconnected coordinators, which may predate a restore.
+        """
+        if revoked != self._revoked_certificates.get(coordinator):
+            names = {connection.peer.name for connection in self._connections.values()}
+            lists = self._revoked_certificates | {coordinator: revoked}
+            self._revoked_certificates = {name: lists[name] for name in lists if name in names}
+            newest = max(self._revoked_certificates.values(), key=lambda entry: entry.version)
+            self._endpoint.set_revoked_certificates(newest)
 
     def _save_addresses(self, addresses: list[Address]) -> None:
         for address in addresses:
@@ -194,6 +213,7 @@ class Worker:
         if isinstance(message, LeaderMessage):
             self._get_runtime().node.handle_leader_message(message)
         elif isinstance(message, CoordinatorList):
+            self._update_revoked_certificates(connection.peer.name, message.revoked_certificates)
             self._save_addresses(message.addresses)
         elif isinstance(message, WeightSources):
             self._weight_sources.put_nowait(message)
