@@ -11,9 +11,11 @@ from pathlib import Path
 from blake3 import blake3
 
 from layerpool.models.interface import ByteArray, ModelManifest
+from layerpool.security.files import sync_directory
 
 IO_CHUNK_BYTES = 2 * 2**20
 """A CPU quota cannot interrupt a system call; it freezes the process afterwards, for the excess."""
+SYNC_CHUNK_BYTES = 64 * 2**20  # bounds the CPU time of one fsync, for the same reason
 
 logger = logging.getLogger(__name__)
 
@@ -57,9 +59,14 @@ class WeightFiles:
         temporary_path = path.with_suffix(".writing")
         try:
             with temporary_path.open("wb") as file:
-                file.writelines(_split_chunks(weights))
+                for offset in range(0, len(weights), SYNC_CHUNK_BYTES):
+                    file.writelines(_split_chunks(weights[offset : offset + SYNC_CHUNK_BYTES]))
+                    file.flush()
+                    os.fsync(file.fileno())
             os.replace(temporary_path, path)
             self.layers |= {layer}
+            sync_directory(self._directory)
+            sync_directory(self._directory.parent)  # `__init__` may have created the directory
         except OSError as error:
             logger.warning("layer %d stays in memory only: %s", layer, error)
             with contextlib.suppress(OSError):
