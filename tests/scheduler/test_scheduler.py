@@ -264,3 +264,31 @@ def test_stream_with_the_oldest_token_is_reissued_first():
     order = [sequence for batch in pipeline.issue_microbatches() for sequence in batch.sequences]
     assert order[0] is second.sequences[0]
     assert set(order[-len(first.sequences) :]) == set(first.sequences)
+
+
+def measure_prefill_per_cycle(running_count, prompt_lengths):
+    pipeline = Pipeline()
+    for index in range(running_count):
+        pipeline.submit_request(f"running-{index}", prompt_length=1, max_tokens=1000)
+    pipeline.run_until(lambda: len(pipeline.outputs) == running_count)
+    pipeline.run_step()
+    for index, length in enumerate(prompt_lengths):
+        pipeline.submit_request(f"new-{index}", prompt_length=length)
+    return sum(
+        row.token_count
+        for batch in pipeline.issue_microbatches()
+        for row, sequence in zip(batch.rows, batch.sequences, strict=True)
+        if sequence.request_id.startswith("new")
+    )
+
+
+def test_prefill_rate_rises_with_the_queue_and_falls_with_the_running_streams():
+    token_count = measure_prefill_per_cycle(12, [100])
+    assert 0 < token_count < 50
+    assert measure_prefill_per_cycle(12, [100] * 8) > 3 * token_count
+    assert measure_prefill_per_cycle(0, [100]) > token_count
+
+
+@pytest.mark.parametrize("running_count", [12, 60])
+def test_one_token_prompt_is_not_starved_by_equal_microbatches(running_count):
+    assert measure_prefill_per_cycle(running_count, [1]) == 1

@@ -5,32 +5,22 @@ from __future__ import annotations
 import math
 from dataclasses import dataclass
 
-import numpy as np
-
 from layerpool.planner.interface import PipelineTiming
 
-FREE_PREFILL_GAP_S = 0.5
-"""Prefill may always stretch the token gap to this."""
-QUEUED_REQUEST_GAP_S = 0.2
-"""With few streams, each queued request adds this: their load is mostly prefill."""
-DECODE_GAP_RATIOS = (1.3, 1.7)
-"""Few and many streams: the gap of their decodes over that of a single stream."""
 NORMAL_GAP_LIMIT_S = 1.3
 """Leaves room below a 3 s pause for detecting a failure and repeating one cycle."""
 MAX_GAP_LIMIT_S = 2.2
 """Applies to pools whose decode alone is slow."""
 REPLAY_GAP_LIMIT_S = 1.8
 
-TARGET_WAITING_RATIO = 0.016
-MIN_TARGET_WAITING_COUNT = 3
-MIN_PREFILL_FACTOR, MAX_PREFILL_FACTOR = 0.75, 1.3
-TARGET_WAIT_S = 18.0
-LONG_WAIT_S = 35.0
+RUNNING_STREAM_WEIGHT = 0.5
+"""The cost of delaying a running stream, relative to that of delaying a first token."""
+PREFILL_DECAY_CYCLE_COUNT = 100
+"""Only a rise of the gap idles stages, so it falls slowly while prompts are waiting."""
 MIN_GAP_RATIO, MAX_GAP_RATIO = 0.05, 3.0
 GAP_RATIO_ADAPTATION_S = 1.5
 LATENCY_GAIN = 2.5
 MAX_LATENCY_WEIGHT = 1.15
-RATIO_ADAPTATION_S = 60.0
 
 
 @dataclass
@@ -40,7 +30,6 @@ class Demand:
     waiting_count: int = 0
     prefill_token_count: int = 0  # not committed yet
     prefill_attended_count: float = 0.0
-    longest_wait_s: float = 0.0
     replay_token_count: int = 0  # part of `prefill_token_count`
 
 
@@ -52,11 +41,24 @@ class Budget:
     predicted_gap_s: float = 0.0
 
 
+def compute_prefill_duration_s(
+    timing: PipelineTiming, demand: Demand, backlog_s: float, decode_gap_s: float
+) -> float:
+    """Return the prefill time `g` per cycle that minimizes the weighted delay of all requests.
+
+    The backlog takes `backlog_s / g` cycles, each of which delays the waiting requests by
+    `decode_gap_s`. Raising the gap by `g` idles the later stages once, which delays every request.
+    """
+    idle_ratio = max(1 - timing.bottleneck_factor / timing.total_factor, 1e-6)
+    weight = idle_ratio + RUNNING_STREAM_WEIGHT * demand.running_count / demand.waiting_count
+    return math.sqrt(backlog_s * decode_gap_s / weight)
+
+
 class BudgetPolicy:
-    """Keeps the prefill rate near its mean, because a large microbatch delays those behind it."""
+    """Spreads prefill over many cycles, because a large microbatch delays those behind it."""
 
     def __init__(self) -> None:
-        self._prefill_ratio = 1.0  # learned prefill tokens per decode token
+        self._prefill_s = 0.0  # that prefill may add to the gap
         self._microbatch_count = 1
         self._gap_ratio = 1.0  # measured over predicted
 
@@ -93,16 +95,17 @@ class BudgetPolicy:
         if demand.prefill_token_count and (allows_prefill or not running_count):
             decode_gap_s = predict_gap_s(0)
             limit_s = min(max(1.5 * decode_gap_s, NORMAL_GAP_LIMIT_S), MAX_GAP_LIMIT_S)
-            prefill_count = find_prefill_count(max(limit_s, 1.5 * single_gap_s))
-            if running_count:
-                weight = float(np.interp(decode_gap_s / single_gap_s, DECODE_GAP_RATIOS, (1, 0)))
-                queue_gap_s = weight * QUEUED_REQUEST_GAP_S * (demand.waiting_count - 1)
-                free_count = find_prefill_count(FREE_PREFILL_GAP_S + queue_gap_s)
-                smooth_count = self._update_smooth_count(
-                    demand, free_count, prefill_count, elapsed_s * (not demand.replay_token_count)
-                )
-                prefill_count = min(prefill_count, max(free_count, smooth_count))
-            prefill_count = max(prefill_count, float(not running_count))
+            backlog_s = max(predict_gap_s(demand.prefill_token_count) - decode_gap_s, 0.0)
+            self._prefill_s = max(
+                self._prefill_s * math.exp(-elapsed_s / decode_gap_s / PREFILL_DECAY_CYCLE_COUNT),
+                compute_prefill_duration_s(timing, demand, backlog_s, decode_gap_s),
+            )
+            self._prefill_s = min(self._prefill_s, max(limit_s, 1.5 * single_gap_s) - decode_gap_s)
+            prefill_count = find_prefill_count(decode_gap_s + self._prefill_s)
+            if self._prefill_s > 0:  # less than one token per microbatch would round to none
+                prefill_count = max(prefill_count, min(self._microbatch_count, running_count), 1)
+        else:
+            self._prefill_s = 0.0
         if demand.replay_token_count:
             replay_gap_s = REPLAY_GAP_LIMIT_S if allows_prefill else NORMAL_GAP_LIMIT_S
             replay_gap_s = max(replay_gap_s, 1.5 * single_gap_s)
@@ -119,18 +122,6 @@ class BudgetPolicy:
         spare_count = int(prefill_count >= 4 * count)
         decode_row_count = max(1, math.ceil(running_count / count) + spare_count)
         return Budget(count, decode_row_count, duration_s if prefill_count else 0.0, gap_s)
-
-    def _update_smooth_count(
-        self, demand: Demand, free_count: float, max_count: float, elapsed_s: float
-    ) -> float:
-        target_count = max(TARGET_WAITING_RATIO * demand.running_count, MIN_TARGET_WAITING_COUNT)
-        pressure = demand.waiting_count / target_count
-        factor = math.sqrt(max(pressure, demand.longest_wait_s / TARGET_WAIT_S))
-        factor = min(max(factor, MIN_PREFILL_FACTOR), MAX_PREFILL_FACTOR)
-        count = self._prefill_ratio * demand.running_count * factor
-        if (count > free_count) if factor < 1 else (count < max_count):
-            self._prefill_ratio *= factor ** (min(elapsed_s, 1.0) / RATIO_ADAPTATION_S)
-        return count * max(1.0, pressure / 3, demand.longest_wait_s / LONG_WAIT_S) ** 2
 
     def _minimize_gap_s(
         self, timing: PipelineTiming, token_count: float, attended_count: float

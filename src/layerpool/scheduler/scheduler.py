@@ -293,7 +293,6 @@ class Scheduler:
             if sequence.sequence_id or can_admit:
                 demand.prefill_token_count += length - sequence.committed_length
                 demand.prefill_attended_count += (length**2 - sequence.committed_length**2) / 2
-                demand.longest_wait_s = max(demand.longest_wait_s, now_s - sequence.arrival_s)
                 if sequence.is_replay:
                     demand.replay_token_count += length - sequence.committed_length
         self.demand = demand
