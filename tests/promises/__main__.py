@@ -18,6 +18,8 @@ from layerpool.testbed.model_cache import create_synthetic_model
 from layerpool.testbed.options import PoolOptions
 from layerpool.testbed.scenario import ModelTable
 from layerpool.testbed.spec import PoolSpec, WorkerSpec
+from tests.promises.api_checker import check_api_history, summarize_api_history
+from tests.promises.api_recorder import ApiRecorder
 from tests.promises.checker import check_history, summarize_history
 from tests.promises.driver import (
     RECOVERY_TIMEOUT_S,
@@ -28,7 +30,7 @@ from tests.promises.driver import (
 )
 from tests.promises.history import History, get_time_s, read_history, write_history
 from tests.promises.pool import FaultyPool
-from tests.promises.recorder import PROMPT_MARKER, Recorder
+from tests.promises.recorder import PROMPT_MARKER
 from tests.promises.soak import run_soak, summarize_samples
 
 DEFAULT_MODEL = ModelTable(
@@ -54,7 +56,9 @@ FORBIDDEN_LOG_TEXTS = {
 
 def create_recorder(cluster, history, options):
     load = options.concurrency, options.text_concurrency, options.max_output_tokens
-    return Recorder(cluster, history, options.seed, *load)
+    return ApiRecorder(
+        cluster, history, options.seed, *load, api_concurrency=options.api_concurrency
+    )
 
 
 def check_cache_release(recorder, history):
@@ -64,6 +68,13 @@ def check_cache_release(recorder, history):
 
     if not poll_until(lambda: not count_held(), CACHE_RELEASE_TIMEOUT_S):
         history.add_violation("memory", f"the idle pool holds {count_held()} requests and tokens")
+
+
+def audit_pool(recorder, history, options):
+    recorder.audit_requests()
+    if options.api_concurrency:
+        recorder.record_idle_pool_requests()
+        check_cache_release(recorder, history)
 
 
 def create_pool(options, state_directory):
@@ -106,7 +117,7 @@ def run_local_pool(options, history):
             for action in (pool.kill_host, pool.start_host):  # the audit must read from the disks
                 for host in pool.spec.coordinator_names:
                     action(host)
-            recorder.audit_requests()
+            audit_pool(recorder, history, options)
     for path in pool.log_directory.glob("*.log"):
         for text, promise in FORBIDDEN_LOG_TEXTS.items():
             if count := path.read_text(errors="replace").count(text):
@@ -125,7 +136,7 @@ def record_attached_pool(options, history):
             history.add_violation("recovery", describe_outage(*arguments))
         recorder.finish_requests()
         check_cache_release(recorder, history)
-        recorder.audit_requests()
+        audit_pool(recorder, history, options)
 
 
 def parse_arguments(arguments):
@@ -146,6 +157,12 @@ def parse_arguments(arguments):
             type=int,
             default=4,
             help="additional clients with chat, stop strings and other API keys",
+        )
+        command.add_argument(
+            "--api-concurrency",
+            type=int,
+            default=6,
+            help="clients for responses and non-streaming requests; 0 also omits the overload",
         )
         command.add_argument("--max-output-tokens", type=int, default=400)
         command.add_argument("--stall-timeout-s", type=float, default=PoolSettings.stall_timeout_s)
@@ -168,6 +185,11 @@ def parse_arguments(arguments):
     soak.set_defaults(persistent=False)
     for command in (run, record):
         command.set_defaults(retention_s=DEFAULT_RETENTION_S)
+    queue_length = PoolSettings.max_waiting_requests
+    parser.set_defaults(max_waiting_requests=queue_length)
+    record.add_argument(
+        "--max-waiting-requests", type=int, default=queue_length, help="the pool's setting"
+    )
     record.add_argument("--cluster", type=Path, required=True, help="the pool's cluster.json")
     record.add_argument("--duration-s", type=float, default=300, help="SIGINT ends it early")
     return parser.parse_args(arguments)
@@ -183,14 +205,17 @@ def main(arguments=None):
     if options.command != "check":
         raise_file_limit()
         history = History(stall_timeout_s=options.stall_timeout_s, retention_s=options.retention_s)
+        history.max_waiting_requests = options.max_waiting_requests
         try:
             is_attached = options.command == "record"
             (record_attached_pool if is_attached else run_local_pool)(options, history)
         finally:
             write_history(history, options.output_directory)
     history = read_history(options.output_directory)
-    violations = check_history(history, options.model)
-    summary = summarize_history(history) | {"violation_count": len(violations)}
+    violations = check_history(history, options.model) + check_api_history(history, options.model)
+    violations.sort(key=lambda violation: violation.time_s)
+    summary = summarize_history(history) | summarize_api_history(history)
+    summary["violation_count"] = len(violations)
     (options.output_directory / "summary.json").write_text(json.dumps(summary, indent=1))
     print(json.dumps(summary), *summarize_samples(options.output_directory), sep="\n")
     for violation in violations[:MAX_PRINTED_VIOLATIONS]:

@@ -186,7 +186,7 @@ def check_durability(history):
                 yield Violation("durability", exchange.sent_s, message)
                 break
         else:
-            if not (request.audit and request.audit[-1].chunks):
+            if not (request.audit and (request.audit[-1].chunks or request.audit[-1].result)):
                 message = f"{name} returned no token when it was resumed after the last fault"
                 yield Violation("durability", request.exchanges[0].sent_s, message)
 

@@ -6,6 +6,7 @@ from pathlib import Path
 import msgspec
 
 FILE_NAME = "history.json"
+STATUS_BY_REASON = {"stop": "completed", "length": "incomplete"}
 _UNIX_OFFSET_S = time.time() - time.monotonic()
 
 
@@ -22,6 +23,28 @@ class Chunk(msgspec.Struct, array_like=True):
     time_s: float
 
 
+class Event(msgspec.Struct, array_like=True):
+    """One event of the Responses API. `checksum` covers all of its fields."""
+
+    number: int
+    type: str
+    checksum: int
+    delta: str | None = None
+
+
+class Result(msgspec.Struct):
+    """A response object, or a completion whose finish reason is converted to a status."""
+
+    status: str
+    text: str
+    token_count: int
+    metadata: dict[str, str] = {}
+
+    @property
+    def is_final(self):
+        return self.status != "in_progress"
+
+
 class Exchange(msgspec.Struct):
     """One HTTP request. `ending` is done, error, closed (by the client), broken or refused."""
 
@@ -36,6 +59,9 @@ class Exchange(msgspec.Struct):
     ending: str = "broken"
     ended_s: float = 0.0
     seed: int | None = None  # that of the last chunk
+    action: str = ""  # of `ApiRecorder`: create, resume, retrieve, retrieve_final or cancel
+    events: list[Event] = []
+    result: Result | None = None
 
 
 class Request(msgspec.Struct):
@@ -48,6 +74,10 @@ class Request(msgspec.Struct):
     audit: list[Exchange] = []  # resumes after the last fault
     key_index: int = 0
     foreign_status: int | None = None  # of a resume with another API key
+
+    @property
+    def is_response(self):
+        return "background" in self.body
 
 
 class KeyRecord(msgspec.Struct):
@@ -102,7 +132,10 @@ class History(msgspec.Struct):
     layer_count: int = 0
     stall_timeout_s: float = 600.0
     retention_s: float = 3600.0
+    max_waiting_requests: int = 1024
     requests: list[Request] = []
+    api_requests: list[Request] = []  # responses, and completions without streaming
+    idle_pool_requests: list[Request] = []  # sent after the audit
     keys: list[KeyRecord] = []
     observations: list[Observation] = []
     planned_epochs: set[tuple[int, int]] = set()  # pipeline and epoch of moves without revocation

@@ -119,14 +119,14 @@ class Recorder:
         while self._is_sending:
             prompt_length = min(1 + int(generator.lognormvariate(3.5, 1.0)), 600)
             max_tokens = generator.randint(1, self._max_output_tokens)
-            request = _create_token_request(generator, prompt_length, max_tokens)
+            request = create_token_request(generator, prompt_length, max_tokens)
             await self._send_request(generator, request)
             if request.request_id is None:
                 await asyncio.sleep(0.3)
 
     async def _run_text_client(self, generator):
         while self._is_sending:
-            request = _create_text_request(generator, generator.randint(1, self._max_output_tokens))
+            request = create_text_request(generator, generator.randint(1, self._max_output_tokens))
             await self._send_request(generator, request)
             if request.request_id is None:
                 await asyncio.sleep(0.3)
@@ -184,7 +184,7 @@ class Recorder:
         generator = random.Random(f"{self._seed}/probes")
         while self._is_sending:
             probe_generator = random.Random(generator.random())
-            request = _create_token_request(probe_generator, 4, 2)
+            request = create_token_request(probe_generator, 4, 2)
             self._start_request_task(self._send_request(probe_generator, request))
             await asyncio.sleep(PROBE_INTERVAL_S)
 
@@ -226,7 +226,7 @@ class Recorder:
 
         async def audit_next_requests(offset):
             for request in requests:
-                while not request.audit or _is_retryable(request.audit[-1]):
+                while not request.audit or is_retryable(request.audit[-1]):
                     await asyncio.sleep(0.2 if request.audit else 0)
                     url = urls[(offset + len(request.audit)) % len(urls)]
                     cursor = max(get_last_index(request) - 1, -1)
@@ -301,7 +301,7 @@ class Recorder:
                     self._history.observations.append(observation)
 
 
-def _create_token_request(generator, prompt_length, max_tokens):
+def create_token_request(generator, prompt_length, max_tokens):
     return Request(
         {
             "prompt": [generator.randrange(10, 250) for _ in range(prompt_length)],
@@ -316,7 +316,7 @@ def _create_token_request(generator, prompt_length, max_tokens):
     )
 
 
-def _create_text_request(generator, max_tokens):
+def create_text_request(generator, max_tokens):
     """Return a chat or text request that may have stop strings, an end token and no seed."""
     text = " ".join([PROMPT_MARKER, *generator.choices(WORDS, k=generator.randint(1, 30))])
     chat_prompt = {"messages": [{"role": "user", "content": text}]}
@@ -333,7 +333,7 @@ def _create_text_request(generator, max_tokens):
     return Request(body, key_index=generator.randint(1, TEXT_KEY_COUNT))
 
 
-def _is_retryable(exchange):
+def is_retryable(exchange):
     is_unavailable = exchange.status == 503 or exchange.error_code == "stream_stalled"
     return is_unavailable or exchange.ending == "broken"
 

@@ -4,8 +4,19 @@ import pytest
 
 from layerpool.models.directory import open_model
 from layerpool.models.reference import generate_reference
+from tests.promises.api_checker import check_api_history
 from tests.promises.checker import check_history
-from tests.promises.history import Chunk, Exchange, History, KeyRecord, Observation, Request, Window
+from tests.promises.history import (
+    Chunk,
+    Event,
+    Exchange,
+    History,
+    KeyRecord,
+    Observation,
+    Request,
+    Result,
+    Window,
+)
 
 BODY = {"prompt": [11, 12, 13], "max_tokens": 6, "seed": 5, "ignore_eos": True}
 STAGES = [("a", 0, 4), ("b", 4, 8)]
@@ -176,3 +187,147 @@ def test_pause_in_planned_move(history, list_broken_promises):
     assert list_broken_promises() == set()
     history.requests[0].exchanges[1].chunks[-1].time_s += 4
     assert list_broken_promises() == {"P5/P6"}
+
+
+@pytest.fixture
+def response(history, tiny_model_path):
+    """A correct background response: a broken stream, a poll, a resume, and the audit."""
+    tokenizer = open_model(tiny_model_path).tokenizer
+    messages = [{"role": "user", "content": "Hello"}]
+    body = BODY | {"prompt": tokenizer.encode_chat(messages), "background": True}
+    (token_ids,) = generate_reference(tiny_model_path, [body])
+    texts = list(map(tokenizer.create_detokenizer().decode_next, token_ids))
+
+    def create_exchange(action, start, end, status=None):
+        exchange = Exchange("url", 9.0, start - 1, 200, 9.1, ended_s=9.2, action=action)
+        exchange.chunks = [
+            Chunk(index, token_ids[index], "", None, 9.2) for index in range(start, end)
+        ]
+        if action != "retrieve":
+            exchange.events = [
+                Event(index, "delta", 0, texts[index]) for index in range(start, end)
+            ]
+        if status:
+            exchange.ending, exchange.result = "done", Result(status, "".join(texts[:end]), end)
+        return exchange
+
+    exchanges = [
+        create_exchange("create", 0, 3),
+        create_exchange("retrieve", 0, 4, "in_progress"),
+        create_exchange("resume", 2, 6, "incomplete"),
+    ]
+    audit = [create_exchange("retrieve", 0, 6, "incomplete")]
+    audit[0].sent_s = audit[0].ended_s = 20.0
+    history.api_requests = [Request(body, "resp_1", exchanges, "completed", audit)]
+    return history.api_requests[0]
+
+
+@pytest.fixture
+def list_broken_api_promises(history, response, tiny_model_path):
+    return lambda: {violation.promise for violation in check_api_history(history, tiny_model_path)}
+
+
+def test_correct_response_passes(list_broken_api_promises):
+    assert list_broken_api_promises() == set()
+
+
+@pytest.mark.parametrize(
+    "get_target, field, value, expected",
+    [
+        (lambda response: response.exchanges[0].chunks[0], "token_id", 11, "P1"),
+        (lambda response: response.exchanges[2], "seed", 6, "P1"),
+        (lambda response: response.exchanges[2].chunks[0], "token_id", 11, "P2"),
+        (lambda response: response.exchanges[2].events[1], "number", 4, "P2"),
+        (lambda response: response.exchanges[2].events[0], "checksum", 1, "P2"),
+        (lambda response: response.exchanges[2].events[-1], "delta", None, "P2"),
+        (lambda response: response.exchanges[2].events[-1], "delta", "wrong", "text"),
+        (lambda response: response.exchanges[1].result, "text", "wrong", "result"),
+        (lambda response: response.exchanges[1].result, "status", "incomplete", "result"),
+        (lambda response: response.exchanges[1], "action", "retrieve_final", "result"),
+        (lambda response: response.audit[0].result, "status", "completed", "result"),
+        (lambda response: response.audit[0].result, "token_count", 7, "result"),
+        (lambda response: response.audit[0].result, "metadata", {"a": "b"}, "result"),
+        (lambda response: response.exchanges[0], "error_code", "cancelled", "outcome"),
+        (lambda response: response.exchanges[1], "status", 503, "P4"),
+        (lambda response: response.audit[0], "status", 404, "durability"),
+        (lambda response: response, "outcome", "open", "P4"),
+        (lambda response: response, "foreign_status", 200, "keys"),
+    ],
+)
+def test_wrong_response_field(
+    response, list_broken_api_promises, get_target, field, value, expected
+):
+    setattr(get_target(response), field, value)
+    assert expected in list_broken_api_promises()
+
+
+def test_partial_result_without_background(response, list_broken_api_promises):
+    response.body["background"] = False
+    assert list_broken_api_promises() == {"result"}
+
+
+@pytest.mark.parametrize("number, expected", [(2, set()), (3, {"P2"})])
+def test_error_event_number(response, list_broken_api_promises, number, expected):
+    response.exchanges[0].events.append(Event(number, "error", 0))
+    assert list_broken_api_promises() == expected
+
+
+def test_blocking_request_that_hangs(history, list_broken_api_promises):
+    history.api_requests.append(Request(BODY, exchanges=[Exchange("url", 9.0)]))
+    assert list_broken_api_promises() == {"P4"}
+
+
+def test_lost_cancellation(history, response, list_broken_api_promises):
+    del response.exchanges[2]
+    cancellation = response.exchanges[1]
+    cancellation.action, cancellation.result.status = "cancel", "cancelled"
+    assert list_broken_api_promises() == {"outcome"}  # the audit has the status `incomplete`
+    history.windows = [Window("rollback", 5.0, 15.0)]
+    assert list_broken_api_promises() == set()
+
+
+def test_in_progress_after_the_final_status(response, list_broken_api_promises):
+    response.exchanges[1].sent_s = response.exchanges[1].ended_s = 15.0
+    assert list_broken_api_promises() == {"outcome"}
+
+
+@pytest.fixture
+def refused_request(history):
+    """A correct 429: two requests of its key wait in a queue of four."""
+    history.max_waiting_requests = 4
+    for index in range(2):
+        exchange = Exchange("url", 50.0, -1, 200, 50.1, ending="closed", ended_s=55.0)
+        history.idle_pool_requests.append(Request(BODY, f"cmpl-{index}", [exchange], "cancelled"))
+    refusal = Exchange("url", 51.0, -1, 429, 51.1, True, "pool_overloaded", ending="refused")
+    history.idle_pool_requests.append(Request(BODY, None, [refusal], "refused"))
+    return history.idle_pool_requests[-1]
+
+
+@pytest.mark.parametrize(
+    "field, value, expected",
+    [
+        ("has_retry_after", True, set()),
+        ("has_retry_after", False, {"P4"}),
+        ("error_code", "pool_unavailable", {"overload"}),
+        ("url", "another url", {"overload"}),
+        ("sent_s", 57.0, {"overload"}),
+    ],
+)
+def test_overload_refusal(refused_request, list_broken_api_promises, field, value, expected):
+    setattr(refused_request.exchanges[0], field, value)
+    assert list_broken_api_promises() == expected
+
+
+def test_overload_that_refuses_another_key(refused_request, list_broken_api_promises):
+    refused_request.key_index = 1
+    assert list_broken_api_promises() == {"overload"}
+
+
+def test_admission_beyond_the_queue_limit(history, refused_request, list_broken_api_promises):
+    history.max_waiting_requests = 2
+    assert list_broken_api_promises() == {"overload"}
+
+
+def test_overload_that_breaks_a_stream(history, refused_request, list_broken_api_promises):
+    history.idle_pool_requests[0].exchanges[0].ending = "broken"
+    assert list_broken_api_promises() == {"overload"}

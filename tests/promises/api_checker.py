@@ -1,0 +1,167 @@
+"""The rules for the Responses API, requests without streaming, and 429 refusals."""
+
+import itertools
+from collections import Counter
+
+from msgspec.structs import replace
+
+from layerpool.models.directory import open_model
+from tests.promises import checker
+from tests.promises.history import STATUS_BY_REASON, Violation
+
+QUEUE_TOLERANCE_S = 1.0  # between a change of the queue and the client's observation of it
+
+
+def check_api_history(history, model_path):
+    model = open_model(model_path)
+    audited = replace(history, requests=history.api_requests, keys=[])
+    combined = replace(audited, requests=history.api_requests + history.idle_pool_requests)
+    checks = [
+        checker.check_tokens(combined, model),
+        checker.check_seeds(combined),
+        checker.check_endings(combined),
+        checker.check_stalls(combined),
+        checker.check_keys(audited),
+        checker.check_durability(audited),
+        checker.check_expiry(audited),
+        checker.check_audit_retries(audited),
+        check_overload_refusals(history),
+        check_queue_limit(history),
+    ]
+    for request in combined.requests:
+        checks += [check_exchanges(request), check_events(request, model)]
+        checks += [check_results(request, model), check_outcome(history, request)]
+    return list(itertools.chain(*checks))
+
+
+def check_exchanges(request):
+    exchanges, name = request.exchanges + request.audit, request.request_id
+    first_chunks = checker.get_first_chunks(exchanges)
+    if request.outcome == "open" and not name:
+        yield Violation("P4", exchanges[0].sent_s, "a request on a live connection got no status")
+    for exchange in exchanges:
+        if any(chunk.token_id != first_chunks[chunk.index].token_id for chunk in exchange.chunks):
+            yield Violation(
+                "P2", exchange.sent_s, f"{name}: a token differs from its first delivery"
+            )
+        if exchange.status == 503 and not exchange.has_retry_after:
+            yield Violation("P4", exchange.sent_s, f"{name}: a 503 has no Retry-After")
+
+
+def check_events(request, model):
+    first_events, name = {}, request.request_id
+    for exchange in request.exchanges:
+        for next_number, event in enumerate(exchange.events, exchange.starting_after + 1):
+            is_error = event.type == "error"
+            if event.number != (expected := next_number - is_error):
+                problem = f"{event.type} has sequence_number {event.number}; expected {expected}"
+            elif not is_error and first_events.setdefault(event.number, event) != event:
+                problem = f"event {event.number} differs from its first delivery"
+            else:
+                continue
+            yield Violation("P2", exchange.sent_s, f"{name}: {problem}")
+            return
+    deltas = [event.delta for _, event in sorted(first_events.items()) if event.delta is not None]
+    chunks = checker.list_received_chunks(request)[: len(deltas)]
+    token_count, _, text = checker.compute_expected_output(request.body, chunks, model)
+    time_s = request.exchanges[0].sent_s
+    if "".join(deltas) != text:
+        yield Violation("text", time_s, f"{name}: the deltas differ from the tokens' text")
+    if (
+        any(item.events and item.result for item in request.exchanges)
+        and len(deltas) != token_count
+    ):
+        yield Violation("P2", time_s, f"{name}: {len(deltas)} deltas; expected {token_count}")
+
+
+def check_results(request, model):
+    received_chunks = checker.list_received_chunks(request)
+    for exchange in request.exchanges + request.audit:
+        if not (result := exchange.result):
+            continue
+        chunks = received_chunks if exchange.events else exchange.chunks
+        final_count, reason, text = checker.compute_expected_output(request.body, chunks, model)
+        metadata = request.body.get("metadata", {})
+        expected = replace(result, text=text, token_count=len(chunks), metadata=metadata)
+        may_be_partial = request.body.get("background") and exchange.action != "retrieve_final"
+        if not (may_be_partial and result.status in ("in_progress", "cancelled")):
+            expected = replace(expected, status=STATUS_BY_REASON[reason], token_count=final_count)
+        if result != expected or len(chunks) != result.token_count:
+            message = (
+                f"{request.request_id}: {len(chunks)} tokens and {result}; expected {expected}"
+            )
+            yield Violation("result", exchange.sent_s, message)
+
+
+def check_outcome(history, request):
+    """A response has one final status and output, which every later request must return."""
+    exchanges, name = request.exchanges + request.audit, request.request_id
+    answers = sorted((item for item in exchanges if item.result), key=lambda item: item.ended_s)
+    codes = [item.result.status for item in answers] + [item.error_code for item in exchanges]
+    if "cancelled" in codes and all(item.action != "cancel" for item in exchanges):
+        yield Violation("outcome", exchanges[0].sent_s, f"{name} is cancelled without a request")
+    first = next((item for item in answers if item.result.is_final), None)
+    if not first or checker.is_rolled_back(history, exchanges[0].sent_s, first.ended_s):
+        return
+    for item in answers:
+        if (item.result.is_final or item.sent_s > first.ended_s) and item.result != first.result:
+            old, new = (f"{x.result.status} ({x.result.token_count} tokens)" for x in (first, item))
+            yield Violation("outcome", item.sent_s, f"{name} was {old}, then {new}")
+            return
+
+
+def get_dequeue_time_s(exchange):
+    return exchange.chunks[0].time_s if exchange.chunks else exchange.ended_s
+
+
+def check_overload_refusals(history):
+    """A 429 needs a full queue, or a full half of it for that key on that coordinator."""
+    requests = history.requests + history.api_requests + history.idle_pool_requests
+    exchanges = [(item.key_index, exchange) for item in requests for exchange in item.exchanges]
+    accepted = [(key_index, item) for key_index, item in exchanges if item.status in (None, 200)]
+    for key_index, refusal in (entry for entry in exchanges if entry[1].status == 429):
+        waiting_counts = Counter(
+            (index, item.url)
+            for index, item in accepted
+            if item.sent_s < refusal.answered_s
+            and get_dequeue_time_s(item) > refusal.sent_s - QUEUE_TOLERANCE_S
+        )
+        key_count, limit = waiting_counts[key_index, refusal.url], history.max_waiting_requests
+        if waiting_counts.total() < limit and key_count < limit // 2:
+            message = f"a 429 with at most {key_count} waiting requests of its key"
+            yield Violation("overload", refusal.sent_s, f"{message}; the queue holds {limit}")
+        if refusal.error_code != "pool_overloaded":
+            yield Violation("overload", refusal.sent_s, f"a 429 has the code {refusal.error_code}")
+
+
+def check_queue_limit(history):
+    """One key fills at most half of the queue, and an overload ends no admitted stream."""
+    exchanges = [x.exchanges[0] for x in history.idle_pool_requests if not x.key_index]
+    admitted = [item for item in exchanges if item.status == 200]
+    pipeline_count = len({item.pipeline_id for item in history.observations})
+    limit = max(history.max_waiting_requests * pipeline_count // 2, 1)
+    for exchange in admitted:
+        waiting_count = sum(
+            item.answered_s <= exchange.answered_s < get_dequeue_time_s(item) - QUEUE_TOLERANCE_S
+            for item in admitted
+        )
+        if waiting_count > limit:
+            message = f"{waiting_count} requests of one key wait; expected at most {limit}"
+        elif exchange.ending in ("broken", "error") and exchange.error_code != "stream_stalled":
+            message = f"an admitted request has the ending {exchange.ending!r} without a fault"
+        else:
+            continue
+        yield Violation("overload", exchange.sent_s, message)
+        return
+
+
+def summarize_api_history(history):
+    requests = history.api_requests
+    exchanges = [item for request in requests for item in request.exchanges]
+    return {
+        "api_outcomes": Counter(request.outcome for request in requests),
+        "api_actions": Counter(item.action for item in exchanges if item.status == 200),
+        "api_error_codes": Counter(item.error_code for item in exchanges if item.error_code),
+        "api_token_count": sum(len(checker.list_received_chunks(item)) for item in requests),
+        "idle_pool_statuses": Counter(x.exchanges[0].status for x in history.idle_pool_requests),
+    }
