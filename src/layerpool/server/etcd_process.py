@@ -52,7 +52,8 @@ _OPTIONS = {
     "auto-compaction-mode": "periodic",
     "auto-compaction-retention": "2m",
     "quota-backend-bytes": 8 * 2**30,
-    "snapshot-count": 10_000,
+    # etcd keeps this many Raft entries in memory, plus 5,000 for members that lag.
+    "snapshot-count": 1_000,
     "max-snapshots": 2,
     "max-wals": 2,
     "max-txn-ops": 2 * MAX_OPERATION_COUNT,
