@@ -149,10 +149,45 @@ the ceiling before the throttle, and 73.3% in the 180 s after it. It never reach
 and all 72,921 tokens were exact. The cutover came after 1.0 s, to a three-worker plan with 96% of the ceiling. The
 limit is the steady state: those workers each used 98 to 100% of a core, but only 82% on the modelled computation.
 
+### A second review of seed 406
+
+The rule is at fault, as far as the histories show. Linux retransmits a SYN after 1 s, so a connect timeout of 1.0 s
+fails on one lost packet, before the gateway sees a request. P2 promises no connect latency. What dropped the second
+run's three packets remains unknown; the pool and the audit were the only traffic. The rule and the timeout are
+unchanged, and seed 406 remains a failed run. `--api-concurrency 0` gives its workload.
+
+## Responses, requests without streaming, and 429s
+
+Six more clients have their own random generators and their own list in the history. A seed therefore keeps its faults
+and its other requests, but the load is higher. A request without streaming gets no keep-alive comments, so it uses TCP
+keep-alive instead of a timeout, which would hide a hang. The overload follows the audit, so that its 512 waiting
+requests cannot affect the rules for pauses and refusals.
+
+15. **A background response was both cancelled and finished** (fbd91e5, three coordinators, no fault). A cancellation on
+    another coordinator near the last token returned `cancelled`; 3 s later two coordinators said `incomplete`, in 6
+    of 6 attempts. Random cancellations missed this in seed 501, so the check gained short outputs and two timed
+    cancellations.
+16. **A finished background response returned to `in_progress`,** with no output, on another coordinator (3 of 3). The
+    docs did not exclude that, so the check only counted it at first. a5ce8cf fixes both findings and promises one
+    outcome, which is now the rule.
+
+| Commit | Seed | Pool | Faults | New requests admitted | 429s | Violations: first rules; final rules |
+| --- | --- | --- | --- | --- | --- | --- |
+| fbd91e5 | 501 | etcd, before the timed cancellations | 60 | 110 | 255 | 0; 17 |
+| fbd91e5 | 502 | SQLite | 60 | 199 | 255 | 0; 1 |
+| fbd91e5 | 510 | `record`, etcd, 15 s | 0 | 32 | 255 | 3; 6 |
+| 4c51b77 | 503 | etcd | 60 | 272 | 252 | Final: 0 |
+| 4c51b77 | 505 | `soak`, SQLite, 150 s, retention of 60 s | 42 | 116 | 254 | Final: 0 |
+| 4c51b77 | 510 | `record`, etcd, 15 s | 0 | 31 | 251 | Final: 0 |
+
+All violations are of the outcome rule. The runs of 4c51b77 also had etcd's `snapshot-count` at 1,000. A first start of
+seed 502 was stopped after one fault, without a violation, to add the timed cancellations.
+
 ## Not covered
 
 - Throughput after a throttle (P5), and the order of a handover (P6): a client cannot see the latter.
-- The Responses API, requests without streaming, 429s, and the end of a revoked key's open streams.
+- 429s during a fault or from a queue that several keys fill, and the end of a revoked key's open streams.
+- The pause limits and the 1 s refusal deadline for responses and requests without streaming.
 - A repeated token counts as progress in a recovery, so a pause can also be attributed to the next fault.
 - Soaks longer than 30 minutes, or at the default retention. The product has no option for the retention, so the
   soak replaces the constant in each coordinator.
