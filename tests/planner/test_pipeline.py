@@ -207,3 +207,10 @@ def test_failovers_stay_balanced_when_memory_barely_holds_two_copies():
     # The first node is the slowest; it must not be the only standby of the second stage.
     _, second, third = run.stages[:3]
     assert second.end_layer - 1 in warm_layers[third.node]
+
+
+@pytest.mark.parametrize("layer", [0, 79])
+def test_the_failover_of_an_end_stage_is_balanced(layer):
+    events = [create_event("kill", f"layer:{layer}")]
+    run = CheckedSimulation(load_scenario("render", events=events, duration_s=10)).run()
+    assert run.get_ceiling_ratio(5) > 0.9

@@ -30,13 +30,26 @@ def _interleave_nodes(outer: Sequence[str], inner: Sequence[str]) -> list[str]:
     return sorted(positions, key=positions.__getitem__)
 
 
+def _pop_neighbour(
+    nodes: list[str], end_size: float, sizes: Mapping[str, float], spare: Mapping[str, float]
+) -> str:
+    """Remove the first node that can run `end_size` layers in half of its `spare` slots.
+
+    If none can, remove the one that can run the most.
+    """
+    node = max(nodes, key=lambda node: min(sizes[node], spare[node] / 2, end_size))
+    nodes.remove(node)
+    return node
+
+
 def design_order(sizes: Mapping[str, float], slot_counts: Mapping[str, int]) -> list[str]:
     """Alternate nodes with few and with many spare slots.
 
     `sizes` is each node's expected layer count, and `slot_counts` the layers that its memory
     holds. A fault shifts every stage boundary except the two ends, so the nodes with the fewest
-    spare slots go there. But an end has one neighbour only: where a typical neighbour cannot hold
-    a large stage in addition to its own, the smallest stages go to the ends.
+    spare slots go there; the next ones go to the middle, where an end's fault shifts less. But an
+    end has one neighbour only: where a typical neighbour cannot hold a large stage in addition to
+    its own, the smallest stages go to the ends.
     """
     spare = {node: slot_counts[node] - STAGE_GROWTH_RATIO * size for node, size in sizes.items()}
     by_spare = sorted(sizes, key=lambda node: (spare[node], node))
@@ -45,17 +58,17 @@ def design_order(sizes: Mapping[str, float], slot_counts: Mapping[str, int]) -> 
     count = len(by_spare) // 2 + 1
     flexible = sorted(by_spare[count:], key=sizes.__getitem__)
     if median(spare[node] for node in flexible) >= STAGE_GROWTH_RATIO * max(sizes.values()):
-        order = _interleave_nodes(_arrange_peak(by_spare[:count]), _arrange_two_peaks(flexible))
+        last, first, *tight = by_spare[:count]
+        before_last = _pop_neighbour(flexible, sizes[last], sizes, spare)
+        second = [_pop_neighbour(flexible, sizes[first], sizes, spare)] if flexible else []
+        inner = _interleave_nodes(_arrange_two_peaks(flexible), _arrange_peak(tight[::-1]))
+        middle = [*second, *inner, before_last]
     else:
         last, first, *by_size = sorted(sizes, key=lambda n: (sizes[n], -slot_counts[n], n))
         small_count = (len(by_size) - 1) // 2
         large, small = by_size[small_count:], by_size[:small_count][::-1]
-        order = [
-            first,
-            *_interleave_nodes(_arrange_two_peaks(large), _arrange_two_peaks(small)),
-            last,
-        ]
-    return _reduce_deficit(order, sizes, slot_counts)
+        middle = _interleave_nodes(_arrange_two_peaks(large), _arrange_two_peaks(small))
+    return _reduce_deficit([first, *middle, last], sizes, slot_counts)
 
 
 def _reduce_deficit(

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
+from statistics import median  # the first call of numpy's imports numpy.ma, which takes 50 ms
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
@@ -146,7 +147,7 @@ def optimize_partition(
     layer_s = predict_nominal_duration_s(model.cost)
     latency_weight = model.cost.batch_s / (bottleneck * layer_s * model.microbatch_count)
     hops_s = np.array([model.hop_token_s[node] for node in order]) * MICROBATCH_TOKEN_COUNT
-    hops_s = np.maximum(hops_s, 2 * hops_s - np.median(hops_s))  # a slow link slows two hops
+    hops_s = np.maximum(hops_s, 2 * hops_s - median(hops_s))  # a slow link slows two hops
     costs = latency_weight * times + penalties
     overheads_s = np.array([model.get_overhead_s(node) for node in order])
     costs[:, 1:] += (latency_weight * (hops_s + overheads_s) / layer_s)[:, None, None]

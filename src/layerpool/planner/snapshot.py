@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable, Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass
 from functools import cached_property
+from statistics import median
 
 import numpy as np
 
@@ -139,7 +140,7 @@ class Snapshot:
 
     def count_slots(self, token_count: int) -> dict[str, int]:
         """Return how many typical layers each node holds with `token_count` cache entries."""
-        size = float(np.median(get_layer_bytes(self.manifest, token_count)))
+        size = float(median(get_layer_bytes(self.manifest, token_count)))
         return {node: int(memory // max(size, 1)) for node, memory in self.memory_bytes.items()}
 
     def exceeds_memory(self, stages: Stages, token_count: int) -> bool:

@@ -31,6 +31,8 @@ STANDBYS_PER_LAYER = 1.5  # for the contingencies
 DEPTH_STANDBYS_PER_LAYER = 1.25  # in addition, for overlapping faults
 LIMIT_RATIOS = (1.6, 1.3, 1.15, 1.07)  # of the slowest stage, to the best without the failed node
 SETTLING_LIMIT_RATIOS = LIMIT_RATIOS[:1]  # soon after a fault, when the stages may move back
+REPLACEMENT_OFFSETS = (-2, 2, -3, 3, -4, 4)  # in the node order, from the failed node
+MIN_REPLACEMENT_RATIO = 1.15  # tighter limits try only the present node order
 MAX_LINK_SHARE = 0.5  # of a node's link, for the cache of its standbys at peak load
 MAX_SEND_SHARE = 0.55  # of an owner's link, up to which its layers get standbys for depth
 MAX_RETAINED_SEND_SHARE = 0.7  # the same, up to which warm standbys stay warm
@@ -117,13 +119,30 @@ class StandbyPlacement:
                 standbys[:] = [Holding(h.layer, h.has_cache, self._has_cache) for h in standbys]
         for ratio in SETTLING_LIMIT_RATIOS if self._is_settling else LIMIT_RATIOS:
             for index, bottleneck in bottlenecks.items():
-                self._add_plan(self._exclude_node(index), bottleneck, ratio)
-                yield
+                for order in self._list_orders(index, ratio):
+                    times = self._exclude_node(index)
+                    is_added = self._add_plan(times, bottleneck, ratio, order=order)
+                    yield
+                    if is_added or self._budget <= 0:
+                        break
             if healthy_factors and ratio == LIMIT_RATIOS[1]:
                 self._prepare_restoration(healthy_factors)
                 yield
         self._add_depth()
         return Standbys(self._standbys, cover)
+
+    def _list_orders(self, failed_index: int, ratio: float) -> list[list[int]]:
+        """Return the node order, then those in which a node near `failed_index` moves there.
+
+        The nodes that it passes keep their layers, which helps if they have little memory.
+        """
+        indexes = list(range(len(self._order)))
+        orders = [indexes]
+        for offset in REPLACEMENT_OFFSETS if ratio >= MIN_REPLACEMENT_RATIO else ():
+            if (index := failed_index + offset) in indexes:
+                orders.append(indexes.copy())
+                orders[-1][failed_index], orders[-1][index] = index, failed_index
+        return orders
 
     def _cover_layers(self, bottlenecks: Mapping[int, float]) -> Generator[None, None, None]:
         """Give every node's layers a second copy, as far as memory allows.
@@ -197,6 +216,7 @@ class StandbyPlacement:
         limit_ratio: float,
         extra_costs: FloatArray | float = 0.0,
         reserved_bytes: FloatArray | float = 0.0,
+        order: list[int] | None = None,
     ) -> bool:
         """Add the cheapest copies that allow a plan within `limit_ratio * bottleneck`.
 
@@ -225,7 +245,9 @@ class StandbyPlacement:
         costs = sum_stages(self._is_missing * (self._copy_costs + extra_costs), max_count)
         times[costs >= FORBIDDEN] = np.inf
         costs += BALANCE_WEIGHT * (times / bottleneck) ** 2
-        for stages, _ in minimize_sum(self._order, times, costs, [limit]):
+        order = order or list(range(len(self._order)))
+        nodes = [self._order[index] for index in order]
+        for stages, _ in minimize_sum(nodes, times[order], costs[order], [limit]):
             copies = [
                 (get_distance(layer, self._owned.get(s.node, s.layers)), index, layer)
                 for s in stages
