@@ -49,8 +49,8 @@ written the product.
    blamed the healthy end twice, and paused streams for 13.4 s.
 9. **A restarted coordinator was ready before its etcd member voted** (168d638, seed 305). The next kill removed the
    quorum, and streams paused for 31 s. A rolling restart would do the same. Fixed by 9594536.
-10. **Open: coordinators' memory and etcd's database still rise after 30 minutes**, by 1 to 6 MB and 0.5 MB per
-    5 minutes. No rule is broken, and the cause is unknown. `docs/guarantees.md` has the series.
+10. **Coordinators' memory and etcd's database still rose after 30 minutes**, by 1 to 6 MB and 0.5 MB per
+    5 minutes. No rule was broken. `journal/soak.md` has the causes and the fixes.
 
 ## Errors of the check itself
 
