@@ -110,3 +110,8 @@ The next run moved nothing, which is weak evidence for so rare a case; a unit te
 | office-day.toml | 436 to 446, at most 2.5 s | 455, 4.6 s |
 
 Two pipelines gain 2 to 5%, but three of office-day's slowdowns paused them for over 3 s. The default stays one.
+
+## The slow first plan
+
+A profile showed that 52 of the first plan's 63 ms were the import of `numpy.ma`, which the first `numpy.median` triggers.
+The planner now uses `statistics.median`.

@@ -14,6 +14,8 @@ busy links, so the measured gap raises the weight of the latency term. Efficienc
 
 ## Prefill
 
+This is the first design; [the square-root rule](#the-square-root-rule) replaced it in 4c51b77.
+
 Prefill fills each microbatch up to a common predicted time. Its rate is a learned multiple of the
 running streams, within 0.75 to 1.3 times that mean, so a long prompt does not slow all streams at once.
 
@@ -81,3 +83,33 @@ a cap of 1.5 on the latency weight gained 0.01. Measured hops at `--scale 16` ex
 about 1 ms on average and by 8 to 28 ms at p99, because cache updates share the links. Delaying those updates
 until the activations have left had no clear effect. The virtual machines of real-size.md need 5 to 7 ms more per microbatch than their links,
 which would explain their healthy 76 to 79%.
+
+## The square-root rule
+
+small-render.toml stayed at 73 to 76% of its ceiling, below P5. **Wrong guess:** CPU overhead per microbatch. The
+same model, with 1.2 ms per hop and no other overhead, also reached only 0.80. The cause was the rule that prefill
+may always stretch the gap to 0.5 s, which is seven gaps of that pool. When the gap rises by `g`, the later stages
+wait for the first large microbatch, and the pipeline loses almost `g`. A fall returns nothing.
+
+A backlog of `W` seconds, at `g` per cycle, takes `W / g` cycles with the decode gap `d` each. With `w` waiting and
+`N` running requests, the total delay `w (W d / g + g) + a N g` is least at `g = sqrt(W d / (1 + a N / w))`.
+That grows about linearly with the queue, so it needs no learned rate. It replaced nine constants with two.
+
+Share of the ceiling, and median time to first token, in the model:
+
+| Load | First design | The same without the 0.5 s | Rule, a = 0.3, beside the learned rate | Rule alone, no memory of `g` | Rule alone, a = 0.4, `g` decays over 100 cycles | a = 0.8 |
+| --- | --- | --- | --- | --- | --- | --- |
+| small-render | 0.796, 1.1 s | 0.793 | 0.880 | 0.874 | 0.877, 0.3 s | 0.870, 0.3 s |
+| 4 nodes, 8 streams, varied lengths | 0.737, 0.3 s | 0.741 | 0.815 | 0.813 | 0.815, 0.3 s | 0.818, 0.3 s |
+| 4 nodes, 100 streams | 0.848, 0.4 s | 0.941 | 0.943 | 0.952 | 0.946, 0.6 s | 0.948, 0.8 s |
+| 8 nodes, 64 streams | 0.907, 1.1 s | 0.951, 5.5 s | 0.944 | 0.941 | 0.949, 1.9 s | 0.953, 2.4 s |
+| 12 nodes, 150 streams | 0.909, 1.0 s | 0.952 | 0.951 | 0.949 | 0.960, 1.9 s | 0.964, 2.6 s |
+| steady; p99 in brackets | 0.976, 5.8 s (29) | unchanged | 0.976 | 0.977 | 0.976, 4.9 s (18) | 0.979, 6.9 s (24) |
+| daytime without its burst, open loop | 3.0 s | | 4.2 s | 4.6 s | 3.9 s | 4.9 s |
+| steady's lengths, 720 requests an hour | 1.0 s | | 1.5 s | 1.7 s | 1.5 s | 1.9 s |
+
+The default is a = 0.5. **The price** is a first token up to about twice as late on lightly loaded and mid-sized pools.
+
+On real processes, one run each: small-render.toml, 80 s, went from 76.5% to 82.0% (a = 0.4), and its p99 gap from
+0.41 to 0.17 s. A new scenario with 7 nodes, 110 streams and a render on the last stage went from 78.6% to 83.4%, together
+with the new node order; its longest pause from 1.5 to 0.9 s, and its median first token from 0.7 to 2.0 s.

@@ -205,4 +205,28 @@ without the first node it is 7.5, and the optimum is 6.8. The last stage has fiv
 neighbour of speed 0.5, which can pass layers only to a 32 GB node. Once a plan runs, only the 1.6 pass may evict a warm
 copy, and that pass accepts 10.8.
 
-Not tried: letting the 1.3 pass evict copies too, and a first order that counts an end's single neighbour.
+The weakness was general. I had judged the ends on one random pool. On 20 (speeds 0.25 to 1, 32 to 128 GB, 4% noise,
+70 s of running), the best warm plan without the last node reached 0.77 of the optimum on average.
+
+Each cell is the worst single failover of a pool, as the mean of 20 pools or seeds. The last three columns are shares of
+the ceiling over whole scenarios, from 10 or 20 seeds.
+
+| Variant | render.toml | 24 random nodes | 16 | office-day | render | crash |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 0.83 | 0.71 | 0.56 | 0.913 | 0.974 | 0.944 |
+| A: a contingency may move a node from up to four positions away into the gap | 0.89 | 0.76 | 0.72 | 0.913 | | |
+| A, and the 1.3 pass may evict | 0.86 | 0.73 | 0.72 | | | |
+| A; small stages at the ends; tightest nodes in the middle | 0.95 | 0.94 | | 0.900 | 0.958 | 0.925 |
+| A; fastest nodes beside the ends; tightest in the middle | 0.97 | 0.94 | 0.78 | 0.918 | 0.958 | 0.931 |
+| B: a just sufficient neighbour, then a second one with spare memory; tightest in the middle | 0.96 | 0.95 | 0.76 | | 0.967 | 0.933 |
+| **A and B** | 0.96 | 0.94 | 0.84 | 0.912 | 0.967 | 0.933 |
+| A and nearly B, with the tightest nodes near the ends as before | 0.93 | 0.87 | | 0.904 | 0.973 | 0.943 |
+
+With the fastest nodes beside the ends, the crash of one left 0.8 owners without a warm failover on average, against 0.14.
+
+**The price** is 0.7 to 1.1% in render and crash. The share of four-layer ranges whose owners can all fail without a replay
+fell from 0.84 to 0.79 on render.toml's pool, and to 0.82 on random ones. crash-cold.toml, whose victims happened to be covered, now needs
+the replay that it was written for.
+
+Pools of 12 nodes stay at 0.54 for their worst node, and real-size.toml with 26.8 GB at 0.41; a failover that needs a replay counts as 0.
+Memory limits them: twice the depth, 2.5 standbys per layer and a 50 times larger weight on balance each changed those figures by at most 0.02.
