@@ -156,6 +156,49 @@ fails on one lost packet, before the gateway sees a request. P2 promises no conn
 run's three packets remains unknown; the pool and the audit were the only traffic. The rule and the timeout are
 unchanged, and seed 406 remains a failed run. `--api-concurrency 0` gives its workload.
 
+### Link probes cause the connect timeouts
+
+The second review was wrong: the rule had found a defect. The rule, its timeout and the seed stay unchanged.
+
+The experiment used 225fb4f (with an unrelated planner change in progress) on six virtual machines of 2 cores: seed 406's
+pool, 50 Mbit/s and 5 ms on each machine, BBR, and an MTU of 60,000. The recorder's audit resumed about 200 stored
+requests repeatedly, 600 to 900 a second. That is faster than in seed 406, whose gateways had to read them from etcd. The
+control was a listener on each gateway's machine that only accepts and closes, with 200 connects a second in all (600
+with the pool stopped) and the same timeout of 1 s. Each machine captured TCP headers, and each worker logged the
+purpose of its connections. A run took 12 to 18 s. The old and the new probe alternated in one running pool.
+
+| Pool | Audit timeouts | Control timeouts | `TCPSynRetrans` | Probes, MB in about 20 s |
+| --- | --- | --- | --- | --- |
+| Stopped | No audit | 0 of 7,200 | Not read | 0 |
+| Idle | No audit | 0 of 3,600 | 0 | 0 |
+| Audit alone, old probe | 20 of 10,976 | 13 of 3,600 | 34 | 47 |
+| Audit and light load, old probe | 16, 21, 22 of 35,666 | 1, 2, 5 of 8,400 | 17, 27, 33 | 42, 37, 35 |
+| The same, new probe | 0, 0, 0 of 35,607 | 0 of 8,400 | 0 | 6.3, 5.0, 5.6 |
+| The same after a power loss, with 137, 48 and 5 MB of weight transfers | 0, 0, 0 of 41,085 | 0 of 8,400 | 0 | 11.5, 6.0, 4.7 |
+
+The captures show 104 failed handshakes. In each, the SYN arrived, the kernel sent a SYN-ACK, and the client never
+received it. In the preceding 100 ms that machine had sent 624 to 1,257 kB on a link that carries 625, and the
+largest part was always a link probe. `ListenDrops` and the drop counters of all interfaces and qdiscs did not rise;
+the rate limiter's own counter is not visible.
+
+Since 32137f4 a probe doubled its download until the transfer took four round trips. At 12 ms that is a burst of 48 to
+96 ms, sent three times, and more if load has lengthened the round trip. The margin for jitter now ends at 16 ms, which
+is its value on the 4 ms links that it was made for. It stays at least one round trip, which the estimate needs.
+
+The cost is a lower estimate on the slow link, and a wider spread on the fast one. Single probes under load, in MB/s:
+
+| Link | Old probe: median (range), count | New probe |
+| --- | --- | --- |
+| 6.25 MB/s, 5 ms each way | 4.5 (3.2 to 6.3), 45 | 3.6 (1.4 to 6.2), 53 |
+| 25 MB/s, no added delay | 17.2 (3.7 to 23.3), 15 | 16.2 (12.4 to 30.8), 10 |
+| 125 MB/s, 5 ms each way | 47.5 (34.9 to 62.3), 19 | 45.3 (23.6 to 91.5), 9 |
+
+Not measured: the effect of these estimates on plans and transfer times; an MTU of 1,500; idle round trips above 16 ms,
+where a burst still lasts one or two of them; and a gateway's link that weight uploads saturate (only 19 MB of the
+weights came from a gateway's machine). Seed 406 itself has no capture, so that its three timeouts (0.11%, against
+0.17% here) had this cause is an inference. Its faults were not repeated in this experiment. A `record` of 30 s without
+faults on the same links was clean, with 225 audited requests.
+
 ## Responses, requests without streaming, and 429s
 
 Six more clients have their own random generators and their own list in the history. A seed therefore keeps its faults

@@ -15,6 +15,9 @@ MIN_PROBE_BYTES = 32 * 2**10
 MAX_PROBE_BYTES = 2 * 2**20
 MIN_PROBE_DURATION_S = 0.006
 MIN_PROBE_ROUND_TRIP_COUNT = 4  # so that jitter does not pass for transfer time
+# A download is one burst that queues for up to twice the minimum duration. Four long round trips
+# overflow the link's queue, which drops other connections' packets (journal/promise-check.md).
+MAX_JITTER_MARGIN_S = 0.016
 REPEAT_COUNT = 3
 REPEAT_DELAY_S = 0.013
 
@@ -30,7 +33,8 @@ async def measure_link(endpoint: Endpoint, address: Address) -> tuple[float, flo
             return time.perf_counter() - start_s
 
         round_trip_s = statistics.median([await time_download(0) for _ in range(3)])
-        min_duration_s = max(MIN_PROBE_DURATION_S, MIN_PROBE_ROUND_TRIP_COUNT * round_trip_s)
+        jitter_margin_s = min(MIN_PROBE_ROUND_TRIP_COUNT * round_trip_s, MAX_JITTER_MARGIN_S)
+        min_duration_s = max(MIN_PROBE_DURATION_S, jitter_margin_s, round_trip_s)
         size_bytes = MIN_PROBE_BYTES
         while True:
             duration_s = math.inf

@@ -1,0 +1,55 @@
+import asyncio
+import contextlib
+from types import SimpleNamespace
+
+import pytest
+
+from layerpool.settings import Address
+from layerpool.worker import link_probe
+
+
+class FakeLink:
+    """An endpoint and its connection, on a virtual clock. Every second response has jitter."""
+
+    def __init__(self, bytes_per_s, round_trip_s, jitter_s=0.0):
+        self.time_s = 0.0
+        self.transfer_durations_s = []
+        self._bytes_per_s = bytes_per_s
+        self._round_trip_s = round_trip_s
+        self._jitter_s = jitter_s
+
+    @contextlib.asynccontextmanager
+    async def connect(self, address, channel):
+        yield self
+
+    def send(self, request):
+        self.transfer_durations_s.append(request.size_bytes / self._bytes_per_s)
+
+    async def receive_expected(self, message_type):
+        jitter_s = 0.0 if len(self.transfer_durations_s) % 2 else self._jitter_s
+        self.time_s += self._round_trip_s + self.transfer_durations_s[-1] + jitter_s
+
+
+@pytest.fixture
+def measure_link(monkeypatch):
+    def run_probe(link):
+        monkeypatch.setattr(link_probe, "time", SimpleNamespace(perf_counter=lambda: link.time_s))
+        return asyncio.run(link_probe.measure_link(link, Address("peer", 1)))
+
+    return run_probe
+
+
+@pytest.mark.parametrize("bytes_per_s", [2.5e6, 6.25e6, 25e6])
+@pytest.mark.parametrize("round_trip_s", [0.001, 0.004, 0.012, 0.016])
+def test_burst_queues_for_at_most_32_ms(measure_link, bytes_per_s, round_trip_s):
+    measure_link(link := FakeLink(bytes_per_s, round_trip_s))
+    assert max(link.transfer_durations_s) <= 0.032
+
+
+@pytest.mark.parametrize(
+    ("bytes_per_s", "round_trip_s"),
+    [(125e6, 0.0002), (125e6, 0.004), (6.25e6, 0.012), (6.25e6, 0.1)],
+)
+def test_rate_is_exact_with_jitter(measure_link, bytes_per_s, round_trip_s):
+    link = FakeLink(bytes_per_s, round_trip_s, jitter_s=0.02)
+    assert measure_link(link) == pytest.approx((bytes_per_s, round_trip_s))
