@@ -108,8 +108,9 @@ Share of the ceiling, and median time to first token, in the model:
 | daytime without its burst, open loop | 3.0 s | | 4.2 s | 4.6 s | 3.9 s | 4.9 s |
 | steady's lengths, 720 requests an hour | 1.0 s | | 1.5 s | 1.7 s | 1.5 s | 1.9 s |
 
-The default is a = 0.5. **The price** is a first token up to about twice as late on lightly loaded and mid-sized pools.
+With a = 0.5, steady's 5th percentile of 10 s windows was 0.834 of the ceiling, against 0.862 before and 0.867 with a = 1.
+Such windows delay a measured recovery. So `a` goes from 0.3 at 30 streams to 0.8 at 400. **The price** is a first token up to about twice as late on lightly loaded and mid-sized pools.
 
 On real processes, one run each: small-render.toml, 80 s, went from 76.5% to 82.0% (a = 0.4), and its p99 gap from
-0.41 to 0.17 s. A new scenario with 7 nodes, 110 streams and a render on the last stage went from 78.6% to 83.4%, together
+0.41 to 0.17 s. A new scenario with 7 nodes, 110 streams and a render on the last stage went from 78.6% to 83.4% (a = 0.5), together
 with the new node order; its longest pause from 1.5 to 0.9 s, and its median first token from 0.7 to 2.0 s.

@@ -5,6 +5,8 @@ from __future__ import annotations
 import math
 from dataclasses import dataclass
 
+import numpy as np
+
 from layerpool.planner.interface import PipelineTiming
 
 NORMAL_GAP_LIMIT_S = 1.3
@@ -13,8 +15,11 @@ MAX_GAP_LIMIT_S = 2.2
 """Applies to pools whose decode alone is slow."""
 REPLAY_GAP_LIMIT_S = 1.8
 
-RUNNING_STREAM_WEIGHT = 0.5
-"""The cost of delaying a running stream, relative to that of delaying a first token."""
+RUNNING_STREAM_COUNTS, RUNNING_STREAM_WEIGHTS = (30, 400), (0.3, 0.8)
+"""The cost of delaying a running stream, relative to that of delaying a first token.
+
+Few streams leave capacity to spare, so a first token matters more then.
+"""
 PREFILL_DECAY_CYCLE_COUNT = 100
 """Only a rise of the gap idles stages, so it falls slowly while prompts are waiting."""
 MIN_GAP_RATIO, MAX_GAP_RATIO = 0.05, 3.0
@@ -50,7 +55,8 @@ def compute_prefill_duration_s(
     `decode_gap_s`. Raising the gap by `g` idles the later stages once, which delays every request.
     """
     idle_ratio = max(1 - timing.bottleneck_factor / timing.total_factor, 1e-6)
-    weight = idle_ratio + RUNNING_STREAM_WEIGHT * demand.running_count / demand.waiting_count
+    stream_weight = np.interp(demand.running_count, RUNNING_STREAM_COUNTS, RUNNING_STREAM_WEIGHTS)
+    weight = idle_ratio + stream_weight * demand.running_count / demand.waiting_count
     return math.sqrt(backlog_s * decode_gap_s / weight)
 
 
