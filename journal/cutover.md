@@ -58,3 +58,12 @@ the layer. Up to four plans may be live, so a second slowdown need not wait for 
   second of link time that a copy lacks. That left the fluid model's result at 0.914, and one real run cannot
   show that it removes so rare a case. A lower limit for "warm" was not tried, because it would also turn
   warm failovers into cold ones.
+
+## A cutover during a replay
+
+In a run of crash-cold.toml, two planned moves stopped all streams for 3 s, and the second excluded a healthy node as
+stalled. Each gave a layer to a standby that had only 83% and 15% of the owner's cache, against P6.
+
+A fence report held one length per sequence, the least over the stage. A stage with one lost layer therefore made its
+intact layers look empty too. The leader expected few entries in those layers, the standby copied the owner's many in
+arbitrary order, and its count passed for complete. The report now has the lengths of each run of equal layers.

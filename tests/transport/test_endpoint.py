@@ -184,7 +184,7 @@ async def test_unexpected_role_is_refused(server):
 
 async def test_worker_cannot_use_the_stamp_of_another_node(server):
     async with server.client.connect(server.address, "control") as connection:
-        connection.send(FenceReport(Stamp(server.client.pool_id, 0, 1, "other", 1), {}))
+        connection.send(FenceReport(Stamp(server.client.pool_id, 0, 1, "other", 1), []))
         with pytest.raises(CONNECTION_ERRORS):
             await connection.receive()
     await server.check_unaffected()

@@ -11,7 +11,7 @@ from layerpool.worker.node import WorkerNode
 SEQUENCE_ID = 7
 
 
-def create_assignment(epoch, leader_incarnation, base):
+def create_assignment(epoch, leader_incarnation, base, layer_count=1):
     plan = Plan(
         pipeline_id=0,
         epoch=epoch,
@@ -19,13 +19,14 @@ def create_assignment(epoch, leader_incarnation, base):
         first_microbatch_id=0,
         leader="leader",
         leader_incarnation=leader_incarnation,
-        stages=(Stage("worker", 0, 1),),
+        stages=(Stage("worker", 0, layer_count),),
         incarnations={"worker": 1},
         reason="",
     )
     stamp = Stamp("pool", 0, epoch, "leader", leader_incarnation)
     fence = Fence(base, [TrustedCache(SEQUENCE_ID, 5, ())])
-    return Assignment(stamp, 1, 1, (plan,), (Holding(0),), {}, frozenset(), fence)
+    holdings = tuple(map(Holding, range(layer_count)))
+    return Assignment(stamp, 1, 1, (plan,), holdings, {}, frozenset(), fence)
 
 
 @pytest.mark.parametrize(
@@ -41,3 +42,15 @@ def test_cache_survives_only_a_fence_whose_base_the_worker_has_seen(base, expect
     cache.layers[0].lengths[cache.get_indexes([SEQUENCE_ID])] = 9
     node.handle_leader_message(create_assignment(6, 200, base))
     assert cache.count_entries(0) == expected_entry_count
+
+
+def test_a_lost_layer_does_not_hide_the_entries_of_the_other_layers_of_its_stage():
+    cache, port = PagedCache(8, 64, 2**20), mock.Mock()
+    node = WorkerNode("pool", "worker", 1, mock.Mock(), cache, port)
+    node.handle_leader_message(create_assignment(4, 100, Revocation(0, 0), layer_count=3))
+    for layer, length in enumerate([0, 5, 5]):
+        node.add_layer(layer, mock.Mock())
+        cache.layers[layer].lengths[cache.get_indexes([SEQUENCE_ID])] = length
+    node.handle_leader_message(create_assignment(5, 100, Revocation(4, 100), layer_count=3))
+    (report,) = port.send_to_leader.call_args.args
+    assert report.lengths == [(1, {SEQUENCE_ID: 0}), (3, {SEQUENCE_ID: 5})]

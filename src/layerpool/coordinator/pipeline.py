@@ -108,7 +108,7 @@ class PipelineController:
         self._log_requested_s: float | None = None
         self._stalls = StallDetector()
         self._base = Revocation(0, 0)  # the last one under which microbatches were issued
-        self._fence_reports: dict[str, dict[int, int]] = {}
+        self._fence_reports: dict[str, FenceReport] = {}
         self._phase_start_s = 0.0
         self._failure_reason = ""
         self._fits = True
@@ -414,7 +414,7 @@ class PipelineController:
         plan = self.epochs.live_plans[-1]
         if plan.incarnations.get(report.stamp.node) != report.stamp.incarnation:
             return
-        self._fence_reports[report.stamp.node] = report.lengths
+        self._fence_reports[report.stamp.node] = report
         healthy = self.members.update_healthy_members(now_s)
         if len(self._fence_reports) < len(plan.stages) or self.epochs.find_failed_owner(healthy):
             return
@@ -424,7 +424,7 @@ class PipelineController:
         self._stalls.reset_deadline(now_s)
         self.placement.update_scheduler(now_s, healthy)
         self.scheduler.resume_sequences(
-            now_s, [(stage.end_layer, self._fence_reports[stage.node]) for stage in plan.stages]
+            now_s, [run for stage in plan.stages for run in self._fence_reports[stage.node].lengths]
         )
 
     # Sending.

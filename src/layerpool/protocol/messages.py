@@ -216,7 +216,8 @@ class OriginReport(Message, frozen=True):
 
 class FenceReport(Message, frozen=True):
     stamp: Stamp
-    lengths: dict[int, int]  # by sequence id: the contiguous prefix on all owned layers
+    # For each run of owned layers with equal prefixes: its end layer, and those by sequence id.
+    lengths: list[tuple[int, dict[int, int]]]
 
 
 class LocateWeights(Message, frozen=True):

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections import deque
+from itertools import groupby
 from typing import Protocol
 
 import numpy as np
@@ -187,11 +188,18 @@ class WorkerNode:
         self.forwarded_microbatch_id = -1
         self.subscriptions.clear()
 
-    def _get_owned_lengths(self) -> dict[int, int]:
-        if not self.owned_layers or not self.owned_layers <= self.cache.layers.keys():
-            return {}
-        lengths = np.min([self.cache.layers[layer].lengths for layer in self.owned_layers], axis=0)
-        return {key: int(lengths[index]) for key, index in self.cache.indexes.items()}
+    def _get_owned_lengths(self) -> list[tuple[int, dict[int, int]]]:
+        """Report by layer: the leader compares each standby with its own layer's entry count."""
+        indexes = list(self.cache.indexes.values())
+
+        def get_lengths(layer: int) -> list[int]:
+            layer_cache = self.cache.layers.get(layer)
+            return layer_cache.lengths[indexes].tolist() if layer_cache else [0] * len(indexes)
+
+        return [
+            (max(layers) + 1, dict(zip(self.cache.indexes, lengths, strict=True)))
+            for lengths, layers in groupby(sorted(self.owned_layers), get_lengths)
+        ]
 
     def _release_sequences(self, message: LiveSequences) -> None:
         self._live_sequence_ids = set(message.sequence_ids)
