@@ -104,3 +104,9 @@ Seed 4923 passed again after unrelated changes, through timing alone; its fix wa
 old commit. For the same reason, `tests/worker/test_fence.py` holds the first case without a seed.
 
 At c25e094 all 10,000 seeds pass, in 214 s on 30 cores.
+
+## A reused revision
+
+After the change of the prefill rule, seed 3790 of 10,000 failed. A leader was frozen, the store was restored from a
+backup, and the next leader's claim got the same revision. The old leader woke and stored a plan, because that revision
+was its write's only condition. It now also needs a valid lease, and a restoration takes longer than a lease.

@@ -139,6 +139,8 @@ class PipelineLeader:
             await asyncio.sleep(TICK_INTERVAL_S)
 
     async def _commit_as_leader(self, key: str, value: bytes) -> bool:
+        if not self.is_lease_valid():  # a restored store can give `revision` to another leader
+            return False
         condition = {get_leader_key(self.pipeline_id): self.revision}
         with contextlib.suppress(StoreUnavailableError):
             return bool(await self._store.commit({key: value}, expected_revisions=condition))
