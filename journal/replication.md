@@ -119,3 +119,10 @@ and 79.7% in render.toml with a SIGSTOP duty cycle, with a recovery of 80 s. `be
   node is the only source of its caches, and sends them within its quota. Stages are contiguous, so its two
   neighbours each receive two or three layers, one after another, while they pass on their own: 60 to 90 s at the
   full link rate, and 80 to 120 s beside the activations.
+
+## Smaller chunks
+
+With ten or more transfers under way, office-day.toml runs at about 0.87 of its plan's rate instead of 0.92, and one render
+took 20 s to recover during such repairs. Chunks of 4 and 2.4 ms instead of 12 and 7 gave 0.90 in one run (86.2% of the
+ceiling overall), but most transfers were about a third slower. That would endanger P5 where a plan waits for a transfer, so
+the sizes stay.

@@ -114,3 +114,7 @@ Such windows delay a measured recovery. So `a` goes from 0.3 at 30 streams to 0.
 On real processes, one run each: small-render.toml, 80 s, went from 76.5% to 82.0% (a = 0.4), and its p99 gap from
 0.41 to 0.17 s. A new scenario with 7 nodes, 110 streams and a render on the last stage went from 78.6% to 83.4% (a = 0.5), together
 with the new node order; its longest pause from 1.5 to 0.9 s, and its median first token from 0.7 to 2.0 s.
+
+**A latent fault.** With the new rule the queue is rarely empty, and in office-day.toml one request waited 153 s (p99: 56 s).
+The fair queue's virtual time advanced only with the clock, and forgot a key's tags only when the queue emptied. A key that had
+been served faster than the clock therefore stayed last. Each admission now advances the virtual time to its start tag.

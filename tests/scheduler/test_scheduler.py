@@ -292,3 +292,15 @@ def test_prefill_rate_rises_with_the_queue_and_falls_with_the_running_streams():
 @pytest.mark.parametrize("running_count", [12, 60])
 def test_one_token_prompt_is_not_starved_by_equal_microbatches(running_count):
     assert measure_prefill_per_cycle(running_count, [1]) == 1
+
+
+def test_key_is_not_starved_for_requests_that_were_already_served():
+    pipeline = Pipeline()
+    queue = pipeline.scheduler._waiting
+    *served, last = [
+        pipeline.submit_request(f"burst-{index}", prompt_length=500) for index in range(50)
+    ]
+    for sequence in served:
+        queue.remove_sequence(sequence)
+    pipeline.submit_request("other", prompt_length=2000, api_key_id="other")
+    assert queue.peek_sequence() is last

@@ -15,8 +15,8 @@ class WaitingQueue:
     """Fair queueing by finish tag.
 
     A request's tag is the virtual time, or its API key's previous tag if that is later, plus its
-    prompt length. The virtual time advances with the clock. So keys take
-    turns, short prompts go first, and a long prompt is overtaken only for a bounded time.
+    prompt length. The virtual time advances with the clock and with each admission. So keys
+    take turns, short prompts go first, and a long prompt is overtaken only for a bounded time.
     """
 
     def __init__(self) -> None:
@@ -45,6 +45,9 @@ class WaitingQueue:
         heapq.heappush(self._heap, (sequence.priority, tiebreaker, sequence))
 
     def remove_sequence(self, sequence: Sequence) -> None:
+        if sequence is self.peek_sequence() and not sequence.is_replay:
+            start = sequence.priority[1] - sequence.length - REQUEST_OVERHEAD_TOKENS
+            self._virtual_time = max(self._virtual_time, start)
         self._sequences.pop(sequence, None)
         self.peek_sequence()
 
