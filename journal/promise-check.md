@@ -226,6 +226,100 @@ requests cannot affect the rules for pauses and refusals.
 All violations are of the outcome rule. The runs of 4c51b77 also had etcd's `snapshot-count` at 1,000. A first start of
 seed 502 was stopped after one fault, without a violation, to add the timed cancellations.
 
+## The check of 15247cf
+
+A model that had written neither the product nor the check listed the promises again, from the design, the README,
+`docs/guarantees.md` and `docs/api.md`. Each seed ran once, with warm standbys and unchanged rules, on virtual machines
+with AMD EPYC processors. **All eight runs exited with 0.** They cost 13.0 core-hours. Tokens are `token_count` plus
+`api_token_count`; requests exclude the overload. SmolLM2-135M ran with `--concurrency 8 --max-output-tokens 100`.
+
+| Seed | Command and options | Cores | Faults | Migrations (planned) | Admitted requests | Tokens | Longest pause |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 601 | `run --workers 8 --pipelines 2 --fault-count 90` | 8 | 92 | 176 (155) | 3,331 | 250,922 | 23.2 s |
+| 602 | `run --persistent --fault-count 20` | 8 | 20 | 58 (42) | 3,454 | 299,210 | 12.5 s |
+| 603 | `run --coordinators 1 --fault-count 80` | 6 | 80 | 153 (110) | 2,298 | 140,278 | 14.3 s |
+| 604 | `run --fault-count 60`, SmolLM2-135M | 6 | 60 | 108 (87) | 1,852 | 34,399 | 19.4 s |
+| 406 | `record --duration-s 490 --api-concurrency 0`, five machines, etcd | 2 each | 9 power losses (4 of all), 6 partitions | 44 (34) | 2,660 | 199,775 | 27.7 s |
+| 605 | `record --duration-s 300`, five machines, etcd, SmolLM2-135M, 200 Mbit/s | 2 each | 4 power losses (2 of all), 3 partitions | 31 (27) | 1,972 | 40,235 | 24.5 s |
+| 201 | `soak --workers 5` | 4 | 441 | 780 (657) | 10,212 | 561,388 | 13.0 s |
+| 201 | `soak --workers 5 --coordinators 1` | 4 | 493 | 820 (680) | 9,445 | 490,353 | 14.8 s |
+
+**Seed 406 has its first clean run:** none of its 2,660 audit resumes broke. It had the second run's faults and link
+conditions, whose times were reconstructed from that run's logs to about 1.5 s. The pool recovered sooner from the last
+power loss (a pause of 25.4 s), so the audit began 11 s after the packet loss ended, instead of 27 s, and took 7 s instead
+of 15. At the second run's rate of 3 in 2,742, one clean audit has a probability of about 5%. The stronger evidence for
+the fix remains the experiment with link probes above.
+
+### The promises
+
+A separate script, which imports nothing from the checker, checked indexes, repeated tokens, `Retry-After` and the logs
+again. It also read the logs of the separate machines, which `record` does not.
+
+| Promise | Evidence |
+| --- | --- |
+| P1, text and results | No wrong token. The command `layerpool reference` also matched 109,168 tokens of seed 603, and 5,218 of seed 604. |
+| P2 | No token was retracted, repeated or skipped. Outside the soaks, 15,550 of 15,567 admitted requests resumed after the last fault. The other 17 were admitted after the copy in a rollback of SQLite, and got the documented 404. Two losses of a majority's disks lost no request. |
+| P3 | Every observed epoch had one complete partition. Two stale owners with wrong values changed no token, and no epoch began in the two `no_majority` faults. |
+| P4 | No stream stayed open. In seven losses of memory, the last admitted request was sent at most 0.65 s after the loss. Every 429 and 503 had `Retry-After`. |
+| P5, pauses only | At most 0.41 s in three `planned_throttle` faults |
+| P6 | No gap above 0.2 s in four `planned_drain` faults. Simulation seeds 60000 to 60099, which check the order of a handover, all passed. |
+| Memory | No limit was exceeded at a recovery, or 10 s after it was lowered. In the soaks a worker used at most 249 of 354 MB. |
+| Recovery, responses, outcomes, keys | No violation |
+| Overload | Each of the seven overloads got 212 to 256 refusals with 429. See finding 17. |
+| Expiry | At a retention of 240 s, the audits found requests that had been idle for up to 305 s, and none was gone before 297 s. |
+| Logs | No traceback, error record, prompt text or API key |
+
+17. **The check's queue limit is too high with several pipelines.** `check_queue_limit` counts every pipeline id in the
+    history. Seed 601 replaced pipelines six times, so it allowed 4,096 waiting requests of one key instead of 1,024.
+    The history has at most 997, so the promise held. The rule was not changed.
+18. **Two figures of the docs were exceeded slightly.** A 503 without a majority took 5.0 s in the `no_majority` faults,
+    but up to 6.5 s when the answering coordinator was itself cut off or frozen (seeds 601 and 604). A frozen coordinator
+    paused a stream for 10.3 s, against "up to 10 s" (seed 602).
+19. **A lowered memory limit alone paused streams for 5.0 s** (etcd soak, at 956 s). The limit left no memory for layers.
+    The worker evicted its four layers after 7.5 s, before a planned move had replaced it, and the leader then replanned.
+    No promise limits this pause.
+20. **etcd restarted on the two coordinators that the soak never kills** (at 1,316 s). One coordinator was killed while
+    another's link carried 20 kB/s, so the members recovered from the newest log. Streams paused for 8.7 s. Both
+    coordinators' memory rose by 2 to 3.5 MB at that moment and stayed higher. The soak therefore has only 22 minutes of
+    one etcd process, and one recovery cannot show whether each one adds memory.
+
+### Resources
+
+`docs/guarantees.md` has the medians. Workers' memory, all file descriptors and workers' disks level off. Coordinators
+with etcd are level before and after finding 20. From the second period to the last, the SQLite coordinator gained
+1.5 MB and its store 0.25 MB. etcd's database stayed at 8.1 MB for three periods, and then grew to 9.1 MB. Thirty minutes
+do not show that these three are bounded.
+
+`non_weight_mb` exceeds 200 in 241 of 8,604 samples. It subtracts the layers that the status assigns, not those in memory,
+and resident memory never exceeded 249 MB. Use its medians only.
+
+The docs had these figures before. The soaks were those of a7ee5d8 (etcd: 822 migrations, 368,978 tokens) and e70737e
+(SQLite: 813 migrations, 429,527 tokens), without the six clients for responses. The one-machine runs of 4ac9b98 had
+1,216,796 tokens, and those of 4c51b77 had 238,986.
+
+| Quantity | 5 min | 10 | 15 | 20 | 25 | 30 |
+| --- | --- | --- | --- | --- | --- | --- |
+| A worker's memory beside its weights, MB | 110 | 123 | 121 | 125 | 125 | 131 |
+| A coordinator's memory with etcd, MB | 116 | 119 | 125 | 125 | 126 | 128 |
+| A coordinator's memory with SQLite, MB | 118 | 123 | 126 | 127 | 130 | 136 |
+| A worker's file descriptors | 23 | 21 | 22 | 21 | 21 | 22 |
+| A coordinator's file descriptors | 52 | 55 | 55 | 57 | 53 | 53 |
+| A worker's disk, MB | 240 | 320 | 320 | 320 | 320 | 320 |
+| SQLite's files, MB | 4.7 | 6.3 | 6.5 | 6.5 | 6.5 | 6.5 |
+| etcd's database, MB | 1.6 | 4.4 | 5.7 | 6.3 | 6.8 | 7.4 |
+
+### Promises that these runs do not cover
+
+In addition to the list below:
+
+- `stream_stalled` after the stall timeout, and a resume after it: no stream waited that long.
+- Clock jumps, five coordinators, and SQLite under a power loss. Earlier commits had runs with them.
+- A cache that is too small for the load; preemptions were not counted.
+- In a soak, the durability of requests that expired before the audit, which were 86% of them.
+- The bundled client and the SDKs, backup and restore, the 400, 403 and 410 answers, the size limits, slow readers,
+  usage counts, and the 2 s in which a revocation takes effect.
+- The README's performance figures, and any pool above eight workers.
+
 ## Not covered
 
 - Throughput after a throttle (P5), and the order of a handover (P6): a client cannot see the latter.
