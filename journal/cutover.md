@@ -67,3 +67,6 @@ stalled. Each gave a layer to a standby that had only 83% and 15% of the owner's
 A fence report held one length per sequence, the least over the stage. A stage with one lost layer therefore made its
 intact layers look empty too. The leader expected few entries in those layers, the standby copied the owner's many in
 arbitrary order, and its count passed for complete. The report now has the lengths of each run of equal layers.
+
+The next run had four moves during its replay, and no pause above 2.7 s. After the replay it moved 38 layers in three steps
+for a predicted gain of 63% that did not exist; the speeds in the status were right, and the cause is not traced.

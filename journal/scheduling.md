@@ -118,3 +118,8 @@ with the new node order; its longest pause from 1.5 to 0.9 s, and its median fir
 **A latent fault.** With the new rule the queue is rarely empty, and in office-day.toml one request waited 153 s (p99: 56 s).
 The fair queue's virtual time advanced only with the clock, and forgot a key's tags only when the queue emptied. A key that had
 been served faster than the clock therefore stayed last. Each admission now advances the virtual time to its start tag.
+
+Final figures, one run each, against the first design: steady 90.9% (92.8%), render 88.7% (87.6 to 89.0%), office-day 86.5% (83.3 to 85.1%),
+small-render 86.9% on another machine than before. It also cost something. The first token in render-peak takes 12.5 s at the median (6.9), and
+cheap-layers.toml, where the coordinator and not the pipeline is the limit, fell from 9,541 to 8,916 tokens/s in one pair of runs, with
+a first token after 7.2 s (4.4). I did not separate the differences in steady and cheap-layers from noise.

@@ -226,7 +226,10 @@ With the fastest nodes beside the ends, the crash of one left 0.8 owners without
 
 **The price** is 0.7 to 1.1% in render and crash. The share of four-layer ranges whose owners can all fail without a replay
 fell from 0.84 to 0.79 on render.toml's pool, and to 0.82 on random ones. crash-cold.toml, whose victims happened to be covered, now needs
-the replay that it was written for.
+the replay that it was written for: on real processes its share fell from 89.7% to 34.5%, with all streams resumed after 442 s instead of 2.5.
+
+On real processes, the last stage's failover now has a slowest stage of 7.1 layer times instead of 9 to 11. Three runs recovered after
+20, 3 and 0 s; the first during ten urgent standby repairs, and the last with the smaller chunks of replication.md.
 
 Pools of 12 nodes stay at 0.54 for their worst node, and real-size.toml with 26.8 GB at 0.41; a failover that needs a replay counts as 0.
 Memory limits them: twice the depth, 2.5 standbys per layer and a 50 times larger weight on balance each changed those figures by at most 0.02.
