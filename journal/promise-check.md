@@ -230,7 +230,7 @@ seed 502 was stopped after one fault, without a violation, to add the timed canc
 
 A model that had written neither the product nor the check listed the promises again, from the design, the README,
 `docs/guarantees.md` and `docs/api.md`. Each seed ran once, with warm standbys and unchanged rules, on virtual machines
-with AMD EPYC processors. **All eight runs exited with 0.** They cost 13.0 core-hours. Tokens are `token_count` plus
+with AMD EPYC processors. **All eight runs exited with 0.** Tokens are `token_count` plus
 `api_token_count`; requests exclude the overload. SmolLM2-135M ran with `--concurrency 8 --max-output-tokens 100`.
 
 | Seed | Command and options | Cores | Faults | Migrations (planned) | Admitted requests | Tokens | Longest pause |
