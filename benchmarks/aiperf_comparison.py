@@ -21,10 +21,10 @@ from typing import Any
 
 import typer
 
-from layerpool.testbed import duty_cycle
 from layerpool.testbed.admin import AdminClient, Cluster, read_cluster
+from layerpool.testbed.faults import duty_cycle
+from layerpool.testbed.faults.throttle import PERIOD_US
 from layerpool.testbed.scenario import read_scenario
-from layerpool.testbed.throttle import PERIOD_US
 
 SCENARIO_PATH = Path(__file__).parent / "scenarios" / "small-render.toml"
 SCENARIO = read_scenario(SCENARIO_PATH)

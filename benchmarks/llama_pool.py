@@ -29,11 +29,11 @@ from pathlib import Path
 import psutil
 from llama_throughput import run_benchmark
 
-from layerpool.testbed.model_cache import link_or_copy
-from layerpool.testbed.monitor import is_settled
+from layerpool.testbed.hosts.model_cache import link_or_copy
+from layerpool.testbed.hosts.pool import LocalPool
+from layerpool.testbed.hosts.spec import PoolSpec, WorkerSpec
 from layerpool.testbed.options import PoolOptions, ThrottleMethod
-from layerpool.testbed.pool import LocalPool
-from layerpool.testbed.spec import PoolSpec, WorkerSpec
+from layerpool.testbed.reports.monitor import is_settled
 
 PIPELINE_WORKER_COUNT = 4
 THROTTLE_FACTOR = 0.3

@@ -2,7 +2,7 @@
 # Puts etcd into .tools/bin unless a supported release is on PATH. Needs no root.
 set -eu
 
-MIN_VERSION=3.4.17 # equals MIN_VERSION in src/layerpool/server/etcd_process.py
+MIN_VERSION=3.4.17 # equals MIN_VERSION in src/layerpool/coordinator/etcd/process.py
 tools_directory="$(cd "$(dirname "$0")/.." && pwd)/.tools"
 
 is_supported() {

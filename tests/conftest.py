@@ -5,11 +5,11 @@ import itertools
 
 import pytest
 
-from layerpool.testbed.model_cache import create_synthetic_model
+from layerpool.testbed.hosts.model_cache import create_synthetic_model
+from layerpool.testbed.hosts.pool import LocalPool
+from layerpool.testbed.hosts.spec import PoolSpec, WorkerSpec
 from layerpool.testbed.options import PoolOptions
-from layerpool.testbed.pool import LocalPool
 from layerpool.testbed.scenario import ModelTable
-from layerpool.testbed.spec import PoolSpec, WorkerSpec
 
 TINY_MODEL = ModelTable(
     layer_count=8,

@@ -18,7 +18,7 @@ from cryptography.hazmat.primitives.asymmetric import rsa
 from layerpool.client import AsyncClient, RefusedError
 from layerpool.models.reference import generate_reference
 from layerpool.models.synthetic import SyntheticConfig, create_model
-from tests.server.cluster import TIMEOUT_S, find_free_ports, wait_until
+from tests.coordinator.cluster import TIMEOUT_S, find_free_ports, wait_until
 
 COMMAND = (sys.executable, "-m", "layerpool")
 REQUEST = {"prompt": "Hello", "seed": 3, "temperature": 1.0, "max_tokens": 100, "ignore_eos": True}

@@ -5,8 +5,8 @@ from collections import Counter
 
 import pytest
 
-from layerpool.coordinator.router import Router
 from layerpool.gateway.api_keys import ApiKeys
+from layerpool.gateway.router import Router
 from layerpool.protocol.messages import CoordinatorReport, LedPipeline
 from layerpool.protocol.status import PipelineLoad
 from tests.gateway.conftest import create_session

@@ -7,10 +7,10 @@ import pytest
 from layerpool.gateway.api_keys import ApiKeys
 from layerpool.gateway.request_store import Checkpoint, RequestStore, get_write_index_key
 from layerpool.store.etcd import EtcdStore
+from tests.coordinator.cluster import Cluster
 from tests.gateway.conftest import create_session
 from tests.gateway.events import read_json
 from tests.gateway.fakes import FakeModel
-from tests.server.cluster import Cluster
 
 ETCD_DEFAULTS = {"max-request-bytes": 1536 * 1024, "max-txn-ops": 128}
 

@@ -20,8 +20,8 @@ from layerpool.models.llama.kernels import INSTRUCTION_SET_VARIABLE, list_instru
 from layerpool.models.reference import generate_reference
 from layerpool.protocol.plans import get_owners
 from layerpool.testbed.admin import AdminClient
-from layerpool.testbed.network import LoopbackNetwork
-from layerpool.testbed.spec import WorkerSpec
+from layerpool.testbed.hosts.network import LoopbackNetwork
+from layerpool.testbed.hosts.spec import WorkerSpec
 from tests.desktop.pool_helpers import list_owners
 
 MODEL_NAME = "HuggingFaceTB/SmolLM2-135M-Instruct"

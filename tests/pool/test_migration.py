@@ -6,8 +6,8 @@ import openai
 import pytest
 
 from layerpool.models.reference import generate_reference
+from layerpool.testbed.hosts.spec import WorkerSpec
 from layerpool.testbed.options import PoolOptions
-from layerpool.testbed.spec import WorkerSpec
 from tests.desktop.pool_helpers import BackgroundLoad, get_node, list_owners
 
 MEMORY_BYTES = 400_000_000

@@ -9,9 +9,9 @@ import openai
 import pytest
 
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
-from layerpool.testbed.model_cache import create_synthetic_model
+from layerpool.testbed.hosts.model_cache import create_synthetic_model
+from layerpool.testbed.hosts.spec import WorkerSpec
 from layerpool.testbed.options import PoolOptions
-from layerpool.testbed.spec import WorkerSpec
 from tests.conftest import TINY_MODEL, WORKER_MEMORY_BYTES
 from tests.desktop.pool_helpers import BackgroundLoad, get_node, list_owners
 from tests.desktop.test_pool import restart_worker, wait_for_state

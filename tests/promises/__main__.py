@@ -13,11 +13,11 @@ from layerpool.gateway.expiry import DEFAULT_RETENTION_S
 from layerpool.models.directory import open_model
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, PoolSettings
 from layerpool.testbed.admin import read_cluster
-from layerpool.testbed.launcher import raise_file_limit
-from layerpool.testbed.model_cache import create_synthetic_model
+from layerpool.testbed.hosts.launcher import raise_file_limit
+from layerpool.testbed.hosts.model_cache import create_synthetic_model
+from layerpool.testbed.hosts.spec import PoolSpec, WorkerSpec
 from layerpool.testbed.options import PoolOptions
 from layerpool.testbed.scenario import ModelTable
-from layerpool.testbed.spec import PoolSpec, WorkerSpec
 from tests.promises.api_checker import check_api_history, summarize_api_history
 from tests.promises.api_recorder import ApiRecorder
 from tests.promises.checker import check_history, summarize_history

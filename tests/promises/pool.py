@@ -8,8 +8,8 @@ import sys
 from pathlib import Path
 
 from layerpool.gateway.expiry import DEFAULT_RETENTION_S
-from layerpool.testbed.pool import LocalPool
-from layerpool.testbed.processes import ProcessGroup
+from layerpool.testbed.hosts.pool import LocalPool
+from layerpool.testbed.hosts.processes import ProcessGroup
 from layerpool.testbed.scenario import ORIGIN
 
 DUPLICATE_PORT = 9000

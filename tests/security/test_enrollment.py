@@ -9,6 +9,15 @@ from datetime import UTC, datetime, timedelta
 import pytest
 from msgspec.structs import replace
 
+from layerpool.coordinator.access import (
+    CreateToken,
+    EnrollCoordinator,
+    RevokeNode,
+    RevokeToken,
+    format_pool_token,
+)
+from layerpool.coordinator.config import CoordinatorConfig
+from layerpool.coordinator.node import open_node
 from layerpool.errors import LayerpoolError
 from layerpool.security import certificates
 from layerpool.security.authority import create_identity, create_pool_authority
@@ -16,17 +25,8 @@ from layerpool.security.credentials import create_tls_context, issue_credentials
 from layerpool.security.enrollment import load_or_enroll
 from layerpool.security.rpc import RequestRefusedError, call_coordinator
 from layerpool.security.tokens import format_join_token, parse_join_token
-from layerpool.server.access import (
-    CreateToken,
-    EnrollCoordinator,
-    RevokeNode,
-    RevokeToken,
-    format_pool_token,
-)
-from layerpool.server.config import CoordinatorConfig
-from layerpool.server.node import open_node
 from layerpool.settings import Address
-from tests.server.cluster import find_free_ports, wait_until
+from tests.coordinator.cluster import find_free_ports, wait_until
 
 
 @pytest.fixture

@@ -8,6 +8,7 @@ import time
 from types import SimpleNamespace
 from unittest import mock
 
+from layerpool.environment import ENVIRONMENT, Environment
 from layerpool.protocol.measurements import LayerCost, ProbeResult
 from layerpool.worker.jobs import run_job
 from layerpool.worker.speed_probe import PROBE_DURATION_S
@@ -147,9 +148,11 @@ def patch_environment(seed):
         "create_backend": lambda manifest, thread_count: Backend(),
         "MAX_SEQUENCE_COUNT": SEQUENCE_TABLE_SIZE,
     }
-    packages = ("coordinator", "gateway", "transport", "worker")
+    packages = ("coordinator", "leader", "gateway", "transport", "worker")
     prefixes = tuple(f"layerpool.{package}." for package in packages)
     with contextlib.ExitStack() as stack:
+        environment = Environment(get_local_time_s, get_local_time_s, ProcessRandom())
+        stack.callback(ENVIRONMENT.reset, ENVIRONMENT.set(environment))
         for module_name, module in list(sys.modules.items()):
             if module_name.startswith(prefixes):
                 for name in replacements.keys() & vars(module).keys():

@@ -7,11 +7,11 @@ from unittest import mock
 import msgspec
 
 from layerpool.coordinator.control_state import LEADER_PREFIX
-from layerpool.coordinator.pipeline import Phase, PipelineController
-from layerpool.coordinator.router import LEADERLESS_TIMEOUT_S
 from layerpool.coordinator.service import WORKER_RECONNECT_S
 from layerpool.errors import PoolUnavailableError
 from layerpool.gateway.request_store import REQUEST_PREFIX
+from layerpool.gateway.router import LEADERLESS_TIMEOUT_S
+from layerpool.leader.pipeline import Phase, PipelineController
 from layerpool.models.interface import BLOCK_TOKEN_COUNT
 from layerpool.protocol.plans import Plan
 from layerpool.scheduler.scheduler import Scheduler

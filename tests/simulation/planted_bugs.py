@@ -4,10 +4,10 @@ import asyncio
 import inspect
 import textwrap
 
-from layerpool.coordinator.epochs import EpochManager
-from layerpool.coordinator.leader import PipelineLeader
-from layerpool.coordinator.router import Router
+from layerpool.coordinator.leadership import PipelineLeader
 from layerpool.gateway.registry import GenerationRegistry
+from layerpool.gateway.router import Router
+from layerpool.leader.epochs import EpochManager
 from layerpool.protocol import epochs
 from layerpool.protocol.epochs import Verdict
 from layerpool.worker.cache import PagedCache

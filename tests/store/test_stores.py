@@ -13,7 +13,7 @@ from layerpool.store.etcd_log import CorruptLogError, commit_whole_log, read_log
 from layerpool.store.interface import Entry
 from layerpool.store.sqlite import SqliteStore
 from layerpool.store.validation import MAX_COMMIT_BYTES, CommitTooLargeError
-from tests.server.cluster import Cluster
+from tests.coordinator.cluster import Cluster
 
 
 @pytest.fixture

@@ -15,9 +15,9 @@ from layerpool.client import AsyncClient
 from layerpool.models.reference import generate_reference
 from layerpool.testbed.bench import run_bench
 from layerpool.testbed.demo import DEMO_SCENARIO
+from layerpool.testbed.load.warm_up import RunOptions
 from layerpool.testbed.options import PoolOptions
-from layerpool.testbed.records import StreamRecord, read_lines, write_lines
-from layerpool.testbed.warm_up import RunOptions
+from layerpool.testbed.reports.records import StreamRecord, read_lines, write_lines
 
 LAYERPOOL = [sys.executable, "-m", "layerpool"]
 REQUEST = {"prompt": [1, 2, 3], "seed": 7, "max_tokens": 8, "temperature": 1, "ignore_eos": True}

@@ -11,13 +11,13 @@ import psutil
 import pytest
 
 from layerpool.errors import LayerpoolError
-from layerpool.testbed.cleanup import CleanupProcess
-from layerpool.testbed.namespaces import NamespaceNetwork, NamespacesUnavailableError
-from layerpool.testbed.network import LoopbackNetwork
+from layerpool.testbed.faults.throttle import Throttle, select_throttle_method
+from layerpool.testbed.hosts.cleanup import CleanupProcess
+from layerpool.testbed.hosts.namespaces import NamespaceNetwork, NamespacesUnavailableError
+from layerpool.testbed.hosts.network import LoopbackNetwork
+from layerpool.testbed.hosts.processes import ProcessGroup
 from layerpool.testbed.options import ThrottleMethod
-from layerpool.testbed.processes import ProcessGroup
 from layerpool.testbed.scenario import LOAD_GENERATOR
-from layerpool.testbed.throttle import Throttle, select_throttle_method
 
 ECHO_SERVER = """
 import socket, socketserver, threading
@@ -105,8 +105,8 @@ def test_throttle_limits_cpu_time_and_is_removed(method, cleanup):
 def test_sigkill_of_the_launcher_leaves_no_process_or_directory(tmp_path):
     script = """
 import sys, time
-from layerpool.testbed.cleanup import CleanupProcess
-from layerpool.testbed.processes import ProcessGroup
+from layerpool.testbed.hosts.cleanup import CleanupProcess
+from layerpool.testbed.hosts.processes import ProcessGroup
 cleanup = CleanupProcess()
 cleanup.register_resource("directory", sys.argv[1])
 print(ProcessGroup(["sleep", "100"], cleanup).pid, flush=True)

@@ -5,8 +5,8 @@ import pytest
 
 from layerpool.protocol.plans import Stage
 from layerpool.protocol.status import Transfer
-from layerpool.testbed.records import EventRecord, merge_events
-from layerpool.testbed.selectors import resolve_selector
+from layerpool.testbed.faults.selectors import resolve_selector
+from layerpool.testbed.reports.records import EventRecord, merge_events
 
 NODES = {"a", "b", "c"}
 

@@ -3,7 +3,8 @@ from statistics import mean
 import msgspec
 import pytest
 
-from layerpool.testbed.ceiling import Ceiling
+from layerpool.testbed.load.workload import Workload
+from layerpool.testbed.reports.ceiling import Ceiling
 from layerpool.testbed.scenario import (
     LengthDistribution,
     LoadTable,
@@ -12,7 +13,6 @@ from layerpool.testbed.scenario import (
     Node,
     Scenario,
 )
-from layerpool.testbed.workload import Workload
 
 LOAD = LoadTable(LengthDistribution(400, 0.9, 6000), LengthDistribution(550, 0.7, 2000), 10)
 

@@ -1,6 +1,5 @@
 import asyncio
 import contextlib
-from types import SimpleNamespace
 
 import pytest
 
@@ -33,7 +32,7 @@ class FakeLink:
 @pytest.fixture
 def measure_link(monkeypatch):
     def run_probe(link):
-        monkeypatch.setattr(link_probe, "time", SimpleNamespace(perf_counter=lambda: link.time_s))
+        monkeypatch.setattr(link_probe, "get_time_s", lambda: link.time_s)
         return asyncio.run(link_probe.measure_link(link, Address("peer", 1)))
 
     return run_probe

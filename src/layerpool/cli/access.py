@@ -103,8 +103,8 @@ def find_pool(
 
 def _find_default_access_file() -> Path:
     """Return the file of `layerpool up` in this directory, or else of this user's coordinator."""
-    from layerpool.server.config import CONFIG_VARIABLE, load_coordinator_config
-    from layerpool.server.state import ACCESS_FILE_NAME
+    from layerpool.coordinator.config import CONFIG_VARIABLE, load_coordinator_config
+    from layerpool.coordinator.state import ACCESS_FILE_NAME
 
     if DEFAULT_CLUSTER_PATH.exists():
         return DEFAULT_CLUSTER_PATH

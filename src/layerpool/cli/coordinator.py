@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from layerpool.server.config import CONFIG_VARIABLE, load_coordinator_config
+from layerpool.coordinator.config import CONFIG_VARIABLE, load_coordinator_config
 
 ConfigOption = Annotated[
     Path | None,
@@ -103,8 +103,8 @@ def run_coordinator(
     options["etcd_endpoints"] = [url for urls in etcd_endpoints or () for url in urls.split(",")]
     config = load_coordinator_config(config_path, options)
 
-    from layerpool.server.process import run_coordinator_process
-    from layerpool.server.state import AccessFile
+    from layerpool.coordinator.process import run_coordinator_process
+    from layerpool.coordinator.state import AccessFile
 
     def print_instructions(access: AccessFile, path: Path) -> None:
         typer.echo(f"Serving at {access.url}. Keys and join tokens are in {path}.")
@@ -130,8 +130,8 @@ def create_token(
     label: Annotated[str, typer.Option(help="Shown by `layerpool token list`.")] = "",
 ) -> None:
     """Print a new join token."""
-    from layerpool.server.access import CreateToken
-    from layerpool.server.commands import call_local_coordinator
+    from layerpool.coordinator.access import CreateToken
+    from layerpool.coordinator.commands import call_local_coordinator
 
     path = _get_data_directory(config_path, data_directory)
     request = CreateToken("coordinator" if is_coordinator else "worker", label)
@@ -145,9 +145,9 @@ def list_tokens(
     from rich.console import Console
     from rich.table import Table
 
+    from layerpool.coordinator.access import AccessListing, ListAccess
+    from layerpool.coordinator.commands import call_local_coordinator
     from layerpool.security.authority import get_token_id
-    from layerpool.server.access import AccessListing, ListAccess
-    from layerpool.server.commands import call_local_coordinator
 
     path = _get_data_directory(config_path, data_directory)
     listing = asyncio.run(call_local_coordinator(path, ListAccess(), AccessListing))
@@ -171,8 +171,8 @@ def revoke_token(
     data_directory: DataDirectoryOption = None,
 ) -> None:
     """Refuse further enrollments with a token. Nodes that have enrolled stay in the pool."""
-    from layerpool.server.access import RevokeToken
-    from layerpool.server.commands import call_local_coordinator
+    from layerpool.coordinator.access import RevokeToken
+    from layerpool.coordinator.commands import call_local_coordinator
 
     path = _get_data_directory(config_path, data_directory)
     asyncio.run(call_local_coordinator(path, RevokeToken(token_id), object))
@@ -185,8 +185,8 @@ def revoke_node(
     data_directory: DataDirectoryOption = None,
 ) -> None:
     """Remove a node from the pool. Only a token created afterwards enrolls that name again."""
-    from layerpool.server.access import RevokeNode
-    from layerpool.server.commands import call_local_coordinator
+    from layerpool.coordinator.access import RevokeNode
+    from layerpool.coordinator.commands import call_local_coordinator
 
     path = _get_data_directory(config_path, data_directory)
     asyncio.run(call_local_coordinator(path, RevokeNode(name), object))
@@ -199,7 +199,7 @@ def back_up_pool(
     data_directory: DataDirectoryOption = None,
 ) -> None:
     """Save the pool's state and certificate authority, while it serves."""
-    from layerpool.server.backup import write_backup
+    from layerpool.coordinator.backup import write_backup
 
     asyncio.run(write_backup(_get_data_directory(config_path, data_directory), backup_path))
     typer.echo(f"Wrote {backup_path}. Keep it private: it holds private keys and recent prompts.")
@@ -211,7 +211,7 @@ def restore_pool(
     data_directory: DataDirectoryOption = None,
 ) -> None:
     """Restore a backup into an empty data directory. Stop all coordinators first."""
-    from layerpool.server.backup import restore_backup
+    from layerpool.coordinator.backup import restore_backup
 
     path = _get_data_directory(config_path, data_directory)
     policy = asyncio.run(restore_backup(backup_path, path))

@@ -29,7 +29,7 @@ NamespacesOption = Annotated[
 
 
 def _print_result(report: dict[str, Any]) -> None:
-    from layerpool.testbed.summary import format_summary, list_failures
+    from layerpool.testbed.reports.summary import format_summary, list_failures
 
     typer.echo(format_summary(report))
     if failures := list_failures(report):
@@ -58,7 +58,7 @@ def start_pool(
     use_namespaces: NamespacesOption = True,
 ) -> None:
     """Start a whole pool on this machine, and serve until interrupted."""
-    from layerpool.testbed.launcher import interrupt_on_termination
+    from layerpool.testbed.hosts.launcher import interrupt_on_termination
     from layerpool.testbed.scenario import read_scenario
     from layerpool.testbed.up import create_up_spec, run_up
 
@@ -92,9 +92,9 @@ def run_scenario(
     """Run a scenario. Fails if a token is wrong or a stream is lost."""
     from layerpool.testbed.admin import read_cluster
     from layerpool.testbed.bench import run_bench
-    from layerpool.testbed.launcher import interrupt_on_termination
-    from layerpool.testbed.report import verify_run
-    from layerpool.testbed.warm_up import RunOptions
+    from layerpool.testbed.hosts.launcher import interrupt_on_termination
+    from layerpool.testbed.load.warm_up import RunOptions
+    from layerpool.testbed.reports.report import verify_run
 
     options = PoolOptions(
         scale, 1, pipeline_count, standby_mode, cutover_mode, throttle_method, use_namespaces
@@ -114,7 +114,7 @@ def show_demo(
 ) -> None:
     """Throttle a worker of a small pool, watch layers move, and check every token."""
     from layerpool.testbed.demo import run_demo
-    from layerpool.testbed.launcher import interrupt_on_termination
+    from layerpool.testbed.hosts.launcher import interrupt_on_termination
 
     with interrupt_on_termination():
         _print_result(run_demo(output_directory))
@@ -126,7 +126,7 @@ def verify_tokens(
     process_count: Annotated[int | None, typer.Option(min=1, help="Default: all cores.")] = None,
 ) -> None:
     """Compare every token of a recorded run with the reference."""
-    from layerpool.testbed.report import verify_run
+    from layerpool.testbed.reports.report import verify_run
 
     _print_result(verify_run(run_directory, model, process_count))
 
@@ -136,7 +136,7 @@ def merge_run_events(
     event_files: Annotated[list[Path], typer.Argument(help="Events from other machines.")],
 ) -> None:
     """Add faults to the events of a `bench --attach` run, and update its report."""
-    from layerpool.testbed.report import merge_event_files
+    from layerpool.testbed.reports.report import merge_event_files
 
     _print_result(merge_event_files(run_directory, event_files))
 
@@ -165,11 +165,11 @@ def run_testbed_host(
 ) -> None:
     """Run this machine's hosts and faults of a scenario, for `bench --attach`."""
     from layerpool.testbed.admin import read_cluster
-    from layerpool.testbed.host import create_machine_pool, read_placement, run_machine
-    from layerpool.testbed.launcher import interrupt_on_termination
-    from layerpool.testbed.model_cache import get_cached_model
+    from layerpool.testbed.hosts.host import create_machine_pool, read_placement, run_machine
+    from layerpool.testbed.hosts.launcher import interrupt_on_termination
+    from layerpool.testbed.hosts.model_cache import get_cached_model
+    from layerpool.testbed.hosts.spec import create_pool_spec
     from layerpool.testbed.scenario import read_scenario
-    from layerpool.testbed.spec import create_pool_spec
 
     scenario = read_scenario(scenario_path)
     options = PoolOptions(scale, 1, pipeline_count, standby_mode, cutover_mode, throttle_method)

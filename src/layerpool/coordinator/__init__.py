@@ -1,1 +1,1 @@
-"""Leadership, membership and pipeline control."""
+"""The coordinator process: enrollment, leases, membership and the division into pipelines."""

@@ -4,11 +4,11 @@ from __future__ import annotations
 
 import asyncio
 import logging
-import time
 from collections import deque
 from dataclasses import dataclass, field
 
-from layerpool.coordinator.router import Router
+from layerpool.environment import get_time_s
+from layerpool.gateway.router import Router
 from layerpool.protocol.messages import (
     CoordinatorReport,
     RequestFailure,
@@ -69,7 +69,7 @@ class PeerLinks:
         return [waiter.result() for waiter in waiters if waiter.done()]
 
     def _get_live_peers(self) -> list[tuple[str, Peer]]:
-        oldest_s = time.monotonic() - REPORT_TIMEOUT_S
+        oldest_s = get_time_s() - REPORT_TIMEOUT_S
         return [(name, peer) for name, peer in self._peers.items() if peer.reported_s > oldest_s]
 
     async def _maintain_connection(self, peer: Peer) -> None:
@@ -91,7 +91,7 @@ class PeerLinks:
                 if isinstance(message, Tokens | RequestFailure):
                     self._router.handle_leader_message(message)
                 elif isinstance(message, CoordinatorReport):
-                    peer.report, peer.reported_s = message, time.monotonic()
+                    peer.report, peer.reported_s = message, get_time_s()
                     self._router.handle_coordinator_report(connection.send, message)
                 elif isinstance(message, StatusReply) and peer.status_waiters:
                     peer.status_waiters.popleft().set_result(message)

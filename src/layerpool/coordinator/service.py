@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
-import time
 from collections.abc import Callable, Sequence
 
 from layerpool.coordinator.control_state import (
@@ -18,15 +17,16 @@ from layerpool.coordinator.control_state import (
     get_plan_prefix,
     read_control_state,
 )
-from layerpool.coordinator.layout import LayoutManager
-from layerpool.coordinator.leader import Gateway, PipelineLeader
+from layerpool.coordinator.division import LayoutManager
+from layerpool.coordinator.leadership import Gateway, PipelineLeader
 from layerpool.coordinator.lease import Lease
 from layerpool.coordinator.peers import PeerLinks
-from layerpool.coordinator.pipeline import WorkerMessage
-from layerpool.coordinator.router import RoutedStream, Router
 from layerpool.coordinator.status import describe_nodes
 from layerpool.coordinator.workers import WorkerRegistry, WorkerSession
+from layerpool.environment import get_time_s
 from layerpool.errors import UnknownNodeError
+from layerpool.gateway.router import RoutedStream, Router
+from layerpool.leader.pipeline import WorkerMessage
 from layerpool.models.interface import Model
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.messages import (
@@ -101,7 +101,7 @@ class Coordinator:
         self._max_epochs: dict[int, int] = {}
         self._gateways: set[Gateway] = set()
         self._has_peers = False  # another coordinator has been in the pool
-        self._started_s = self._eligible_s = self._layout_changed_s = time.monotonic()
+        self._started_s = self._eligible_s = self._layout_changed_s = get_time_s()
 
     async def run(self) -> None:
         origin_model = self._model if self._model.has_weights else None
@@ -112,7 +112,7 @@ class Coordinator:
         }
         self._apply_revoked_certificates()
         async with self._endpoint.listen(self._settings.listen_address, handlers):
-            self._started_s = time.monotonic()
+            self._started_s = get_time_s()
             self._tasks.start_task(self._lease.maintain_forever())
             self._tasks.start_task(self._follow_control_state())
             self._tasks.start_task(self._send_reports())
@@ -180,7 +180,7 @@ class Coordinator:
         return self._leaders.get(self._pipeline_ids.get(node, -1))
 
     def _handle_worker_message(self, session: WorkerSession, message: Message) -> None:
-        leader, now_s = self._get_leader(session.name), time.monotonic()
+        leader, now_s = self._get_leader(session.name), get_time_s()
         if isinstance(message, LocateWeights):
             reports = [self._create_report(), *self._peers.get_reports().values()]
             degraded_nodes = {name for report in reports for name in report.degraded_nodes}
@@ -196,7 +196,7 @@ class Coordinator:
 
     def _handle_disconnect(self, session: WorkerSession) -> None:
         if leader := self._get_leader(session.name):
-            leader.controller.handle_disconnect(time.monotonic(), session.name)
+            leader.controller.handle_disconnect(get_time_s(), session.name)
 
     # Gateways.
 
@@ -286,7 +286,7 @@ class Coordinator:
                 lease_id = self._lease.lease_id
                 state = await read_control_state(self._store)
                 if state.layout != self._state.layout:
-                    self._layout_changed_s = time.monotonic()
+                    self._layout_changed_s = get_time_s()
                 self._state = state
                 self._apply_control_state(state)
                 if self._lease.is_valid(lease_id):
@@ -299,7 +299,7 @@ class Coordinator:
         self._peers.update_peers(state.coordinators)
         self._has_peers |= bool(state.coordinators.keys() - {self._settings.name})
         self._workers.announce_coordinators(state.coordinators.values())
-        if pipelines and time.monotonic() - self._layout_changed_s > RELEASE_DELAY_S:
+        if pipelines and get_time_s() - self._layout_changed_s > RELEASE_DELAY_S:
             for name, session in self._workers.sessions.items():
                 if name not in self._pipeline_ids and session.report and session.report.stamp:
                     session.connection.send(Release(state.layout.version))
@@ -312,7 +312,7 @@ class Coordinator:
                 leader.apply_control_state(state)
 
     async def _update_leaderships(self, state: ControlState, lease_id: int) -> None:
-        name, now_s = self._settings.name, time.monotonic()
+        name, now_s = self._settings.name, get_time_s()
         claim = format_claim(name, lease_id)
         eligible = self._get_eligible_coordinators()
         if name in eligible:
@@ -355,7 +355,7 @@ class Coordinator:
             revision,
             self._workers,
             self._tasks,
-            max(self._started_s + WORKER_RECONNECT_S, time.monotonic() + MEMBER_WAIT_S),
+            max(self._started_s + WORKER_RECONNECT_S, get_time_s() + MEMBER_WAIT_S),
         )
         leader.apply_control_state(self._state)
         for name, session in self._workers.sessions.items():
@@ -369,7 +369,7 @@ class Coordinator:
         )
         while True:
             await asyncio.sleep(LAYOUT_INTERVAL_S)
-            is_settled = time.monotonic() - self._started_s > WORKER_RECONNECT_S
+            is_settled = get_time_s() - self._started_s > WORKER_RECONNECT_S
             is_manager = self._get_eligible_coordinators()[:1] == [self._settings.name]
             if is_manager and (is_settled or not self._state.layout.pipelines):
                 with contextlib.suppress(StoreUnavailableError):

@@ -3,13 +3,12 @@
 from __future__ import annotations
 
 import logging
-import random
-import time
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from layerpool.environment import get_random, get_time_s
 from layerpool.models.interface import ModelManifest
 from layerpool.protocol.messages import (
     CoordinatorList,
@@ -41,7 +40,7 @@ class WorkerSession:
 
     @property
     def is_responsive(self) -> bool:
-        return time.monotonic() - self.last_report_s < SESSION_TIMEOUT_S
+        return get_time_s() - self.last_report_s < SESSION_TIMEOUT_S
 
 
 class WorkerRegistry:
@@ -77,8 +76,8 @@ class WorkerRegistry:
                 origins.append((name, session.registration.address))
             elif session.is_responsive and session.report and layer in session.report.loaded_layers:
                 peers.append((name, session.registration.address))
-        random.shuffle(peers)
-        random.shuffle(origins)
+        get_random().shuffle(peers)
+        get_random().shuffle(origins)
         healthy_peers = [peer for peer in peers if peer[0] not in degraded_nodes]
         degraded_peers = [peer for peer in peers if peer[0] in degraded_nodes]
         return WeightSources(
@@ -92,7 +91,7 @@ class WorkerRegistry:
         self._validate_registration(connection, registration)
         if previous := self.sessions.get(name):
             self._remove_session(previous)
-        session = WorkerSession(name, connection, registration, time.monotonic())
+        session = WorkerSession(name, connection, registration, get_time_s())
         self.sessions[name] = session
         connection.send(self._coordinator_list)
         logger.info("worker %r connected from %s", name, registration.address)
@@ -101,7 +100,7 @@ class WorkerRegistry:
                 message, _ = await connection.receive()
                 if connection.is_closed and self.sessions.get(name) is not session:
                     return
-                session.last_report_s = time.monotonic()
+                session.last_report_s = get_time_s()
                 if isinstance(message, WorkerReport):
                     session.report = message
                 elif isinstance(message, OriginReport):

@@ -2,13 +2,13 @@
 
 from __future__ import annotations
 
-import time
 from typing import Annotated
 
 import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
+from layerpool.environment import get_unix_time_s
 from layerpool.errors import LayerpoolError
 from layerpool.gateway.api_keys import ApiKeys, get_key_id
 from layerpool.gateway.backend import PoolBackend
@@ -66,7 +66,7 @@ class AdminApi:
 
     async def _get_traffic(self, request: web.Request) -> web.Response:
         samples = list(self._metrics.history)
-        return create_json_response({"unix_time_s": time.time(), "samples": samples})
+        return create_json_response({"unix_time_s": get_unix_time_s(), "samples": samples})
 
     async def _set_drained(self, request: web.Request) -> web.Response:
         body = convert_fields(await read_json_object(request), _DrainBody)

@@ -6,12 +6,12 @@ import asyncio
 import contextlib
 import hashlib
 import secrets
-import time
 from collections import Counter, defaultdict
 from typing import Any
 
 import msgspec
 
+from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.gateway.http import ApiError
 from layerpool.store.interface import Entry, Store, StoreUnavailableError
 
@@ -70,7 +70,7 @@ class ApiKeys:
             name=name,
             digest=_compute_digest(secret),
             is_admin=is_admin,
-            created_unix_s=int(time.time()),
+            created_unix_s=int(get_unix_time_s()),
         )
         await self._store.commit({KEY_PREFIX + key.id: msgspec.json.encode(key)})
         return secret
@@ -180,9 +180,9 @@ class ApiKeys:
 
     async def _run_refresh(self) -> bool:
         async with self._refresh_lock:
-            await asyncio.sleep(self._last_refresh_s + MIN_REFRESH_INTERVAL_S - time.monotonic())
+            await asyncio.sleep(self._last_refresh_s + MIN_REFRESH_INTERVAL_S - get_time_s())
             self._next_refresh = None
-            self._last_refresh_s = time.monotonic()
+            self._last_refresh_s = get_time_s()
             try:
                 self._keys, _ = await self._read_keys()
             except StoreUnavailableError:

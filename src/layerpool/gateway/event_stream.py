@@ -4,10 +4,11 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import time
 from collections.abc import AsyncGenerator, Callable
 
 from aiohttp import web
+
+from layerpool.environment import get_time_s
 
 KEEP_ALIVE_INTERVAL_S = 1.0
 CHECK_INTERVAL_S = 0.25
@@ -27,7 +28,7 @@ class _Connection:
     def __init__(self, response: web.StreamResponse, transport: asyncio.Transport) -> None:
         self.response = response
         self.transport = transport
-        self.last_write_s = time.monotonic()
+        self.last_write_s = get_time_s()
 
 
 class EventStreams:
@@ -49,7 +50,7 @@ class EventStreams:
             await response.prepare(request)
             self._connections.add(connection)
             async for data in events:
-                connection.last_write_s = time.monotonic()
+                connection.last_write_s = get_time_s()
                 await response.write(data)
         except ConnectionError:
             pass
@@ -63,7 +64,7 @@ class EventStreams:
             await asyncio.sleep(CHECK_INTERVAL_S)
             if self._is_isolated():
                 continue  # the silence sends a reconnecting client to another coordinator
-            due_s = time.monotonic() - KEEP_ALIVE_INTERVAL_S
+            due_s = get_time_s() - KEEP_ALIVE_INTERVAL_S
             silent = [item for item in self._connections if item.last_write_s <= due_s]
             for index, connection in enumerate(silent, 1):
                 if connection in self._connections and not connection.transport.is_closing():
@@ -72,7 +73,7 @@ class EventStreams:
                     await asyncio.sleep(0)
 
     async def _send_keep_alive(self, connection: _Connection) -> None:
-        now_s = time.monotonic()
+        now_s = get_time_s()
         if connection.transport.get_write_buffer_size() == 0:
             connection.last_write_s = now_s
             with contextlib.suppress(ConnectionError):

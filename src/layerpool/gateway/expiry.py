@@ -9,8 +9,8 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import time
 
+from layerpool.environment import get_time_s
 from layerpool.gateway.request_store import (
     CANCELLATION_PREFIX,
     CHECKPOINT_PREFIX,
@@ -44,8 +44,8 @@ async def expire_requests_forever(store: Store, retention_s: float) -> None:
             marks = await store.get_prefix(MARK_PREFIX)
             newest_key = max(marks, default=f"{MARK_PREFIX}0")
             if newest_key != seen_key:
-                seen_key, seen_s = newest_key, time.monotonic()
-            elif time.monotonic() - seen_s >= interval_s:
+                seen_key, seen_s = newest_key, get_time_s()
+            elif get_time_s() - seen_s >= interval_s:
                 next_key = f"{MARK_PREFIX}{int(newest_key.removeprefix(MARK_PREFIX)) + 1:012d}"
                 old_keys = [min(marks)] if len(marks) >= MARK_COUNT else []
                 expected_revisions = {next_key: 0}
@@ -53,7 +53,7 @@ async def expire_requests_forever(store: Store, retention_s: float) -> None:
                     expected_revisions[newest_key] = marks[newest_key].revision
                 puts = {next_key: b"%d" % FORMAT_VERSION}
                 if await store.commit(puts, old_keys, expected_revisions):
-                    seen_key, seen_s = next_key, time.monotonic()
+                    seen_key, seen_s = next_key, get_time_s()
                     if old_keys:
                         await _delete_requests(store, marks[old_keys[0]].revision)
         await asyncio.sleep(interval_s / POLLS_PER_INTERVAL)

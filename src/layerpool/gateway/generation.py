@@ -4,9 +4,9 @@ from __future__ import annotations
 
 import asyncio
 import math
-import time
 from collections.abc import AsyncIterator
 
+from layerpool.environment import get_time_s
 from layerpool.gateway.api_keys import ApiKeys
 from layerpool.gateway.backend import PoolBackend, TokenStream
 from layerpool.gateway.http import ApiError
@@ -35,7 +35,7 @@ class Generation:
         self.reader_count = 0
         self.outcome: Outcome | None = None  # of a background response, once it is stored
         self.error: ApiError | None = None
-        self.progress_s = time.monotonic()  # of the last new token, or of the start
+        self.progress_s = get_time_s()  # of the last new token, or of the start
         self.saved_s = -math.inf  # of this gateway's last write to the store
         self.saved_token_count = 0
         self.saved_pipeline_id: int | None = record.pipeline_id
@@ -89,7 +89,7 @@ class Generation:
     def start_computation(self) -> None:
         """Start the computation, unless it is running or unnecessary."""
         if self._stream is None and self.error is None and not self.is_complete:
-            self.progress_s = time.monotonic()
+            self.progress_s = get_time_s()
             self._stream = self._backend.open_stream(
                 self.record.request, list(self._token_ids), self._pipeline_id
             )
@@ -102,7 +102,7 @@ class Generation:
             self._token_ids, self._pipeline_id = list(stream.token_ids), stream.pipeline_id
             stream.close()
             if self.is_complete:
-                self._metrics.record_completion(time.monotonic() - self._created_s)
+                self._metrics.record_completion(get_time_s() - self._created_s)
 
     def fail(self, error: ApiError) -> None:
         """End every reader with `error`, after the tokens that exist."""
@@ -178,7 +178,7 @@ class Generation:
         token_count = len(self.token_ids)
         if token_count <= self._observed_count:
             return
-        now_s = time.monotonic()
+        now_s = get_time_s()
         new_count = token_count - self._accounted_count
         if new_count > 0:
             self._metrics.record_tokens(

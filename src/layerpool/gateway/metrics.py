@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import time
 from collections import deque
 from collections.abc import Iterator
 
@@ -12,6 +11,7 @@ from prometheus_client import CollectorRegistry, Counter, Histogram, generate_la
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.protocol.status import PoolStatus
 
 HISTORY_INTERVAL_S = 1.0
@@ -81,12 +81,12 @@ class Metrics:
 
     async def sample_forever(self) -> None:
         while True:
-            start_s = time.monotonic()
+            start_s = get_time_s()
             await asyncio.sleep(HISTORY_INTERVAL_S)
             gaps_s = self._interval_gaps_s
             sample = TrafficSample(
-                unix_time_s=time.time(),
-                tokens_per_s=self._interval_token_count / (time.monotonic() - start_s),
+                unix_time_s=get_unix_time_s(),
+                tokens_per_s=self._interval_token_count / (get_time_s() - start_s),
                 mean_gap_s=sum(gaps_s) / len(gaps_s) if gaps_s else None,
                 max_gap_s=max(gaps_s, default=None),
             )

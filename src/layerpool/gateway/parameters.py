@@ -2,12 +2,12 @@
 
 from __future__ import annotations
 
-import secrets
 from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
 from msgspec import Meta
 
+from layerpool.environment import get_random
 from layerpool.gateway.http import ApiError, ParameterError, convert_fields
 from layerpool.models.interface import ModelManifest, SamplingParameters, Tokenizer
 
@@ -113,7 +113,7 @@ class GenerationBody(msgspec.Struct, kw_only=True):
         return []
 
     def create_sampling_parameters(self) -> SamplingParameters:
-        seed = secrets.randbits(48) if self.seed is None else self.seed  # exact in JavaScript
+        seed = get_random().getrandbits(48) if self.seed is None else self.seed
         return SamplingParameters(seed, self.temperature, self.top_p, max(self.top_k, 0))
 
 

@@ -5,12 +5,11 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import re
-import secrets
-import time
 from collections import OrderedDict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
+from layerpool.environment import get_random, get_time_s, get_unix_time_s
 from layerpool.errors import PoolOverloadedError, PoolUnavailableError
 from layerpool.gateway.api_keys import ApiKey, ApiKeys
 from layerpool.gateway.backend import PoolBackend
@@ -80,7 +79,7 @@ class GenerationRegistry:
             self._tokenizer_threads, lambda: encode_prompt(body, self._model.tokenizer, manifest)
         )
         request = GenerationRequest(
-            request_id=_ID_PREFIXES[api] + secrets.token_hex(16),
+            request_id=_ID_PREFIXES[api] + get_random().randbytes(16).hex(),
             api_key_id=key.id,
             prompt_token_ids=prompt_token_ids,
             max_tokens=max_tokens,
@@ -94,7 +93,7 @@ class GenerationRegistry:
                 model_name=manifest.name,
                 model_digest=manifest.digest,
                 pipeline_id=self._backend.select_pipeline(key.id, self._unsaved_key_ids),
-                created_unix_s=int(time.time()),
+                created_unix_s=int(get_unix_time_s()),
                 stop_strings=body.get_stop_strings(),
                 includes_usage=bool(body.stream_options.include_usage),
                 returns_token_ids=body.return_token_ids,
@@ -113,7 +112,7 @@ class GenerationRegistry:
         self._api_keys.add_usage(key.id, "request_count", 1)
         self._api_keys.add_usage(key.id, "prompt_token_count", len(prompt_token_ids))
         generation = self._activate_generation(record)
-        generation.saved_s = time.monotonic()
+        generation.saved_s = get_time_s()
         generation.start_computation()
         return generation
 
@@ -168,12 +167,12 @@ class GenerationRegistry:
 
     async def confirm_completion(self, generation: Generation) -> None:
         """Wait until a complete background response is stored as finished, or raise `ApiError`."""
-        deadline_s = time.monotonic() + self._stall_timeout_s
+        deadline_s = get_time_s() + self._stall_timeout_s
         while generation.outcome is None:
             try:
                 await self.decide_outcome(generation)
             except StoreUnavailableError as error:
-                if time.monotonic() > deadline_s:
+                if get_time_s() > deadline_s:
                     raise ApiError(503, "store_unavailable", str(error)) from None
                 await asyncio.sleep(OUTCOME_RETRY_INTERVAL_S)
         if generation.error is not None:
@@ -238,7 +237,7 @@ class GenerationRegistry:
 
     def _supervise_generation(self, generation: Generation) -> None:
         generation.poll()
-        now_s = time.monotonic()
+        now_s = get_time_s()
         if generation.is_running:
             if now_s - generation.progress_s > self._stall_timeout_s:
                 message = f"no token was generated for {self._stall_timeout_s:g} s"
@@ -265,7 +264,7 @@ class GenerationRegistry:
 
     def _save_checkpoint(self, generation: Generation) -> None:
         checkpoint = generation.create_checkpoint()
-        token_count, now_s = len(checkpoint.token_ids), time.monotonic()
+        token_count, now_s = len(checkpoint.token_ids), get_time_s()
 
         def finish_write(is_saved: asyncio.Future[bool]) -> None:
             generation.is_saving = False
@@ -282,7 +281,7 @@ class GenerationRegistry:
         ).add_done_callback(finish_write)
 
     def _evict_idle_generations(self) -> None:
-        oldest_s = time.monotonic() - self._idle_cache_time_s
+        oldest_s = get_time_s() - self._idle_cache_time_s
         while self._idle:
             request_id, (_, idle_since_s, token_count) = next(iter(self._idle.items()))
             if idle_since_s > oldest_s and self._idle_token_count <= IDLE_CACHE_TOKEN_COUNT:

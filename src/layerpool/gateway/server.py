@@ -7,10 +7,10 @@ import contextlib
 import ipaddress
 import ssl
 import sys
-import time
 
 from aiohttp import web
 
+from layerpool.environment import get_unix_time_s
 from layerpool.gateway.admin import AdminApi
 from layerpool.gateway.api_keys import ApiKeys
 from layerpool.gateway.authentication import create_authentication
@@ -114,7 +114,7 @@ def _get_model_routes(manifest: ModelManifest) -> list[web.RouteDef]:
     description = {
         "id": manifest.name,
         "object": "model",
-        "created": int(time.time()),
+        "created": int(get_unix_time_s()),
         "owned_by": "layerpool",
         "max_model_len": manifest.max_context_tokens,
     }

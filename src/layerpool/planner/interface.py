@@ -31,6 +31,7 @@ class PipelineView:
     desired_cache_token_count: int  # with headroom and queued requests
     running_count: int
     is_rebalancing_enabled: bool  # False: move only for failures, drains and memory
+    prompt_stages: tuple[Stage, ...] = ()  # of the same plan as `stages`
 
 
 @dataclass(frozen=True)
@@ -41,6 +42,7 @@ class Decision:
     reason: str = ""
     loses_cache: bool = False  # `stages` needs a long replay; only with `needs_recovery`
     probe_nodes: tuple[str, ...] = ()  # measure their sustained speed now
+    prompt_stages: tuple[Stage, ...] = ()  # with `stages`: the new plan's prompt route, if any
 
 
 @dataclass(frozen=True)

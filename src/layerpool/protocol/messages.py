@@ -14,7 +14,7 @@ from layerpool.protocol.requests import GenerationRequest
 from layerpool.protocol.status import PipelineLoad, PipelineStatus, Transfer
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, Address
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 
 MAX_SEQUENCE_COUNT = 8192
 """Sequences that one pipeline's workers can hold cache for."""

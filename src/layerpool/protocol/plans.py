@@ -23,6 +23,7 @@ class Holding(msgspec.Struct, frozen=True, array_like=True):
     layer: int
     has_cache: bool = True  # False: weights only
     is_urgent: bool = False  # service or throughput waits for it: transfer at the full link rate
+    has_weights: bool = True  # False: only the cache is in memory; the weights go to the disk
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
@@ -35,9 +36,12 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     first_microbatch_id: int  # earlier microbatches stay on the previous plan; 0 reroutes all
     leader: str
     leader_incarnation: int
-    stages: tuple[Stage, ...]  # empty while the pipeline cannot run
+    stages: tuple[Stage, ...]  # the decode route; empty while the pipeline cannot run
     incarnations: dict[str, int]  # of the stages' nodes
     reason: str
+    # A second contiguous partition, for prompts and replays; empty if `stages` computes them too.
+    # A node has at most one stage in each route, and may have one in both.
+    prompt_stages: tuple[Stage, ...] = ()
 
     @property
     def is_revocation(self) -> bool:

@@ -15,18 +15,18 @@ from layerpool.errors import LayerpoolError
 from layerpool.models.directory import read_manifest
 from layerpool.protocol.status import PoolStatus
 from layerpool.testbed.admin import Cluster
-from layerpool.testbed.ceiling import Ceiling
-from layerpool.testbed.launcher import list_limitations, raise_file_limit
-from layerpool.testbed.model_cache import get_cache_directory, get_cached_model
+from layerpool.testbed.hosts.launcher import list_limitations, raise_file_limit
+from layerpool.testbed.hosts.model_cache import get_cache_directory, get_cached_model
+from layerpool.testbed.hosts.pool import LocalPool
+from layerpool.testbed.hosts.spec import create_pool_spec
+from layerpool.testbed.load.warm_up import RunOptions
+from layerpool.testbed.load.workload import Workload
 from layerpool.testbed.options import PoolOptions
-from layerpool.testbed.pool import LocalPool
 from layerpool.testbed.progress import show_progress
-from layerpool.testbed.report import Report, write_report
+from layerpool.testbed.reports.ceiling import Ceiling
+from layerpool.testbed.reports.report import Report, write_report
 from layerpool.testbed.run import Run
 from layerpool.testbed.scenario import Scenario, read_scenario
-from layerpool.testbed.spec import create_pool_spec
-from layerpool.testbed.warm_up import RunOptions
-from layerpool.testbed.workload import Workload
 
 
 def run_bench(

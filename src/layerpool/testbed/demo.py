@@ -10,10 +10,10 @@ from layerpool.errors import LayerpoolError
 from layerpool.models.directory import open_model
 from layerpool.protocol.status import PoolStatus
 from layerpool.testbed.bench import run_bench
+from layerpool.testbed.load.warm_up import RunOptions
 from layerpool.testbed.options import PoolOptions, ThrottleMethod
-from layerpool.testbed.records import StreamRecord, read_lines
-from layerpool.testbed.report import Report, verify_run
-from layerpool.testbed.warm_up import RunOptions
+from layerpool.testbed.reports.records import StreamRecord, read_lines
+from layerpool.testbed.reports.report import Report, verify_run
 
 DEMO_SCENARIO = """\
 name = "demo"

@@ -15,16 +15,16 @@ import numpy as np
 import psutil
 
 from layerpool.testbed.admin import AdminClient, Cluster
-from layerpool.testbed.events import EventRunner, sleep_until
-from layerpool.testbed.load import LoadGenerator
-from layerpool.testbed.monitor import StatusMonitor
-from layerpool.testbed.pool import LocalPool
-from layerpool.testbed.preload import Preloader
+from layerpool.testbed.faults.events import EventRunner, sleep_until
+from layerpool.testbed.hosts.pool import LocalPool
+from layerpool.testbed.hosts.preload import Preloader
+from layerpool.testbed.load.clients import LoadGenerator
+from layerpool.testbed.load.warm_up import RunOptions, WarmUp
+from layerpool.testbed.load.workload import Workload
 from layerpool.testbed.progress import console, wait_for_time
-from layerpool.testbed.records import EventRecord, merge_events, write_lines
+from layerpool.testbed.reports.monitor import StatusMonitor
+from layerpool.testbed.reports.records import EventRecord, merge_events, write_lines
 from layerpool.testbed.scenario import Scenario
-from layerpool.testbed.warm_up import RunOptions, WarmUp
-from layerpool.testbed.workload import Workload
 
 logger = logging.getLogger(__name__)
 

@@ -13,16 +13,16 @@ from typing import NoReturn
 from layerpool.errors import LayerpoolError
 from layerpool.models.directory import MANIFEST_FILE_NAME, read_manifest
 from layerpool.settings import DEFAULT_HTTP_PORT
-from layerpool.testbed.launcher import raise_file_limit
-from layerpool.testbed.model_cache import get_cached_model
-from layerpool.testbed.monitor import is_settled
+from layerpool.testbed.hosts.launcher import raise_file_limit
+from layerpool.testbed.hosts.model_cache import get_cached_model
+from layerpool.testbed.hosts.pool import COORDINATOR_MODEL_DIRECTORY_NAME, LocalPool
+from layerpool.testbed.hosts.preload import Preloader
+from layerpool.testbed.hosts.spec import PoolSpec, WorkerSpec, create_pool_spec
+from layerpool.testbed.load.warm_up import READY_TIMEOUT_S, STANDBY_TIMEOUT_S
 from layerpool.testbed.options import PoolOptions
-from layerpool.testbed.pool import COORDINATOR_MODEL_DIRECTORY_NAME, LocalPool
-from layerpool.testbed.preload import Preloader
 from layerpool.testbed.progress import show_progress
+from layerpool.testbed.reports.monitor import is_settled
 from layerpool.testbed.scenario import ModelTable, Scenario
-from layerpool.testbed.spec import PoolSpec, WorkerSpec, create_pool_spec
-from layerpool.testbed.warm_up import READY_TIMEOUT_S, STANDBY_TIMEOUT_S
 
 logger = logging.getLogger(__name__)
 

@@ -5,10 +5,10 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
-import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping
 
 from layerpool import __version__
+from layerpool.environment import get_random
 from layerpool.errors import LayerpoolError
 from layerpool.protocol.messages import PROTOCOL_VERSION, Channel, Hello, RevokedCertificates
 from layerpool.security.authority import get_token_id
@@ -31,7 +31,7 @@ class Endpoint:
     def __init__(self, name: str, credentials: Credentials) -> None:
         self.name = name
         self.pool_id = credentials.pool_id
-        self.incarnation = secrets.randbits(62) + 1
+        self.incarnation = get_random().getrandbits(62) + 1
         self._credentials = credentials
         self._connections: set[Connection] = set()
         self._revoked_certificates = RevokedCertificates()

@@ -4,10 +4,10 @@ from __future__ import annotations
 
 import asyncio
 import logging
-import time
 from dataclasses import dataclass, field
 from functools import partial
 
+from layerpool.environment import get_time_s
 from layerpool.protocol.epochs import Verdict
 from layerpool.protocol.messages import CachePull, CacheUpdate
 from layerpool.protocol.status import Transfer
@@ -140,11 +140,11 @@ class CacheFollower:
             if source.needs_subscription:
                 source.needs_subscription = False
                 connection.send(self._node.create_subscribe(source.layers))
-            start_s = time.perf_counter()
+            start_s = get_time_s()
             is_congested = duration_s > CONGESTED_ROUND_TRIP_S and not self._is_handoff(source)
             connection.send(CachePull(self._sort_layers(source), pacer.chunk_bytes, is_congested))
             size_bytes = await answers.get()
-            duration_s = time.perf_counter() - start_s
+            duration_s = get_time_s() - start_s
             lagging = [layer for layer in source.layers if source.backlogs.get(layer)]
             has_handoff_backlog = any(layer in self._node.owned_layers for layer in lagging)
             if not has_handoff_backlog and not source.needs_subscription:

@@ -4,9 +4,9 @@ from __future__ import annotations
 
 import asyncio
 import math
-import time
 from collections.abc import Callable
 
+from layerpool.environment import get_time_s
 from layerpool.protocol.epochs import Verdict
 from layerpool.protocol.messages import CachePull, CacheUpdate, Subscribe
 from layerpool.transport.connection import Connection
@@ -66,7 +66,7 @@ class CachePublisher:
         elif entries[0] and name in self._pacers and (assignment := self._node.assignment):
             size_bytes = sum(array.nbytes for array in entries[1])
             rate = self._pacers[name].record_update(
-                time.monotonic(), size_bytes, assignment.link_bytes_per_s
+                get_time_s(), size_bytes, assignment.link_bytes_per_s
             )
             self._connections[name].set_pacing_rate(rate)
         if entries[0]:

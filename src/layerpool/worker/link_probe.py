@@ -5,8 +5,8 @@ from __future__ import annotations
 import asyncio
 import math
 import statistics
-import time
 
+from layerpool.environment import get_time_s
 from layerpool.protocol.messages import LINK_PROBE_LAYER, WeightChunk, WeightRequest
 from layerpool.settings import Address
 from layerpool.transport.endpoint import Endpoint
@@ -27,10 +27,10 @@ async def measure_link(endpoint: Endpoint, address: Address) -> tuple[float, flo
     async with endpoint.connect(address, "weights") as connection:
 
         async def time_download(size_bytes: int) -> float:
-            start_s = time.perf_counter()
+            start_s = get_time_s()
             connection.send(WeightRequest(LINK_PROBE_LAYER, 0, size_bytes, False))
             await connection.receive_expected(WeightChunk)
-            return time.perf_counter() - start_s
+            return get_time_s() - start_s
 
         round_trip_s = statistics.median([await time_download(0) for _ in range(3)])
         jitter_margin_s = min(MIN_PROBE_ROUND_TRIP_COUNT * round_trip_s, MAX_JITTER_MARGIN_S)

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import random
 import time
 import weakref
 from collections import deque
@@ -14,6 +13,7 @@ from itertools import pairwise
 
 import psutil
 
+from layerpool.environment import get_random, get_time_s
 from layerpool.models.interface import Backend, ByteArray, ModelManifest
 from layerpool.protocol.messages import Message, Microbatch, WeightSources, WorkerReport
 from layerpool.settings import Address, WorkerLimits, WorkerSettings
@@ -98,7 +98,7 @@ class WorkerRuntime:
 
     @property
     def is_busy(self) -> bool:
-        return time.monotonic() - self._job_start_s < BUSY_DURATION_S
+        return get_time_s() - self._job_start_s < BUSY_DURATION_S
 
     def set_limits(self, limits: WorkerLimits) -> None:
         self._memory.limit_bytes = limits.memory_bytes
@@ -144,7 +144,7 @@ class WorkerRuntime:
             handoff_serial=self._follower.get_handoff_serial(serial),
             oldest_microbatch_id=node.oldest_microbatch_id,
             forwarded_microbatch_id=node.forwarded_microbatch_id,
-            compute_duration_s=time.monotonic() - self._job_start_s if node.jobs else 0.0,
+            compute_duration_s=get_time_s() - self._job_start_s if node.jobs else 0.0,
             freed_sequence_count=node.freed_sequence_count,
         )
 
@@ -161,7 +161,7 @@ class WorkerRuntime:
             self._get_link(node).send_microbatch(microbatch, activations)
 
     def start_job(self, job: Job) -> None:
-        self._job_start_s = time.monotonic()
+        self._job_start_s = get_time_s()
         self.executor.start_job(job)
 
     def publish_entries(self, job: Job) -> None:
@@ -213,27 +213,29 @@ class WorkerRuntime:
     async def _maintain_memory(self) -> None:
         process = psutil.Process()
         while True:
-            if self._memory.enforce_limit(time.monotonic()):
+            if self._memory.enforce_limit(get_time_s()):
                 self.loader.update_layers()
                 self._follower.update_sources()
             if self.loader.downloads:  # an administrator may copy weight files in meanwhile
                 await asyncio.to_thread(self._files.scan_directory)
             self._resident_bytes = process.memory_info().rss
             self._peak_resident_bytes = max(self._peak_resident_bytes, self._resident_bytes)
-            self._memory.limit_runtime_memory(time.monotonic(), self._resident_bytes)
+            self._memory.limit_runtime_memory(get_time_s(), self._resident_bytes)
             await asyncio.sleep(MAINTENANCE_INTERVAL_S)
 
     async def _measure_link(self) -> None:
         last_probe_s = -IDLE_LINK_PROBE_INTERVAL_S
         round_trips_s: deque[float] = deque(maxlen=5)
         while True:
-            await asyncio.sleep(LINK_PROBE_INTERVAL_S * random.uniform(0.5, 1.5))
+            await asyncio.sleep(LINK_PROBE_INTERVAL_S * get_random().uniform(0.5, 1.5))
             peers = [a for name, a in self._get_addresses().items() if name != self.node.name]
-            is_due = time.monotonic() - last_probe_s > IDLE_LINK_PROBE_INTERVAL_S
+            is_due = get_time_s() - last_probe_s > IDLE_LINK_PROBE_INTERVAL_S
             if peers and (is_due or self.node.cache.indexes or len(self._link_rates) < 3):
-                last_probe_s = time.monotonic()
+                last_probe_s = get_time_s()
                 with contextlib.suppress(*CONNECTION_ERRORS):
-                    rate, round_trip_s = await measure_link(self._endpoint, random.choice(peers))
+                    rate, round_trip_s = await measure_link(
+                        self._endpoint, get_random().choice(peers)
+                    )
                     self._link_rates.append(rate)
                     round_trips_s.append(round_trip_s)
                     self.node.round_trip_s = min(round_trips_s)

@@ -4,9 +4,9 @@ from __future__ import annotations
 
 import asyncio
 import logging
-import random
 
 from layerpool.desktop.state_files import write_state
+from layerpool.environment import get_random
 from layerpool.errors import LayerpoolError
 from layerpool.models.interface import Backend, ByteArray, Model, ModelManifest
 from layerpool.models.registry import create_backend
@@ -164,7 +164,7 @@ class Worker:
                 if repr(error) != last_error:
                     logger.warning("no connection to the coordinator at %s: %r", address, error)
                 last_error = repr(error)
-            await asyncio.sleep(delay_s * random.uniform(0.5, 1.5))
+            await asyncio.sleep(delay_s * get_random().uniform(0.5, 1.5))
 
     async def _serve_coordinator(self, connection: Connection) -> None:
         self._connections[connection.peer_incarnation] = connection

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import logging
-import time
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -12,6 +11,7 @@ from typing import Literal
 
 import numpy as np
 
+from layerpool.environment import get_time_s
 from layerpool.models.interface import Backend, ByteArray, ModelManifest
 from layerpool.protocol.messages import WeightChunk, WeightRequest, WeightSources
 from layerpool.protocol.status import Transfer
@@ -137,13 +137,13 @@ class WeightLoader:
         sources = await self._locate_weights(layer)
         if sources is None:
             return "absent"
-        now_s = time.monotonic()
+        now_s = get_time_s()
         unreachable = [p for p in sources.peers if now_s < self._unreachable_until_s.get(p[0], 0)]
         reachable = [peer for peer in sources.peers if peer not in unreachable]
         for group in (reachable, sources.fallbacks, unreachable):
             outcomes = set()
             for name, address in group:
-                if time.monotonic() >= self._corrupt_until_s.get((name, layer), 0):
+                if get_time_s() >= self._corrupt_until_s.get((name, layer), 0):
                     outcome = await self._download_from(name, address, layer, download)
                     if outcome in ("complete", "interrupted"):
                         return outcome
@@ -161,14 +161,14 @@ class WeightLoader:
                 outcome = await self._receive_chunks(connection, layer, download)
         except CONNECTION_ERRORS as error:
             logger.info("transfer of layer %d from %r failed: %r", layer, name, error)
-            self._unreachable_until_s[name] = time.monotonic() + UNREACHABLE_SOURCE_DELAY_S
+            self._unreachable_until_s[name] = get_time_s() + UNREACHABLE_SOURCE_DELAY_S
             outcome = "absent"
         await self._wait_for_copy()
         if outcome == "complete":
             if await asyncio.to_thread(self._files.is_valid, layer, download.weights):
                 return "complete"
             logger.warning("layer %d from %r failed its checksum", layer, name)
-            self._corrupt_until_s[name, layer] = time.monotonic() + CORRUPT_SOURCE_DELAY_S
+            self._corrupt_until_s[name, layer] = get_time_s() + CORRUPT_SOURCE_DELAY_S
             download.completed_bytes = 0
             return "absent"
         return outcome
@@ -188,12 +188,12 @@ class WeightLoader:
                     return "interrupted"
             is_urgent = holdings[layer].is_urgent
             size_bytes = min(pacer.chunk_bytes, len(download.weights) - offset)
-            start_s = time.perf_counter()
+            start_s = get_time_s()
             connection.send(WeightRequest(layer, offset, size_bytes, is_urgent))
             chunk, payload = await connection.receive_expected(WeightChunk)
             if chunk.status != "ok" or len(payload) != size_bytes:
                 return "busy" if chunk.status == "busy" else "absent"
-            duration_s = time.perf_counter() - start_s
+            duration_s = get_time_s() - start_s
             await self._store_chunk(download, offset, payload)
             download.completed_bytes += size_bytes
             self.received_bytes += size_bytes

@@ -3,9 +3,9 @@
 from __future__ import annotations
 
 import asyncio
-import time
 from collections.abc import Callable
 
+from layerpool.environment import get_time_s
 from layerpool.models.interface import ByteArray, Model
 from layerpool.protocol.messages import LINK_PROBE_LAYER, WeightChunk, WeightRequest
 from layerpool.transport.connection import Connection
@@ -48,7 +48,7 @@ class WeightServer:
 
     def _is_busy(self, connection: Connection, request: WeightRequest) -> bool:
         if self._origin_model:
-            now_s, name = time.monotonic(), connection.peer.name
+            now_s, name = get_time_s(), connection.peer.name
             recipient, last_s = self._origin_recipients.get(request.layer, (name, now_s))
             if recipient != name and now_s - last_s < ORIGIN_EXCLUSION_S:
                 return True

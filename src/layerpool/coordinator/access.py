@@ -1,0 +1,204 @@
+"""The server side of enrollment, renewal, join tokens and revocation."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import hmac
+import logging
+
+import msgspec
+
+from layerpool.coordinator.policy import PolicyCache, PoolPolicy, TokenRecord, create_token_record
+from layerpool.coordinator.rpc_server import RpcServer
+from layerpool.coordinator.state import CoordinatorState, StoreKind
+from layerpool.errors import LayerpoolError, UnknownNodeError
+from layerpool.security.authority import PoolAuthority, create_identity
+from layerpool.security.credentials import NodeCredentials
+from layerpool.security.enrollment import EnrollWorker, GetAuthorityCertificate, RenewCertificate
+from layerpool.security.interface import PeerIdentity, Role
+from layerpool.security.rpc import CoordinatorUnavailableError, Request, call_coordinator
+from layerpool.security.tokens import format_join_token
+from layerpool.settings import Address
+from layerpool.store.interface import Store, StoreUnavailableError
+
+NODE_PREFIX = "security/nodes/"
+PROBE_TIMEOUT_S = 1.0
+
+logger = logging.getLogger(__name__)
+
+
+class EnrollCoordinator(Request):
+    """Returns a `CoordinatorGrant`."""
+
+    name: str
+    token_id: str
+    secret: bytes
+    address: Address
+    model_digest: str
+
+
+class CoordinatorGrant(msgspec.Struct):
+    authority: PoolAuthority
+    identity: PeerIdentity
+    store_kind: StoreKind
+    addresses: list[Address]
+
+
+class CreateToken(Request):
+    """Returns the join token."""
+
+    role: Role
+    label: str
+
+
+class ListAccess(Request):
+    """Returns an `AccessListing`."""
+
+
+class AccessListing(msgspec.Struct):
+    policy: PoolPolicy
+    workers: list[PeerIdentity]  # the latest enrollment of each name
+
+
+class RevokeToken(Request):
+    token_id: str
+
+
+class RevokeNode(Request):
+    name: str
+
+
+def check_model_digest(policy: PoolPolicy, model_digest: str) -> None:
+    if model_digest != policy.model_digest:
+        raise LayerpoolError(
+            f"--model has digest {model_digest[:16]}, but the pool serves {policy.model_name} "
+            f"with digest {policy.model_digest[:16]}"
+        )
+
+
+def format_pool_token(authority: PoolAuthority, policy: PoolPolicy, record: TokenRecord) -> str:
+    addresses = tuple(policy.coordinators.values())
+    return format_join_token(authority.build_join_token(record.role, record.token_id, addresses))
+
+
+class AccessService:
+    def __init__(
+        self,
+        state: CoordinatorState,
+        credentials: NodeCredentials,
+        store: Store,
+        policies: PolicyCache,
+    ) -> None:
+        self._authority = state.authority
+        self._store_kind = state.store_kind
+        self._credentials = credentials
+        self._store = store
+        self._policies = policies
+
+    def register_handlers(self, server: RpcServer) -> None:
+        server.add_handler(GetAuthorityCertificate, "anyone", self._get_authority_certificate)
+        server.add_handler(EnrollWorker, "anyone", self._enroll_worker)
+        server.add_handler(EnrollCoordinator, "anyone", self._enroll_coordinator)
+        server.add_handler(RenewCertificate, "node", self._renew_certificate)
+        server.add_handler(CreateToken, "coordinator", self._create_token)
+        server.add_handler(ListAccess, "coordinator", self._list_access)
+        server.add_handler(RevokeToken, "coordinator", self._revoke_token)
+        server.add_handler(RevokeNode, "coordinator", self._revoke_node)
+
+    async def _get_authority_certificate(self, _: Request, peer: object) -> str:
+        return self._authority.nodes.certificate_pem
+
+    async def _enroll_worker(self, request: EnrollWorker, peer: object) -> str:
+        identity, policy = await self._authorize_enrollment(request, "worker")
+        if identity.name in policy.coordinators:
+            raise LayerpoolError(f"{identity.name} is a coordinator's name; pass another --name")
+        certificate_pem = self._authority.issue_node_certificate(identity, request.public_key_pem)
+        await self._store.commit({NODE_PREFIX + identity.name: msgspec.json.encode(identity)})
+        logger.info("enrolled worker %s with token %s", identity.name, request.token_id)
+        return certificate_pem
+
+    async def _enroll_coordinator(
+        self, request: EnrollCoordinator, peer: object
+    ) -> CoordinatorGrant:
+        identity, policy = await self._authorize_enrollment(request, "coordinator")
+        if self._store_kind == "sqlite":
+            raise LayerpoolError(
+                "this pool's store is SQLite, which supports one coordinator; restart the first "
+                "coordinator with --replicated"
+            )
+        check_model_digest(policy, request.model_digest)
+        address = policy.coordinators.get(identity.name, request.address)
+        if address != request.address:
+            with contextlib.suppress(CoordinatorUnavailableError):
+                context = self._credentials.client_context
+                probe = GetAuthorityCertificate()
+                await call_coordinator(address, context, probe, str, PROBE_TIMEOUT_S)
+                raise LayerpoolError(
+                    f"coordinator {identity.name} is running at {address}; pass another --name"
+                )
+        logger.info("enrolled coordinator %s with token %s", identity.name, request.token_id)
+        addresses = list(policy.coordinators.values())
+        return CoordinatorGrant(self._authority, identity, self._store_kind, addresses)
+
+    async def _authorize_enrollment(
+        self, request: EnrollWorker | EnrollCoordinator, role: Role
+    ) -> tuple[PeerIdentity, PoolPolicy]:
+        expected_secret = self._authority.derive_token_secret(role, request.token_id)
+        if not hmac.compare_digest(request.secret, expected_secret):
+            raise LayerpoolError(f"the join token is not a {role} token of this pool")
+        identity = create_identity(request.name, role, request.token_id)
+        try:
+            async with asyncio.timeout(2 * PROBE_TIMEOUT_S):
+                policy = await self._policies.refresh_policy(self._store)
+        except (StoreUnavailableError, TimeoutError) as error:
+            # The store may need this very coordinator to regain its quorum.
+            if role == "worker" or self._policies.current is None:
+                raise StoreUnavailableError("the store is unavailable") from error
+            policy = self._policies.current
+        record = policy.find_token(request.token_id)
+        if record is None or record.is_revoked:
+            raise LayerpoolError(f"join token {request.token_id} is revoked")
+        if policy.is_revoked(identity):
+            raise LayerpoolError(
+                f"node {identity.name} is revoked; it needs a token from `layerpool token create`"
+            )
+        return identity, policy
+
+    async def _renew_certificate(self, request: RenewCertificate, peer: PeerIdentity) -> str:
+        return self._authority.issue_node_certificate(peer, request.public_key_pem)
+
+    async def _create_token(self, request: CreateToken, peer: object) -> str:
+        record = create_token_record(request.role, request.label[:200])
+        policy = await self._policies.update_policy(
+            self._store, lambda policy: policy.tokens.append(record)
+        )
+        return format_pool_token(self._authority, policy, record)
+
+    async def _list_access(self, _: Request, peer: object) -> AccessListing:
+        entries = await self._store.get_prefix(NODE_PREFIX)
+        workers = [msgspec.json.decode(value, type=PeerIdentity) for value, _ in entries.values()]
+        return AccessListing(await self._policies.refresh_policy(self._store), workers)
+
+    async def _revoke_token(self, request: RevokeToken, peer: object) -> None:
+        def mark_revoked(policy: PoolPolicy) -> None:
+            record = policy.find_token(request.token_id)
+            if record is None:
+                raise LayerpoolError(f"the pool has no join token with id {request.token_id!r}")
+            record.is_revoked = True
+
+        await self._policies.update_policy(self._store, mark_revoked)
+
+    async def _revoke_node(self, request: RevokeNode, peer: object) -> None:
+        name = request.name
+        if name == self._credentials.identity.name:
+            raise LayerpoolError(f"revoke coordinator {name} from another coordinator")
+        is_worker = await self._store.get(NODE_PREFIX + name) is not None
+
+        def mark_revoked(policy: PoolPolicy) -> None:
+            is_coordinator = policy.coordinators.pop(name, None) is not None
+            if not (is_worker or is_coordinator or name in policy.revoked_nodes):
+                raise UnknownNodeError(f"no node named {name!r} has enrolled in this pool")
+            policy.revoked_nodes[name] = len(policy.tokens)
+
+        await self._policies.update_policy(self._store, mark_revoked)

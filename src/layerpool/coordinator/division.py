@@ -1,0 +1,118 @@
+"""Keeps the stored division into pipelines in step with the connected workers."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+
+import msgspec
+
+from layerpool.coordinator.control_state import (
+    LAYOUT_KEY,
+    ControlState,
+    get_plan_key,
+    get_planner_key,
+)
+from layerpool.coordinator.workers import WorkerRegistry
+from layerpool.environment import get_time_s
+from layerpool.gateway.router import Router
+from layerpool.models.interface import ModelManifest
+from layerpool.planner.cost_model import scale_cost
+from layerpool.planner.interface import PoolNodeView
+from layerpool.planner.pool import plan_pool
+from layerpool.protocol.messages import WorkerReport
+from layerpool.settings import PoolSettings
+from layerpool.store.interface import Store
+
+MAX_REMOVED_PIPELINE_COUNT = 60  # two keys each; etcd allows 128 operations per commit
+
+logger = logging.getLogger(__name__)
+
+
+class LayoutManager:
+    """One coordinator runs it at a time; compare-and-swap makes an overlap harmless."""
+
+    def __init__(
+        self,
+        manifest: ModelManifest,
+        settings: PoolSettings,
+        store: Store,
+        workers: WorkerRegistry,
+        router: Router,
+    ) -> None:
+        self._manifest = manifest
+        self._settings = settings
+        self._store = store
+        self._workers = workers
+        self._router = router
+        self._absent_since_s: dict[str, float] = {}
+
+    async def update_layout(self, state: ControlState) -> None:
+        now_s, layout = get_time_s(), state.layout
+        reports = {
+            name: session.report
+            for name, session in self._workers.sessions.items()
+            if session.is_responsive and session.report and session.report.probe
+        }
+        nodes = {
+            name: _create_view(name, report)
+            for name, report in reports.items()
+            if report.owned_layers or not (report.is_paused or name in state.drained_nodes)
+        }
+        if not layout.pipelines and len(nodes) < self._settings.min_worker_count:
+            return
+        pipeline_ids = layout.get_pipeline_ids()
+        self._absent_since_s = {
+            name: self._absent_since_s.get(name, now_s)
+            for name in pipeline_ids.keys() - nodes.keys()
+        }
+        idle_ids = frozenset(
+            key
+            for key, route in self._router.routes.items()
+            if route.load.running_count + route.load.waiting_count == 0
+        )
+        new_layout = await asyncio.to_thread(
+            plan_pool,
+            layout,
+            nodes,
+            {name: now_s - since_s for name, since_s in self._absent_since_s.items()},
+            idle_ids,
+            self._manifest,
+            self._settings.pipeline_count,
+        )
+        # After a restore of the store, workers may know later versions, and would refuse this one.
+        worker_versions = [
+            report.layout_version + 1
+            for name, report in reports.items()
+            if report.stamp and report.stamp.pipeline_id != pipeline_ids.get(name, -1)
+            if name in pipeline_ids
+        ]
+        version = max([new_layout.version, *worker_versions])
+        if version == layout.version:
+            return
+        new_layout = msgspec.structs.replace(new_layout, version=version)
+        removed_ids = sorted(layout.pipelines.keys() - new_layout.pipelines.keys())
+        removed_keys = [
+            get_key(pipeline_id)
+            for pipeline_id in removed_ids[:MAX_REMOVED_PIPELINE_COUNT]
+            for get_key in (get_plan_key, get_planner_key)
+        ]
+        if await self._store.commit(
+            {LAYOUT_KEY: msgspec.json.encode(new_layout)},
+            removed_keys,
+            {LAYOUT_KEY: state.layout_revision},
+        ):
+            sizes = {key: len(members.nodes) for key, members in new_layout.pipelines.items()}
+            logger.info("layout %d: node counts by pipeline %s", version, sizes)
+
+
+def _create_view(name: str, report: WorkerReport) -> PoolNodeView:
+    assert report.probe is not None
+    return PoolNodeView(
+        name=name,
+        cost=scale_cost(report.probe.cost, 1 / report.probe.sustained_ratio),
+        memory_bytes=report.usable_memory_bytes,
+        link_bytes_per_s=report.link_bytes_per_s,
+        disk_layers=report.disk_layers,
+        owns_layers=bool(report.owned_layers),
+    )

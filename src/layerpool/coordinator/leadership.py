@@ -1,0 +1,168 @@
+"""Connects a `PipelineController` to the store, the workers and the gateways."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import logging
+from collections import defaultdict
+from collections.abc import Callable
+
+import msgspec
+
+from layerpool.coordinator.control_state import (
+    ControlState,
+    get_leader_key,
+    get_plan_key,
+    get_planner_key,
+)
+from layerpool.coordinator.lease import Lease
+from layerpool.coordinator.workers import WorkerRegistry
+from layerpool.environment import get_time_s, get_unix_time_s
+from layerpool.errors import LayerpoolError
+from layerpool.leader.pipeline import TICK_INTERVAL_S, PipelineController
+from layerpool.models.interface import ModelManifest
+from layerpool.protocol.epochs import Stamp
+from layerpool.protocol.messages import Detach, Message, RequestFailure, Submit, TokenRun, Tokens
+from layerpool.protocol.plans import Plan
+from layerpool.settings import PoolSettings
+from layerpool.store.interface import Entry, Store, StoreUnavailableError
+from layerpool.transport.tasks import TaskSet
+
+STORE_RETRY_DELAY_S = 0.05
+PLANNER_STATE_INTERVAL_S = 10.0
+
+Gateway = Callable[[Message], None]
+"""Delivers a message to the gateway of this or another coordinator."""
+
+logger = logging.getLogger(__name__)
+
+
+class PipelineLeader:
+    """Implements `PipelinePort` for one term of leadership."""
+
+    def __init__(
+        self,
+        identity: Stamp,
+        manifest: ModelManifest,
+        settings: PoolSettings,
+        store: Store,
+        stored_entries: dict[str, Entry],
+        lease: Lease,
+        revision: int,
+        workers: WorkerRegistry,
+        tasks: TaskSet,
+        start_deadline_s: float,
+    ) -> None:
+        self.pipeline_id = identity.pipeline_id
+        self.revision = revision
+        self.lease_id = lease.lease_id
+        self._store = store
+        self._lease = lease
+        self._workers = workers
+        self._plan_key = get_plan_key(self.pipeline_id)
+        self._planner_key = get_planner_key(self.pipeline_id)
+        self._subscribers: dict[str, set[Gateway]] = {}
+        self._plans_to_write: asyncio.Queue[Plan] = asyncio.Queue()
+        entry = stored_entries.get(self._plan_key)
+        plan = msgspec.json.decode(entry.value, type=Plan) if entry else None
+        self.controller = PipelineController(
+            identity, manifest, settings, plan, self, start_deadline_s
+        )
+        if entry := stored_entries.get(self._planner_key):
+            try:
+                self.controller.placement.planner.import_state(get_time_s(), entry.value)
+            except LayerpoolError as error:
+                logger.warning("measuring the nodes anew: %s", error)
+        self._tasks = [
+            tasks.start_task(coroutine)
+            for coroutine in (self._run_ticks(), self._write_plans(), self._save_planner_state())
+        ]
+
+    def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+
+    def apply_control_state(self, state: ControlState) -> None:
+        members = state.layout.pipelines.get(self.pipeline_id)
+        controller, now_s = self.controller, get_time_s()
+        controller.set_members(now_s, state.layout.version, set(members.nodes if members else ()))
+        if members:
+            controller.placement.leaving_nodes = state.drained_nodes.union(members.leaving_nodes)
+            controller.placement.is_rebalancing_enabled = state.is_rebalancing_enabled
+
+    def handle_gateway_message(self, gateway: Gateway, message: Submit | Detach) -> None:
+        if isinstance(message, Submit):
+            self._subscribers.setdefault(message.request.request_id, set()).add(gateway)
+            self.controller.attach_request(get_time_s(), message.request, message.known_token_ids)
+        else:
+            self._unsubscribe(gateway, message.request_id, is_gateway_lost=False)
+
+    def remove_gateway(self, gateway: Gateway) -> None:
+        for request_id in list(self._subscribers):
+            self._unsubscribe(gateway, request_id, is_gateway_lost=True)
+
+    def _unsubscribe(self, gateway: Gateway, request_id: str, is_gateway_lost: bool) -> None:
+        if (gateways := self._subscribers.get(request_id)) is not None:
+            gateways.discard(gateway)
+            if not gateways:
+                del self._subscribers[request_id]
+                self.controller.detach_request(get_time_s(), request_id, is_gateway_lost)
+
+    def send_to_worker(self, node: str, message: Message) -> None:
+        if session := self._workers.sessions.get(node):
+            session.connection.send(message)
+
+    def write_plan(self, plan: Plan) -> None:
+        self._plans_to_write.put_nowait(plan)
+
+    def publish_tokens(self, runs: list[TokenRun]) -> None:
+        runs_by_gateway: dict[Gateway, list[TokenRun]] = defaultdict(list)
+        for run in runs:
+            for gateway in self._subscribers.get(run.request_id, ()):
+                runs_by_gateway[gateway].append(run)
+        for gateway, gateway_runs in runs_by_gateway.items():
+            gateway(Tokens(gateway_runs))
+
+    def publish_failure(self, failure: RequestFailure) -> None:
+        for gateway in self._subscribers.pop(failure.request_id, ()):
+            gateway(failure)
+
+    def is_lease_valid(self) -> bool:
+        return self._lease.is_valid(self.lease_id)
+
+    async def _run_ticks(self) -> None:
+        while True:
+            self.controller.handle_tick(get_time_s())
+            await asyncio.sleep(TICK_INTERVAL_S)
+
+    async def _commit_as_leader(self, key: str, value: bytes) -> bool:
+        if not self.is_lease_valid():  # a restored store can give `revision` to another leader
+            return False
+        condition = {get_leader_key(self.pipeline_id): self.revision}
+        with contextlib.suppress(StoreUnavailableError):
+            return bool(await self._store.commit({key: value}, expected_revisions=condition))
+        return False
+
+    async def _write_plans(self) -> None:
+        """Retry until the plan is stored, or until the loss of leadership closes this object."""
+        while True:
+            plan = await self._plans_to_write.get()
+            while not await self._commit_as_leader(self._plan_key, msgspec.json.encode(plan)):
+                await asyncio.sleep(STORE_RETRY_DELAY_S)
+            logger.info(
+                "pipeline %d epoch %d: %s; stages %s",
+                plan.pipeline_id,
+                plan.epoch,
+                plan.reason,
+                " ".join(f"{stage.node}:{len(stage.layers)}" for stage in plan.stages),
+            )
+            self.controller.handle_plan_written(get_time_s(), get_unix_time_s())
+
+    async def _save_planner_state(self) -> None:
+        saved_state = b""
+        while True:
+            await asyncio.sleep(PLANNER_STATE_INTERVAL_S)
+            state = self.controller.placement.planner.export_state()
+            if state != saved_state and await self._commit_as_leader(self._planner_key, state):
+                saved_state = state

@@ -1,0 +1,170 @@
+"""Assembles a coordinator process from its configuration."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import gc
+import logging
+import signal
+import ssl
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+from layerpool.coordinator.access import format_pool_token
+from layerpool.coordinator.config import CoordinatorConfig
+from layerpool.coordinator.model_source import open_or_import_model
+from layerpool.coordinator.node import (
+    CoordinatorNode,
+    open_node,
+    retry_until_available,
+)
+from layerpool.coordinator.service import Coordinator
+from layerpool.coordinator.state import ACCESS_FILE_NAME, AccessFile
+from layerpool.desktop.discovery import announce_coordinator
+from layerpool.desktop.operating_system import (
+    lock_data_directory,
+    raise_descriptor_limit,
+    run_event_loop,
+)
+from layerpool.errors import LayerpoolError
+from layerpool.gateway.api_keys import ApiKeys
+from layerpool.gateway.server import serve_gateway
+from layerpool.models.interface import Model
+from layerpool.security.files import read_document, write_document
+from layerpool.security.interface import Role
+from layerpool.settings import Address, CoordinatorSettings
+from layerpool.transport.tasks import run_in_background
+
+FILE_DESCRIPTOR_LIMIT = 65536
+
+logger = logging.getLogger(__name__)
+
+ReadyCallback = Callable[[AccessFile, Path], None]
+
+
+def run_coordinator_process(config: CoordinatorConfig, report_ready: ReadyCallback) -> None:
+    """Serve until SIGTERM or SIGINT."""
+    if config.model is None:
+        raise LayerpoolError("pass --model: a model directory, a checkpoint or a Hugging Face name")
+    https_context = _load_https_context(config)
+    data_directory = Path(config.data_directory)
+    with lock_data_directory(data_directory):
+        model = open_or_import_model(config.model, data_directory)
+
+        async def serve_until_signal() -> None:
+            task = asyncio.create_task(serve_pool(config, model, https_context, report_ready))
+            if sys.platform != "win32":
+                for signal_number in (signal.SIGTERM, signal.SIGINT):
+                    asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+            with contextlib.suppress(asyncio.CancelledError):
+                await task
+
+        raise_descriptor_limit(FILE_DESCRIPTOR_LIMIT)
+        gc.collect()
+        gc.freeze()  # later collections skip the imported modules and the model
+        run_event_loop(serve_until_signal())
+
+
+async def serve_pool(
+    config: CoordinatorConfig,
+    model: Model,
+    https_context: ssl.SSLContext | None,
+    report_ready: ReadyCallback,
+) -> None:
+    """Run until cancelled."""
+    async with open_node(config, model.manifest.name, model.manifest.digest) as node:
+        pool_settings = config.get_pool_settings()
+        settings = CoordinatorSettings(
+            config.name, Address(config.host, config.port), node.address.host, pool_settings
+        )
+        coordinator = Coordinator(
+            settings,
+            node.store,
+            node.credentials,
+            model,
+            node.policies.get_revoked_certificates,
+            node.member.is_voting if node.member else None,
+        )
+        api_keys = ApiKeys(node.store)
+        coroutines = [
+            coordinator.run(),
+            serve_gateway(
+                coordinator,
+                node.store,
+                model,
+                api_keys,
+                Address(config.host, config.http_port),
+                https_context,
+                pool_settings.stall_timeout_s,
+            ),
+        ]
+        if config.discovery:
+            pool_id = node.credentials.pool_id
+            coroutines.append(announce_coordinator(pool_id, config.name, node.address))
+        async with run_in_background(*coroutines):
+            await _wait_until_listening(Address(config.local_host, config.http_port))
+            await _maintain_access_file(config, node, api_keys, report_ready)
+
+
+async def _wait_until_listening(address: Address) -> None:
+    while True:
+        await asyncio.sleep(0.05)
+        with contextlib.suppress(OSError):
+            _, writer = await asyncio.open_connection(*address)
+            writer.close()
+            return
+
+
+async def _maintain_access_file(
+    config: CoordinatorConfig, node: CoordinatorNode, api_keys: ApiKeys, report_ready: ReadyCallback
+) -> None:
+    """Keep the tokens in access.json valid, with the addresses of all coordinators."""
+    path = Path(config.data_directory) / ACCESS_FILE_NAME
+    saved = read_document(path, AccessFile)
+    api_key, admin_key = (saved.api_key, saved.admin_key) if saved else (None, None)
+    if saved is None and node.state.is_founder:
+        api_key = await retry_until_available(lambda: api_keys.create_key("default"))
+        admin_key = await retry_until_available(lambda: api_keys.create_key("admin", is_admin=True))
+    scheme = "https" if config.https_certificate else "http"
+    url = f"{scheme}://{node.address.host}:{config.http_port}"
+
+    def format_token(role: Role) -> str | None:
+        policy = node.policies.current
+        record = policy.find_valid_token(role) if policy else None
+        if policy is None or record is None:
+            return None
+        return format_pool_token(node.state.authority, policy, record)
+
+    is_reported = False
+    while True:
+        if node.policies.is_revoked(node.credentials.identity):
+            raise LayerpoolError(f"coordinator {config.name} is revoked")
+        tokens = format_token("worker"), format_token("coordinator")
+        access = AccessFile(url, api_key, admin_key, *tokens)
+        if access != saved:
+            try:
+                await asyncio.to_thread(write_document, path, access)
+            except OSError as error:
+                logger.error("cannot write %s: %s", path, error)
+            saved = access
+        if not is_reported:
+            report_ready(access, path)
+            is_reported = True
+        await asyncio.sleep(0.5)
+
+
+def _load_https_context(config: CoordinatorConfig) -> ssl.SSLContext | None:
+    if config.https_certificate is None:
+        return None
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        # An empty password makes an encrypted key an error instead of a terminal prompt.
+        context.load_cert_chain(config.https_certificate, config.https_key, password="")
+    except OSError as error:
+        raise LayerpoolError(
+            f"cannot load --https-certificate {config.https_certificate} with an unencrypted "
+            f"--https-key {config.https_key or 'in the same file'}: {error}"
+        ) from error
+    return context

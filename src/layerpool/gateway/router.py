@@ -1,0 +1,282 @@
+"""Routes the gateway's requests to pipeline leaders, and follows them across failovers."""
+
+from __future__ import annotations
+
+import asyncio
+from collections import Counter
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from layerpool.environment import get_time_s
+from layerpool.errors import PoolOverloadedError, PoolUnavailableError
+from layerpool.models.interface import ModelManifest
+from layerpool.protocol.messages import (
+    CoordinatorReport,
+    Detach,
+    Message,
+    RequestFailure,
+    Submit,
+    Tokens,
+)
+from layerpool.protocol.plans import PoolLayout
+from layerpool.protocol.requests import GenerationRequest
+from layerpool.protocol.status import PipelineLoad
+
+LEADERLESS_TIMEOUT_S = 12.0
+"""A pipeline counts as available for this long without a leader, to cover a failover."""
+
+UNREACHABLE_LEADER_TIMEOUT_S = 5.0
+"""Longer than a failover, so that this gateway alone is likely to be cut off."""
+
+RELOCATION_DELAY_S = 3.0
+WAITING_WEIGHT = 2
+CONGESTION_RATIO = 6
+
+LeaderLink = Callable[[Message], None]
+
+
+@dataclass(eq=False)
+class Route:
+    """One term of leadership, over one connection."""
+
+    pipeline_id: int
+    revision: int
+    link: LeaderLink | None
+    load: PipelineLoad
+    reported_s: float
+    available_s: float  # when its memory last could hold the model
+    selected_count: int = 0  # selections since `load` was reported, for load balancing
+    opened_count: int = 0  # streams without a token opened since `load` was reported
+
+
+class RoutedStream:
+    """Implements `TokenStream`."""
+
+    def __init__(
+        self,
+        router: Router,
+        request: GenerationRequest,
+        token_ids: list[int],
+        pipeline_id: int | None,
+    ) -> None:
+        self.request = request
+        self.token_ids = token_ids
+        self.pipeline_id = pipeline_id
+        self.is_finished = False
+        self.error: str | None = None
+        self._router = router
+        self._waiters: list[asyncio.Future[None]] = []
+
+    async def wait_for_tokens(self, known_count: int) -> None:
+        while len(self.token_ids) <= known_count and not self.is_finished:
+            waiter = asyncio.get_running_loop().create_future()
+            if self._waiters:
+                self._waiters = [other for other in self._waiters if not other.done()]
+            self._waiters.append(waiter)
+            await waiter
+
+    def wake_readers(self) -> None:
+        for waiter in self._waiters:
+            if not waiter.done():
+                waiter.set_result(None)
+        self._waiters.clear()
+
+    def close(self) -> None:
+        self.is_finished = True
+        self._router.remove_stream(self)
+        self.wake_readers()
+
+
+class Router:
+    def __init__(self, manifest: ModelManifest, max_waiting_count: int) -> None:
+        self.routes: dict[int, Route] = {}
+        self._manifest = manifest
+        self._max_waiting_count = max_waiting_count
+        self._layout = PoolLayout()
+        self._layout_s = 0.0  # when its version arrived
+        self._streams: dict[str, list[RoutedStream]] = {}
+        self._submitted_routes: dict[str, Route] = {}
+        self._waiting_counts: Counter[str] = Counter()  # streams without a token, by API key
+        self._needs_routing = False
+
+    @property
+    def is_ready(self) -> bool:
+        return any(route.load.state == "serving" for route in self._get_available_routes())
+
+    @property
+    def has_unreachable_leader(self) -> bool:
+        oldest_s = get_time_s() - UNREACHABLE_LEADER_TIMEOUT_S
+        routes = map(self.routes.get, self._layout.pipelines)
+        return any((r.reported_s if r else self._layout_s) < oldest_s for r in routes)
+
+    def select_pipeline(self, api_key_id: str, unsaved_key_ids: Sequence[str] = ()) -> int:
+        routes = self._get_available_routes()
+        if not routes:
+            raise PoolUnavailableError(
+                "the memory of the connected workers cannot hold the model"
+                if self.routes
+                else "the pool has no pipeline yet; it is waiting for workers"
+            )
+        limit = self._max_waiting_count * len(routes)
+        # A report omits the requests that were in transit; `_waiting_counts` omits other gateways.
+        reported_count = sum(route.load.waiting_count + route.opened_count for route in routes)
+        if max(reported_count, self._waiting_counts.total()) + len(unsaved_key_ids) >= limit:
+            raise PoolOverloadedError(f"{limit} requests are already waiting")
+        key_waiting_count = self._waiting_counts[api_key_id] + unsaved_key_ids.count(api_key_id)
+        if key_waiting_count >= (key_limit := max(limit // 2, 1)):
+            raise PoolOverloadedError(f"{key_limit} requests of this API key are already waiting")
+        return self._select_route(routes).pipeline_id
+
+    def open_stream(
+        self, request: GenerationRequest, known_token_ids: list[int], pipeline_id: int | None
+    ) -> RoutedStream:
+        siblings = self._streams.get(request.request_id, [])
+        if siblings:
+            known_token_ids = max(siblings[0].token_ids, known_token_ids, key=len)
+            pipeline_id = siblings[0].pipeline_id
+        stream = RoutedStream(self, request, list(known_token_ids), pipeline_id)
+        stream.is_finished = request.is_finished(stream.token_ids, self._manifest.end_token_ids)
+        if not stream.is_finished:
+            self._streams[request.request_id] = [*siblings, stream]
+            self._waiting_counts[request.api_key_id] += not stream.token_ids
+            self._route_request(request.request_id)
+            if not stream.token_ids and not siblings and stream.pipeline_id in self.routes:
+                self.routes[stream.pipeline_id].opened_count += 1
+        return stream
+
+    def remove_stream(self, stream: RoutedStream) -> None:
+        request_id = stream.request.request_id
+        streams = self._streams.get(request_id, [])
+        if stream in streams:
+            streams.remove(stream)
+            self._waiting_counts[stream.request.api_key_id] -= not stream.token_ids
+            if not streams:
+                del self._streams[request_id]
+                self._detach_request(request_id)
+
+    def handle_leader_message(self, message: Tokens | RequestFailure) -> None:
+        if isinstance(message, RequestFailure):
+            for stream in list(self._streams.get(message.request_id, ())):
+                stream.error = message.reason
+                stream.close()
+            return
+        for run in message.runs:
+            for stream in list(self._streams.get(run.request_id, ())):
+                offset = len(stream.token_ids) - run.first_token_index
+                if 0 <= offset < len(run.token_ids):
+                    self._waiting_counts[stream.request.api_key_id] -= not stream.token_ids
+                    stream.token_ids += run.token_ids[offset:]
+                    if stream.request.is_finished(stream.token_ids, self._manifest.end_token_ids):
+                        stream.close()
+                    stream.wake_readers()
+
+    def handle_coordinator_report(self, link: LeaderLink, report: CoordinatorReport) -> None:
+        now_s = get_time_s()
+        led_ids = {led.pipeline_id for led in report.pipelines}
+        for previous in self.routes.values():
+            if previous.link == link and previous.pipeline_id not in led_ids:
+                previous.revision = 0  # a restored store may give the next term a lower revision
+        for led in report.pipelines:
+            route = self.routes.get(led.pipeline_id)
+            if route and route.link and led.leadership_revision < route.revision:
+                continue
+            if not route or (route.revision, route.link) != (led.leadership_revision, link):
+                route = Route(
+                    led.pipeline_id, led.leadership_revision, link, led.load, now_s, now_s
+                )
+                self.routes[led.pipeline_id], self._needs_routing = route, True
+            route.load, route.reported_s = led.load, now_s
+            route.selected_count = route.opened_count = 0
+            if led.load.state != "insufficient_memory":
+                route.available_s = now_s
+        if self._needs_routing:
+            self.update_routes(self._layout)
+
+    def remove_link(self, link: LeaderLink) -> None:
+        for route in self.routes.values():
+            if route.link == link:
+                route.link = None
+
+    def update_routes(self, layout: PoolLayout) -> None:
+        """Resubmit each request whose leader has changed, or whose pipeline cannot continue."""
+        if layout.version != self._layout.version:
+            self._layout_s = get_time_s()
+            self.routes = {key: r for key, r in self.routes.items() if key in layout.pipelines}
+        self._layout, self._needs_routing = layout, False
+        usable_routes = {route for route in self.routes.values() if self._can_continue(route)}
+        for request_id in list(self._streams):
+            if self._submitted_routes.get(request_id) not in usable_routes:
+                self._route_request(request_id)
+        self._relocate_waiting_request()
+
+    def _relocate_waiting_request(self) -> None:
+        """Move the newest request without a token off a pipeline that is far behind the others."""
+        routes = self._get_available_routes()
+        serving_routes = [r for r in routes if r.load.state == "serving" and r.link]
+        if len(routes) < 2 or not serving_routes:
+            return
+        min_count = min(r.load.waiting_count + r.selected_count for r in serving_routes)
+        congested_routes = {
+            route
+            for route in routes
+            if route.load.waiting_count > CONGESTION_RATIO * (min_count + 2)
+            or (route.load.waiting_count and route.load.state != "serving")
+        }
+        for request_id, streams in reversed(self._streams.items()) if congested_routes else ():
+            if (
+                self._submitted_routes.get(request_id) in congested_routes
+                and not streams[0].token_ids
+            ):
+                streams[0].pipeline_id = None
+                self._route_request(request_id)
+                return
+
+    def _can_continue(self, route: Route) -> bool:
+        timeout_s = LEADERLESS_TIMEOUT_S
+        if route.load.state == "insufficient_memory":
+            timeout_s = RELOCATION_DELAY_S
+        return get_time_s() - route.available_s < timeout_s
+
+    def _get_available_routes(self) -> list[Route]:
+        return [
+            route
+            for route in self.routes.values()
+            if route.load.state != "insufficient_memory" and self._can_continue(route)
+        ]
+
+    def _select_route(self, routes: list[Route]) -> Route:
+        """Return the pipeline with the most room; prefer those that can start at once."""
+        now_s = get_time_s()
+
+        def get_rank(route: Route) -> tuple[bool, bool, float]:
+            load, members = route.load, self._layout.pipelines.get(route.pipeline_id)
+            is_delayed = load.state != "serving" or not route.link or now_s - route.reported_s > 1
+            count = load.running_count + WAITING_WEIGHT * load.waiting_count + route.selected_count
+            is_dissolving = bool(members and members.is_dissolving)
+            return is_dissolving, is_delayed, (count + 1) / max(load.capacity_tokens_per_s, 1e-9)
+
+        route = min(routes, key=get_rank)
+        route.selected_count += 1
+        return route
+
+    def _route_request(self, request_id: str) -> None:
+        streams = self._streams[request_id]
+        pipeline_id = streams[0].pipeline_id
+        route = None if pipeline_id is None else self.routes.get(pipeline_id)
+        if (route is None or not self._can_continue(route)) and (
+            routes := self._get_available_routes()
+        ):
+            route = self._select_route(routes)
+        for stream in streams:
+            stream.pipeline_id = route.pipeline_id if route else pipeline_id
+        if route is None or route.link is None or route is self._submitted_routes.get(request_id):
+            return
+        self._detach_request(request_id)
+        self._submitted_routes[request_id] = route
+        known_token_ids = min((stream.token_ids for stream in streams), key=len)
+        route.link(Submit(route.pipeline_id, streams[0].request, list(known_token_ids)))
+
+    def _detach_request(self, request_id: str) -> None:
+        route = self._submitted_routes.pop(request_id, None)
+        if route and route.link:
+            route.link(Detach(route.pipeline_id, request_id))

@@ -1,0 +1,479 @@
+"""The leader of one pipeline: its only commit point. No I/O; time is a parameter."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Collection
+from enum import Enum
+from typing import Protocol
+
+from layerpool.leader.assignments import AssignmentSender
+from layerpool.leader.epochs import MAX_LIVE_PLAN_COUNT, EpochManager
+from layerpool.leader.members import Member, MemberTable
+from layerpool.leader.placement import PREEMPTION_DELAY_S, PlannerAdapter
+from layerpool.leader.sequence_log import SequenceLogWriter
+from layerpool.leader.stalls import StallDetector
+from layerpool.models.interface import ModelManifest
+from layerpool.planner.interface import Decision
+from layerpool.protocol import epochs
+from layerpool.protocol.epochs import Stamp, Verdict
+from layerpool.protocol.messages import (
+    Fence,
+    FenceReport,
+    LiveSequences,
+    LogRequest,
+    Message,
+    Microbatch,
+    MicrobatchResult,
+    ProbeRequest,
+    RequestFailure,
+    Revocation,
+    SequenceLog,
+    TokenRun,
+    WorkerReport,
+)
+from layerpool.protocol.plans import Plan, Stage
+from layerpool.protocol.requests import GenerationRequest
+from layerpool.protocol.status import PipelineLoad, PipelineState, PipelineStatus
+from layerpool.scheduler.scheduler import Scheduler
+from layerpool.settings import Address, PoolSettings
+
+TICK_INTERVAL_S = 0.1
+MAX_TICK_GAP_S = 0.35
+LOG_TIMEOUT_S = 1.5
+NEW_LOG_COPY_DELAY_S = 1.0
+COLD_FAILOVER_DELAY_S = 3.0
+"""An owner gets this long to return before a failover that needs minutes of replay."""
+FENCE_TIMEOUT_S = 30.0
+SETTLE_TIMEOUT_S = 30.0
+FINISHED_RETENTION_S = 60.0
+BARRIER_MICROBATCH_OFFSET = 10_000
+
+WorkerMessage = MicrobatchResult | FenceReport | SequenceLog
+
+
+class Phase(Enum):
+    STARTING = "starting"  # waits for the workers and the previous leader's sequence log
+    FENCING = "fencing"  # a revocation is being stored, or its owners have not all answered
+    RUNNING = "running"
+    RECOVERING = "recovering"  # waits for a plan that can run
+
+
+class PipelinePort(Protocol):
+    """The effects of a `PipelineController`. No method may call back into it synchronously."""
+
+    def send_to_worker(self, node: str, message: Message) -> None: ...
+
+    def write_plan(self, plan: Plan) -> None:
+        """Store the plan on condition of leadership, then call `handle_plan_written`."""
+
+    def publish_tokens(self, runs: list[TokenRun]) -> None: ...
+
+    def publish_failure(self, failure: RequestFailure) -> None: ...
+
+    def is_lease_valid(self) -> bool: ...
+
+
+class PipelineController:
+    def __init__(
+        self,
+        identity: Stamp,
+        manifest: ModelManifest,
+        settings: PoolSettings,
+        stored_plan: Plan | None,
+        port: PipelinePort,
+        start_deadline_s: float,
+    ) -> None:
+        """Epochs start above `identity.epoch`. Members have until `start_deadline_s` to report."""
+        self.phase = Phase.STARTING
+        self.scheduler = Scheduler(manifest)
+        self.members = MemberTable(settings.failure_timeout_s)
+        self.epochs = EpochManager(identity, stored_plan)
+        self.placement = PlannerAdapter(manifest, settings, self.scheduler, self.epochs)
+        self._identity = identity
+        self._manifest = manifest
+        self._settings = settings
+        self._port = port
+        self._start_deadline_s = start_deadline_s
+        self._member_names: Collection[str] = ()
+        self._assignments = AssignmentSender(
+            self.epochs,
+            self.members,
+            self.placement,
+            self._create_stamp,
+            self._create_fence,
+            port.send_to_worker,
+        )
+        self._log_writer = SequenceLogWriter(self.scheduler)
+        self._log_requested_s: float | None = None
+        self._stalls = StallDetector()
+        self._base = Revocation(0, 0)  # the last one under which microbatches were issued
+        self._fence_reports: dict[str, FenceReport] = {}
+        self._phase_start_s = 0.0
+        self._failure_reason = ""
+        self._fits = True
+        self._last_tick_s = math.inf
+        self._freed_count = 0  # of sequence ids, as last sent to the workers
+        self._needs_live_sequences = True
+        self._early_requests: dict[str, tuple[GenerationRequest, list[int]]] = {}
+        self._finished_outputs: dict[str, tuple[float, list[int]]] = {}
+
+    # Configuration and status.
+
+    def set_members(self, now_s: float, layout_version: int, names: Collection[str]) -> None:
+        for member in self.members.connected.values():
+            if layout_version != self._assignments.layout_version and not member.is_following:
+                member.sent_revocation_epoch = 0  # it may have refused the fence for its version
+        self._assignments.layout_version, self._member_names = layout_version, names
+        for name in sorted(self.members.connected.keys() - names):
+            if self.epochs.live_plans:
+                self.members.connected[name].holdings = ()
+                self._send_assignment(self.members.connected[name], is_pinned=False)
+            self.placement.planner.remove_node(name)
+            del self.members.connected[name]
+
+    def get_load(self) -> PipelineLoad:
+        scheduler, timing = self.scheduler, self.scheduler.timing
+        state: PipelineState = "serving"
+        if not self._fits:
+            state = "insufficient_memory"
+        elif self.phase in (Phase.STARTING, Phase.RECOVERING) or not self.epochs.stages:
+            state = "loading"
+        return PipelineLoad(
+            state=state,
+            running_count=scheduler.demand.running_count,
+            waiting_count=scheduler.demand.waiting_count + len(self._early_requests),
+            cache_token_count=scheduler.cache_token_count,
+            cache_token_capacity=scheduler.admission_capacity,
+            predicted_gap_s=scheduler.budget.predicted_gap_s,
+            capacity_tokens_per_s=(
+                1 / max(timing.cost.token_s * timing.bottleneck_factor, 1e-9) if timing else 0.0
+            ),
+        )
+
+    def get_status(self) -> PipelineStatus:
+        return PipelineStatus(
+            pipeline_id=self._identity.pipeline_id,
+            epoch=self.epochs.last_plan.epoch if self.epochs.last_plan else 0,
+            leader=self._identity.node,
+            stages=list(self.epochs.stages),
+            load=self.get_load(),
+            pending_layer_count=self.placement.count_pending_layers(
+                self.members.connected.values()
+            ),
+            generated_token_count=self.scheduler.generated_token_count,
+            preemption_count=self.scheduler.preemption_count,
+            cutovers=list(self.epochs.cutovers),
+        )
+
+    # Requests.
+
+    def attach_request(
+        self, now_s: float, request: GenerationRequest, known_token_ids: list[int]
+    ) -> None:
+        """Publish all tokens past `known_token_ids`, now and as they are committed."""
+        request_id, known_count = request.request_id, len(known_token_ids)
+        if self.phase is Phase.STARTING:
+            self._early_requests[request_id] = (request, known_token_ids)
+            return
+        sequence = self.scheduler.sequences.get(request_id)
+        output = sequence.output_token_ids if sequence else []
+        output = self._finished_outputs.get(request_id, (0.0, output))[1]
+        first_index = min(known_count, len(output))
+        output = max(output, known_token_ids, key=len)
+        if not request.is_finished(output, self._manifest.end_token_ids):
+            self.scheduler.attach_request(now_s, request, known_token_ids)
+        if first_index < len(output):
+            self._port.publish_tokens([TokenRun(request_id, first_index, output[first_index:])])
+        self._advance_microbatches(now_s)
+
+    def detach_request(self, now_s: float, request_id: str, is_gateway_lost: bool = False) -> None:
+        self._early_requests.pop(request_id, None)
+        self.scheduler.detach_request(now_s, request_id, is_gateway_lost)
+
+    # Messages from workers.
+
+    def handle_report(
+        self, now_s: float, name: str, incarnation: int, address: Address, report: WorkerReport
+    ) -> None:
+        """Call `handle_disconnect` between the reports of two connections of one name."""
+        if name not in self._member_names or report.probe is None:
+            return
+        member = self.members.connected.get(name)
+        if member is None:
+            member = self.members.connected[name] = Member(
+                name, incarnation, address, report, now_s
+            )
+        member.report, member.last_report_s = report, now_s
+        stamp, planner = report.stamp, self.placement.planner
+        is_in_pipeline = stamp is not None and stamp.pipeline_id == self._identity.pipeline_id
+        member.is_following = (
+            is_in_pipeline and report.leader_incarnation == self._identity.incarnation
+        )
+        if not member.is_following or report.assignment_serial >= member.sent_serial:
+            member.has_timed_out = False  # what it reports is no longer from before its silence
+        # Until it has freed finished sequences, its entry counts make an outdated cache look full.
+        if member.has_timed_out or not member.probe_index:
+            member.required_freed_count = self._freed_count
+        is_current = report.freed_sequence_count >= member.required_freed_count
+        if (
+            is_in_pipeline
+            and not member.has_timed_out
+            and report.revocation_epoch >= self._base.epoch
+        ):
+            member.has_valid_cache |= is_current
+        is_measuring = self.placement.is_rebalancing_enabled
+        if report.probe.probe_index != member.probe_index:
+            if is_measuring or not member.probe_index:
+                planner.record_probe(now_s, name, report.probe)
+            member.probe_index = report.probe.probe_index
+        if report.samples and is_measuring:
+            planner.record_samples(now_s, name, report.samples)
+
+    def handle_disconnect(self, now_s: float, name: str) -> None:
+        if self.members.connected.pop(name, None):
+            self.placement.planner.remove_node(name)
+            self._update_plans(now_s)
+
+    def handle_worker_message(self, now_s: float, message: WorkerMessage) -> None:
+        if isinstance(message, SequenceLog):
+            member = self.members.connected.get(message.stamp.node)
+            is_in_pipeline = message.stamp.pipeline_id == self._identity.pipeline_id
+            if self.phase is Phase.STARTING and member and is_in_pipeline:
+                self.scheduler.adopt_sequences(now_s, message.entries)
+                self._log_writer.adopt_copy(member, message)
+                self._base = message.base
+                self._finish_start(now_s)
+            return
+        pending_plan = self.epochs.pending_plan
+        if pending_plan and pending_plan.is_revocation:
+            return
+        layers = [message.end_layer - 1] if isinstance(message, MicrobatchResult) else []
+        verdict = epochs.validate_stamp(
+            message.stamp, self._identity.pool_id, self.epochs.live_plans, layers
+        )
+        if verdict is not Verdict.ACCEPT:
+            return
+        if isinstance(message, MicrobatchResult):
+            self.scheduler.record_result(
+                now_s, message.microbatch_id, message.end_layer, message.token_ids
+            )
+        elif self.phase is Phase.FENCING:
+            self._record_fence_report(now_s, message)
+        self._advance_microbatches(now_s)
+
+    def handle_plan_written(self, now_s: float, unix_time_s: float) -> None:
+        plan = self.epochs.activate_plan(now_s, unix_time_s)
+        scheduler = self.scheduler
+        scheduler.next_microbatch_id = max(scheduler.next_microbatch_id, plan.first_microbatch_id)
+        scheduler.next_sequence_id = max(scheduler.next_sequence_id, plan.epoch << 32)
+        self._update_plans(now_s)
+        self._advance_microbatches(now_s)
+
+    def handle_tick(self, now_s: float) -> None:
+        """Call this every `TICK_INTERVAL_S`."""
+        gap_s, self._last_tick_s = now_s - self._last_tick_s, now_s
+        if gap_s > MAX_TICK_GAP_S:
+            self.members.extend_deadlines(gap_s - TICK_INTERVAL_S)
+            self._stalls.reset_deadline(now_s)
+        if self.phase is Phase.STARTING:
+            self._continue_start(now_s)
+            return
+        for failure in self.scheduler.expire_sequences(now_s, self.phase is Phase.RUNNING):
+            self._port.publish_failure(failure)
+        for request_id, (finished_s, _) in list(self._finished_outputs.items()):
+            if now_s - finished_s < FINISHED_RETENTION_S:
+                break
+            del self._finished_outputs[request_id]
+        if self.phase is not Phase.RUNNING:
+            self.scheduler.refresh_budget(now_s)
+        self._update_plans(now_s)
+        self._advance_microbatches(now_s)
+        self._send_sequence_state(now_s)
+
+    # Taking over.
+
+    def _continue_start(self, now_s: float) -> None:
+        healthy = self.members.update_healthy_members(now_s)
+        if self._log_requested_s is None:
+            if now_s < self._start_deadline_s and len(healthy) < len(self._member_names):
+                return
+            holders = [m for m in healthy.values() if m.has_valid_cache and m.report.log_version[0]]
+            if holders:
+                newest = max(holders, key=lambda member: member.report.log_version)
+                self._port.send_to_worker(newest.name, LogRequest())
+                self._log_requested_s = now_s
+                return
+        elif now_s - self._log_requested_s < LOG_TIMEOUT_S:
+            return
+        self._finish_start(now_s)
+
+    def _finish_start(self, now_s: float) -> None:
+        """Revoke the previous leader's epochs, but keep its owners with their weights and cache."""
+        for member in self.members.connected.values():
+            member.has_valid_cache &= member.report.revocation_epoch >= self._base.epoch
+        plan = self.epochs.last_plan
+        reason = f"{self._identity.node} became the leader"
+        self._revoke_epochs(now_s, self.epochs.stages, plan.incarnations if plan else {}, reason)
+        requests, self._early_requests = self._early_requests, {}
+        for request, known_token_ids in requests.values():
+            self.attach_request(now_s, request, known_token_ids)
+
+    # Epochs.
+
+    def _update_plans(self, now_s: float) -> None:
+        """Detect failures, settle cutovers, follow the planner and tell the workers."""
+        if self.epochs.pending_plan or not self.epochs.live_plans:
+            return
+        healthy = self.members.update_healthy_members(now_s)
+        if self.phase is Phase.RECOVERING and (reason := self._find_foreign_epoch(healthy)):
+            plan = self.epochs.live_plans[-1]  # the recovery may need that worker to load layers
+            self._revoke_epochs(now_s, plan.stages, plan.incarnations, reason)
+            return
+        if self.phase is not Phase.RECOVERING and (reason := self._find_failure(now_s, healthy)):
+            self.phase, self._phase_start_s, self._failure_reason = Phase.RECOVERING, now_s, reason
+            healthy = self.members.update_healthy_members(now_s)
+        if self.phase is Phase.RUNNING:
+            self.epochs.settle_plans(self.scheduler, healthy, self._assignments.serial)
+        if self.phase is not Phase.FENCING:
+            is_recovering = self.phase is Phase.RECOVERING
+            decision = self.placement.decide_placement(now_s, healthy, is_recovering)
+            self._fits = decision.fits or not is_recovering
+            self._fits |= self.members.has_brief_quarantine(now_s)
+            self._apply_decision(now_s, decision, healthy)
+            is_overdue = now_s - self._phase_start_s > PREEMPTION_DELAY_S
+            if self.phase is Phase.RECOVERING and decision.fits and is_overdue:
+                # Only preemption frees the memory that the lost layers need, if cache fills it.
+                self.scheduler.discard_microbatches()
+                self.placement.update_scheduler(now_s, healthy, is_pinned=False)
+        if self.phase is Phase.RUNNING:
+            self.placement.update_scheduler(now_s, healthy)
+        if not self.epochs.pending_plan:
+            for member in self.members.connected.values():
+                self._send_assignment(member, is_pinned=self.phase is not Phase.RECOVERING)
+
+    def _find_failure(self, now_s: float, healthy: dict[str, Member]) -> str | None:
+        plan = self.epochs.live_plans[-1]
+        if not plan.stages:
+            return "first plan"
+        if reason := self.epochs.find_failed_owner(healthy) or self._find_foreign_epoch(healthy):
+            return reason
+        age_s = now_s - self.epochs.last_change_s
+        if self.phase is Phase.FENCING:
+            return "an owner did not answer the fence" if age_s > FENCE_TIMEOUT_S else None
+        if len(self.epochs.live_plans) > 1 and age_s > SETTLE_TIMEOUT_S:
+            return "a cutover did not settle"
+        batches = self.scheduler.in_flight.values()
+        oldest_id = next((b.microbatch_id for b in batches if b.sampled_token_ids is None), None)
+        if suspects := self._stalls.find_suspects(now_s, oldest_id, plan.stages, healthy):
+            return f"microbatches stall at {self.members.quarantine_suspect(now_s, suspects)}"
+        return None
+
+    def _find_foreign_epoch(self, healthy: dict[str, Member]) -> str | None:
+        """Describe a worker that refuses this leader's plans, as after a restore of the store."""
+        plan = self.epochs.live_plans[-1]
+        for member in healthy.values():
+            stamp = member.report.stamp
+            is_foreign = stamp and stamp.pipeline_id == plan.pipeline_id and not member.is_following
+            if stamp and is_foreign and stamp.epoch >= plan.revocation_epoch:
+                return f"{member.name} is at epoch {stamp.epoch} of another leader"
+        return None
+
+    def _apply_decision(self, now_s: float, decision: Decision, healthy: dict[str, Member]) -> None:
+        for name, member in healthy.items():
+            if name in decision.probe_nodes and not member.report.is_paused:
+                self._port.send_to_worker(name, ProbeRequest())
+        if not decision.stages or not self._port.is_lease_valid():
+            return
+        stages, mode = decision.stages, self._settings.cutover_mode
+        incarnations = {stage.node: healthy[stage.node].incarnation for stage in stages}
+        if self.phase is Phase.RECOVERING:
+            if not decision.loses_cache or now_s - self._phase_start_s >= COLD_FAILOVER_DELAY_S:
+                self._revoke_epochs(now_s, stages, incarnations, self._failure_reason)
+        elif mode == "revoke":
+            self._revoke_epochs(now_s, stages, incarnations, decision.reason)
+        elif len(self.epochs.live_plans) < MAX_LIVE_PLAN_COUNT:
+            barrier_id = self.scheduler.next_microbatch_id + BARRIER_MICROBATCH_OFFSET
+            first_id = barrier_id if mode == "barrier" else 0
+            self._port.write_plan(
+                self.epochs.propose_plan(
+                    stages, incarnations, decision.reason, first_id, healthy.values()
+                )
+            )
+
+    def _revoke_epochs(
+        self, now_s: float, stages: tuple[Stage, ...], incarnations: dict[str, int], reason: str
+    ) -> None:
+        self.phase, self._phase_start_s = Phase.FENCING, now_s
+        self.scheduler.discard_microbatches()
+        self._fence_reports.clear()
+        members = self.members.connected.values()
+        self._port.write_plan(self.epochs.propose_plan(stages, incarnations, reason, None, members))
+
+    def _record_fence_report(self, now_s: float, report: FenceReport) -> None:
+        plan = self.epochs.live_plans[-1]
+        if plan.incarnations.get(report.stamp.node) != report.stamp.incarnation:
+            return
+        self._fence_reports[report.stamp.node] = report
+        healthy = self.members.update_healthy_members(now_s)
+        if len(self._fence_reports) < len(plan.stages) or self.epochs.find_failed_owner(healthy):
+            return
+        self.phase, self._phase_start_s = Phase.RUNNING, now_s
+        self._base = Revocation(plan.epoch, plan.leader_incarnation)
+        self._needs_live_sequences = True
+        self._stalls.reset_deadline(now_s)
+        self.placement.update_scheduler(now_s, healthy)
+        self.scheduler.resume_sequences(
+            now_s, [run for stage in plan.stages for run in self._fence_reports[stage.node].lengths]
+        )
+
+    # Sending.
+
+    def _create_stamp(self) -> Stamp:
+        identity, epoch = self._identity, self.epochs.live_plans[-1].epoch
+        return Stamp(
+            identity.pool_id, identity.pipeline_id, epoch, identity.node, identity.incarnation
+        )
+
+    def _create_fence(self) -> Fence:
+        self._needs_live_sequences = True  # a worker forgets them at its fence
+        sequences = [sequence.trusted_cache for sequence in self.scheduler.admitted.values()]
+        return Fence(self._base, sequences)
+
+    def _send_assignment(self, member: Member, is_pinned: bool) -> None:
+        self._assignments.send_assignment(member, is_pinned, self.phase is Phase.RECOVERING)
+
+    def _advance_microbatches(self, now_s: float) -> None:
+        """Commit what has returned, and keep the pipeline full. Both need a valid lease."""
+        if self.phase in (Phase.STARTING, Phase.FENCING) or not self._port.is_lease_valid():
+            return
+        runs, finished = self.scheduler.commit_results()
+        for sequence in finished:
+            self._finished_outputs[sequence.request_id] = (now_s, sequence.output_token_ids)
+        while self.phase is Phase.RUNNING and (batch := self.scheduler.create_microbatch(now_s)):
+            stage = epochs.find_stage(self.epochs.live_plans, batch.microbatch_id, 0)
+            assert stage is not None
+            stamp = self._create_stamp()
+            microbatch = Microbatch(stamp, batch.microbatch_id, 0, batch.rows, batch.token_ids)
+            self._port.send_to_worker(stage.node, microbatch)
+        if runs:
+            self._port.publish_tokens(runs)
+
+    def _send_sequence_state(self, now_s: float) -> None:
+        if self.phase is Phase.FENCING or not self.epochs.live_plans:
+            return
+        stamp, members = self._create_stamp(), self.members.connected.values()
+        if self.phase is Phase.RUNNING:
+            holders = [m for m in members if 0 in m.report.loaded_layers and not m.has_timed_out]
+            allows_new_copy = now_s - self._phase_start_s > NEW_LOG_COPY_DELAY_S
+            for member, update in self._log_writer.create_updates(
+                stamp, self._base, holders, allows_new_copy
+            ):
+                self._port.send_to_worker(member.name, update)
+        live_ids = self.scheduler.get_live_sequence_ids()
+        freed_count = self.scheduler.next_sequence_id - len(live_ids)
+        if freed_count != self._freed_count or self._needs_live_sequences:
+            self._freed_count, self._needs_live_sequences = freed_count, False
+            message = LiveSequences(stamp, sorted(live_ids), self.scheduler.next_sequence_id)
+            for member in members:
+                self._port.send_to_worker(member.name, message)

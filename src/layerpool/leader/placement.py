@@ -1,0 +1,189 @@
+"""Translates between the workers' reports and the planner. No I/O."""
+
+from __future__ import annotations
+
+import statistics
+from collections import deque
+from collections.abc import Collection
+
+from layerpool.leader.epochs import EpochManager
+from layerpool.leader.members import Member
+from layerpool.models.interface import ModelManifest
+from layerpool.planner.interface import Decision, NodeView, PipelineView
+from layerpool.planner.pipeline import PipelinePlanner
+from layerpool.planner.snapshot import get_warm_backlog_limit
+from layerpool.protocol.messages import MemberStatus
+from layerpool.protocol.plans import Holding
+from layerpool.scheduler.scheduler import Scheduler
+from layerpool.settings import PoolSettings
+
+REPORT_AGE_S = 0.3
+"""Entries committed within this time are not held against a standby's last report."""
+
+PREEMPTION_DELAY_S = 6.0
+"""A lower capacity preempts only after this time, in which layers can leave instead."""
+
+TYPICAL_LINK_RATIO = 1.3
+SLOW_LINK_RATIO = 3.0
+
+
+class PlannerAdapter:
+    def __init__(
+        self,
+        manifest: ModelManifest,
+        settings: PoolSettings,
+        scheduler: Scheduler,
+        epochs: EpochManager,
+    ) -> None:
+        self.planner = PipelinePlanner(manifest, settings.standby_mode)
+        self.is_rebalancing_enabled = True
+        self.leaving_nodes: Collection[str] = ()
+        self._manifest = manifest
+        self._scheduler = scheduler
+        self._epochs = epochs
+        self._views: dict[str, NodeView] = {}
+        self._typical_link_rate = 0.0
+        self._committed_counts: deque[tuple[float, int]] = deque()
+        self._capacities: deque[tuple[float, int]] = deque()
+
+    def decide_placement(
+        self, now_s: float, healthy: dict[str, Member], needs_recovery: bool
+    ) -> Decision:
+        """Ask the planner, and adopt its holdings."""
+        scheduler = self._scheduler
+        recent_count = self._count_recent_entries(now_s)
+        expected_counts = [count - recent_count for count in scheduler.count_trusted_entries()]
+        link_rates = self._round_link_rates(healthy)
+        self._views = {
+            name: self._create_view(member, expected_counts, link_rates[name])
+            for name, member in healthy.items()
+        }
+        is_unsettled = len(self._epochs.live_plans) > 1 and not needs_recovery
+        decision = self.planner.compute_decision(
+            now_s,
+            PipelineView(
+                nodes=self._views,
+                stages=self._epochs.stages,
+                needs_recovery=needs_recovery,
+                pinned_layers={
+                    name: self._epochs.get_pinned_layers(member)
+                    for name, member in healthy.items()
+                    if is_unsettled
+                },
+                cache_token_count=scheduler.cache_token_count,
+                desired_cache_token_count=int(scheduler.desired_cache_token_count),
+                running_count=scheduler.demand.running_count,
+                is_rebalancing_enabled=self.is_rebalancing_enabled,
+            ),
+        )
+        for name, member in healthy.items():
+            if decision.fits:  # otherwise everything stays, for the moment when nodes return
+                member.holdings = decision.holdings.get(name, ())
+        return decision
+
+    def get_holdings(self, member: Member, is_pinned: bool) -> tuple[Holding, ...]:
+        """Return the planner's holdings, or else the member's own, with its pinned layers."""
+        holdings = member.holdings
+        if holdings is None:
+            cached_layers = member.report.cached_token_counts
+            loaded_layers = sorted(member.report.loaded_layers)
+            holdings = tuple(Holding(layer, layer in cached_layers) for layer in loaded_layers)
+        pinned_layers = self._epochs.get_pinned_layers(member) if is_pinned else frozenset()
+        missing_layers = pinned_layers - {h.layer for h in holdings if h.has_cache}
+        return (
+            *(Holding(layer) for layer in sorted(missing_layers)),
+            *(holding for holding in holdings if holding.layer not in missing_layers),
+        )
+
+    def get_link_rate(self, member: Member) -> float:
+        return view.link_bytes_per_s if (view := self._views.get(member.name)) else 0.0
+
+    def update_scheduler(
+        self, now_s: float, healthy: dict[str, Member], is_pinned: bool = True
+    ) -> None:
+        """Give the scheduler the timing of the current stages and the cache that memory allows."""
+        capacities = []
+        for member in healthy.values():
+            holdings = self.get_holdings(member, is_pinned)
+            if cache_count := sum(holding.has_cache for holding in holdings):
+                weight_bytes = sum(self._manifest.layers[h.layer].size_bytes for h in holdings)
+                token_bytes = cache_count * self._manifest.cache_bytes_per_token
+                capacities.append(
+                    max(member.report.usable_memory_bytes - weight_bytes, 0) // token_bytes
+                )
+        capacity = min(capacities, default=0)
+        self._capacities.append((now_s, capacity))
+        while self._capacities[0][0] < now_s - PREEMPTION_DELAY_S:
+            self._capacities.popleft()
+        self._scheduler.admission_capacity = capacity
+        self._scheduler.preemption_capacity = max(count for _, count in self._capacities)
+        self._scheduler.timing = self.planner.get_timing(self._epochs.stages)
+
+    def describe_members(self, members: Collection[Member]) -> dict[str, MemberStatus]:
+        speeds = self.planner.get_speeds()
+        return {
+            member.name: MemberStatus(
+                speeds.get(member.name),
+                self.planner.is_degraded(member.name),
+                member.name in self._views,
+                sorted(self._get_warm_layers(member) - member.report.owned_layers),
+                sorted(holding.layer for holding in member.holdings or ()),
+            )
+            for member in members
+        }
+
+    def count_pending_layers(self, members: Collection[Member]) -> int:
+        return sum(
+            holding.layer
+            not in (self._get_warm_layers(m) if holding.has_cache else m.report.loaded_layers)
+            for m in members
+            for holding in m.holdings or ()
+        )
+
+    def _get_warm_layers(self, member: Member) -> frozenset[int]:
+        backlogs = view.cache_backlogs if (view := self._views.get(member.name)) else {}
+        scheduler = self._scheduler
+        limit = get_warm_backlog_limit(scheduler.cache_token_count, scheduler.demand.running_count)
+        return frozenset(layer for layer, backlog in backlogs.items() if backlog <= limit)
+
+    def _count_recent_entries(self, now_s: float) -> int:
+        counts = self._committed_counts
+        counts.append((now_s, self._scheduler.committed_token_count))
+        while counts[0][0] < now_s - REPORT_AGE_S:
+            counts.popleft()
+        return counts[-1][1] - counts[0][1]
+
+    def _round_link_rates(self, healthy: dict[str, Member]) -> dict[str, float]:
+        """Report one steady rate for all ordinary links, because probes compete with traffic."""
+        rates = {name: member.report.link_bytes_per_s for name, member in healthy.items()}
+        if measured_rates := [rate for rate in rates.values() if rate]:
+            median_rate = statistics.median(measured_rates)
+            if (
+                not 1 / TYPICAL_LINK_RATIO
+                < self._typical_link_rate / median_rate
+                < TYPICAL_LINK_RATIO
+            ):
+                self._typical_link_rate = median_rate
+        return {
+            name: rate
+            if rate * SLOW_LINK_RATIO < self._typical_link_rate
+            else self._typical_link_rate
+            for name, rate in rates.items()
+        }
+
+    def _create_view(
+        self, member: Member, expected_counts: list[int], link_rate: float
+    ) -> NodeView:
+        report = member.report
+        return NodeView(
+            name=member.name,
+            memory_bytes=member.report.usable_memory_bytes,
+            link_bytes_per_s=link_rate,
+            is_leaving=report.is_paused or member.name in self.leaving_nodes,
+            loaded_layers=report.loaded_layers,
+            disk_layers=report.disk_layers,
+            cache_backlogs={
+                layer: max(expected_counts[layer] - count * member.has_valid_cache, 0)
+                for layer, count in report.cached_token_counts.items()
+            },
+        )

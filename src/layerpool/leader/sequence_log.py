@@ -1,0 +1,53 @@
+"""Copies the scheduler's progress to holders of layer 0, off the token path. No I/O."""
+
+from __future__ import annotations
+
+from layerpool.leader.members import Member
+from layerpool.protocol.epochs import Stamp
+from layerpool.protocol.messages import LogEntry, Revocation, SequenceLog
+from layerpool.scheduler.scheduler import Scheduler
+
+LOG_COPY_COUNT = 2
+
+
+class SequenceLogWriter:
+    def __init__(self, scheduler: Scheduler) -> None:
+        self._scheduler = scheduler
+        self._serial = 0
+        self._base = Revocation(0, 0)
+        self._sent_counts: dict[Member, dict[int, int]] = {}  # output tokens by sequence id
+
+    def adopt_copy(self, member: Member, log: SequenceLog) -> None:
+        self._sent_counts[member] = {e.cache.sequence_id: len(e.token_ids) for e in log.entries}
+
+    def create_updates(
+        self, stamp: Stamp, base: Revocation, holders: list[Member], allows_new_copy: bool
+    ) -> list[tuple[Member, SequenceLog]]:
+        """A new copy starts with the whole log, which would delay a pipeline that is refilling."""
+        admitted = self._scheduler.admitted
+        changed = [s for s in self._scheduler.changed_sequences if admitted.get(s.sequence_id) is s]
+        changed.sort(key=lambda sequence: sequence.sequence_id)
+        self._scheduler.changed_sequences.clear()
+        self._serial += 1
+        is_new_base, self._base = base != self._base, base
+        holders = sorted(holders, key=lambda member: member not in self._sent_counts)
+        previous_counts, self._sent_counts = self._sent_counts, {}
+        updates = []
+        for member in holders[:LOG_COPY_COUNT]:
+            is_new_copy = member not in previous_counts
+            if is_new_copy and not allows_new_copy:
+                continue
+            counts = previous_counts.get(member, {})
+            if len(counts) > 2 * len(admitted):
+                counts = {key: count for key, count in counts.items() if key in admitted}
+            self._sent_counts[member] = counts
+            entries = []
+            for sequence in admitted.values() if is_new_copy or is_new_base else changed:
+                index, output = counts.get(sequence.sequence_id, 0), sequence.output_token_ids
+                counts[sequence.sequence_id] = len(output)
+                entries.append(
+                    LogEntry(sequence.trusted_cache, sequence.request_id, index, output[index:])
+                )
+            if entries or is_new_copy or is_new_base:
+                updates.append((member, SequenceLog(stamp, base, self._serial, entries)))
+        return updates

@@ -1,0 +1,44 @@
+"""Finds the hop at which a microbatch was lost, although all workers send heartbeats. No I/O."""
+
+from __future__ import annotations
+
+from layerpool.leader.members import Member
+from layerpool.protocol.plans import Stage
+
+STALL_TIMEOUT_S = 1.5
+MAX_COMPUTE_DURATION_S = 120.0
+
+
+class StallDetector:
+    def __init__(self) -> None:
+        self._position: tuple[int | None, int] = (None, 0)
+        self._progress_s = 0.0
+
+    def reset_deadline(self, now_s: float) -> None:
+        self._progress_s = now_s
+
+    def find_suspects(
+        self,
+        now_s: float,
+        microbatch_id: int | None,
+        stages: tuple[Stage, ...],
+        members: dict[str, Member],
+    ) -> list[str]:
+        """Return the ends of the hop at which the oldest microbatch stalls, or nothing."""
+        if microbatch_id is None:
+            self._progress_s = now_s
+            return []
+        reports = {name: member.report for name, member in members.items()}
+        holders = [name for name, r in reports.items() if r.oldest_microbatch_id == microbatch_id]
+        pending = [s for s in stages if reports[s.node].forwarded_microbatch_id < microbatch_id]
+        is_computing = any(
+            0 < reports[name].compute_duration_s < MAX_COMPUTE_DURATION_S for name in holders
+        )
+        if is_computing or self._position != (microbatch_id, len(pending)):
+            self._position, self._progress_s = (microbatch_id, len(pending)), now_s
+        if now_s - self._progress_s < STALL_TIMEOUT_S:
+            return []
+        if holders or not pending:
+            return holders or [stages[-1].node]
+        index = stages.index(pending[0])
+        return [stage.node for stage in stages[max(index - 1, 0) : index + 1]]

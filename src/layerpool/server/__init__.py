@@ -1,1 +1,0 @@
-"""The coordinator process: its configuration, store, enrollment service and etcd member."""

@@ -1,0 +1,1 @@
+"""The processes, networks and disks of a testbed pool."""

@@ -1,0 +1,1 @@
+"""The clients of a run, their requests and the warm-up."""

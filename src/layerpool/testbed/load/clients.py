@@ -1,0 +1,236 @@
+"""The clients of a run. They record what arrives and when, and repair nothing."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import time
+from array import array
+from collections import Counter
+from collections.abc import Coroutine, Iterator
+from dataclasses import dataclass, field
+from typing import Any
+
+import aiohttp
+
+from layerpool.client import AsyncClient, ChunkStream, RefusedError, StreamError, StreamLostError
+from layerpool.testbed.load.workload import PlannedRequest, Workload
+from layerpool.testbed.reports.records import Outcome, StreamRecord
+from layerpool.testbed.scenario import Event, LengthDistribution
+
+TEMPERATURE = 1.0
+SLOW_READER_PAUSE_S = 30.0
+RETRY_DELAY_S = 1.0
+CALIBRATION_PROMPT_TOKENS = LengthDistribution(median=4, sigma=0.8, max=32)
+CALIBRATION_OUTPUT_TOKENS = LengthDistribution(median=16, sigma=0.5, max=48)
+
+
+@dataclass(eq=False, slots=True)
+class _Stream:
+    """Tokens are kept in arrays, which are small and invisible to the garbage collector."""
+
+    request: PlannedRequest
+    kind: str
+    sent_s: float
+    end_s: float = 0.0
+    outcome: Outcome = "cancelled"
+    message: str | None = None
+    request_id: str | None = None
+    resume_count: int = 0
+    token_ids: array[int] = field(default_factory=lambda: array("i"))
+    token_indexes: array[int] = field(default_factory=lambda: array("i"))
+    token_times_s: array[float] = field(default_factory=lambda: array("d"))
+
+
+class LoadGenerator:
+    """Times are `time.monotonic()` until `iterate_records` shifts them."""
+
+    def __init__(
+        self,
+        urls: list[str],
+        api_keys: list[str],
+        model_name: str,
+        workload: Workload,
+        session: aiohttp.ClientSession,
+        task_group: asyncio.TaskGroup,
+    ) -> None:
+        # A client starts at its first URL, so rotate them to spread keys that send little.
+        rotations = [urls[index:] + urls[:index] for index in range(len(urls))]
+        self._clients = [
+            AsyncClient(rotations[index % len(urls)], key, session)
+            for index, key in enumerate(api_keys)
+        ]
+        self._model_name = model_name
+        self._workload = workload
+        self._task_group = task_group
+        self._tasks: set[asyncio.Task[Any]] = set()
+        self._streams: list[_Stream] = []
+        self._connections: dict[_Stream, ChunkStream] = {}
+        self._is_closed_loop = True
+        self.started_client_count = 0
+        self.token_count = 0
+
+    def count_waiting_streams(self) -> int:
+        return sum(not stream.token_ids for stream in self._connections)
+
+    def count_running_streams(self) -> int:
+        return len(self._connections) - self.count_waiting_streams()
+
+    def count_connections(self) -> Counter[str]:
+        return Counter(c.current_url for c in self._connections.values() if c.current_url)
+
+    def start_calibration(self, client_count: int, duration_s: float) -> None:
+        """Short requests that give the planner samples. Clients start over the first half."""
+
+        async def run_client(index: int) -> None:
+            generator = self._workload.create_generator(f"calibration/{index}")
+            await asyncio.sleep(duration_s / 2 * index / client_count)
+            while True:
+                lengths = self._workload.draw_lengths(
+                    generator, CALIBRATION_PROMPT_TOKENS, CALIBRATION_OUTPUT_TOKENS
+                )
+                request = self._workload.draw_request(generator, lengths, has_interruptions=False)
+                await self._send_request(request, "calibration")
+
+        for index in range(client_count):
+            self._start_task(run_client(index))
+
+    def start_closed_loop(self, client_count: int) -> None:
+        """Start each client in the middle of a stream.
+
+        Only a window of first requests waits for prefill at a time. The requests that replace
+        finished ones bypass it, so they do not accumulate behind the remaining first requests.
+        """
+        window = asyncio.Semaphore(max(16, client_count // 8))
+
+        async def run_client(index: int) -> None:
+            generator = self._workload.create_generator(f"client/{index}")
+            lengths = self._workload.draw_steady_state_lengths(generator)
+            request = self._workload.draw_request(generator, lengths)
+            has_started = asyncio.Event()
+            async with window:
+                first = self._start_task(self._send_request(request, "initial", has_started))
+                await has_started.wait()
+            self.started_client_count += 1
+            await first
+            while self._is_closed_loop:
+                lengths = self._workload.draw_lengths(generator)
+                await self._send_request(self._workload.draw_request(generator, lengths), "regular")
+
+        for index in range(client_count):
+            self._start_task(run_client(index))
+
+    def switch_to_open_loop(self, requests_per_hour: float) -> None:
+        """Running streams continue, but new ones come from a Poisson process."""
+
+        async def send_arrivals() -> None:
+            generator = self._workload.create_generator("arrivals")
+            arrival_s = time.monotonic()
+            while True:
+                arrival_s += generator.expovariate(requests_per_hour / 3600)
+                await asyncio.sleep(arrival_s - time.monotonic())
+                request = self._workload.draw_request(
+                    generator, self._workload.draw_lengths(generator)
+                )
+                self._start_task(self._send_request(request, "regular"))
+
+        self._is_closed_loop = False
+        self._start_task(send_arrivals())
+
+    def start_burst(self, event_index: int, event: Event) -> None:
+        generator = self._workload.create_generator(f"burst/{event_index}")
+        key_index = self._workload.draw_key_index(generator)
+        for _ in range(event.request_count or 0):
+            lengths = self._workload.draw_lengths(
+                generator, event.prompt_tokens, event.output_tokens
+            )
+            request = self._workload.draw_request(generator, lengths, key_index)
+            self._start_task(self._send_request(request, "burst"))
+
+    async def cancel_requests(self) -> None:
+        """End all clients. Their streams are recorded as cancelled."""
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        task = self._task_group.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+    async def _send_request(
+        self, request: PlannedRequest, kind: str, has_started: asyncio.Event | None = None
+    ) -> None:
+        body = {
+            "model": self._model_name,
+            "prompt": request.prompt.tolist(),
+            "seed": request.seed,
+            "max_tokens": request.max_tokens,
+            "temperature": TEMPERATURE,
+            "ignore_eos": True,
+            "return_token_ids": True,
+        }
+        chunks = self._clients[request.key_index].stream_completion(body)
+        del body
+        stream = _Stream(request, kind, time.monotonic())
+        self._streams.append(stream)
+        self._connections[stream] = chunks
+        has_started = has_started or asyncio.Event()
+        try:
+            async with contextlib.aclosing(chunks):
+                stream.outcome = await self._read_tokens(stream, chunks, has_started)
+        except RefusedError as error:
+            stream.outcome, stream.message = "refused", str(error)
+        except StreamError as error:
+            stream.outcome, stream.message = "error", str(error)
+        except StreamLostError as error:
+            stream.outcome, stream.message = "lost", str(error)
+        finally:
+            stream.end_s = time.monotonic()
+            stream.request_id, stream.resume_count = chunks.request_id, chunks.resume_count
+            del self._connections[stream]
+            has_started.set()
+        if stream.message:
+            await asyncio.sleep(RETRY_DELAY_S)
+
+    async def _read_tokens(
+        self, stream: _Stream, chunks: ChunkStream, has_started: asyncio.Event
+    ) -> Outcome:
+        request = stream.request
+        async for chunk in chunks:
+            for choice in chunk["choices"]:
+                for token_id in choice.get("token_ids") or ():
+                    stream.token_ids.append(token_id)
+                    stream.token_indexes.append(choice["token_index"])
+                    stream.token_times_s.append(time.monotonic())
+                    self.token_count += 1
+                    has_started.set()
+                    if len(stream.token_ids) == request.cancel_after_count:
+                        return "cancelled"
+                    if len(stream.token_ids) == request.pause_after_count:
+                        await asyncio.sleep(SLOW_READER_PAUSE_S)
+        return "completed"
+
+    def iterate_records(self, start_s: float) -> Iterator[StreamRecord]:
+        for stream in self._streams:
+            request = stream.request
+            yield StreamRecord(
+                prompt=request.prompt.tolist(),
+                seed=request.seed,
+                max_tokens=request.max_tokens,
+                temperature=TEMPERATURE,
+                ignore_eos=True,
+                sent_s=round(stream.sent_s - start_s, 4),
+                end_s=round(stream.end_s - start_s, 4),
+                token_ids=stream.token_ids.tolist(),
+                token_indexes=stream.token_indexes.tolist(),
+                token_times_s=[round(time_s - start_s, 4) for time_s in stream.token_times_s],
+                slow_reader=len(stream.token_ids) >= (request.pause_after_count or float("inf")),
+                outcome=stream.outcome,
+                kind=stream.kind,
+                key_index=request.key_index,
+                request_id=stream.request_id,
+                resume_count=stream.resume_count,
+                message=stream.message,
+            )

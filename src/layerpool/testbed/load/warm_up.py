@@ -1,0 +1,163 @@
+"""The steps that bring a pool to its steady state before a measurement.
+
+Their design is in journal/warm-up.md.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import gc
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from layerpool.errors import LayerpoolError
+from layerpool.testbed.admin import AdminClient, AdminError, Step
+from layerpool.testbed.faults.events import sleep_until
+from layerpool.testbed.hosts.pool import LocalPool
+from layerpool.testbed.load.clients import LoadGenerator
+from layerpool.testbed.progress import wait_for_progress, wait_for_time
+from layerpool.testbed.reports.monitor import POLL_INTERVAL_S, StatusMonitor, is_settled
+from layerpool.testbed.scenario import Scenario
+
+WARM_UP_COST_SCALE = 0.02
+SETTLING_S = 30.0
+ANNOUNCEMENT_S = 8.0  # time for `testbed-host` to read the start of the next step
+PROFILE_DELAY_S = 0.5  # time for a worker to notice a new profile
+READY_TIMEOUT_S = 3600.0
+STANDBY_TIMEOUT_S = 120.0
+PREFILL_TIMEOUT_S = 1800.0
+BACKLOG_TIMEOUT_S = 30.0
+BACKLOG_FRACTION = 0.02
+ADMIN_TIMEOUT_S = 30.0
+
+
+@dataclass(frozen=True)
+class RunOptions:
+    is_rebalancing_enabled: bool = True
+    calibration_s: float = 12.0
+    settling_s: float = SETTLING_S
+
+
+class WarmUp:
+    """Without `pool`, each change of conditions is announced to the `testbed-host` processes.
+
+    `poll_progress` returns the text for the progress bar. `unix_offset_s` is the Unix time minus
+    the monotonic time.
+    """
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        pool: LocalPool | None,
+        admin: AdminClient,
+        monitor: StatusMonitor,
+        stream_count: int,
+        options: RunOptions,
+        unix_offset_s: float,
+        poll_progress: Callable[[], str],
+        record_warning: Callable[[str], None],
+    ) -> None:
+        self._scenario = scenario
+        self._pool = pool
+        self._admin = admin
+        self._monitor = monitor
+        self._stream_count = stream_count
+        self._options = options
+        self._unix_offset_s = unix_offset_s
+        self._poll_progress = poll_progress
+        self._record_warning = record_warning
+
+    async def wait_for_pool(self) -> None:
+        async def poll_health() -> None:
+            while not await asyncio.to_thread(self._admin.is_ready):
+                await asyncio.sleep(0.2)
+
+        self._monitor.interval_s = 0.2  # the preloader should see the first plan early
+        health = asyncio.create_task(poll_health())
+        try:
+            if not await wait_for_progress(
+                "Waiting for the pool",
+                lambda: health.done() or None,
+                self._poll_progress,
+                READY_TIMEOUT_S,
+            ):
+                raise LayerpoolError(f"the pool is not ready after {READY_TIMEOUT_S:g} s")
+        finally:
+            health.cancel()
+        self._monitor.interval_s = POLL_INTERVAL_S
+
+    async def calibrate_planner(self, load: LoadGenerator) -> None:
+        """At true cost, let the planner measure the nodes and place layers and standbys."""
+        await self._set_rebalancing(True)
+        load.start_calibration(self._stream_count, self._options.calibration_s)
+        end_s = time.monotonic() + self._options.calibration_s
+        await wait_for_time("Warm-up: calibrating", end_s, self._poll_progress)
+        await self._wait_for_step(
+            "placing standbys", lambda: is_settled(self._monitor.status) or None, STANDBY_TIMEOUT_S
+        )
+        await load.cancel_requests()
+
+    async def reach_steady_state(self, load: LoadGenerator) -> None:
+        """At a fraction of the cost and with a fixed plan, fill the caches."""
+        await self._set_rebalancing(False)
+        await self._set_conditions("prefill", WARM_UP_COST_SCALE)
+        load.start_closed_loop(self._stream_count)
+        await self._wait_for_step(
+            "prefilling", lambda: load.started_client_count / self._stream_count, PREFILL_TIMEOUT_S
+        )
+        max_waiting_count = max(2, BACKLOG_FRACTION * self._stream_count)
+        await self._wait_for_step(
+            "emptying the queue",
+            lambda: load.count_waiting_streams() <= max_waiting_count or None,
+            BACKLOG_TIMEOUT_S,
+        )
+        await self._wait_for_step(
+            "filling standbys", lambda: is_settled(self._monitor.status) or None, BACKLOG_TIMEOUT_S
+        )
+
+    async def settle_at_true_cost(self, load: LoadGenerator) -> float:
+        """Run under true conditions, and return the time at which the measurement starts."""
+        await self._set_conditions("settle", 1.0)
+        if self._options.is_rebalancing_enabled:
+            await self._set_rebalancing(True)
+        start_s = time.monotonic() + self._options.settling_s
+        if requests_per_hour := self._scenario.load.requests_per_hour:
+            load.switch_to_open_loop(requests_per_hour)
+        if not self._pool:
+            await self._announce_step("measure", start_s)
+        gc.collect()
+        gc.freeze()
+        await wait_for_time("Warm-up: true cost", start_s, self._poll_progress)
+        return start_s
+
+    async def _set_conditions(self, step: Step, cost_scale: float) -> None:
+        if self._pool:
+            await asyncio.to_thread(self._pool.set_cost_scale, cost_scale)
+            await asyncio.to_thread(self._pool.set_links_limited, step == "settle")
+        else:
+            start_s = time.monotonic() + ANNOUNCEMENT_S
+            await self._announce_step(step, start_s)
+            await sleep_until(start_s)
+        await asyncio.sleep(PROFILE_DELAY_S)
+
+    async def _announce_step(self, step: Step, start_s: float) -> None:
+        await asyncio.to_thread(self._admin.announce_step, step, start_s + self._unix_offset_s)
+
+    async def _set_rebalancing(self, is_enabled: bool) -> None:
+        deadline_s = time.monotonic() + ADMIN_TIMEOUT_S
+        while True:
+            try:
+                return await asyncio.to_thread(self._admin.set_rebalancing, is_enabled)
+            except AdminError:
+                if time.monotonic() > deadline_s:
+                    raise
+                await asyncio.sleep(0.2)
+
+    async def _wait_for_step(
+        self, step: str, get_fraction: Callable[[], float | None], timeout_s: float
+    ) -> None:
+        if not await wait_for_progress(
+            f"Warm-up: {step}", get_fraction, self._poll_progress, timeout_s
+        ):
+            self._record_warning(f"the warm-up step '{step}' was cut off after {timeout_s:g} s")

@@ -1,0 +1,1 @@
+"""The records of a run, and the figures computed from them."""
