@@ -9,12 +9,15 @@ from typing import Literal, NamedTuple
 RUNTIME_ALLOWANCE_BYTES = 200_000_000
 """Part of a worker's memory limit that is set aside for the interpreter and its buffers."""
 
+DEFAULT_PAUSE_TIMEOUT_S = 20.0
+
 DEFAULT_HTTP_PORT = 8000
 DEFAULT_COORDINATOR_PORT = 7400
 DEFAULT_WORKER_PORT = 7410
 
 StandbyMode = Literal["warm", "weights", "off"]
 CutoverMode = Literal["reroute", "barrier", "revoke"]
+PauseReason = Literal["owner", "schedule", "shutdown"]
 
 
 class Address(NamedTuple):
@@ -55,6 +58,7 @@ class WorkerSettings:
     advertised_host: str | None = None  # None: the interface that reaches the coordinator
     thread_count: int = 1
     origin_directory: Path | None = None  # only serve this model's weights; hold no layers
+    failure_domain: str = ""  # shared by the workers that can fail together; empty: none
 
 
 @dataclass(frozen=True)
@@ -65,3 +69,5 @@ class WorkerLimits:
     disk_bytes: int
     cpu_fraction: float = 1.0  # share of time in which the compute threads may run
     is_paused: bool = False  # hand all layers to other nodes
+    pause_reason: PauseReason = "owner"
+    pause_timeout_s: float = DEFAULT_PAUSE_TIMEOUT_S  # then stop computing, even with layers left

@@ -43,6 +43,8 @@ def describe_nodes(
                 assigned_layers=member.assigned_layers,
                 transfers=report.transfers if report else [],
                 statistics=statistics,
+                failure_domain=report.failure_domain if report else "",
+                survives_loss=member.survives_loss,
             )
         )
     return nodes

@@ -12,7 +12,7 @@ from layerpool.protocol.measurements import ProbeResult, StageSample
 from layerpool.protocol.plans import Holding, Plan
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.protocol.status import PipelineLoad, PipelineStatus, Transfer
-from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, Address
+from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, Address, PauseReason
 
 PROTOCOL_VERSION = 2
 
@@ -203,6 +203,10 @@ class WorkerReport(Message, frozen=True):
     forwarded_microbatch_id: int
     compute_duration_s: float  # of the running microbatch so far
     freed_sequence_count: int = 0  # by the last `LiveSequences`
+    failure_domain: str = ""
+    pause_reason: PauseReason = "owner"  # with `is_paused`
+    is_stopped: bool = False  # its pause has timed out: it computes nothing, and only serves copies
+    error: str = ""  # a persistent fault, such as a full disk or a download that keeps failing
 
     @property
     def usable_memory_bytes(self) -> int:
@@ -345,6 +349,7 @@ class MemberStatus(Record, frozen=True):
     is_healthy: bool
     standby_layers: list[int]
     assigned_layers: list[int]
+    survives_loss: bool | None = None
 
 
 class StatusRequest(Message, frozen=True):

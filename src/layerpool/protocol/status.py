@@ -8,8 +8,50 @@ import msgspec
 
 from layerpool.protocol.plans import Stage
 
-NodeState = Literal["serving", "spare", "draining", "drained", "unreachable", "origin"]
+NodeState = Literal[
+    "serving",  # owns layers
+    "spare",  # may own layers, and owns none
+    "draining",  # has `drain_reasons`, and still computes
+    "drained",  # has `drain_reasons`, and computes nothing until they end
+    "excluded",  # connected, but its leader gives it no layers until it passes a test
+    "incompatible",  # cannot run the model
+    "unreachable",  # sends no heartbeats; listed until an administrator removes it
+    "origin",  # only serves weights
+]
+DrainReason = Literal["administrator", "owner", "schedule", "shutdown"]
 PipelineState = Literal["serving", "loading", "insufficient_memory"]
+DiagnosisCause = Literal[
+    "no_workers",
+    "workers_unreachable",
+    "workers_drained",
+    "workers_excluded",
+    "workers_incompatible",
+    "worker_error",
+    "insufficient_memory",
+    "loading",
+    "no_leader",
+    "store_unavailable",
+]
+
+
+class Diagnosis(msgspec.Struct, frozen=True):
+    cause: DiagnosisCause
+    message: str  # what is wrong, in full sentences
+    remedy: str  # what an administrator can do
+    missing_memory_bytes: int = 0
+
+    def __str__(self) -> str:
+        return f"{self.message} {self.remedy}"
+
+
+class LayerMove(msgspec.Struct, frozen=True):
+    """The layers `[start_layer, end_layer)` changed their owner in one route."""
+
+    start_layer: int
+    end_layer: int
+    source: str
+    destination: str
+    route: Literal["decode", "prompt"] = "decode"
 
 
 class Cutover(msgspec.Struct, frozen=True):
@@ -19,6 +61,7 @@ class Cutover(msgspec.Struct, frozen=True):
     reason: str
     moved_layer_count: int
     is_revocation: bool
+    moves: tuple[LayerMove, ...] = ()
 
 
 class Transfer(msgspec.Struct, frozen=True):
@@ -44,6 +87,12 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     assigned_layers: list[int]  # everything that it holds or is about to hold
     transfers: list[Transfer]
     statistics: dict[str, float]  # cumulative worker and backend counters
+    drain_reasons: list[DrainReason] = []  # kept while the node is unreachable
+    last_seen_unix_time_s: float | None = None  # set while it is not connected, if known
+    explanation: str = ""  # why it is excluded or incompatible, or an error that it reports
+    failure_count: int = 0  # recent times that it stopped answering or was excluded
+    failure_domain: str = ""
+    survives_loss: bool | None = None  # its pipeline would continue without a replay
 
 
 class PipelineLoad(msgspec.Struct, frozen=True, kw_only=True):
@@ -76,3 +125,5 @@ class PoolStatus(msgspec.Struct, kw_only=True):
     coordinators: list[str]
     pipelines: list[PipelineStatus]
     nodes: list[NodeStatus]
+    outage: Diagnosis | None = None  # why no pipeline serves
+    warnings: list[Diagnosis] = []  # faults that the pool serves in spite of

@@ -81,7 +81,8 @@ class WorkerRuntime:
         self._backend = backend
         self._tasks = tasks
         self._send_to_leader = send_to_leader
-        self._is_paused = False
+        self._limits = WorkerLimits(0, 0)
+        self._failure_domain = settings.failure_domain
         self._populated_caches: weakref.WeakSet[LayerCache] = weakref.WeakSet()
         self._page_populator = ThreadPoolExecutor(1, "page-populator")
         self._links: dict[str, ActivationLink] = {}
@@ -104,7 +105,7 @@ class WorkerRuntime:
         self._memory.limit_bytes = limits.memory_bytes
         self.loader.disk_limit_bytes = limits.disk_bytes
         self.executor.cpu_fraction = limits.cpu_fraction
-        self._is_paused = limits.is_paused
+        self._limits = limits
 
     def create_report(self, is_for_leader: bool) -> WorkerReport:
         node, assignment = self.node, self.node.assignment
@@ -119,7 +120,7 @@ class WorkerRuntime:
             revocation_epoch=node.plans[-1].revocation_epoch if assignment else 0,
             memory_limit_bytes=self._memory.limit_bytes,
             memory_used_bytes=self._resident_bytes,
-            is_paused=self._is_paused,
+            is_paused=self._limits.is_paused,
             # Another node's slow link or a busy moment lowers one sample, but not the best.
             link_bytes_per_s=max(self._link_rates, default=0.0),
             probe=self.executor.probe_result,
@@ -146,6 +147,8 @@ class WorkerRuntime:
             forwarded_microbatch_id=node.forwarded_microbatch_id,
             compute_duration_s=get_time_s() - self._job_start_s if node.jobs else 0.0,
             freed_sequence_count=node.freed_sequence_count,
+            failure_domain=self._failure_domain,
+            pause_reason=self._limits.pause_reason,
         )
 
     async def receive_activations(self, connection: Connection) -> None:
