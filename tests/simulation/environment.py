@@ -2,14 +2,12 @@
 
 import contextlib
 import dataclasses
-import random
 import sys
-import time
-from types import SimpleNamespace
 from unittest import mock
 
 from layerpool.environment import ENVIRONMENT, Environment
 from layerpool.protocol.measurements import LayerCost, ProbeResult
+from layerpool.worker.host import Host
 from layerpool.worker.jobs import run_job
 from layerpool.worker.speed_probe import PROBE_DURATION_S
 from layerpool.worker.weight_files import WeightFiles
@@ -97,7 +95,8 @@ class MemoryPath:
 
 
 class MemoryWeightFiles(WeightFiles):
-    def __init__(self, directory, manifest):
+    def __init__(self, host, directory, manifest):
+        self._host = host
         self._disk, self._files = directory.files, manifest.layers
         self.scan_directory()
 
@@ -127,31 +126,40 @@ class ThreadPool:
         Simulator.current.process.call_later(0.05, function, *arguments)
 
 
+class SimulatedHost(Host):
+    def create_backend(self, manifest, thread_count):
+        return Backend()
+
+    def write_state(self, path, state):
+        pass
+
+    def get_total_memory_bytes(self):
+        return 2**22
+
+    def get_resident_bytes(self):
+        return 0
+
+
+class SimulatedEnvironment(Environment):
+    get_time_s = get_boot_time_s = get_unix_time_s = get_process_time_s = get_local_time_s
+    create_thread_pool = ThreadPool
+
+    def get_random(self):
+        return ProcessRandom()
+
+
 @contextlib.contextmanager
 def patch_environment(seed):
-    entropy = random.Random(f"entropy {seed}")
-    clock_names = ("monotonic", "perf_counter", "process_time", "time", "clock_gettime")
     replacements = {
-        "time": SimpleNamespace(**vars(time) | dict.fromkeys(clock_names, get_local_time_s)),
-        "random": ProcessRandom(),
-        "write_state": lambda path, state: None,
-        "secrets": SimpleNamespace(
-            randbits=entropy.getrandbits, token_hex=lambda size: entropy.randbytes(size).hex()
-        ),
-        "psutil": SimpleNamespace(
-            virtual_memory=lambda: SimpleNamespace(total=2**22),
-            Process=lambda: SimpleNamespace(memory_info=lambda: SimpleNamespace(rss=0)),
-        ),
-        "ThreadPoolExecutor": ThreadPool,
         "Executor": Executor,
         "WeightFiles": MemoryWeightFiles,
-        "create_backend": lambda manifest, thread_count: Backend(),
+        "Host": SimulatedHost,
         "MAX_SEQUENCE_COUNT": SEQUENCE_TABLE_SIZE,
     }
     packages = ("coordinator", "leader", "gateway", "transport", "worker")
     prefixes = tuple(f"layerpool.{package}." for package in packages)
     with contextlib.ExitStack() as stack:
-        environment = Environment(get_local_time_s, get_local_time_s, ProcessRandom())
+        environment = SimulatedEnvironment()
         stack.callback(ENVIRONMENT.reset, ENVIRONMENT.set(environment))
         for module_name, module in list(sys.modules.items()):
             if module_name.startswith(prefixes):

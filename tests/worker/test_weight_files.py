@@ -5,13 +5,14 @@ import numpy as np
 from blake3 import blake3
 
 from layerpool.worker import weight_files
+from layerpool.worker.host import Host
 
 
 def test_file_is_synced_before_its_rename_and_its_directories_after(tmp_path, monkeypatch):
     weights = np.arange(250, dtype=np.uint8)
     layer_file = SimpleNamespace(digest=blake3(weights.data).hexdigest(), size_bytes=len(weights))
     path = tmp_path / "layers" / f"{layer_file.digest}.bin"
-    files = weight_files.WeightFiles(path.parent, SimpleNamespace(layers=[layer_file]))
+    files = weight_files.WeightFiles(Host(), path.parent, SimpleNamespace(layers=[layer_file]))
     syncs = []
 
     def record_sync(descriptor):

@@ -4,11 +4,10 @@ from __future__ import annotations
 
 import asyncio
 import logging
-import sys
-import time
 
 import msgspec
 
+from layerpool.environment import get_boot_time_s
 from layerpool.settings import Address
 from layerpool.store.interface import Store, StoreUnavailableError
 
@@ -18,15 +17,6 @@ RENEWAL_INTERVAL_S = 0.3
 LAPSE_MARGIN_S = 2.0
 
 logger = logging.getLogger(__name__)
-
-
-def get_boot_time_s() -> float:
-    """Return a monotonic time that also advances while the machine is suspended."""
-    if sys.platform == "linux":
-        return time.clock_gettime(time.CLOCK_BOOTTIME)
-    if sys.platform == "darwin":
-        return time.clock_gettime(time.CLOCK_MONOTONIC)
-    return time.monotonic()
 
 
 class Lease:

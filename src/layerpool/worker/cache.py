@@ -82,6 +82,12 @@ def map_memory(size_bytes: int) -> mmap.mmap:
     return memory
 
 
+def map_array(size_bytes: int) -> tuple[mmap.mmap, ByteArray]:
+    """Return the result of `map_memory`, and a view of it."""
+    memory = map_memory(size_bytes)
+    return memory, np.frombuffer(memory, np.uint8)
+
+
 def set_huge_pages(memory: mmap.mmap, is_enabled: bool) -> None:
     """Huge pages are filled and unmapped over 10 times faster; see journal/real-size.md."""
     if sys.platform == "linux":
@@ -121,7 +127,14 @@ def populate_pages(reference: weakref.ref[LayerCache], byte_ranges: list[tuple[i
 class PagedCache:
     """All layers share one block table, so a microbatch is laid out once for a whole stage."""
 
-    def __init__(self, entry_bytes: int, max_context_tokens: int, max_layer_bytes: int) -> None:
+    def __init__(
+        self,
+        entry_bytes: int,
+        max_context_tokens: int,
+        max_layer_bytes: int,
+        map_array: Callable[[int], tuple[mmap.mmap, ByteArray]] = map_array,
+    ) -> None:
+        self._map_array = map_array
         self.entry_bytes = entry_bytes
         self.layers: dict[int, LayerCache] = {}
         self.indexes: dict[int, int] = {}  # sequence id -> sequence index
@@ -152,9 +165,9 @@ class PagedCache:
         return int(self.layers[layer].lengths[: self.index_limit].sum())
 
     def add_layer(self, layer: int) -> None:
-        memory = map_memory(self._max_block_count * self._block_bytes)
+        memory, array = self._map_array(self._max_block_count * self._block_bytes)
         set_huge_pages(memory, self._uses_huge_pages)
-        entries = np.frombuffer(memory, np.uint8).reshape(-1, self.entry_bytes)
+        entries = array.reshape(-1, self.entry_bytes)
         self.layers[layer] = LayerCache(memory, entries, create_length_table())
 
     def get_indexes(self, sequence_ids: Iterable[int]) -> IndexArray:

@@ -4,12 +4,17 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import queue
 import sys
-import threading
-import time
 from collections.abc import Callable
 
+from layerpool.environment import (
+    BlockingQueue,
+    create_queue,
+    get_thread_time_s,
+    get_time_s,
+    sleep,
+    start_thread,
+)
 from layerpool.models.interface import Backend, ModelManifest
 from layerpool.protocol.measurements import ProbeResult
 from layerpool.worker.jobs import Job, run_job
@@ -33,9 +38,9 @@ class Executor:
         self._on_job_finished = on_job_finished
         self._on_error = on_error
         self._loop = asyncio.get_running_loop()
-        self._queue: queue.SimpleQueue[Job | str] = queue.SimpleQueue()
+        self._queue: BlockingQueue[Job | str] = create_queue()
         sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
-        threading.Thread(target=self._run_thread, name="compute", daemon=True).start()
+        start_thread(self._run_thread, "compute")
 
     def start_job(self, job: Job) -> None:
         self._queue.put(job)
@@ -58,10 +63,10 @@ class Executor:
         probe_count = 0
         while True:
             if probe and (self._queue.empty() or probe.has_expired):
-                start_s = time.perf_counter()
+                start_s = get_time_s()
                 if result := probe.run_step(probe_count + 1):
                     self.probe_result, probe, probe_count = result, None, probe_count + 1
-                self._yield_cpu(time.perf_counter() - start_s)
+                self._yield_cpu(get_time_s() - start_s)
                 continue
             item = self._queue.get()
             if isinstance(item, Job):
@@ -79,9 +84,9 @@ class Executor:
 
         A wait for the GIL or the CPU then slows the node, and is not charged to one layer.
         """
-        start_s = time.perf_counter()
-        run_job(job, time.thread_time)
-        duration_s = time.perf_counter() - start_s
+        start_s = get_time_s()
+        run_job(job, get_thread_time_s)
+        duration_s = get_time_s() - start_s
         cpu_times_s = [max(cpu_s, 1e-9) for cpu_s in job.layer_durations_s]
         scale = duration_s / max(sum(cpu_times_s), 1e-9) / self.cpu_fraction
         job.layer_durations_s = [cpu_s * scale for cpu_s in cpu_times_s]
@@ -89,4 +94,4 @@ class Executor:
 
     def _yield_cpu(self, busy_s: float) -> None:
         if self.cpu_fraction < 1:
-            time.sleep(busy_s * (1 / self.cpu_fraction - 1))
+            sleep(busy_s * (1 / self.cpu_fraction - 1))

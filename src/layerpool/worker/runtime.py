@@ -4,26 +4,23 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import time
 import weakref
 from collections import deque
 from collections.abc import Awaitable, Callable
-from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 
-import psutil
-
-from layerpool.environment import get_random, get_time_s
+from layerpool.environment import create_thread_pool, get_process_time_s, get_random, get_time_s
 from layerpool.models.interface import Backend, ByteArray, ModelManifest
 from layerpool.protocol.messages import Message, Microbatch, WeightSources, WorkerReport
 from layerpool.settings import Address, WorkerLimits, WorkerSettings
 from layerpool.transport.connection import CONNECTION_ERRORS, Connection
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.tasks import TaskSet
-from layerpool.worker.cache import LayerCache, PagedCache, populate_pages
+from layerpool.worker.cache import LayerCache, PagedCache
 from layerpool.worker.cache_follower import CacheFollower
 from layerpool.worker.cache_publisher import CachePublisher
 from layerpool.worker.executor import Executor
+from layerpool.worker.host import Host
 from layerpool.worker.jobs import Job
 from layerpool.worker.link_probe import measure_link
 from layerpool.worker.links import ActivationLink
@@ -46,6 +43,7 @@ class WorkerRuntime:
     def __init__(
         self,
         settings: WorkerSettings,
+        host: Host,
         endpoint: Endpoint,
         manifest: ModelManifest,
         backend: Backend,
@@ -56,7 +54,8 @@ class WorkerRuntime:
         cache = PagedCache(
             manifest.cache_bytes_per_token,
             manifest.max_context_tokens,
-            psutil.virtual_memory().total // 2,
+            host.get_total_memory_bytes() // 2,
+            host.map_array,
         )
         self.node = WorkerNode(
             endpoint.pool_id, endpoint.name, endpoint.incarnation, manifest, cache, self
@@ -64,9 +63,10 @@ class WorkerRuntime:
         self.executor = Executor(backend, manifest, self._finish_job, tasks.report_error)
         self.publisher = CachePublisher(self.node)
         self._follower = CacheFollower(self.node, endpoint, tasks)
-        self._files = WeightFiles(settings.data_directory / "layers", manifest)
+        self._files = WeightFiles(host, settings.data_directory / "layers", manifest)
         self.loader = WeightLoader(
             self.node,
+            host,
             backend,
             manifest,
             self._files,
@@ -77,6 +77,7 @@ class WorkerRuntime:
         )
         layer_sizes = [file.size_bytes for file in manifest.layers]
         self._memory: MemoryGuard = MemoryGuard(self.node, self.loader, layer_sizes)
+        self._host = host
         self._endpoint = endpoint
         self._backend = backend
         self._tasks = tasks
@@ -84,7 +85,7 @@ class WorkerRuntime:
         self._limits = WorkerLimits(0, 0)
         self._failure_domain = settings.failure_domain
         self._populated_caches: weakref.WeakSet[LayerCache] = weakref.WeakSet()
-        self._page_populator = ThreadPoolExecutor(1, "page-populator")
+        self._page_populator = create_thread_pool("page-populator")
         self._links: dict[str, ActivationLink] = {}
         self._link_rates: deque[float] = deque(maxlen=3)
         self._job_start_s = -BUSY_DURATION_S
@@ -132,7 +133,7 @@ class WorkerRuntime:
             statistics={
                 **self._backend.get_statistics(),
                 "busy_s": self._busy_s,
-                "process_cpu_s": time.process_time(),
+                "process_cpu_s": get_process_time_s(),
                 "peak_memory_bytes": self._peak_resident_bytes,
                 "activation_bytes_sent": self._activation_bytes,
                 "cache_bytes_sent": self.publisher.sent_bytes,
@@ -197,7 +198,9 @@ class WorkerRuntime:
             if layer_cache not in self._populated_caches:
                 self._populated_caches.add(layer_cache)
                 byte_ranges = cache.get_used_page_ranges()
-                self._page_populator.submit(populate_pages, weakref.ref(layer_cache), byte_ranges)
+                self._page_populator.submit(
+                    self._host.populate_pages, weakref.ref(layer_cache), byte_ranges
+                )
         self._follower.update_sources(is_new_revocation)
 
     def _get_addresses(self) -> dict[str, Address]:
@@ -214,14 +217,13 @@ class WorkerRuntime:
         self.node.finish_job(job)
 
     async def _maintain_memory(self) -> None:
-        process = psutil.Process()
         while True:
             if self._memory.enforce_limit(get_time_s()):
                 self.loader.update_layers()
                 self._follower.update_sources()
             if self.loader.downloads:  # an administrator may copy weight files in meanwhile
                 await asyncio.to_thread(self._files.scan_directory)
-            self._resident_bytes = process.memory_info().rss
+            self._resident_bytes = self._host.get_resident_bytes()
             self._peak_resident_bytes = max(self._peak_resident_bytes, self._resident_bytes)
             self._memory.limit_runtime_memory(get_time_s(), self._resident_bytes)
             await asyncio.sleep(MAINTENANCE_INTERVAL_S)

@@ -5,11 +5,9 @@ from __future__ import annotations
 import asyncio
 import logging
 
-from layerpool.desktop.state_files import write_state
 from layerpool.environment import get_random
 from layerpool.errors import LayerpoolError
 from layerpool.models.interface import Backend, ByteArray, Model, ModelManifest
-from layerpool.models.registry import create_backend
 from layerpool.protocol.messages import (
     CoordinatorList,
     LocateWeights,
@@ -29,6 +27,7 @@ from layerpool.transport.connection import CONNECTION_ERRORS, Connection, PeerRe
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.frames import ProtocolError
 from layerpool.transport.tasks import TaskSet
+from layerpool.worker.host import Host
 from layerpool.worker.node import LeaderMessage
 from layerpool.worker.runtime import WorkerRuntime
 from layerpool.worker.weight_server import WeightServer
@@ -47,17 +46,20 @@ class Worker:
     """Stays connected to every coordinator, so that a new leader needs no connection set-up."""
 
     def __init__(
-        self, settings: WorkerSettings, credentials: Credentials, limits: WorkerLimits
+        self,
+        settings: WorkerSettings,
+        credentials: Credentials,
+        limits: WorkerLimits,
+        host: Host | None = None,
     ) -> None:
+        self._host = host or Host()
         self._settings = settings
         self._limits = limits
         self._endpoint = Endpoint(settings.name, credentials)
         self._tasks = TaskSet()
         self._origin_model: Model | None = None
         if settings.origin_directory:
-            from layerpool.models.directory import open_model  # imports the tokenizer library
-
-            self._origin_model = open_model(settings.origin_directory, derive_weights=True)
+            self._origin_model = self._host.open_model(settings.origin_directory)
         self._weight_server = WeightServer(self._get_weights, self._origin_model)
         self._runtime: WorkerRuntime | None = None
         self._runtime_lock = asyncio.Lock()
@@ -143,7 +145,7 @@ class Worker:
             self.add_coordinator_address(address)
         try:
             if addresses != self._saved_addresses:
-                write_state(self._settings.data_directory / ADDRESS_FILE_NAME, addresses)
+                self._host.write_state(self._settings.data_directory / ADDRESS_FILE_NAME, addresses)
                 self._saved_addresses = addresses
         except LayerpoolError as error:
             logger.warning("cannot save the coordinator addresses: %s", error)
@@ -190,7 +192,7 @@ class Worker:
         if self._origin_model:
             self._model_digest = self._origin_model.manifest.digest
             return
-        backend: Backend = create_backend(manifest, self._settings.thread_count)
+        backend: Backend = self._host.create_backend(manifest, self._settings.thread_count)
         self._known_answer = await asyncio.to_thread(backend.compute_known_answer)
         if self._known_answer != manifest.known_answer:
             raise LayerpoolError(
@@ -199,6 +201,7 @@ class Worker:
             )
         self._runtime = WorkerRuntime(
             self._settings,
+            self._host,
             self._endpoint,
             manifest,
             backend,

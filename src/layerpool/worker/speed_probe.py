@@ -3,10 +3,10 @@
 from __future__ import annotations
 
 import statistics
-import time
 
 import numpy as np
 
+from layerpool.environment import get_thread_time_s, get_time_s
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, Backend, BatchLayout, ModelManifest
 from layerpool.protocol.measurements import LayerCost, ProbeResult
 
@@ -34,21 +34,21 @@ class SpeedProbe:
         slot_count = PROBE_ROW_COUNT * BLOCK_TOKEN_COUNT
         self._cache = np.zeros((slot_count, manifest.cache_bytes_per_token), np.uint8)
         self._durations_s: list[float] = []
-        self._start_s, self._start_cpu_s = time.perf_counter(), time.thread_time()
+        self._start_s, self._start_cpu_s = get_time_s(), get_thread_time_s()
 
     @property
     def has_expired(self) -> bool:
-        return time.perf_counter() - self._start_s >= PROBE_DURATION_S
+        return get_time_s() - self._start_s >= PROBE_DURATION_S
 
     def run_step(self, probe_index: int) -> ProbeResult | None:
         """Run one batch, and return the result if it was the last."""
         layout = self._layouts[len(self._durations_s) % 3]
-        start_cpu_s = time.thread_time()
+        start_cpu_s = get_thread_time_s()
         self._layer.forward(self._activations[: len(layout.token_rows)], layout, self._cache)
-        self._durations_s.append(time.thread_time() - start_cpu_s)
+        self._durations_s.append(get_thread_time_s() - start_cpu_s)
         if not self.has_expired or len(self._durations_s) < 3:
             return None
-        share = (time.thread_time() - self._start_cpu_s) / (time.perf_counter() - self._start_s)
+        share = (get_thread_time_s() - self._start_cpu_s) / (get_time_s() - self._start_s)
         single_s, wide_s, deep_s = (statistics.median(self._durations_s[i::3]) for i in range(3))
         token_s = max(wide_s - single_s, 1e-6) / (2 * PROBE_ROW_COUNT - 1)
         context_s = max(deep_s - wide_s, 0.0) / self._layouts[2].attended_token_count

@@ -4,14 +4,11 @@ from __future__ import annotations
 
 import contextlib
 import logging
-import os
 from collections.abc import Collection
 from pathlib import Path
 
-from blake3 import blake3
-
 from layerpool.models.interface import ByteArray, ModelManifest
-from layerpool.security.files import sync_directory
+from layerpool.worker.host import Host
 
 IO_CHUNK_BYTES = 2 * 2**20
 """A CPU quota cannot interrupt a system call; it freezes the process afterwards, for the excess."""
@@ -23,30 +20,33 @@ logger = logging.getLogger(__name__)
 class WeightFiles:
     """The disk only saves transfers: a full, corrupt or missing one costs time and nothing else."""
 
-    def __init__(self, directory: Path, manifest: ModelManifest) -> None:
+    def __init__(self, host: Host, directory: Path, manifest: ModelManifest) -> None:
         self.layers: frozenset[int] = frozenset()
-        self._directory = directory
+        self._host = host
+        self._directory = host.open_directory(directory)
         self._files = manifest.layers
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        for path in directory.glob("*.writing"):
-            path.unlink()
+        for name in self._directory.list_files():
+            if name.endswith(".writing"):
+                self._directory.delete_file(name)
         self.scan_directory()
 
     def scan_directory(self) -> None:
-        names = {path.stem for path in self._directory.glob("*.bin")}
-        self.layers = frozenset(i for i, file in enumerate(self._files) if file.digest in names)
+        names = set(self._directory.list_files())
+        self.layers = frozenset(i for i in range(len(self._files)) if self._get_name(i) in names)
 
     def is_valid(self, layer: int, weights: ByteArray) -> bool:
-        return blake3(weights.data).hexdigest() == self._files[layer].digest
+        return self._host.verify_digest([weights.data], self._files[layer].digest)
 
     def read_layer(self, layer: int, weights: ByteArray) -> bool:
         """Fill `weights` from the disk. A file that fails its checksum is deleted."""
-        path = self._get_path(layer)
-        with contextlib.suppress(OSError), path.open("rb") as file:
+        name = self._get_name(layer)
+        with contextlib.suppress(OSError), self._directory.open_file(name, "rb") as file:
             size_bytes = sum(map(file.readinto, _split_chunks(weights)))
             if size_bytes == len(weights) and self.is_valid(layer, weights):
                 return True
-        logger.warning("weight file of layer %d is missing or corrupt: %s", layer, path)
+        logger.warning(
+            "weight file of layer %d is missing or corrupt: %s", layer, self._directory.path / name
+        )
         self._delete_layer(layer)
         return False
 
@@ -55,22 +55,19 @@ class WeightFiles:
     ) -> None:
         if not self.evict_layers(limit_bytes - len(weights), held_layers):
             return
-        path = self._get_path(layer)
-        temporary_path = path.with_suffix(".writing")
+        name = self._get_name(layer)
+        temporary_name = name.replace(".bin", ".writing")
         try:
-            with temporary_path.open("wb") as file:
+            with self._directory.open_file(temporary_name, "wb") as file:
                 for offset in range(0, len(weights), SYNC_CHUNK_BYTES):
                     file.writelines(_split_chunks(weights[offset : offset + SYNC_CHUNK_BYTES]))
-                    file.flush()
-                    os.fsync(file.fileno())
-            os.replace(temporary_path, path)
+                    self._directory.sync_file(file)
+            self._directory.rename_file(temporary_name, name)
             self.layers |= {layer}
-            sync_directory(self._directory)
-            sync_directory(self._directory.parent)  # `__init__` may have created the directory
         except OSError as error:
             logger.warning("layer %d stays in memory only: %s", layer, error)
             with contextlib.suppress(OSError):
-                temporary_path.unlink()
+                self._directory.delete_file(temporary_name)
 
     def evict_layers(self, limit_bytes: int, held_layers: Collection[int]) -> bool:
         """Delete files, farthest from `held_layers` first; return whether the rest fit."""
@@ -90,10 +87,10 @@ class WeightFiles:
     def _delete_layer(self, layer: int) -> None:
         self.layers -= {layer}
         with contextlib.suppress(OSError):
-            self._get_path(layer).unlink()
+            self._directory.delete_file(self._get_name(layer))
 
-    def _get_path(self, layer: int) -> Path:
-        return self._directory / f"{self._files[layer].digest}.bin"
+    def _get_name(self, layer: int) -> str:
+        return f"{self._files[layer].digest}.bin"
 
 
 def _split_chunks(weights: ByteArray) -> list[memoryview]:

@@ -5,13 +5,12 @@ from __future__ import annotations
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Literal
 
 import numpy as np
 
-from layerpool.environment import get_time_s
+from layerpool.environment import create_thread_pool, get_time_s
 from layerpool.models.interface import Backend, ByteArray, ModelManifest
 from layerpool.protocol.messages import WeightChunk, WeightRequest, WeightSources
 from layerpool.protocol.status import Transfer
@@ -21,7 +20,7 @@ from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.frames import Buffer
 from layerpool.transport.pacing import ChunkPacer
 from layerpool.transport.tasks import wait_for_event
-from layerpool.worker.cache import map_memory
+from layerpool.worker.host import Host
 from layerpool.worker.node import WorkerNode
 from layerpool.worker.weight_files import WeightFiles
 
@@ -47,6 +46,7 @@ class WeightLoader:
     def __init__(
         self,
         node: WorkerNode,
+        host: Host,
         backend: Backend,
         manifest: ModelManifest,
         files: WeightFiles,
@@ -60,6 +60,7 @@ class WeightLoader:
         self.received_bytes = 0
         self.disk_limit_bytes = 0
         self._node = node
+        self._host = host
         self._backend = backend
         self._manifest = manifest
         self._files = files
@@ -71,7 +72,7 @@ class WeightLoader:
         self._copy: asyncio.Future[None] | None = None  # of the last chunk into its download
         self._corrupt_until_s: dict[tuple[str, int], float] = {}
         self._unreachable_until_s: dict[str, float] = {}
-        self._disk_writer = ThreadPoolExecutor(1, "weight-writer")
+        self._disk_writer = create_thread_pool("weight-writer")
 
     def get_transfers(self) -> list[Transfer]:
         return [
@@ -105,8 +106,8 @@ class WeightLoader:
         if layer not in self.downloads:
             if not self._has_memory_for(layer):
                 return "busy"
-            memory = map_memory(self._manifest.layers[layer].size_bytes)
-            self.downloads[layer] = Download(np.frombuffer(memory, np.uint8))
+            _, weights = self._host.map_array(self._manifest.layers[layer].size_bytes)
+            self.downloads[layer] = Download(weights)
         download = self.downloads[layer]
         await asyncio.to_thread(self._files.scan_directory)
         if layer in self._files.layers:

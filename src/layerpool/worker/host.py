@@ -1,0 +1,85 @@
+"""The memory, the disk and the kernels of a worker's machine. A simulation overrides them."""
+
+from __future__ import annotations
+
+import mmap
+import os
+import weakref
+from collections.abc import Iterable
+from io import BufferedIOBase
+from pathlib import Path
+from typing import Literal, cast
+
+import psutil
+from blake3 import blake3
+
+from layerpool.desktop.state_files import write_state
+from layerpool.models.interface import Backend, ByteArray, Model, ModelManifest
+from layerpool.models.registry import create_backend
+from layerpool.security.files import sync_directory
+from layerpool.transport.frames import Buffer
+from layerpool.worker.cache import LayerCache, map_array, populate_pages
+
+
+class Directory:
+    """The files of one directory, by name. All methods block, and may raise `OSError`."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        path.mkdir(mode=0o700, parents=True, exist_ok=True)
+
+    def list_files(self) -> list[str]:
+        return [path.name for path in self.path.glob("*")]
+
+    def open_file(self, name: str, mode: Literal["rb", "wb"]) -> BufferedIOBase:
+        """Callers use `readinto`, `write` and `seek`."""
+        return cast(BufferedIOBase, (self.path / name).open(mode))
+
+    def sync_file(self, file: BufferedIOBase) -> None:
+        file.flush()
+        os.fsync(file.fileno())
+
+    def rename_file(self, name: str, new_name: str) -> None:
+        """Replace `new_name` atomically and durably."""
+        os.replace(self.path / name, self.path / new_name)
+        sync_directory(self.path)
+        sync_directory(self.path.parent)  # `__init__` may have created the directory
+
+    def delete_file(self, name: str) -> None:
+        (self.path / name).unlink()
+
+
+class Host:
+    def create_backend(self, manifest: ModelManifest, thread_count: int) -> Backend:
+        return create_backend(manifest, thread_count)
+
+    def open_model(self, directory: Path) -> Model:
+        from layerpool.models.directory import open_model  # imports the tokenizer library
+
+        return open_model(directory, derive_weights=True)
+
+    def open_directory(self, path: Path) -> Directory:
+        return Directory(path)
+
+    def write_state(self, path: Path, state: object) -> None:
+        write_state(path, state)
+
+    def verify_digest(self, chunks: Iterable[Buffer], digest: str) -> bool:
+        hasher = blake3()
+        for chunk in chunks:
+            hasher.update(chunk)
+        return hasher.hexdigest() == digest
+
+    def map_array(self, size_bytes: int) -> tuple[mmap.mmap, ByteArray]:
+        return map_array(size_bytes)
+
+    def populate_pages(
+        self, reference: weakref.ref[LayerCache], byte_ranges: list[tuple[int, int]]
+    ) -> None:
+        populate_pages(reference, byte_ranges)
+
+    def get_total_memory_bytes(self) -> int:
+        return psutil.virtual_memory().total
+
+    def get_resident_bytes(self) -> int:
+        return psutil.Process().memory_info().rss
