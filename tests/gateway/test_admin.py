@@ -6,7 +6,8 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from layerpool.errors import LayerpoolError, PoolUnavailableError
 from layerpool.gateway import server
-from layerpool.gateway.api_keys import ApiKeys, get_key_id
+from layerpool.gateway.api_keys import ApiKeys
+from layerpool.security.key_digests import get_key_id
 from layerpool.settings import Address
 from tests.gateway.events import read_event, read_json
 from tests.gateway.fakes import MARKUP_NODE_NAME, wait_until
@@ -134,7 +135,7 @@ async def test_metrics(gateway, session):
         await wait_until(lambda: gateway.backend.streams[0].is_closed)
     text = await (await session.get(f"{gateway.url}/metrics")).text()
     values = {
-        (sample.name.removeprefix("layerpool:"), sample.labels.get("node")): sample.value
+        (sample.name.removeprefix("layerpool_"), sample.labels.get("node")): sample.value
         for family in text_string_to_metric_families(text)
         for sample in family.samples
     }
@@ -144,8 +145,8 @@ async def test_metrics(gateway, session):
         ("request_success_total", None): 1,
         ("time_to_first_token_seconds_count", None): 1,
         ("inter_token_latency_seconds_count", None): 1,
-        ("num_requests_running", None): 3,
-        ("kv_cache_usage_perc", None): 0.25,
+        ("requests_running", None): 3,
+        ("kv_cache_usage_ratio", None): 0.25,
         ("node_speed", MARKUP_NODE_NAME): 0.3,
     }
     assert {key: values[key] for key in expected} == expected

@@ -10,10 +10,13 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from layerpool.environment import get_unix_time_s
 from layerpool.errors import LayerpoolError
-from layerpool.gateway.api_keys import ApiKeys, get_key_id
+from layerpool.gateway.api_keys import ApiKeys, KeySettings
 from layerpool.gateway.backend import PoolBackend
-from layerpool.gateway.http import convert_fields, create_json_response, read_json_object
+from layerpool.gateway.bodies import read_json_object, read_struct, reserve_body
+from layerpool.gateway.http import convert_fields, create_json_response
 from layerpool.gateway.metrics import Metrics
+from layerpool.gateway.usage import RETENTION_DAY_COUNT
+from layerpool.security.key_digests import get_key_id
 
 
 class _DrainBody(msgspec.Struct, forbid_unknown_fields=True):
@@ -25,9 +28,12 @@ class _RebalancingBody(msgspec.Struct, forbid_unknown_fields=True):
     enabled: bool
 
 
-class _KeyBody(msgspec.Struct, forbid_unknown_fields=True):
-    name: Annotated[str, msgspec.Meta(max_length=128, pattern=r"^[^\x00-\x1f\x7f-\x9f]+\Z")]
+class _KeyBody(KeySettings, frozen=True, kw_only=True):
     is_admin: bool = False
+
+
+class _UsageQuery(msgspec.Struct, forbid_unknown_fields=True):
+    days: Annotated[int, msgspec.Meta(ge=1, le=RETENTION_DAY_COUNT)] = 30
 
 
 class AdminApi:
@@ -46,7 +52,9 @@ class AdminApi:
             web.post("/admin/rebalancing", self._set_rebalancing),
             web.post("/admin/keys", self._create_key),
             web.get("/admin/keys", self._list_keys),
+            web.patch("/admin/keys/{id}", self._update_key),
             web.delete("/admin/keys/{id}", self._revoke_key),
+            web.get("/admin/usage", self._list_usage),
         ]
 
     async def _get_health(self, request: web.Request) -> web.Response:
@@ -65,26 +73,42 @@ class AdminApi:
         return create_json_response(await self._backend.get_status())
 
     async def _get_traffic(self, request: web.Request) -> web.Response:
-        samples = list(self._metrics.history)
-        return create_json_response({"unix_time_s": get_unix_time_s(), "samples": samples})
+        traffic = {
+            "unix_time_s": get_unix_time_s(),
+            "samples": list(self._metrics.history),
+            "prefix_query_count": self._metrics.prefix_query_count,
+            "prefix_hit_count": self._metrics.prefix_hit_count,
+        }
+        return create_json_response(traffic)
 
     async def _set_drained(self, request: web.Request) -> web.Response:
-        body = convert_fields(await read_json_object(request), _DrainBody)
+        body = await read_struct(request, _DrainBody)
         await self._backend.set_drained(body.node, body.drained)
         return create_json_response(body)
 
     async def _set_rebalancing(self, request: web.Request) -> web.Response:
-        body = convert_fields(await read_json_object(request), _RebalancingBody)
+        body = await read_struct(request, _RebalancingBody)
         await self._backend.set_rebalancing(body.enabled)
         return create_json_response(body)
 
     async def _create_key(self, request: web.Request) -> web.Response:
-        body = convert_fields(await read_json_object(request), _KeyBody)
-        secret = await self._api_keys.create_key(body.name, body.is_admin)
+        body = await read_struct(request, _KeyBody)
+        secret = await self._api_keys.create_key(**msgspec.structs.asdict(body))
         return create_json_response({"id": get_key_id(secret), "key": secret})
 
     async def _list_keys(self, request: web.Request) -> web.Response:
         return create_json_response({"keys": await self._api_keys.list_keys()})
+
+    async def _update_key(self, request: web.Request) -> web.Response:
+        async with reserve_body(request):
+            changes = await read_json_object(request)
+            settings = await self._api_keys.update_key(request.match_info["id"], changes)
+        return create_json_response(settings)
+
+    async def _list_usage(self, request: web.Request) -> web.Response:
+        query = convert_fields(dict(request.query), _UsageQuery, is_strict=False)
+        rows = await self._api_keys.usage.list_daily_usage(query.days)
+        return create_json_response({"usage": rows})
 
     async def _revoke_key(self, request: web.Request) -> web.Response:
         await self._api_keys.revoke_key(request.match_info["id"])

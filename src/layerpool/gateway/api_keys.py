@@ -1,55 +1,56 @@
-"""API keys and their usage. The store holds digests only; every gateway caches all of them."""
+"""API keys and their limits. The store holds digests only; every gateway caches all of them."""
 
 from __future__ import annotations
 
 import asyncio
 import contextlib
-import hashlib
 import secrets
-from collections import Counter, defaultdict
-from typing import Any
+from collections.abc import AsyncIterator
+from typing import Annotated, Any, Literal
 
 import msgspec
 
 from layerpool.environment import get_time_s, get_unix_time_s
-from layerpool.gateway.http import ApiError
-from layerpool.store.interface import Entry, Store, StoreUnavailableError
+from layerpool.gateway.concurrency import ConcurrencyCounter
+from layerpool.gateway.http import ApiError, convert_fields
+from layerpool.gateway.usage import DAY_S, UsageLedger, count_tokens, get_day_index, select_counters
+from layerpool.security.key_digests import compute_key_digest, get_key_id
+from layerpool.store.interface import Store, StoreUnavailableError
 
 KEY_PREFIX = "keys/"
-USAGE_PREFIX = "usage/"
 REFRESH_INTERVAL_S = 2.0
 MIN_REFRESH_INTERVAL_S = 0.1  # bounds the store reads that unknown keys cause
-USAGE_INTERVAL_S = 10.0
-USAGE_BATCH_SIZE = 64  # each key takes two of a commit's 128 operations
-USAGE_COUNTERS = ("request_count", "prompt_token_count", "completion_token_count")
+
+Label = Annotated[str, msgspec.Meta(max_length=128, pattern=r"^[^\x00-\x1f\x7f-\x9f]+\Z")]
+Limit = Annotated[int, msgspec.Meta(ge=1, le=2**53)]
 
 
-class ApiKey(msgspec.Struct, frozen=True, kw_only=True):
+class KeySettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The fields of a key that an administrator may change."""
+
+    name: Label
+    priority: Literal["interactive", "batch"] = "interactive"
+    cache_group: Label | None = None
+    max_concurrent_requests: Limit | None = None
+    max_tokens_per_day: Limit | None = None  # prompt and output tokens in a UTC day
+
+
+class ApiKey(KeySettings, frozen=True, kw_only=True, forbid_unknown_fields=False):
     format_version: int = 1
     id: str
-    name: str
     digest: str
     is_admin: bool
     is_revoked: bool = False
     created_unix_s: int  # for display only
 
-
-class _StoredUsage(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: int = 1
-    counters: dict[str, int]
-
-
-def _compute_digest(secret: str) -> str:
-    # A key has 192 random bits, so a slow password hash would add nothing.
-    return hashlib.sha256(secret.encode(errors="replace")).hexdigest()
+    @property
+    def cache_scope(self) -> str:
+        """Requests may share cached prefixes if and only if their scopes are equal."""
+        return self.id if self.cache_group is None else f"group:{self.cache_group}"
 
 
-def get_key_id(secret: str) -> str:
-    return f"key-{_compute_digest(secret)[:12]}"
-
-
-def _decode_usage(entry: Entry | None) -> Counter[str]:
-    return Counter(msgspec.json.decode(entry.value, type=_StoredUsage).counters if entry else {})
+def _create_not_found_error(key_id: str) -> ApiError:
+    return ApiError(404, "key_not_found", f"no API key has the id {key_id[:100]!r}")
 
 
 class ApiKeys:
@@ -59,28 +60,46 @@ class ApiKeys:
         self._refresh_lock = asyncio.Lock()
         self._next_refresh: asyncio.Task[bool] | None = None
         self._last_refresh_s = -MIN_REFRESH_INTERVAL_S
-        self._unsaved_usage: defaultdict[str, Counter[str]] = defaultdict(Counter)
-        self._usage_lock = asyncio.Lock()
+        self._concurrency = ConcurrencyCounter(store, self._has_concurrency_limit)
+        self.usage = UsageLedger(store)
 
-    async def create_key(self, name: str, is_admin: bool = False) -> str:
-        """Return the new key. It cannot be recovered later."""
+    async def create_key(self, name: str, is_admin: bool = False, **settings: Any) -> str:
+        """Return the new key, which cannot be recovered later. `settings` are `KeySettings`."""
         secret = f"sk-lp-{secrets.token_hex(24)}"
         key = ApiKey(
             id=get_key_id(secret),
             name=name,
-            digest=_compute_digest(secret),
+            digest=compute_key_digest(secret),
             is_admin=is_admin,
             created_unix_s=int(get_unix_time_s()),
+            **settings,
         )
         await self._store.commit({KEY_PREFIX + key.id: msgspec.json.encode(key)})
         return secret
+
+    async def update_key(self, key_id: str, changes: dict[str, Any]) -> KeySettings:
+        """Validate and apply `changes`, which holds any fields of `KeySettings`."""
+        store_key = KEY_PREFIX + key_id
+        while True:
+            keys, revisions = await self._read_keys()
+            if key_id not in keys:
+                raise _create_not_found_error(key_id)
+            fields = {name: getattr(keys[key_id], name) for name in KeySettings.__struct_fields__}
+            settings = convert_fields(fields | changes, KeySettings)
+            updated = msgspec.structs.replace(keys[key_id], **msgspec.structs.asdict(settings))
+            if await self._store.commit(
+                {store_key: msgspec.json.encode(updated)},
+                expected_revisions={store_key: revisions[key_id]},
+            ):
+                await self._refresh_keys()
+                return settings
 
     async def revoke_key(self, key_id: str) -> None:
         while True:
             keys, revisions = await self._read_keys()
             if key_id not in keys:
-                raise ApiError(404, "key_not_found", f"no API key has the id {key_id!r}")
-            expected_revisions = {}
+                raise _create_not_found_error(key_id)
+            expected_revisions = {KEY_PREFIX + key_id: revisions[key_id]}
             if keys[key_id].is_admin:
                 others = [
                     key.id
@@ -90,7 +109,7 @@ class ApiKeys:
                 if not others:
                     message = f"{key_id} is the last admin key; create another one first"
                     raise ApiError(400, "last_admin_key", message)
-                expected_revisions = {KEY_PREFIX + others[0]: revisions[others[0]]}
+                expected_revisions[KEY_PREFIX + others[0]] = revisions[others[0]]
             revoked = msgspec.structs.replace(keys[key_id], is_revoked=True)
             puts = {KEY_PREFIX + key_id: msgspec.json.encode(revoked)}
             if await self._store.commit(puts, expected_revisions=expected_revisions):
@@ -101,69 +120,80 @@ class ApiKeys:
     async def list_keys(self) -> list[dict[str, Any]]:
         """Return every key with its usage, oldest first, without digests."""
         keys, _ = await self._read_keys()
-        async with self._usage_lock:
-            entries = await self._store.get_prefix(USAGE_PREFIX)
+        totals, today = await self.usage.read_usage(), await self.usage.read_usage(get_day_index())
         rows = []
         for key in sorted(keys.values(), key=lambda key: (key.created_unix_s, key.name)):
-            usage = _decode_usage(entries.get(USAGE_PREFIX + key.id))
-            usage.update(self._unsaved_usage.get(key.id, {}))
-            row = msgspec.structs.asdict(key) | {name: usage[name] for name in USAGE_COUNTERS}
+            row = msgspec.structs.asdict(key) | select_counters(totals[key.id])
+            row["today_token_count"] = count_tokens(today[key.id])
             del row["digest"], row["format_version"]
             rows.append(row)
         return rows
 
-    async def authenticate(self, secret: str) -> ApiKey | None:
-        """Return None for an unknown or revoked key. A cached key needs no store access."""
-        key_id = get_key_id(secret)
+    async def find_key(self, key_id: str) -> ApiKey | None:
+        """Return a key, also a revoked one. A cached key needs no store access."""
         if key_id not in self._keys and not await self._refresh_keys():
             raise StoreUnavailableError("the API key cannot be verified: the store is unavailable")
-        key = self._keys.get(key_id)
+        return self._keys.get(key_id)
+
+    async def authenticate(self, secret: str) -> ApiKey | None:
+        """Return None for an unknown or revoked key."""
+        key = await self.find_key(get_key_id(secret))
         if key is None or key.is_revoked:
             return None
-        return key if secrets.compare_digest(key.digest, _compute_digest(secret)) else None
+        return key if secrets.compare_digest(key.digest, compute_key_digest(secret)) else None
 
     def is_revoked(self, key_id: str) -> bool:
         key = self._keys.get(key_id)
         return key is not None and key.is_revoked
 
+    @contextlib.asynccontextmanager
+    async def reserve_request(self, key: ApiKey) -> AsyncIterator[None]:
+        """Raise a 429 if `key` is at a limit. Otherwise count one request until the block ends."""
+        await self._check_daily_limit(key)
+        if not await self._concurrency.try_increment(key.id, key.max_concurrent_requests):
+            message = (
+                f"this API key is limited to {key.max_concurrent_requests} concurrent requests; "
+                "retry when one has ended"
+            )
+            raise ApiError(429, "concurrency_limit_exceeded", message)
+        try:
+            yield
+        finally:
+            self._concurrency.add_count(key.id, -1)
+
+    def add_running(self, key_id: str, amount: int) -> None:
+        """Count a computation that starts (1) or stops (-1). A resume is counted, never refused."""
+        self._concurrency.add_count(key_id, amount)
+
     def add_usage(self, key_id: str, counter: str, amount: int) -> None:
-        self._unsaved_usage[key_id][counter] += amount
+        self.usage.add_usage(key_id, counter, amount)
 
-    async def refresh_forever(self) -> None:
-        while True:
-            await self._refresh_keys()
-            await asyncio.sleep(REFRESH_INTERVAL_S)
+    async def synchronize_forever(self) -> None:
+        """Exchange keys, usage and request counts with the store."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.usage.save_forever())
+            tasks.create_task(self._concurrency.publish_forever())
+            while True:
+                await self._refresh_keys()
+                await asyncio.sleep(REFRESH_INTERVAL_S)
 
-    async def save_usage_forever(self) -> None:
-        while True:
-            await asyncio.sleep(USAGE_INTERVAL_S)
-            await self.save_usage()
+    def _has_concurrency_limit(self, key_id: str) -> bool:
+        key = self._keys.get(key_id)
+        return key is not None and key.max_concurrent_requests is not None
 
-    async def save_usage(self) -> None:
-        """Add the local counts to the stored totals, unless the store is unavailable."""
-        async with self._usage_lock:
-            with contextlib.suppress(StoreUnavailableError):
-                remaining_ids = list(self._unsaved_usage)
-                while remaining_ids:
-                    if await self._save_usage_batch(remaining_ids[:USAGE_BATCH_SIZE]):
-                        del remaining_ids[:USAGE_BATCH_SIZE]
-
-    async def _save_usage_batch(self, key_ids: list[str]) -> bool:
-        entries = await self._store.get_prefix(USAGE_PREFIX)
-        increments = {key_id: self._unsaved_usage[key_id].copy() for key_id in key_ids}
-        puts, expected_revisions = {}, {}
-        for key_id, increment in increments.items():
-            entry = entries.get(USAGE_PREFIX + key_id)
-            total = _StoredUsage(counters=dict(_decode_usage(entry) + increment))
-            puts[USAGE_PREFIX + key_id] = msgspec.json.encode(total)
-            expected_revisions[USAGE_PREFIX + key_id] = entry.revision if entry else 0
-        if not await self._store.commit(puts, expected_revisions=expected_revisions):
-            return False
-        for key_id, increment in increments.items():
-            self._unsaved_usage[key_id] -= increment
-            if not self._unsaved_usage[key_id]:
-                del self._unsaved_usage[key_id]
-        return True
+    async def _check_daily_limit(self, key: ApiKey) -> None:
+        if key.max_tokens_per_day is None:
+            return
+        token_count = count_tokens(await self.usage.read_key_usage(key.id, get_day_index()))
+        if token_count >= key.max_tokens_per_day:
+            message = (
+                f"this API key has used {token_count} of its {key.max_tokens_per_day} tokens "
+                "a day; the count restarts at 00:00 UTC"
+            )
+            error = ApiError(429, "daily_token_limit_exceeded", message)
+            remaining_s = DAY_S - int(get_unix_time_s()) % DAY_S
+            error.headers = {"Retry-After": str(remaining_s), "X-Should-Retry": "false"}
+            raise error
 
     async def _read_keys(self) -> tuple[dict[str, ApiKey], dict[str, int]]:
         keys, revisions = {}, {}

@@ -42,6 +42,7 @@ class ApiError(LayerpoolError):
         self.status = status
         self.code = code
         self.parameter = parameter
+        self.headers: dict[str, str] = {}
 
     def to_json(self) -> dict[str, Any]:
         default_type = "server_error" if self.status >= 500 else "invalid_request_error"
@@ -77,10 +78,10 @@ async def read_json_object(request: web.Request) -> dict[str, Any]:
         raise ParameterError("body", f"not a JSON object: {error}", "invalid_json") from None
 
 
-def convert_fields(fields: dict[str, Any], body_type: type[T]) -> T:
+def convert_fields(fields: dict[str, Any], body_type: type[T], is_strict: bool = True) -> T:
     """Validate `fields` against a struct. The error names the offending field."""
     try:
-        return msgspec.convert(fields, body_type)
+        return msgspec.convert(fields, body_type, strict=is_strict)
     except msgspec.ValidationError as error:
         message = str(error)[:300]
         match = re.search(r"at `\$\.(.+)`$", message) or re.search(r"field `(.+)`$", message)
@@ -92,6 +93,8 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
     try:
         return await handler(request)
     except ApiError as error:
+        # A traceback references the decoded body, and often forms a cycle through a future.
+        error.__traceback__ = error.__context__ = None
         return _create_error_response(error)
     except LayerpoolError as error:
         status, code = _STATUS_AND_CODE.get(type(error), (400, "invalid_request"))
@@ -108,4 +111,5 @@ def _create_error_response(api_error: ApiError) -> web.Response:
         response.headers["Retry-After"] = str(RETRY_AFTER_S)
     elif api_error.status == 401:
         response.headers["WWW-Authenticate"] = "Bearer"
+    response.headers.update(api_error.headers)
     return response

@@ -36,10 +36,16 @@ class Metrics:
         self._registry = CollectorRegistry()
         self._prompt_tokens = self._create_counter("prompt_tokens", "Prompt tokens admitted.")
         self._generated_tokens = self._create_counter("generation_tokens", "Tokens generated.")
+        self._prefix_queries = self._create_counter(
+            "prefix_cache_queries", "Prompt tokens looked up in the prefix cache."
+        )
+        self._prefix_hits = self._create_counter(
+            "prefix_cache_hits", "Prompt tokens found in the prefix cache."
+        )
         self._successes = self._create_counter("request_success", "Requests completed.")
         self._rejections = self._create_counter("admission_rejections", "Requests refused.")
         self._errors = Counter(
-            "layerpool:stream_errors",
+            "layerpool_stream_errors",
             "Admitted requests that ended with an error.",
             ["model_name", "code"],
             registry=self._registry,
@@ -54,11 +60,18 @@ class Metrics:
             "e2e_request_latency_seconds", "From admission to the last token.", _LATENCY_BUCKETS_S
         )
         self.history: deque[TrafficSample] = deque(maxlen=HISTORY_SAMPLE_COUNT)
+        self.prefix_query_count = self.prefix_hit_count = 0
         self._interval_token_count = 0
         self._interval_gaps_s: list[float] = []
 
     def record_prompt(self, token_count: int) -> None:
         self._prompt_tokens.inc(token_count)
+
+    def record_prefix_lookup(self, prompt_token_count: int, cached_token_count: int) -> None:
+        self._prefix_queries.inc(prompt_token_count)
+        self._prefix_hits.inc(cached_token_count)
+        self.prefix_query_count += prompt_token_count
+        self.prefix_hit_count += cached_token_count
 
     def record_tokens(self, token_count: int, elapsed_s: float, is_first: bool) -> None:
         self._generated_tokens.inc(token_count)
@@ -98,14 +111,14 @@ class Metrics:
         return text if status is None else text + generate_latest(_StatusCollector(status))
 
     def _create_counter(self, name: str, description: str) -> Counter:
-        counter = Counter(f"layerpool:{name}", description, ["model_name"], registry=self._registry)
+        counter = Counter(f"layerpool_{name}", description, ["model_name"], registry=self._registry)
         return counter.labels(self._model_name)
 
     def _create_histogram(
         self, name: str, description: str, buckets: tuple[float, ...]
     ) -> Histogram:
         return Histogram(
-            f"layerpool:{name}",
+            f"layerpool_{name}",
             description,
             ["model_name"],
             registry=self._registry,
@@ -124,9 +137,9 @@ class _StatusCollector(Collector):
         cache_usage = sum(load.cache_token_count for load in loads) / max(cache_capacity, 1)
         for name, description, total in (
             ("ready", "1 if the pool accepts requests.", status.is_ready),
-            ("num_requests_running", "Requests decoding.", sum(x.running_count for x in loads)),
-            ("num_requests_waiting", "Requests queued.", sum(x.waiting_count for x in loads)),
-            ("kv_cache_usage_perc", "Cache in use, from 0 to 1.", cache_usage),
+            ("requests_running", "Requests decoding.", sum(x.running_count for x in loads)),
+            ("requests_waiting", "Requests queued.", sum(x.waiting_count for x in loads)),
+            ("kv_cache_usage_ratio", "Cache in use, from 0 to 1.", cache_usage),
         ):
             yield self._create_family(name, description, None, {"": total})
 
@@ -134,14 +147,14 @@ class _StatusCollector(Collector):
         for name, description, field in (
             ("pipeline_epoch", "Current epoch.", "epoch"),
             ("pipeline_pending_layers", "Standbys that are not warm.", "pending_layer_count"),
-            ("num_preemptions_total", "Requests that lost their cache.", "preemption_count"),
+            ("preemptions_total", "Requests that lost their cache.", "preemption_count"),
         ):
             values = {label: getattr(pipeline, field) for label, pipeline in pipelines.items()}
             yield self._create_family(name, description, "pipeline", values)
 
         node_values = {
             node.name: {
-                "node_up": node.state != "unreachable",
+                "node_up": node.state not in ("unreachable", "incompatible"),
                 "node_degraded": node.is_degraded,
                 "node_speed": node.speed,
                 "node_owned_layers": len(node.owned_layers),
@@ -152,7 +165,7 @@ class _StatusCollector(Collector):
             for node in status.nodes
         }
         for name, description in (
-            ("node_up", "1 if the node is reachable."),
+            ("node_up", "1 if the node is reachable and can run the model."),
             ("node_degraded", "1 if the node runs below its usual speed."),
             ("node_speed", "Speed relative to the pipeline's fastest node."),
             ("node_owned_layers", "Layers that the node computes."),
@@ -168,7 +181,7 @@ class _StatusCollector(Collector):
     ) -> Metric:
         family_type = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
         labels = ["model_name", label] if label else ["model_name"]
-        family = family_type(f"layerpool:{name}", description, labels=labels)
+        family = family_type(f"layerpool_{name}", description, labels=labels)
         for label_value, value in values.items():
             family.add_metric([self._status.model, label_value][: len(labels)], float(value))
         return family

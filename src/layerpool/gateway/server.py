@@ -15,6 +15,7 @@ from layerpool.gateway.admin import AdminApi
 from layerpool.gateway.api_keys import ApiKeys
 from layerpool.gateway.authentication import create_authentication
 from layerpool.gateway.backend import PoolBackend
+from layerpool.gateway.bodies import BODY_BUDGET, BodyBudget
 from layerpool.gateway.completions import CompletionsApi
 from layerpool.gateway.dashboard import get_dashboard_routes
 from layerpool.gateway.event_stream import EventStreams
@@ -66,6 +67,7 @@ async def serve_gateway(
         middlewares=[convert_errors, create_authentication(api_keys, public_paths)],
         client_max_size=MAX_BODY_BYTES,
     )
+    application[BODY_BUDGET] = BodyBudget()
     application.add_routes(
         [
             *CompletionsApi(registry, event_streams, model_name).get_routes(),
@@ -92,15 +94,14 @@ async def serve_gateway(
                 tasks.create_task(registry.supervise_forever())
                 tasks.create_task(registry.follow_cancellations_forever())
                 tasks.create_task(event_streams.keep_alive_forever())
-                tasks.create_task(api_keys.refresh_forever())
-                tasks.create_task(api_keys.save_usage_forever())
+                tasks.create_task(api_keys.synchronize_forever())
                 tasks.create_task(metrics.sample_forever())
                 tasks.create_task(reclaim_memory_forever(runner.server))
     finally:
         await runner.cleanup()
         registry.close()
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(api_keys.save_usage(), FINAL_USAGE_TIMEOUT_S)
+            await asyncio.wait_for(api_keys.usage.save_usage(), FINAL_USAGE_TIMEOUT_S)
 
 
 def _is_loopback(host: str) -> bool:
