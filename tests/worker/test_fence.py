@@ -53,4 +53,4 @@ def test_a_lost_layer_does_not_hide_the_entries_of_the_other_layers_of_its_stage
         cache.layers[layer].lengths[cache.get_indexes([SEQUENCE_ID])] = length
     node.handle_leader_message(create_assignment(5, 100, Revocation(4, 100), layer_count=3))
     (report,) = port.send_to_leader.call_args.args
-    assert report.lengths == [(1, {SEQUENCE_ID: 0}), (3, {SEQUENCE_ID: 5})]
+    assert report.lengths == ([(1, {SEQUENCE_ID: 0}), (3, {SEQUENCE_ID: 5})], [])

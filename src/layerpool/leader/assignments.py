@@ -9,6 +9,7 @@ from layerpool.leader.members import Member, MemberTable
 from layerpool.leader.placement import PlannerAdapter
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.messages import Assignment, Fence, Message
+from layerpool.protocol.routes import get_all_stages
 
 
 class AssignmentSender:
@@ -37,7 +38,7 @@ class AssignmentSender:
         if member.has_timed_out and not needs_fence:
             return
         holdings = self._placement.get_holdings(member, is_pinned)
-        owners = {stage.node for plan in plans for stage in plan.stages}
+        owners = {stage.node for plan in plans for stage in get_all_stages(plan)}
         addresses = {name: m.address for name, m in connected.items() if name in owners}
         degraded_nodes = frozenset(filter(self._placement.planner.is_degraded, addresses))
         link_rate = self._placement.get_link_rate(member)

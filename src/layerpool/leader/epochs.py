@@ -4,15 +4,33 @@ from __future__ import annotations
 
 from collections import deque
 from collections.abc import Collection
+from itertools import groupby
+from typing import Literal
 
 from layerpool.leader.members import Member
 from layerpool.protocol.epochs import Stamp, get_owned_layers
 from layerpool.protocol.plans import Plan, Stage, get_owners
-from layerpool.protocol.status import Cutover
+from layerpool.protocol.routes import Route, get_all_stages, get_route_stages
+from layerpool.protocol.status import Cutover, LayerMove
 from layerpool.scheduler.scheduler import Scheduler
 
 MAX_CUTOVER_HISTORY_COUNT = 100
-MAX_LIVE_PLAN_COUNT = 4
+MAX_LIVE_PLAN_COUNT = 8
+
+
+def find_layer_moves(previous: Plan, plan: Plan) -> tuple[LayerMove, ...]:
+    """A plan without a prompt route computes its prompts on the owners of the decode route."""
+    moves = []
+    for route in Route if previous.prompt_stages or plan.prompt_stages else [Route.DECODE]:
+        sources = get_owners(get_route_stages(previous, route) or previous.stages)
+        destinations = get_owners(get_route_stages(plan, route) or plan.stages)
+        pairs = {layer: (sources[layer], node) for layer, node in destinations.items()}
+        for (source, destination), group in groupby(pairs, pairs.__getitem__):
+            if source != destination:
+                layers = list(group)
+                name: Literal["decode", "prompt"] = "prompt" if route is Route.PROMPT else "decode"
+                moves.append(LayerMove(layers[0], layers[-1] + 1, source, destination, name))
+    return tuple(moves)
 
 
 class EpochManager:
@@ -40,9 +58,14 @@ class EpochManager:
     def stages(self) -> tuple[Stage, ...]:
         return self.last_plan.stages if self.last_plan else ()
 
+    @property
+    def prompt_stages(self) -> tuple[Stage, ...]:
+        return self.last_plan.prompt_stages if self.last_plan else ()
+
     def propose_plan(
         self,
         stages: tuple[Stage, ...],
+        prompt_stages: tuple[Stage, ...],
         incarnations: dict[str, int],
         reason: str,
         first_microbatch_id: int | None,
@@ -64,6 +87,7 @@ class EpochManager:
             leader=self._leader,
             leader_incarnation=self._leader_incarnation,
             stages=stages,
+            prompt_stages=prompt_stages,
             incarnations=incarnations,
             reason=reason,
         )
@@ -73,8 +97,9 @@ class EpochManager:
         """The pending plan is durable."""
         plan, self.pending_plan = self.pending_plan, None
         assert plan is not None
-        if self.stages:
-            moved_count = len(get_owners(plan.stages).items() - get_owners(self.stages).items())
+        if self.last_plan and self.last_plan.stages:
+            moves = find_layer_moves(self.last_plan, plan)
+            moved_count = len({key for m in moves for key in range(m.start_layer, m.end_layer)})
             self.cutovers.append(
                 Cutover(
                     plan.pipeline_id,
@@ -83,6 +108,7 @@ class EpochManager:
                     plan.reason,
                     moved_count,
                     plan.is_revocation,
+                    moves,
                 )
             )
         self.live_plans = (plan,) if plan.is_revocation else (*self.live_plans, plan)
@@ -97,11 +123,13 @@ class EpochManager:
     def find_failed_owner(self, healthy: dict[str, Member]) -> str | None:
         """Return a description of an owner in a live plan that cannot run its stage."""
         for plan in self.live_plans:
-            for stage in plan.stages:
+            for stage in get_all_stages(plan):
                 member = healthy.get(stage.node)
                 if member is None or member.incarnation != plan.incarnations[stage.node]:
                     return f"{stage.node} is unreachable"
-                has_layers = member.report.cached_token_counts.keys() >= set(stage.layers)
+                report = member.report
+                usable_layers = report.cached_token_counts.keys() & report.loaded_layers
+                has_layers = usable_layers.issuperset(stage.layers)
                 if plan is self.last_plan and self._has_acknowledged(member) and not has_layers:
                     return f"{stage.node} lost a layer"
         return None
@@ -110,7 +138,7 @@ class EpochManager:
         """Advance the three steps. All owners must be healthy; `serial` is the last one sent."""
         if len(self.live_plans) < 2:
             return
-        owners = [healthy[stage.node] for plan in self.live_plans for stage in plan.stages]
+        owners = [healthy[s.node] for plan in self.live_plans for s in get_all_stages(plan)]
         if self._drain_microbatch_id is None:
             if not all(map(self._has_acknowledged, owners)):
                 return

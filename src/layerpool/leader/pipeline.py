@@ -32,8 +32,9 @@ from layerpool.protocol.messages import (
     TokenRun,
     WorkerReport,
 )
-from layerpool.protocol.plans import Plan, Stage
+from layerpool.protocol.plans import Plan
 from layerpool.protocol.requests import GenerationRequest
+from layerpool.protocol.routes import Route, get_route_stages
 from layerpool.protocol.status import PipelineLoad, PipelineState, PipelineStatus
 from layerpool.scheduler.scheduler import Scheduler
 from layerpool.settings import Address, PoolSettings
@@ -106,7 +107,7 @@ class PipelineController:
         )
         self._log_writer = SequenceLogWriter(self.scheduler)
         self._log_requested_s: float | None = None
-        self._stalls = StallDetector()
+        self._stalls = {route: StallDetector(route) for route in Route}
         self._base = Revocation(0, 0)  # the last one under which microbatches were issued
         self._fence_reports: dict[str, FenceReport] = {}
         self._phase_start_s = 0.0
@@ -164,6 +165,7 @@ class PipelineController:
             generated_token_count=self.scheduler.generated_token_count,
             preemption_count=self.scheduler.preemption_count,
             cutovers=list(self.epochs.cutovers),
+            prompt_stages=list(self.epochs.prompt_stages),
         )
 
     # Requests.
@@ -275,7 +277,7 @@ class PipelineController:
         gap_s, self._last_tick_s = now_s - self._last_tick_s, now_s
         if gap_s > MAX_TICK_GAP_S:
             self.members.extend_deadlines(gap_s - TICK_INTERVAL_S)
-            self._stalls.reset_deadline(now_s)
+            self._reset_stall_deadlines(now_s)
         if self.phase is Phase.STARTING:
             self._continue_start(now_s)
             return
@@ -312,9 +314,7 @@ class PipelineController:
         """Revoke the previous leader's epochs, but keep its owners with their weights and cache."""
         for member in self.members.connected.values():
             member.has_valid_cache &= member.report.revocation_epoch >= self._base.epoch
-        plan = self.epochs.last_plan
-        reason = f"{self._identity.node} became the leader"
-        self._revoke_epochs(now_s, self.epochs.stages, plan.incarnations if plan else {}, reason)
+        self._renew_plan(now_s, f"{self._identity.node} became the leader")
         requests, self._early_requests = self._early_requests, {}
         for request, known_token_ids in requests.values():
             self.attach_request(now_s, request, known_token_ids)
@@ -327,8 +327,7 @@ class PipelineController:
             return
         healthy = self.members.update_healthy_members(now_s)
         if self.phase is Phase.RECOVERING and (reason := self._find_foreign_epoch(healthy)):
-            plan = self.epochs.live_plans[-1]  # the recovery may need that worker to load layers
-            self._revoke_epochs(now_s, plan.stages, plan.incarnations, reason)
+            self._renew_plan(now_s, reason)  # the recovery may need that worker to load layers
             return
         if self.phase is not Phase.RECOVERING and (reason := self._find_failure(now_s, healthy)):
             self.phase, self._phase_start_s, self._failure_reason = Phase.RECOVERING, now_s, reason
@@ -363,11 +362,17 @@ class PipelineController:
             return "an owner did not answer the fence" if age_s > FENCE_TIMEOUT_S else None
         if len(self.epochs.live_plans) > 1 and age_s > SETTLE_TIMEOUT_S:
             return "a cutover did not settle"
-        batches = self.scheduler.in_flight.values()
-        oldest_id = next((b.microbatch_id for b in batches if b.sampled_token_ids is None), None)
-        if suspects := self._stalls.find_suspects(now_s, oldest_id, plan.stages, healthy):
-            return f"microbatches stall at {self.members.quarantine_suspect(now_s, suspects)}"
+        for route, detector in self._stalls.items():
+            oldest_id = self.scheduler.get_oldest_awaited_id(route)
+            routes = (get_route_stages(p, route) for p in reversed(self.epochs.live_plans))
+            stages = next(filter(None, routes), ())
+            if suspects := detector.find_suspects(now_s, oldest_id, stages, healthy):
+                return f"microbatches stall at {self.members.quarantine_suspect(now_s, suspects)}"
         return None
+
+    def _reset_stall_deadlines(self, now_s: float) -> None:
+        for detector in self._stalls.values():
+            detector.reset_deadline(now_s)
 
     def _find_foreign_epoch(self, healthy: dict[str, Member]) -> str | None:
         """Describe a worker that refuses this leader's plans, as after a restore of the store."""
@@ -385,30 +390,46 @@ class PipelineController:
                 self._port.send_to_worker(name, ProbeRequest())
         if not decision.stages or not self._port.is_lease_valid():
             return
-        stages, mode = decision.stages, self._settings.cutover_mode
-        incarnations = {stage.node: healthy[stage.node].incarnation for stage in stages}
-        if self.phase is Phase.RECOVERING:
-            if not decision.loses_cache or now_s - self._phase_start_s >= COLD_FAILOVER_DELAY_S:
-                self._revoke_epochs(now_s, stages, incarnations, self._failure_reason)
-        elif mode == "revoke":
-            self._revoke_epochs(now_s, stages, incarnations, decision.reason)
-        elif len(self.epochs.live_plans) < MAX_LIVE_PLAN_COUNT:
+        is_recovering, mode = self.phase is Phase.RECOVERING, self._settings.cutover_mode
+        first_id: int | None = None
+        if is_recovering:
+            if decision.loses_cache and now_s - self._phase_start_s < COLD_FAILOVER_DELAY_S:
+                return
+        elif mode != "revoke":
+            if len(self.epochs.live_plans) >= MAX_LIVE_PLAN_COUNT:
+                return
             barrier_id = self.scheduler.next_microbatch_id + BARRIER_MICROBATCH_OFFSET
             first_id = barrier_id if mode == "barrier" else 0
-            self._port.write_plan(
-                self.epochs.propose_plan(
-                    stages, incarnations, decision.reason, first_id, healthy.values()
-                )
-            )
+        all_stages = decision.stages + decision.prompt_stages
+        plan = self.epochs.propose_plan(
+            decision.stages,
+            decision.prompt_stages,
+            {stage.node: healthy[stage.node].incarnation for stage in all_stages},
+            self._failure_reason if is_recovering else decision.reason,
+            first_id,
+            self.members.connected.values(),
+        )
+        self._write_plan(now_s, plan)
 
-    def _revoke_epochs(
-        self, now_s: float, stages: tuple[Stage, ...], incarnations: dict[str, int], reason: str
-    ) -> None:
-        self.phase, self._phase_start_s = Phase.FENCING, now_s
-        self.scheduler.discard_microbatches()
-        self._fence_reports.clear()
-        members = self.members.connected.values()
-        self._port.write_plan(self.epochs.propose_plan(stages, incarnations, reason, None, members))
+    def _renew_plan(self, now_s: float, reason: str) -> None:
+        """Revoke all epochs with a plan that keeps the owners of the last one."""
+        previous = self.epochs.last_plan
+        plan = self.epochs.propose_plan(
+            self.epochs.stages,
+            self.epochs.prompt_stages,
+            previous.incarnations if previous else {},
+            reason,
+            None,
+            self.members.connected.values(),
+        )
+        self._write_plan(now_s, plan)
+
+    def _write_plan(self, now_s: float, plan: Plan) -> None:
+        if plan.is_revocation:
+            self.phase, self._phase_start_s = Phase.FENCING, now_s
+            self.scheduler.discard_microbatches()
+            self._fence_reports.clear()
+        self._port.write_plan(plan)
 
     def _record_fence_report(self, now_s: float, report: FenceReport) -> None:
         plan = self.epochs.live_plans[-1]
@@ -416,16 +437,23 @@ class PipelineController:
             return
         self._fence_reports[report.stamp.node] = report
         healthy = self.members.update_healthy_members(now_s)
-        if len(self._fence_reports) < len(plan.stages) or self.epochs.find_failed_owner(healthy):
+        is_complete = self._fence_reports.keys() >= plan.incarnations.keys()
+        if not is_complete or self.epochs.find_failed_owner(healthy):
             return
         self.phase, self._phase_start_s = Phase.RUNNING, now_s
         self._base = Revocation(plan.epoch, plan.leader_incarnation)
         self._needs_live_sequences = True
-        self._stalls.reset_deadline(now_s)
+        self._reset_stall_deadlines(now_s)
         self.placement.update_scheduler(now_s, healthy)
-        self.scheduler.resume_sequences(
-            now_s, [run for stage in plan.stages for run in self._fence_reports[stage.node].lengths]
+        decode_lengths, _ = (
+            [
+                run
+                for stage in get_route_stages(plan, route)
+                for run in self._fence_reports[stage.node].lengths[route]
+            ]
+            for route in Route
         )
+        self.scheduler.resume_sequences(now_s, decode_lengths)
 
     # Sending.
 

@@ -4,13 +4,17 @@ from __future__ import annotations
 
 from layerpool.leader.members import Member
 from layerpool.protocol.plans import Stage
+from layerpool.protocol.routes import Route
 
 STALL_TIMEOUT_S = 1.5
+BLOCKED_PROMPT_TIMEOUT_S = 10.0
+"""No running stream waits for the prompt route, so its new owners get longer to catch up."""
 MAX_COMPUTE_DURATION_S = 120.0
 
 
 class StallDetector:
-    def __init__(self) -> None:
+    def __init__(self, route: Route = Route.DECODE) -> None:
+        self._route = route
         self._position: tuple[int | None, int] = (None, 0)
         self._progress_s = 0.0
 
@@ -28,15 +32,20 @@ class StallDetector:
         if microbatch_id is None:
             self._progress_s = now_s
             return []
-        reports = {name: member.report for name, member in members.items()}
+        reports = {name: member.report.progress[self._route] for name, member in members.items()}
         holders = [name for name, r in reports.items() if r.oldest_microbatch_id == microbatch_id]
         pending = [s for s in stages if reports[s.node].forwarded_microbatch_id < microbatch_id]
         is_computing = any(
-            0 < reports[name].compute_duration_s < MAX_COMPUTE_DURATION_S for name in holders
+            0 < members[name].report.compute_duration_s < MAX_COMPUTE_DURATION_S
+            for name in holders
+            if not reports[name].is_blocked
         )
         if is_computing or self._position != (microbatch_id, len(pending)):
             self._position, self._progress_s = (microbatch_id, len(pending)), now_s
-        if now_s - self._progress_s < STALL_TIMEOUT_S:
+        timeout_s = STALL_TIMEOUT_S
+        if holders and self._route is Route.PROMPT:
+            timeout_s = BLOCKED_PROMPT_TIMEOUT_S
+        if now_s - self._progress_s < timeout_s:
             return []
         if holders or not pending:
             return holders or [stages[-1].node]

@@ -8,6 +8,7 @@ from enum import Enum
 import msgspec
 
 from layerpool.protocol.plans import Plan, Stage
+from layerpool.protocol.routes import Route, get_all_stages, get_route_stage, get_route_stages
 
 LEADER_LAYER = -1
 """The leader supplies the input of layer 0, so it counts as the owner of the layer before it."""
@@ -30,10 +31,15 @@ class Verdict(Enum):
 
 
 def validate_stamp(
-    stamp: Stamp, pool_id: str, live_plans: Sequence[Plan], layers: Iterable[int] = ()
+    stamp: Stamp,
+    pool_id: str,
+    live_plans: Sequence[Plan],
+    layers: Iterable[int] = (),
+    route: Route | None = None,
 ) -> Verdict:
-    """Check that the sender's epoch is not revoked and that it owns each of `layers`.
+    """Check that the sender's epoch is not revoked and that it owns each of `layers` on `route`.
 
+    Without `route`, an owner on any route is accepted, as all of them write the layer's cache.
     `live_plans` are the current plan, last, and its predecessors that still have work in flight.
     """
     if stamp.pool_id != pool_id:
@@ -46,26 +52,34 @@ def validate_stamp(
     if stamp.epoch > current.epoch:
         return Verdict.WAIT
     known_plans = [plan for plan in live_plans if plan.epoch <= stamp.epoch]
-    is_owner = all(any(_is_owner(stamp, plan, layer) for plan in known_plans) for layer in layers)
+    is_owner = all(
+        any(_is_owner(stamp, plan, layer, route) for plan in known_plans) for layer in layers
+    )
     return Verdict.ACCEPT if is_owner else Verdict.REJECT
 
 
-def _is_owner(stamp: Stamp, plan: Plan, layer: int) -> bool:
+def _is_owner(stamp: Stamp, plan: Plan, layer: int, route: Route | None) -> bool:
     if layer == LEADER_LAYER:
         return (stamp.node, stamp.incarnation) == (plan.leader, plan.leader_incarnation)
-    stage = plan.get_stage(layer)
-    return (
-        stage is not None
-        and stage.node == stamp.node
-        and plan.incarnations[stage.node] == stamp.incarnation
+    stages = get_all_stages(plan) if route is None else get_route_stages(plan, route)
+    return plan.incarnations.get(stamp.node) == stamp.incarnation and any(
+        stage.node == stamp.node and stage.start_layer <= layer < stage.end_layer
+        for stage in stages
     )
 
 
-def find_stage(live_plans: Sequence[Plan], microbatch_id: int, layer: int) -> Stage | None:
-    """Return the stage that runs `layer` for a microbatch, by the newest plan that covers it."""
+def find_stage(
+    live_plans: Sequence[Plan], microbatch_id: int, layer: int, route: Route = Route.DECODE
+) -> Stage | None:
+    """Return the stage that runs `layer` for a microbatch, by the newest plan that applies to it.
+
+    A plan without that stage on `route` leaves the microbatch on the previous plan.
+    """
     for plan in reversed(live_plans):
-        if plan.first_microbatch_id <= microbatch_id:
-            return plan.get_stage(layer)
+        if plan.first_microbatch_id <= microbatch_id and (
+            stage := get_route_stage(plan, route, layer)
+        ):
+            return stage
     return None
 
 
@@ -73,7 +87,7 @@ def get_owned_layers(plans: Iterable[Plan], node: str, incarnation: int) -> froz
     return frozenset(
         layer
         for plan in plans
-        for stage in plan.stages
+        for stage in get_all_stages(plan)
         if stage.node == node and plan.incarnations[node] == incarnation
         for layer in stage.layers
     )

@@ -9,8 +9,9 @@ import msgspec
 from layerpool.models.interface import ModelManifest, SamplingParameters
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.measurements import ProbeResult, StageSample
-from layerpool.protocol.plans import Holding, Plan
+from layerpool.protocol.plans import Holding, Plan, Stage
 from layerpool.protocol.requests import GenerationRequest
+from layerpool.protocol.routes import Route
 from layerpool.protocol.status import PipelineLoad, PipelineStatus, Transfer
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, Address, PauseReason
 
@@ -26,6 +27,9 @@ Channel = Literal["control", "peer", "activations", "cache", "weights"]
 
 RetainedLengths = tuple[tuple[int, int], ...]
 """Pairs `(end_layer, length)`, by layer: the cache that survived a failure, run-length encoded."""
+
+StageLengths = list[tuple[int, dict[int, int]]]
+"""For each run of layers with equal prefixes: its end layer, and the prefixes by sequence id."""
 
 
 class Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -131,6 +135,14 @@ class LiveSequences(Message, frozen=True):
     next_sequence_id: int
 
 
+class PrefixQuery(Message, frozen=True):
+    """Asks a decode owner how much it has received of sequences from the prompt route."""
+
+    stamp: Stamp
+    stage: Stage
+    sequence_ids: list[int]
+
+
 class LogEntry(Record, frozen=True):
     cache: TrustedCache
     request_id: str
@@ -177,6 +189,14 @@ class Registration(Message, frozen=True):
     known_answer: str
 
 
+class RouteProgress(Record, frozen=True):
+    """A worker's microbatches of one route."""
+
+    oldest_microbatch_id: int | None = None  # queued or running
+    forwarded_microbatch_id: int = -1  # the highest that has left its stage
+    is_blocked: bool = False  # the oldest one lacks its epoch, weights or cache prefix
+
+
 class WorkerReport(Message, frozen=True):
     """The heartbeat. Fields from `samples` on matter to the worker's leader alone."""
 
@@ -199,8 +219,7 @@ class WorkerReport(Message, frozen=True):
     samples: list[StageSample]
     assignment_serial: int
     handoff_serial: int  # it has all cache that previous owners held at this assignment
-    oldest_microbatch_id: int | None  # queued or running
-    forwarded_microbatch_id: int
+    progress: tuple[RouteProgress, ...]  # indexed by `Route`
     compute_duration_s: float  # of the running microbatch so far
     freed_sequence_count: int = 0  # by the last `LiveSequences`
     failure_domain: str = ""
@@ -220,8 +239,13 @@ class OriginReport(Message, frozen=True):
 
 class FenceReport(Message, frozen=True):
     stamp: Stamp
-    # For each run of owned layers with equal prefixes: its end layer, and those by sequence id.
-    lengths: list[tuple[int, dict[int, int]]]
+    lengths: tuple[StageLengths, ...]  # of its stage on each route, indexed by `Route`
+
+
+class PrefixReport(Message, frozen=True):
+    stamp: Stamp
+    stage: Stage
+    lengths: dict[int, int]  # by sequence id: the shortest prefix among the stage's layers
 
 
 class LocateWeights(Message, frozen=True):
@@ -233,6 +257,7 @@ class MicrobatchResult(Message, frozen=True):
     microbatch_id: int
     end_layer: int
     token_ids: list[int]  # of the rows that sample, in order
+    route: Route = Route.DECODE
 
 
 # Along the pipeline.
@@ -256,6 +281,7 @@ class Microbatch(Message, frozen=True):
     rows: list[Row]
     token_ids: list[int]  # only before layer 0
     is_relayed: bool = False  # the sender handed `next_layer` over and computed nothing
+    route: Route = Route.DECODE
 
 
 # Between a standby and an owner.

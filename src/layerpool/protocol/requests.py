@@ -16,6 +16,9 @@ class GenerationRequest(msgspec.Struct, frozen=True, kw_only=True):
     max_tokens: int  # at least 1; prompt and output fit the context
     ignore_eos: bool
     sampling: SamplingParameters
+    # These two affect only the order of service.
+    is_batch: bool = False  # yields to interactive requests
+    is_resumed: bool = False  # a client may have a token of it, so it precedes all new requests
 
     def is_finished(self, output_token_ids: list[int], end_token_ids: tuple[int, ...]) -> bool:
         if len(output_token_ids) >= self.max_tokens:

@@ -115,6 +115,7 @@ class PipelineStatus(msgspec.Struct, kw_only=True):
     generated_token_count: int  # cumulative under this leader
     preemption_count: int
     cutovers: list[Cutover]  # the most recent ones, oldest first
+    prompt_stages: list[Stage] = []  # empty if `stages` computes the prompts too
 
 
 class PoolStatus(msgspec.Struct, kw_only=True):

@@ -17,6 +17,7 @@ from layerpool.protocol.messages import (
     TokenRun,
 )
 from layerpool.protocol.requests import GenerationRequest
+from layerpool.protocol.routes import Route
 from layerpool.scheduler.budget import Budget, BudgetPolicy, Demand
 from layerpool.scheduler.sequences import Sequence
 from layerpool.scheduler.waiting import WaitingQueue
@@ -138,6 +139,10 @@ class Scheduler:
     def get_live_sequence_ids(self) -> set[int]:
         in_flight = (row.sequence_id for batch in self.in_flight.values() for row in batch.rows)
         return {*self.admitted, *in_flight}
+
+    def get_oldest_awaited_id(self, route: Route) -> int | None:
+        batches = self.in_flight.values() if route is Route.DECODE else ()
+        return next((b.microbatch_id for b in batches if b.sampled_token_ids is None), None)
 
     def count_trusted_entries(self) -> list[int]:
         """Return, by layer, the number of entries in a complete copy of its cache."""

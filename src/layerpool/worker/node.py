@@ -6,6 +6,7 @@ from collections import deque
 from itertools import groupby
 from typing import Protocol
 
+import msgspec
 import numpy as np
 
 from layerpool.models.interface import ByteArray, Layer, ModelManifest
@@ -20,15 +21,21 @@ from layerpool.protocol.messages import (
     Message,
     Microbatch,
     MicrobatchResult,
+    PrefixQuery,
+    PrefixReport,
     Revocation,
+    RouteProgress,
     SequenceLog,
+    StageLengths,
     Subscribe,
 )
 from layerpool.protocol.plans import Holding, Plan
+from layerpool.protocol.routes import Route, get_all_stages, get_route_stages
 from layerpool.transport.frames import Buffer
 from layerpool.worker.cache import PagedCache
 from layerpool.worker.cache_updates import Subscription, apply_segments
 from layerpool.worker.jobs import Job
+from layerpool.worker.route_sharing import RouteSharing
 from layerpool.worker.sequence_log import SequenceLogReplica
 
 MAX_QUEUED_MICROBATCH_COUNT = 1024
@@ -37,7 +44,7 @@ MAX_REVOCATION_COUNT = 64
 MAX_JOB_COUNT = 2
 """With one job prepared ahead, the compute thread does not wait for the event loop."""
 
-LeaderMessage = Assignment | LiveSequences | SequenceLog | Microbatch
+LeaderMessage = Assignment | LiveSequences | PrefixQuery | SequenceLog | Microbatch
 
 
 class NodePort(Protocol):
@@ -80,7 +87,6 @@ class WorkerNode:
         self.sequence_log = SequenceLogReplica()
         self.samples: deque[StageSample] = deque(maxlen=MAX_SAMPLE_COUNT)
         self.jobs: list[Job] = []  # handed to the compute thread, in order
-        self.forwarded_microbatch_id = -1
         self.rejected_frame_count = 0
         self.round_trip_s = 0.0  # typical, to other workers
         self._pool_id = pool_id
@@ -88,6 +94,9 @@ class WorkerNode:
         self._manifest = manifest
         self._port = port
         self._queue: dict[int, tuple[Microbatch, ByteArray]] = {}
+        self._blocked_ids: set[int] = set()  # of queued microbatches
+        self._forwarded_ids = dict.fromkeys(Route, -1)
+        self._sharing = RouteSharing()
         self._deferred_messages: deque[LeaderMessage] = deque()
         # The bases under which this worker's cache may be trusted.
         self._revocations: deque[Revocation] = deque(maxlen=MAX_REVOCATION_COUNT)
@@ -109,8 +118,16 @@ class WorkerNode:
     def freed_sequence_count(self) -> int:
         return self._next_sequence_id - len(self._live_sequence_ids)
 
-    def validate_stamp(self, stamp: Stamp, layers: list[int]) -> Verdict:
-        verdict = epochs.validate_stamp(stamp, self._pool_id, self.plans, layers)
+    def get_progress(self, route: Route) -> RouteProgress:
+        microbatches = [entry[0] for entry in self._queue.values()]
+        microbatches += [job.microbatch for job in self.jobs]
+        oldest_id = min((m.microbatch_id for m in microbatches if m.route is route), default=None)
+        return RouteProgress(oldest_id, self._forwarded_ids[route], oldest_id in self._blocked_ids)
+
+    def validate_stamp(
+        self, stamp: Stamp, layers: list[int], route: Route | None = None
+    ) -> Verdict:
+        verdict = epochs.validate_stamp(stamp, self._pool_id, self.plans, layers, route)
         self.rejected_frame_count += verdict is Verdict.REJECT
         return verdict
 
@@ -129,6 +146,8 @@ class WorkerNode:
         elif self.validate_stamp(message.stamp, [LEADER_LAYER]) is Verdict.ACCEPT:
             if isinstance(message, LiveSequences):
                 self._release_sequences(message)
+            elif isinstance(message, PrefixQuery):
+                self._answer_prefix_query(message)
             else:
                 self.sequence_log.apply_update(message)
 
@@ -149,13 +168,17 @@ class WorkerNode:
             return
         self.assignment, self.plans = assignment, assignment.live_plans
         self.owned_layers = epochs.get_owned_layers(self.plans, self.name, self._incarnation)
+        self._sharing.is_decode_owner = any(
+            stage.node == self.name for live_plan in self.plans for stage in live_plan.stages
+        )
         self.holdings = {holding.layer: holding for holding in assignment.holdings}
         self._align_layers()
         if is_revocation:
             self._apply_fence(assignment, previous)
         self._port.handle_assignment(is_revocation)
         if assignment.fence:
-            self._port.send_to_leader(FenceReport(self.stamp, self._get_owned_lengths()))
+            lengths = tuple(map(self._get_stage_lengths, Route))
+            self._port.send_to_leader(FenceReport(self.stamp, lengths))
         self._process_queue()
 
     def _is_newest_assignment(self, assignment: Assignment) -> bool:
@@ -185,10 +208,10 @@ class WorkerNode:
         self._revocations += [fence.base] if fence else []
         self._revocations.append(Revocation(plan.revocation_epoch, plan.leader_incarnation))
         self._live_sequence_ids, self._next_sequence_id = set(), 0
-        self.forwarded_microbatch_id = -1
+        self._forwarded_ids = dict.fromkeys(Route, -1)
         self.subscriptions.clear()
 
-    def _get_owned_lengths(self) -> list[tuple[int, dict[int, int]]]:
+    def _get_stage_lengths(self, route: Route) -> StageLengths:
         """Report by layer: the leader compares each standby with its own layer's entry count."""
         indexes = list(self.cache.indexes.values())
 
@@ -198,8 +221,19 @@ class WorkerNode:
 
         return [
             (max(layers) + 1, dict(zip(self.cache.indexes, lengths, strict=True)))
-            for lengths, layers in groupby(sorted(self.owned_layers), get_lengths)
+            for stage in get_route_stages(self.plans[-1], route)
+            if stage.node == self.name
+            for lengths, layers in groupby(stage.layers, get_lengths)
         ]
+
+    def _answer_prefix_query(self, query: PrefixQuery) -> None:
+        lengths = dict.fromkeys(query.sequence_ids, 0)
+        if all(layer in self.cache.layers for layer in query.stage.layers):
+            tables = [self.cache.layers[layer].lengths for layer in query.stage.layers]
+            for sequence_id in query.sequence_ids:
+                if (index := self.cache.indexes.get(sequence_id)) is not None:
+                    lengths[sequence_id] = int(min(table[index] for table in tables))
+        self._port.send_to_leader(PrefixReport(self.stamp, query.stage, lengths))
 
     def _release_sequences(self, message: LiveSequences) -> None:
         self._live_sequence_ids = set(message.sequence_ids)
@@ -218,6 +252,7 @@ class WorkerNode:
             self.holdings = {}
             self._align_layers()
             self._queue.clear()
+            self._blocked_ids.clear()
             self.cache.truncate_sequences([])
             self.subscriptions.clear()
             self.sequence_log = SequenceLogReplica()
@@ -276,37 +311,39 @@ class WorkerNode:
                 )
             )
             self._port.publish_entries(job)
+            is_prompt_waiting = any(m.route is Route.PROMPT for m, _ in self._queue.values())
+            self._sharing.record_job(job, is_prompt_waiting)
         self._process_queue()
 
     def _validate_microbatch(self, microbatch: Microbatch) -> Verdict:
         sender_layer = microbatch.next_layer - (0 if microbatch.is_relayed else 1)
-        return self.validate_stamp(microbatch.stamp, [sender_layer])
+        return self.validate_stamp(microbatch.stamp, [sender_layer], microbatch.route)
 
     def _process_queue(self) -> None:
-        """Relay microbatches whose next layer has moved, and start the oldest runnable one."""
-        for microbatch_id in sorted(self._queue):
-            microbatch, activations = self._queue[microbatch_id]
+        """Relay microbatches whose next layer has moved, and start the first runnable ones."""
+        microbatches = [microbatch for microbatch, _ in self._queue.values()]
+        for microbatch in sorted(microbatches, key=self._sharing.get_rank):
+            microbatch_id, layer = microbatch.microbatch_id, microbatch.next_layer
             verdict = self._validate_microbatch(microbatch)
             if verdict is Verdict.WAIT:
+                self._blocked_ids.add(microbatch_id)
                 continue
-            stage = epochs.find_stage(self.plans, microbatch_id, microbatch.next_layer)
+            stage = epochs.find_stage(self.plans, microbatch_id, layer, microbatch.route)
             if verdict is Verdict.ACCEPT and stage and stage.node != self.name:
-                relayed = Microbatch(
-                    self.stamp,
-                    microbatch_id,
-                    microbatch.next_layer,
-                    microbatch.rows,
-                    microbatch.token_ids,
-                    is_relayed=True,
-                )
-                self._port.send_microbatch(stage.node, relayed, activations)
+                relayed = msgspec.structs.replace(microbatch, stamp=self.stamp, is_relayed=True)
+                self._port.send_microbatch(stage.node, relayed, self._queue[microbatch_id][1])
             elif verdict is Verdict.ACCEPT and stage:
                 is_busy = len(self.jobs) == MAX_JOB_COUNT or any(j.is_cancelled for j in self.jobs)
-                if is_busy or not (job := self._create_job(microbatch_id, stage.end_layer)):
+                end_layer = self._sharing.select_end_layer(microbatch, stage.end_layer, self.jobs)
+                if is_busy or end_layer is None:
+                    continue
+                if not (job := self._create_job(microbatch_id, end_layer)):
+                    self._blocked_ids.add(microbatch_id)
                     continue
                 self.jobs.append(job)
                 self._port.start_job(job)
             del self._queue[microbatch_id]
+            self._blocked_ids.discard(microbatch_id)
 
     def _create_job(self, microbatch_id: int, end_layer: int) -> Job | None:
         """Return None while a layer lacks its weights or a row's contiguous prefix."""
@@ -340,20 +377,22 @@ class WorkerNode:
         )
 
     def _forward_output(self, job: Job) -> None:
-        microbatch_id, end_layer = job.microbatch.microbatch_id, job.end_layer
-        self.forwarded_microbatch_id = max(self.forwarded_microbatch_id, microbatch_id)
+        microbatch_id, route = job.microbatch.microbatch_id, job.microbatch.route
+        end_layer = job.end_layer
         rows = [row for row in job.microbatch.rows if row.exit_layer > end_layer]
+        stage = epochs.find_stage(self.plans, microbatch_id, end_layer, route) if rows else None
+        if stage is None or stage.node != self.name:
+            self._forwarded_ids[route] = max(self._forwarded_ids[route], microbatch_id)
         if not rows:
-            result = MicrobatchResult(self.stamp, microbatch_id, end_layer, job.token_ids)
+            result = MicrobatchResult(self.stamp, microbatch_id, end_layer, job.token_ids, route)
             self._port.send_to_leader(result)
             return
         activations = job.activations
         if len(rows) < len(job.microbatch.rows):
             continues = [row.exit_layer > end_layer for row in job.microbatch.rows]
             activations = activations[np.repeat(continues, job.layout.token_counts)]
-        microbatch = Microbatch(self.stamp, microbatch_id, end_layer, rows, [])
-        stage = epochs.find_stage(self.plans, microbatch_id, end_layer)
-        if stage and stage.node == self.name:  # the stage grew while the job ran
+        microbatch = Microbatch(self.stamp, microbatch_id, end_layer, rows, [], route=route)
+        if stage and stage.node == self.name:  # the job was a slice, or the stage grew meanwhile
             self._queue[microbatch_id] = (microbatch, activations)
         elif stage:
             self._port.send_microbatch(stage.node, microbatch, activations)
@@ -368,9 +407,10 @@ class WorkerNode:
         """
         sources: dict[str, list[int]] = {}
         for layer in self.holdings:
-            owners = [stage.node for plan in self.plans if (stage := plan.get_stage(layer))]
-            if owners and layer in self.cache.layers:
-                for owner in dict.fromkeys(owners if owners[-1] == self.name else owners[-1:]):
+            plans = self.plans if layer in self.owned_layers else self.plans[-1:]
+            owners = [s.node for plan in plans for s in get_all_stages(plan) if layer in s.layers]
+            if layer in self.cache.layers:
+                for owner in dict.fromkeys(owners):
                     if owner != self.name:
                         sources.setdefault(owner, []).append(layer)
         return sources

@@ -12,6 +12,7 @@ from itertools import pairwise
 from layerpool.environment import create_thread_pool, get_process_time_s, get_random, get_time_s
 from layerpool.models.interface import Backend, ByteArray, ModelManifest
 from layerpool.protocol.messages import Message, Microbatch, WeightSources, WorkerReport
+from layerpool.protocol.routes import Route, get_route_stages
 from layerpool.settings import Address, WorkerLimits, WorkerSettings
 from layerpool.transport.connection import CONNECTION_ERRORS, Connection
 from layerpool.transport.endpoint import Endpoint
@@ -144,8 +145,7 @@ class WorkerRuntime:
             samples=samples,
             assignment_serial=serial,
             handoff_serial=self._follower.get_handoff_serial(serial),
-            oldest_microbatch_id=node.oldest_microbatch_id,
-            forwarded_microbatch_id=node.forwarded_microbatch_id,
+            progress=tuple(map(node.get_progress, Route)),
             compute_duration_s=get_time_s() - self._job_start_s if node.jobs else 0.0,
             freed_sequence_count=node.freed_sequence_count,
             failure_domain=self._failure_domain,
@@ -181,8 +181,12 @@ class WorkerRuntime:
         self.loader.update_layers()
         self._follow_layers(is_new_revocation)
         addresses = self._get_addresses()
-        stages = self.node.plans[-1].stages
-        successors = [b.node for a, b in pairwise(stages) if a.node == self.node.name]
+        successors = [
+            next_stage.node
+            for route in Route
+            for stage, next_stage in pairwise(get_route_stages(self.node.plans[-1], route))
+            if stage.node == self.node.name
+        ]
         for name, link in list(self._links.items()):
             is_unused = len(self.node.plans) == 1 and name not in successors
             if is_unused or addresses.get(name) != link.address:

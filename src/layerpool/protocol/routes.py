@@ -1,0 +1,25 @@
+"""The routes of a plan: contiguous partitions of the layers that run side by side."""
+
+from __future__ import annotations
+
+from enum import IntEnum
+
+from layerpool.protocol.plans import Plan, Stage
+
+
+class Route(IntEnum):
+    DECODE = 0  # samples every token, and computes the prompts that `PROMPT` does not
+    PROMPT = 1  # computes prompts and replays in large chunks, and never samples
+
+
+def get_route_stages(plan: Plan, route: Route) -> tuple[Stage, ...]:
+    return plan.prompt_stages if route is Route.PROMPT else plan.stages
+
+
+def get_all_stages(plan: Plan) -> tuple[Stage, ...]:
+    return plan.stages + plan.prompt_stages
+
+
+def get_route_stage(plan: Plan, route: Route, layer: int) -> Stage | None:
+    stages = get_route_stages(plan, route)
+    return next((s for s in stages if s.start_layer <= layer < s.end_layer), None)
