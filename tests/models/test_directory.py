@@ -4,7 +4,8 @@ import pytest
 from blake3 import blake3
 from msgspec.structs import replace
 
-from layerpool.models.directory import ModelError, open_model, write_layer_blob
+from layerpool.models.directory import open_model
+from layerpool.models.files import ModelError, write_layer_blob
 from layerpool.models.registry import create_backend
 from layerpool.models.synthetic import SyntheticConfig, create_model
 

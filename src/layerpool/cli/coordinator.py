@@ -30,7 +30,11 @@ def run_coordinator(
     data_directory: DataDirectoryOption = None,
     model: Annotated[
         str | None,
-        typer.Option(help="Model directory, checkpoint directory or Hugging Face name."),
+        typer.Option(help="Model directory, checkpoint, or Hugging Face NAME[@REVISION]."),
+    ] = None,
+    max_context_tokens: Annotated[
+        int | None,
+        typer.Option(help="Limit of a request's prompt plus output.", show_default="the model's"),
     ] = None,
     host: Annotated[str | None, typer.Option(help="Listen address.", show_default="all")] = None,
     advertise_host: Annotated[

@@ -34,6 +34,7 @@ class CoordinatorConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
         default_factory=lambda: get_default_data_directory("coordinator")
     )
     model: str | None = None
+    max_context_tokens: Annotated[int, msgspec.Meta(ge=2)] | None = None
     host: str = "0.0.0.0"
     advertise_host: str | None = None
     port: Annotated[int, msgspec.Meta(ge=1, le=65532)] = DEFAULT_COORDINATOR_PORT

@@ -6,13 +6,23 @@ import logging
 from hashlib import sha256
 from pathlib import Path
 
-from layerpool.models.directory import MANIFEST_FILE_NAME, open_model
+from layerpool.models.directory import ModelDirectory, open_model
+from layerpool.models.files import MANIFEST_FILE_NAME
 from layerpool.models.interface import Model
 
 logger = logging.getLogger(__name__)
 
 
-def open_or_import_model(source: str, data_directory: Path) -> Model:
+def open_or_import_model(
+    source: str, data_directory: Path, max_context_tokens: int | None = None
+) -> Model:
+    model = _open_or_import(source, data_directory)
+    if max_context_tokens is not None:
+        model.limit_context(max_context_tokens)
+    return model
+
+
+def _open_or_import(source: str, data_directory: Path) -> ModelDirectory:
     """Open a model directory, or import a checkpoint into `data_directory` at its first use."""
     path = Path(source).expanduser()
     if (path / MANIFEST_FILE_NAME).exists():

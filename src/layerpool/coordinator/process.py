@@ -51,7 +51,7 @@ def run_coordinator_process(config: CoordinatorConfig, report_ready: ReadyCallba
     https_context = _load_https_context(config)
     data_directory = Path(config.data_directory)
     with lock_data_directory(data_directory):
-        model = open_or_import_model(config.model, data_directory)
+        model = open_or_import_model(config.model, data_directory, config.max_context_tokens)
 
         async def serve_until_signal() -> None:
             task = asyncio.create_task(serve_pool(config, model, https_context, report_ready))

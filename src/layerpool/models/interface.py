@@ -13,6 +13,9 @@ from numpy.typing import NDArray
 BLOCK_TOKEN_COUNT = 32
 """Cache entries per block."""
 
+MIN_CONTEXT_TOKENS = 2048
+"""A pool serves once its memory holds the weights and a cache of this many tokens."""
+
 ByteArray = NDArray[np.uint8]
 IndexArray = NDArray[np.int64]
 
@@ -30,7 +33,7 @@ class ModelManifest(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = 1
     name: str
     backend: str
-    digest: str  # covers everything that determines the tokens, and nothing else
+    digest: str  # covers everything that determines the tokens of a tokenized prompt
     layers: tuple[LayerFile, ...]
     activation_bytes: int  # per token
     cache_bytes_per_token: int  # per layer
@@ -39,10 +42,15 @@ class ModelManifest(msgspec.Struct, frozen=True, kw_only=True):
     end_token_ids: tuple[int, ...]
     known_answer: str  # expected result of `Backend.compute_known_answer`
     config: dict[str, Any]  # specific to the backend
+    revision: str = ""  # the commit of the Hugging Face repository, if the source was one
 
     @property
     def layer_count(self) -> int:
         return len(self.layers)
+
+    @property
+    def min_context_tokens(self) -> int:
+        return min(self.max_context_tokens, MIN_CONTEXT_TOKENS)
 
     @property
     def weight_bytes(self) -> int:
@@ -154,6 +162,10 @@ class Model(Protocol):
 
     @property
     def tokenizer(self) -> Tokenizer: ...
+
+    @property
+    def tokenizer_digest(self) -> str:
+        """Covers the tokenizer, its special tokens and the chat template."""
 
     @property
     def has_weights(self) -> bool:

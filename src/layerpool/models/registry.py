@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import importlib
 
-from layerpool.models.directory import ModelError
+from layerpool.models.files import ModelError
 from layerpool.models.interface import Backend, ModelManifest
 
 BACKEND_NAMES = ("synthetic", "llama")

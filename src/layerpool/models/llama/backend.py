@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 from blake3 import blake3
 
-from layerpool.models.directory import ModelError
+from layerpool.models.files import ModelError
 from layerpool.models.interface import (
     BLOCK_TOKEN_COUNT,
     BatchLayout,

@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 from dataclasses import dataclass
 
-from layerpool.models.directory import ModelError
+from layerpool.models.files import ModelError
 from layerpool.models.interface import ByteArray
 from layerpool.models.llama.config import LlamaConfig
 from layerpool.models.llama.matrices import PANEL_COLUMN_COUNT, WordArray, count_panels

@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from layerpool.models.directory import ModelError
+from layerpool.models.files import ModelError
 from layerpool.models.llama.matrices import WordArray
 
 _WEIGHTS_FILE_NAME = "model.safetensors"

@@ -9,7 +9,7 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
-from layerpool.models.directory import ModelError
+from layerpool.models.files import ModelError
 
 FORMAT_VERSION = 1
 """Covers the blob layout, the cache layout and the order of arithmetic operations."""

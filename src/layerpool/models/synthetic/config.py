@@ -9,7 +9,7 @@ from typing import Any
 
 import msgspec
 
-from layerpool.models.directory import ModelError
+from layerpool.models.files import ModelError
 from layerpool.models.synthetic.weights import WORD_BYTES, count_words
 
 _BYTE_SIZE_FIELDS = ("layer_weight_bytes", "cache_bytes_per_token", "activation_bytes")

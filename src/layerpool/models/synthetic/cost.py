@@ -12,7 +12,7 @@ from typing import Annotated
 
 import msgspec
 
-from layerpool.models.directory import ModelError
+from layerpool.models.files import ModelError
 
 PROFILE_VARIABLE = "LAYERPOOL_SYNTHETIC_PROFILE"
 PROFILE_POLL_INTERVAL_S = 0.2

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-from layerpool.models.directory import (
+from layerpool.models.files import (
     LAYERS_DIRECTORY_NAME,
     compute_model_digest,
     hash_layer_blob,

@@ -9,7 +9,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from layerpool.models.directory import CHUNK_BYTES
+from layerpool.models.files import CHUNK_BYTES
 from layerpool.models.interface import ByteArray
 
 WordArray = NDArray[np.uint64]

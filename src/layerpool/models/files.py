@@ -1,0 +1,114 @@
+"""The files of a model directory: manifest.json, tokenizer files and layers/<digest>.bin."""
+
+from __future__ import annotations
+
+import codecs
+import contextlib
+import json
+import uuid
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+import msgspec
+from blake3 import blake3
+
+from layerpool.errors import LayerpoolError
+from layerpool.models.interface import LayerFile, ModelManifest
+
+FORMAT_VERSION = 1
+MANIFEST_FILE_NAME = "manifest.json"
+LAYERS_DIRECTORY_NAME = "layers"
+TOKENIZER_FILE_NAME = "tokenizer.json"
+TOKENIZER_CONFIG_FILE_NAME = "tokenizer_config.json"
+CHAT_TEMPLATE_FILE_NAME = "chat_template.jinja"
+CHUNK_BYTES = 1 << 18
+
+Chunk = bytes | memoryview
+
+
+class ModelError(LayerpoolError):
+    """A model directory or a model's configuration is missing or invalid."""
+
+
+@contextlib.contextmanager
+def report_file_errors(description: str) -> Iterator[None]:
+    """Convert an `OSError` to a `ModelError` whose message starts with `description`."""
+    try:
+        yield
+    except OSError as error:
+        raise ModelError(f"{description}: {error}") from error
+
+
+class _FormatHeader(msgspec.Struct):
+    format_version: int
+
+
+def read_manifest(directory: Path) -> ModelManifest:
+    path = directory / MANIFEST_FILE_NAME
+    try:
+        content = path.read_bytes().removeprefix(codecs.BOM_UTF8)
+        version = msgspec.json.decode(content, type=_FormatHeader).format_version
+        if version != FORMAT_VERSION:
+            raise ModelError(f"{path} has format_version {version}; expected {FORMAT_VERSION}")
+        return msgspec.json.decode(content, type=ModelManifest)
+    except OSError as error:
+        raise ModelError(f"cannot read model manifest {path}: {error.strerror}") from error
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise ModelError(f"invalid model manifest {path}: {error}") from error
+
+
+def write_manifest(directory: Path, manifest: ModelManifest) -> None:
+    """Write manifest.json atomically. Call it last: it marks `directory` as complete."""
+    temporary_path = directory / f"{MANIFEST_FILE_NAME}.partial"
+    temporary_path.write_bytes(msgspec.json.format(msgspec.json.encode(manifest)) + b"\n")
+    temporary_path.replace(directory / MANIFEST_FILE_NAME)
+
+
+def compute_model_digest(*parts: object) -> str:
+    """Return the digest of JSON-serializable `parts`, independent of dictionary order."""
+    return blake3(msgspec.json.encode(parts, order="sorted")).hexdigest()
+
+
+def get_layer_path(layers_directory: Path, layer: LayerFile) -> Path:
+    return layers_directory / f"{layer.digest}.bin"
+
+
+def hash_layer_blob(chunks: Iterable[Chunk]) -> LayerFile:
+    """Return the size and digest of the concatenated byte `chunks`."""
+    hasher = blake3()
+    size_bytes = 0
+    for chunk in chunks:
+        hasher.update(chunk)
+        size_bytes += len(chunk)
+    return LayerFile(size_bytes, hasher.hexdigest())
+
+
+def write_layer_blob(layers_directory: Path, chunks: Iterable[Chunk]) -> LayerFile:
+    """Stream the byte `chunks` to `layers_directory/<digest>.bin`, which appears atomically."""
+    layers_directory.mkdir(parents=True, exist_ok=True)
+    temporary_path = layers_directory / f"{uuid.uuid4().hex}.partial"
+    try:
+        with temporary_path.open("wb") as file:
+
+            def write_chunk(chunk: Chunk) -> Chunk:
+                file.write(chunk)
+                return chunk
+
+            layer = hash_layer_blob(map(write_chunk, chunks))
+        temporary_path.replace(get_layer_path(layers_directory, layer))
+    finally:
+        temporary_path.unlink(missing_ok=True)
+    return layer
+
+
+def compute_tokenizer_digest(directory: Path) -> str:
+    """Return the digest of the tokenizer and the chat template, independent of their formatting."""
+    parts: list[object] = []
+    for file_name in (TOKENIZER_FILE_NAME, TOKENIZER_CONFIG_FILE_NAME, CHAT_TEMPLATE_FILE_NAME):
+        path = directory / file_name
+        try:
+            text = path.read_text("utf-8-sig") if path.exists() else None
+            parts.append(json.loads(text) if text and path.suffix == ".json" else text)
+        except (OSError, ValueError) as error:
+            raise ModelError(f"cannot read {path}: {error}") from error
+    return compute_model_digest(*parts)
