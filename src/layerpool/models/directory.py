@@ -38,6 +38,7 @@ __all__ = [
     "ModelDirectory",
     "ModelError",
     "compute_model_digest",
+    "get_layer_path",
     "open_model",
     "read_manifest",
 ]
