@@ -18,6 +18,7 @@ DEFAULT_CLUSTER_PATH = Path(".layerpool/cluster.json")
 CONNECT_TIMEOUT_S = 3.0
 READ_TIMEOUT_S = 15.0
 
+JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 UrlOption = Annotated[
     list[str] | None,
     typer.Option("--url", envvar="LAYERPOOL_URL", help="A coordinator's URL. May be repeated."),

@@ -142,18 +142,47 @@ def print_status(status: PoolStatus) -> None:
         _create_console().print("", *hints, sep="\n")
 
 
+_USAGE_COLUMNS = {
+    "Requests": "request_count",
+    "Prompt tokens": "prompt_token_count",
+    "Cached": "cached_token_count",
+    "Output tokens": "completion_token_count",
+}
+
+
 def print_keys(keys: list[dict[str, Any]]) -> None:
+    columns = {
+        "Priority": "priority",
+        "Cache group": "cache_group",
+        "Max concurrent": "max_concurrent_requests",
+        "Max tokens a day": "max_tokens_per_day",
+        "Tokens today": "today_token_count",
+        **_USAGE_COLUMNS,
+    }
     _print_table(
-        ("Id", "Name", "Access", "Requests", "Prompt tokens", "Output tokens"),
+        ("Id", "Name", "Access", *columns),
         (
             (
                 key["id"],
                 key["name"],
                 "revoked" if key["is_revoked"] else "admin" if key["is_admin"] else "user",
-                key["request_count"],
-                key["prompt_token_count"],
-                key["completion_token_count"],
+                *(key[field] for field in columns.values()),
             )
             for key in keys
+        ),
+    )
+
+
+def print_usage(rows: list[dict[str, Any]], key_names: dict[str, str]) -> None:
+    _print_table(
+        ("Day", "Id", "Name", *_USAGE_COLUMNS),
+        (
+            (
+                row["day"],
+                row["key_id"],
+                key_names.get(row["key_id"]),
+                *(row[field] for field in _USAGE_COLUMNS.values()),
+            )
+            for row in rows
         ),
     )
