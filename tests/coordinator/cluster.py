@@ -3,9 +3,7 @@
 import asyncio
 import contextlib
 import itertools
-import random
 import shutil
-import socket
 import ssl
 import subprocess
 import sys
@@ -23,18 +21,9 @@ from layerpool.settings import Address
 from layerpool.store.etcd import EtcdStore
 from layerpool.store.etcd_client import EtcdClient
 from layerpool.store.interface import StoreUnavailableError
+from tests.coordinator.command_pool import find_free_ports
 
 TIMEOUT_S = 90
-
-
-def find_free_ports(count):
-    """Return the first of `count` consecutive free ports below the ephemeral range."""
-    while True:
-        first_port = random.SystemRandom().randrange(10_000, 30_000)
-        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-            for port in range(first_port, first_port + count):
-                stack.enter_context(socket.socket()).bind(("127.0.0.1", port))
-            return first_port
 
 
 async def wait_until(condition, describe_failure=lambda: "timeout"):
