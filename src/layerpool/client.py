@@ -3,7 +3,11 @@
 from __future__ import annotations
 
 import asyncio
+import functools
+import hmac
+import math
 import random
+import ssl
 import time
 from collections.abc import AsyncGenerator, Mapping, Sequence
 from typing import Any, Self
@@ -12,6 +16,13 @@ import aiohttp
 import msgspec
 
 from layerpool.errors import LayerpoolError
+from layerpool.security.https import (
+    AUTHORITY_PATH,
+    PROOF_HEADER,
+    compute_authority_proof,
+    describe_connection_error,
+)
+from layerpool.security.key_digests import compute_key_digest, get_key_id
 
 SILENCE_TIMEOUT_S = 2.5  # a gateway sends a keep-alive comment after 1 s of silence
 RESUME_TIMEOUT_S = 600.0
@@ -19,6 +30,7 @@ FAILURE_RETENTION_S = 10.0
 MIN_RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 1.0
 HEADER_TIMEOUT_FACTORS = (1, 4, 12)  # of the silence timeout, in successive rounds over the URLs
+MAX_PEM_BYTES = 16384
 
 Chunk = dict[str, Any]
 
@@ -50,6 +62,69 @@ async def read_error_message(response: aiohttp.ClientResponse) -> str:
         return str(response.reason)
 
 
+class KeyedRequester:
+    """Sends requests with an API key, and only to servers whose certificate is verified.
+
+    If the session's authorities reject a certificate, the server must prove with the key's digest
+    that it belongs to the key's pool. The key itself is sent only afterwards.
+    """
+
+    def __init__(self, api_key: str) -> None:
+        self._api_key = api_key
+        self._headers = {"Authorization": f"Bearer {api_key}", "Content-Type": "application/json"}
+        self._pool_contexts: dict[str, ssl.SSLContext] = {}  # by URL
+
+    async def send_request(
+        self, session: aiohttp.ClientSession, method: str, url: str, path: str, **options: Any
+    ) -> aiohttp.ClientResponse:
+        send = functools.partial(
+            session.request, method, url + path, headers=self._headers, **options
+        )
+        try:
+            return await send(ssl=self._pool_contexts.get(url, True))
+        except aiohttp.ClientConnectorCertificateError as error:
+            self._pool_contexts[url] = await self._fetch_pool_context(session, url, error)
+        return await send(ssl=self._pool_contexts[url])
+
+    async def _fetch_pool_context(
+        self, session: aiohttp.ClientSession, url: str, certificate_error: Exception
+    ) -> ssl.SSLContext:
+        # A session of its own: `session` may have default headers that hold the key.
+        async with (
+            aiohttp.ClientSession(timeout=session.timeout) as anonymous_session,
+            anonymous_session.get(
+                url + AUTHORITY_PATH,
+                params={"key_id": get_key_id(self._api_key)},
+                ssl=False,
+                allow_redirects=False,
+            ) as response,
+        ):
+            if response.status == 503:
+                raise aiohttp.ClientConnectionError("the server cannot verify API keys now")
+            if response.status != 200 or (response.content_length or math.inf) > MAX_PEM_BYTES:
+                raise aiohttp.ClientConnectionError(
+                    f"{describe_connection_error(certificate_error)}. Set SSL_CERT_FILE to the "
+                    "certificate of the authority that signed the server's"
+                )
+            authority_pem = await response.read()
+        expected_proof = compute_authority_proof(compute_key_digest(self._api_key), authority_pem)
+        proof = response.headers.get(PROOF_HEADER, "")
+        if not hmac.compare_digest(proof.encode(errors="replace"), expected_proof.encode()):
+            raise aiohttp.ClientConnectionError(
+                "the server does not know this API key: the key is mistyped, or the server "
+                "belongs to another pool. The key was not sent"
+            )
+        return _create_pool_context(authority_pem.decode())
+
+
+@functools.cache
+def _create_pool_context(authority_pem: str) -> ssl.SSLContext:
+    """The authority signs only the pool's coordinators, so any address or name of one is valid."""
+    context = ssl.create_default_context(cadata=authority_pem)
+    context.check_hostname = False
+    return context
+
+
 class AsyncClient:
     """Spreads requests over `urls` in turn. A given `session` is not closed by `aclose`."""
 
@@ -68,7 +143,7 @@ class AsyncClient:
         self.silence_timeout_s = silence_timeout_s
         self.resume_timeout_s = resume_timeout_s
         self._urls = [url.rstrip("/").removesuffix("/v1") for url in urls]
-        self._headers = {"Authorization": f"Bearer {api_key}", "Content-Type": "application/json"}
+        self._requester = KeyedRequester(api_key)
         self._session = session
         self._owns_session = session is None
         self._failure_times_s: dict[str, float] = {}
@@ -113,8 +188,8 @@ class AsyncClient:
             async with asyncio.timeout(
                 self.silence_timeout_s * HEADER_TIMEOUT_FACTORS[round_index]
             ):
-                response = await self._session.request(
-                    method, url + path, data=body, headers=self._headers, timeout=_NO_TIMEOUT
+                response = await self._requester.send_request(
+                    self._session, method, url, path, data=body, timeout=_NO_TIMEOUT
                 )
                 if response.status == 200:
                     return response
@@ -204,7 +279,7 @@ class ChunkStream:
                         raise
                     refusal = error
                 except _CONNECTION_ERRORS as error:
-                    errors[url] = f"{url}: {str(error) or type(error).__name__}"
+                    errors[url] = f"{url}: {describe_connection_error(error)}"
                 else:
                     self.current_url, self.request_id = url, response.headers["X-Request-Id"]
                     return response

@@ -10,6 +10,7 @@ import aiohttp
 
 from layerpool.errors import UnknownNodeError
 from layerpool.gateway.api_keys import ApiKeys
+from layerpool.gateway.https import HttpsSettings
 from layerpool.gateway.server import serve_gateway
 from layerpool.models.interface import ModelManifest
 from layerpool.protocol.plans import Stage
@@ -240,6 +241,14 @@ class FaultyStore:
         self._check()
         return await self._store.commit(*arguments, **options)
 
+    async def grant_lease(self, ttl_s):
+        self._check()
+        return await self._store.grant_lease(ttl_s)
+
+    async def renew_lease(self, lease_id):
+        self._check()
+        return await self._store.renew_lease(lease_id)
+
 
 def find_free_port():
     with socket.create_server(("127.0.0.1", 0)) as listener:
@@ -253,20 +262,22 @@ async def wait_until(condition, timeout_s=15):
 
 
 class Gateway:
-    def __init__(self, store, model=None, stall_timeout_s=60, ssl_context=None, **options):
+    def __init__(
+        self, store, model=None, stall_timeout_s=60, https=None, host="127.0.0.1", **options
+    ):
         self.backend = FakeBackend()
         self.store = FaultyStore(store)
         self.model = model or FakeModel()
         self.port = find_free_port()
         self.url = f"http://127.0.0.1:{self.port}"
-        address = Address("127.0.0.1", self.port)
+        address = Address(host, self.port)
         server = serve_gateway(
             self.backend,
             self.store,
             self.model,
             ApiKeys(self.store),
             address,
-            ssl_context,
+            https or HttpsSettings(),
             stall_timeout_s,
             **options,
         )

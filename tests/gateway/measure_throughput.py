@@ -20,6 +20,7 @@ import uvloop
 
 from layerpool.client import AsyncClient
 from layerpool.gateway.api_keys import ApiKeys
+from layerpool.gateway.https import HttpsSettings
 from layerpool.gateway.server import serve_gateway
 from layerpool.models.directory import open_model
 from layerpool.models.synthetic import SyntheticConfig, create_model
@@ -83,7 +84,9 @@ async def measure(directory, connection_count, tokens_per_s):
     api_keys, backend = ApiKeys(store), FakeBackend()
     address = Address("127.0.0.1", find_free_port())
     model = open_model(directory / "model")
-    server = asyncio.create_task(serve_gateway(backend, store, model, api_keys, address, None, 600))
+    server = asyncio.create_task(
+        serve_gateway(backend, store, model, api_keys, address, HttpsSettings(), 600)
+    )
     token_count = DURATION_S * tokens_per_s // connection_count
     arguments = (f"http://{address}", await api_keys.create_key("a"), connection_count, token_count)
     client = multiprocessing.get_context("spawn").Process(target=run_client, args=arguments)

@@ -37,9 +37,9 @@ async def test_routes_need_the_right_key(start_gateway, api_key, admin_key):
 
 
 async def test_metrics_need_a_key_off_loopback(start_gateway, session, monkeypatch):
-    assert not any(map(server._is_loopback, ["", "0.0.0.0", "::", "10.0.0.1", "desk-1"]))
+    assert not any(map(server.is_loopback, ["", "0.0.0.0", "::", "10.0.0.1", "desk-1"]))
     local_gateway = await start_gateway()
-    monkeypatch.setattr(server, "_is_loopback", lambda host: False)
+    monkeypatch.setattr(server, "is_loopback", lambda host: False)
     remote_gateway = await start_gateway()
     async with aiohttp.ClientSession() as anonymous:
         assert (await anonymous.get(f"{local_gateway.url}/metrics")).status == 200
@@ -156,5 +156,11 @@ async def test_port_in_use_is_reported(gateway, store):
     address = Address("127.0.0.1", gateway.port)
     with pytest.raises(LayerpoolError, match=f"cannot listen for HTTP on {address}"):
         await server.serve_gateway(
-            gateway.backend, store, gateway.model, ApiKeys(store), address, None, 1
+            gateway.backend,
+            store,
+            gateway.model,
+            ApiKeys(store),
+            address,
+            server.HttpsSettings(),
+            1,
         )

@@ -63,15 +63,16 @@ class PoolAccess:
     async def _send_request(self, method: str, path: str, body: object) -> Any:
         import aiohttp
 
-        from layerpool.client import read_error_message
+        from layerpool.client import KeyedRequester, read_error_message
 
         errors = []
         timeout = aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S, sock_read=READ_TIMEOUT_S)
-        headers = {"Authorization": f"Bearer {self.key}"}
-        async with aiohttp.ClientSession(timeout=timeout, headers=headers) as session:
+        requester = KeyedRequester(self.key)
+        async with aiohttp.ClientSession(timeout=timeout) as session:
             for url in self.urls:
                 try:
-                    async with session.request(method, url + path, json=body) as response:
+                    response = await requester.send_request(session, method, url, path, json=body)
+                    async with response:
                         if response.status == 200:
                             return await response.json()
                         errors.append(f"{url}: {await read_error_message(response)}")
@@ -96,10 +97,13 @@ def find_pool(
     if not key:
         variable = "LAYERPOOL_ADMIN_KEY" if is_admin else "LAYERPOOL_API_KEY"
         raise LayerpoolError(f"no key was found; pass --key or set {variable}")
+    key = key.strip()
+    if not (key.isascii() and key.isprintable()):
+        raise LayerpoolError("the key has a character that no key has, such as a curly quote")
     for url in urls:
         if not url.startswith(("http://", "https://")):
             raise LayerpoolError(f"URL {url!r} must start with http:// or https://")
-    return PoolAccess([url.rstrip("/").removesuffix("/v1") for url in urls], key.strip())
+    return PoolAccess([url.rstrip("/").removesuffix("/v1") for url in urls], key)
 
 
 def _find_default_access_file() -> Path:

@@ -1,6 +1,7 @@
 """The commands that run on a coordinator's machine: coordinator, token, backup and restore."""
 
 import asyncio
+import shlex
 from datetime import datetime
 from pathlib import Path
 from typing import Annotated
@@ -48,9 +49,20 @@ def run_coordinator(
         int | None, typer.Option(help="Port for clients.", show_default="8000")
     ] = None,
     https_certificate: Annotated[
-        Path | None, typer.Option(help="PEM certificate chain for the HTTP port.")
+        Path | None,
+        typer.Option(
+            help="PEM certificate chain for HTTPS.", show_default="from the pool's authority"
+        ),
     ] = None,
     https_key: Annotated[Path | None, typer.Option(help="Its PEM private key.")] = None,
+    https_names: Annotated[
+        list[str] | None,
+        typer.Option("--https-name", help="Another name for the pool's certificate. Repeatable."),
+    ] = None,
+    plain_http: Annotated[
+        bool | None,
+        typer.Option("--plain-http", help="Accept unencrypted requests from the network too."),
+    ] = None,
     discovery: Annotated[
         bool | None,
         typer.Option("--discovery/--no-discovery", help="Announce by mDNS.", show_default="on"),
@@ -109,9 +121,17 @@ def run_coordinator(
 
     from layerpool.coordinator.process import run_coordinator_process
     from layerpool.coordinator.state import AccessFile
+    from layerpool.security.https import AUTHORITY_FILE_NAME
 
     def print_instructions(access: AccessFile, path: Path) -> None:
         typer.echo(f"Serving at {access.url}. Keys and join tokens are in {path}.")
+        if access.url.startswith("https:") and config.https_certificate is None:
+            authority_path = path.absolute().with_name(AUTHORITY_FILE_NAME)
+            typer.echo(
+                f"The pool's certificate authority is in {authority_path}. For curl and the openai "
+                "SDK, copy it to the client's machine and run:\n\n"
+                f"  export SSL_CERT_FILE={shlex.quote(str(authority_path))}\n"
+            )
         if access.worker_token is not None:
             typer.echo(
                 f"On each desktop, run:\n\n  layerpool worker --join {access.worker_token}\n"

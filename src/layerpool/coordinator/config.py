@@ -41,6 +41,12 @@ class CoordinatorConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
     http_port: Annotated[int, msgspec.Meta(ge=1, le=65535)] = DEFAULT_HTTP_PORT
     https_certificate: str | None = None
     https_key: str | None = None
+    https_names: tuple[
+        Annotated[str, msgspec.Meta(pattern=r"^[\w-]{1,63}(\.[\w-]{1,63})*\Z")], ...
+    ] = ()
+    # Gains: clients need no authority file. Off because keys and prompts then cross the LAN
+    # unencrypted. Turn it on behind a proxy that terminates TLS. See journal/https.md.
+    plain_http: bool = False
     discovery: bool = True
     # Gains: with three coordinators the pool survives the loss of one. Off because it needs etcd
     # and three machines with fixed addresses. Turn it on where a coordinator can be switched off.

@@ -14,6 +14,7 @@ from pathlib import Path
 
 from layerpool.coordinator.access import format_pool_token
 from layerpool.coordinator.config import CoordinatorConfig
+from layerpool.coordinator.https import create_https_settings, get_api_url, load_office_context
 from layerpool.coordinator.model_source import open_or_import_model
 from layerpool.coordinator.node import (
     CoordinatorNode,
@@ -48,13 +49,13 @@ def run_coordinator_process(config: CoordinatorConfig, report_ready: ReadyCallba
     """Serve until SIGTERM or SIGINT."""
     if config.model is None:
         raise LayerpoolError("pass --model: a model directory, a checkpoint or a Hugging Face name")
-    https_context = _load_https_context(config)
+    office_context = load_office_context(config)
     data_directory = Path(config.data_directory)
     with lock_data_directory(data_directory):
         model = open_or_import_model(config.model, data_directory, config.max_context_tokens)
 
         async def serve_until_signal() -> None:
-            task = asyncio.create_task(serve_pool(config, model, https_context, report_ready))
+            task = asyncio.create_task(serve_pool(config, model, office_context, report_ready))
             if sys.platform != "win32":
                 for signal_number in (signal.SIGTERM, signal.SIGINT):
                     asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
@@ -70,7 +71,7 @@ def run_coordinator_process(config: CoordinatorConfig, report_ready: ReadyCallba
 async def serve_pool(
     config: CoordinatorConfig,
     model: Model,
-    https_context: ssl.SSLContext | None,
+    office_context: ssl.SSLContext | None,
     report_ready: ReadyCallback,
 ) -> None:
     """Run until cancelled."""
@@ -96,8 +97,9 @@ async def serve_pool(
                 model,
                 api_keys,
                 Address(config.host, config.http_port),
-                https_context,
+                create_https_settings(config, office_context, node.state.authority),
                 pool_settings.stall_timeout_s,
+                get_worker_token=lambda: _format_token(node, "worker"),
             ),
         ]
         if config.discovery:
@@ -127,21 +129,12 @@ async def _maintain_access_file(
     if saved is None and node.state.is_founder:
         api_key = await retry_until_available(lambda: api_keys.create_key("default"))
         admin_key = await retry_until_available(lambda: api_keys.create_key("admin", is_admin=True))
-    scheme = "https" if config.https_certificate else "http"
-    url = f"{scheme}://{node.address.host}:{config.http_port}"
-
-    def format_token(role: Role) -> str | None:
-        policy = node.policies.current
-        record = policy.find_valid_token(role) if policy else None
-        if policy is None or record is None:
-            return None
-        return format_pool_token(node.state.authority, policy, record)
-
+    url = get_api_url(config, node.address.host)
     is_reported = False
     while True:
         if node.policies.is_revoked(node.credentials.identity):
             raise LayerpoolError(f"coordinator {config.name} is revoked")
-        tokens = format_token("worker"), format_token("coordinator")
+        tokens = _format_token(node, "worker"), _format_token(node, "coordinator")
         access = AccessFile(url, api_key, admin_key, *tokens)
         if access != saved:
             try:
@@ -155,16 +148,9 @@ async def _maintain_access_file(
         await asyncio.sleep(0.5)
 
 
-def _load_https_context(config: CoordinatorConfig) -> ssl.SSLContext | None:
-    if config.https_certificate is None:
+def _format_token(node: CoordinatorNode, role: Role) -> str | None:
+    policy = node.policies.current
+    record = policy.find_valid_token(role) if policy else None
+    if policy is None or record is None:
         return None
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    try:
-        # An empty password makes an encrypted key an error instead of a terminal prompt.
-        context.load_cert_chain(config.https_certificate, config.https_key, password="")
-    except OSError as error:
-        raise LayerpoolError(
-            f"cannot load --https-certificate {config.https_certificate} with an unencrypted "
-            f"--https-key {config.https_key or 'in the same file'}: {error}"
-        ) from error
-    return context
+    return format_pool_token(node.state.authority, policy, record)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from typing import Annotated
 
 import msgspec
@@ -13,7 +14,7 @@ from layerpool.errors import LayerpoolError
 from layerpool.gateway.api_keys import ApiKeys, KeySettings
 from layerpool.gateway.backend import PoolBackend
 from layerpool.gateway.bodies import read_json_object, read_struct, reserve_body
-from layerpool.gateway.http import convert_fields, create_json_response
+from layerpool.gateway.http import ApiError, convert_fields, create_json_response
 from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.usage import RETENTION_DAY_COUNT
 from layerpool.security.key_digests import get_key_id
@@ -37,10 +38,17 @@ class _UsageQuery(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class AdminApi:
-    def __init__(self, backend: PoolBackend, api_keys: ApiKeys, metrics: Metrics) -> None:
+    def __init__(
+        self,
+        backend: PoolBackend,
+        api_keys: ApiKeys,
+        metrics: Metrics,
+        get_worker_token: Callable[[], str | None],
+    ) -> None:
         self._backend = backend
         self._api_keys = api_keys
         self._metrics = metrics
+        self._get_worker_token = get_worker_token
 
     def get_routes(self) -> list[web.RouteDef]:
         return [
@@ -49,6 +57,7 @@ class AdminApi:
             web.get("/admin/status", self._get_status),
             web.get("/admin/traffic", self._get_traffic),
             web.post("/admin/drain", self._set_drained),
+            web.get("/admin/join", self._get_join_command),
             web.post("/admin/rebalancing", self._set_rebalancing),
             web.post("/admin/keys", self._create_key),
             web.get("/admin/keys", self._list_keys),
@@ -85,6 +94,13 @@ class AdminApi:
         body = await read_struct(request, _DrainBody)
         await self._backend.set_drained(body.node, body.drained)
         return create_json_response(body)
+
+    async def _get_join_command(self, request: web.Request) -> web.Response:
+        token = self._get_worker_token()
+        if token is None:
+            message = "the pool has no valid worker token; run `layerpool token create`"
+            raise ApiError(404, "token_not_found", message)
+        return create_json_response({"command": f"layerpool worker --join {token}"})
 
     async def _set_rebalancing(self, request: web.Request) -> web.Response:
         body = await read_struct(request, _RebalancingBody)

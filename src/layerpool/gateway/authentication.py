@@ -7,11 +7,14 @@ from aiohttp.typedefs import Handler, Middleware
 
 from layerpool.gateway.api_keys import ApiKey, ApiKeys
 from layerpool.gateway.http import ApiError
+from layerpool.gateway.listener import Connections
 
 API_KEY = web.RequestKey("api_key", ApiKey)
 
 
-def create_authentication(api_keys: ApiKeys, public_paths: set[str]) -> Middleware:
+def create_authentication(
+    api_keys: ApiKeys, public_paths: set[str], connections: Connections
+) -> Middleware:
     @web.middleware
     async def authenticate(request: web.Request, handler: Handler) -> web.StreamResponse:
         resource = request.match_info.route.resource
@@ -23,6 +26,7 @@ def create_authentication(api_keys: ApiKeys, public_paths: set[str]) -> Middlewa
         key = await api_keys.authenticate(secret.strip())
         if key is None:
             raise ApiError(401, "invalid_api_key", "the API key is unknown or revoked")
+        connections.mark_authenticated(request)
         is_user_path = resource.canonical.startswith("/v1/") or resource.canonical == "/metrics"
         if not is_user_path and not key.is_admin:
             raise ApiError(403, "admin_key_required", f"{resource.canonical} needs an admin key")

@@ -12,6 +12,10 @@ import logging
 import socket
 import ssl
 from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from layerpool.errors import LayerpoolError
 from layerpool.settings import Address
@@ -19,8 +23,18 @@ from layerpool.settings import Address
 LISTEN_BACKLOG = 8192
 MAX_ACCEPT_COUNT = 128  # per iteration
 ACCEPT_RETRY_DELAY_S = 1.0
+ANONYMOUS_TIMEOUT_S = 10.0  # from the accept to the first request with a valid key
+MAX_ANONYMOUS_COUNT = 8192  # beyond it, the oldest connection without a key is closed
+MIN_PEEK_DELAY_S = 0.001
+MAX_PEEK_DELAY_S = 0.5
+TLS_HANDSHAKE_BYTE = b"\x16"
 
 logger = logging.getLogger(__name__)
+
+
+class _AnonymousConnection(NamedTuple):
+    task: asyncio.Task[None]
+    is_authenticated: asyncio.Event
 
 
 @contextlib.contextmanager
@@ -41,27 +55,77 @@ def open_listeners(address: Address) -> Iterator[list[socket.socket]]:
         yield listeners
 
 
-async def accept_connections_forever(
-    listener: socket.socket,
-    create_protocol: Callable[[], asyncio.Protocol],
-    ssl_context: ssl.SSLContext | None,
-) -> None:
-    loop = asyncio.get_running_loop()
-    listener.setblocking(False)
+class Connections:
+    """Starts the protocol of each connection, and closes those that present no valid key in time.
 
-    async def start_protocol(connection: socket.socket) -> None:
-        connection.setblocking(False)
-        with contextlib.suppress(OSError):  # the TLS handshake failed, and closed the connection
-            await loop.connect_accepted_socket(create_protocol, connection, ssl=ssl_context)
+    One port serves both HTTPS and HTTP, so that a plain request can be answered in plain text.
+    """
 
-    async with asyncio.TaskGroup() as tasks:
-        while True:
-            try:
-                tasks.create_task(start_protocol((await loop.sock_accept(listener))[0]))
-                for _ in range(MAX_ACCEPT_COUNT - 1):
-                    tasks.create_task(start_protocol(listener.accept()[0]))
-            except (BlockingIOError, ConnectionError):
-                pass
-            except OSError as error:
-                logger.warning("cannot accept an HTTP connection: %s", error)
-                await asyncio.sleep(ACCEPT_RETRY_DELAY_S)
+    def __init__(self, ssl_context: ssl.SSLContext | None) -> None:
+        self._ssl_context = ssl_context
+        self._anonymous: dict[object, _AnonymousConnection] = {}  # by protocol, oldest first
+
+    async def accept_forever(
+        self, listener: socket.socket, create_protocol: Callable[[], asyncio.Protocol]
+    ) -> None:
+        loop = asyncio.get_running_loop()
+        listener.setblocking(False)
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                try:
+                    connection, _ = await loop.sock_accept(listener)
+                    tasks.create_task(self._start_protocol(connection, create_protocol()))
+                    for _ in range(MAX_ACCEPT_COUNT - 1):
+                        connection, _ = listener.accept()
+                        tasks.create_task(self._start_protocol(connection, create_protocol()))
+                    await asyncio.sleep(0)
+                except (BlockingIOError, ConnectionError):
+                    pass
+                except OSError as error:
+                    logger.warning("cannot accept an HTTP connection: %s", error)
+                    await asyncio.sleep(ACCEPT_RETRY_DELAY_S)
+
+    def mark_authenticated(self, request: web.Request) -> None:
+        if connection := self._anonymous.pop(request.protocol, None):
+            connection.is_authenticated.set()
+
+    @web.middleware
+    async def close_anonymous(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        """Announce the close in the response, so that no later request races with the timeout."""
+        response = await handler(request)
+        if request.protocol in self._anonymous:
+            response.force_close()
+        return response
+
+    async def _start_protocol(self, connection: socket.socket, protocol: asyncio.Protocol) -> None:
+        if len(self._anonymous) >= MAX_ANONYMOUS_COUNT:
+            self._anonymous.pop(next(iter(self._anonymous))).task.cancel()
+        task = asyncio.current_task()
+        assert task is not None
+        is_authenticated = asyncio.Event()
+        self._anonymous[protocol] = _AnonymousConnection(task, is_authenticated)
+        close_connection = connection.close
+        try:
+            with contextlib.suppress(OSError):  # the timeout, a reset or a failed TLS handshake
+                async with asyncio.timeout(ANONYMOUS_TIMEOUT_S):
+                    is_tls = await _peek_first_byte(connection) == TLS_HANDSHAKE_BYTE
+                    transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
+                        lambda: protocol, connection, ssl=self._ssl_context if is_tls else None
+                    )
+                    close_connection = transport.abort
+                    await is_authenticated.wait()
+        finally:
+            self._anonymous.pop(protocol, None)
+            if not is_authenticated.is_set():
+                close_connection()
+
+
+async def _peek_first_byte(connection: socket.socket) -> bytes:
+    """Poll, since Windows' event loop cannot wait for data without consuming it."""
+    connection.setblocking(False)
+    delay_s = MIN_PEEK_DELAY_S
+    while True:
+        with contextlib.suppress(BlockingIOError):
+            return connection.recv(1, socket.MSG_PEEK)
+        await asyncio.sleep(delay_s)
+        delay_s = min(2 * delay_s, MAX_PEEK_DELAY_S)

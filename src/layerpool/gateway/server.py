@@ -4,9 +4,8 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import ipaddress
-import ssl
 import sys
+from collections.abc import Callable
 
 from aiohttp import web
 
@@ -17,11 +16,13 @@ from layerpool.gateway.authentication import create_authentication
 from layerpool.gateway.backend import PoolBackend
 from layerpool.gateway.bodies import BODY_BUDGET, BodyBudget
 from layerpool.gateway.completions import CompletionsApi
+from layerpool.gateway.cors import add_cors_headers, answer_preflight
 from layerpool.gateway.dashboard import get_dashboard_routes
 from layerpool.gateway.event_stream import EventStreams
 from layerpool.gateway.expiry import DEFAULT_RETENTION_S, expire_requests_forever
 from layerpool.gateway.http import MAX_BODY_BYTES, convert_errors, create_json_response
-from layerpool.gateway.listener import accept_connections_forever, open_listeners
+from layerpool.gateway.https import HttpsSettings, create_authority_route, is_loopback
+from layerpool.gateway.listener import Connections, open_listeners
 from layerpool.gateway.memory import reclaim_memory_forever
 from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.parameters import check_model_name
@@ -44,10 +45,11 @@ async def serve_gateway(
     model: Model,
     api_keys: ApiKeys,
     address: Address,
-    ssl_context: ssl.SSLContext | None,
+    https: HttpsSettings,
     stall_timeout_s: float,
     *,
     retention_s: float = DEFAULT_RETENTION_S,
+    get_worker_token: Callable[[], str | None] = lambda: None,
 ) -> None:
     """Serve until cancelled."""
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
@@ -59,22 +61,29 @@ async def serve_gateway(
     )
     event_streams = EventStreams(stall_timeout_s, backend.is_isolated)
 
-    dashboard_routes = get_dashboard_routes()
-    public_paths = {"/health", *(route.path for route in dashboard_routes)}
-    if _is_loopback(address.host):
+    public_routes = [*get_dashboard_routes(), create_authority_route(https.authority_pem, api_keys)]
+    public_paths = {"/health", *(route.path for route in public_routes)}
+    if is_loopback(address.host):
         public_paths.add("/metrics")
+    connections = Connections(https.context)
     application = web.Application(
-        middlewares=[convert_errors, create_authentication(api_keys, public_paths)],
+        middlewares=[
+            connections.close_anonymous,
+            convert_errors,
+            answer_preflight,
+            create_authentication(api_keys, public_paths, connections),
+        ],
         client_max_size=MAX_BODY_BYTES,
     )
+    application.on_response_prepare.append(add_cors_headers)
     application[BODY_BUDGET] = BodyBudget()
     application.add_routes(
         [
             *CompletionsApi(registry, event_streams, model_name).get_routes(),
             *ResponsesApi(registry, event_streams, model_name).get_routes(),
             *_get_model_routes(model.manifest),
-            *AdminApi(backend, api_keys, metrics).get_routes(),
-            *dashboard_routes,
+            *AdminApi(backend, api_keys, metrics, get_worker_token).get_routes(),
+            *public_routes,
         ]
     )
     runner = web.AppRunner(
@@ -86,9 +95,7 @@ async def serve_gateway(
         with open_listeners(address) as listeners:
             async with asyncio.TaskGroup() as tasks:
                 for listener in listeners:
-                    tasks.create_task(
-                        accept_connections_forever(listener, runner.server, ssl_context)
-                    )
+                    tasks.create_task(connections.accept_forever(listener, runner.server))
                 tasks.create_task(requests.write_forever())
                 tasks.create_task(expire_requests_forever(store, retention_s))
                 tasks.create_task(registry.supervise_forever())
@@ -102,13 +109,6 @@ async def serve_gateway(
         registry.close()
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(api_keys.usage.save_usage(), FINAL_USAGE_TIMEOUT_S)
-
-
-def _is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
 
 
 def _get_model_routes(manifest: ModelManifest) -> list[web.RouteDef]:

@@ -59,6 +59,15 @@ class PoolAuthority(Document):
         expiry = certificates.get_node_expiry()
         return self.nodes.issue_certificate(identity, public_key_pem, expiry)
 
+    def derive_https_authority(self) -> CertificateAuthority:
+        """Return the authority that clients trust, which is equal on all coordinators.
+
+        It signs no worker's certificate. curl and Python accept a common name as a host name, so
+        a worker could otherwise enroll under a coordinator's host name and receive API keys.
+        """
+        key_pair = certificates.derive_key(hmac.digest(self.token_key, b"https", "sha512"))
+        return _create_authority(f"layerpool pool {self.pool_id}", key_pair)
+
     def derive_token_secret(self, role: Role, token_id: str) -> bytes:
         return hmac.digest(self.token_key, f"{role}/{token_id}".encode(), "sha256")[:16]
 
@@ -71,8 +80,8 @@ class PoolAuthority(Document):
 
 def create_pool_authority() -> PoolAuthority:
     return PoolAuthority(
-        nodes=_create_authority("layerpool nodes"),
-        etcd=_create_authority("layerpool etcd"),
+        nodes=_create_authority("layerpool nodes", certificates.generate_key()),
+        etcd=_create_authority("layerpool etcd", certificates.generate_key()),
         token_key=secrets.token_bytes(32),
     )
 
@@ -87,8 +96,8 @@ def get_token_id(identity: PeerIdentity) -> str:
     return identity.certificate_id.partition("-")[0]
 
 
-def _create_authority(common_name: str) -> CertificateAuthority:
-    key_pem, public_key_pem = certificates.generate_key()
+def _create_authority(common_name: str, key_pair: tuple[str, str]) -> CertificateAuthority:
+    key_pem, public_key_pem = key_pair
     name = certificates.create_subject(common_name)
     certificate_pem = certificates.sign_certificate(
         name, public_key_pem, name, key_pem, certificates.NO_EXPIRY

@@ -32,7 +32,17 @@ def validate_node_name(name: str) -> None:
 
 def generate_key() -> tuple[str, str]:
     """Return a P-256 private key and its public key, both in PEM format."""
-    key = ec.generate_private_key(ec.SECP256R1())
+    return _format_key(ec.generate_private_key(ec.SECP256R1()))
+
+
+def derive_key(secret: bytes) -> tuple[str, str]:
+    """Like `generate_key`, but the same `secret` of at least 48 bytes gives the same key."""
+    curve = ec.SECP256R1()
+    private_value = int.from_bytes(secret) % (curve.group_order - 1) + 1
+    return _format_key(ec.derive_private_key(private_value, curve))
+
+
+def _format_key(key: ec.EllipticCurvePrivateKey) -> tuple[str, str]:
     pem = serialization.Encoding.PEM
     private = key.private_bytes(
         pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
@@ -82,7 +92,10 @@ def sign_certificate(
     expiry: datetime,
     hosts: tuple[str, ...] = (),
 ) -> str:
-    """Return an authority's certificate if `subject == issuer`, else one for TLS in both roles."""
+    """Return an authority's certificate if `subject == issuer`, else one for TLS in both roles.
+
+    An authority's certificate is a function of the arguments, so it can be derived again.
+    """
     public_key = serialization.load_pem_public_key(public_key_pem.encode())
     issuer_key = serialization.load_pem_private_key(issuer_key_pem.encode(), None)
     if not isinstance(public_key, ec.EllipticCurvePublicKey) or not isinstance(
@@ -90,6 +103,10 @@ def sign_certificate(
     ):
         raise ValueError("expected an elliptic curve key")
     is_authority = subject == issuer
+    key_identifier = x509.SubjectKeyIdentifier.from_public_key(public_key)
+    serial_number = (
+        int.from_bytes(key_identifier.digest[:16]) if is_authority else x509.random_serial_number()
+    )
     key_usage = x509.KeyUsage(
         digital_signature=True,
         key_cert_sign=is_authority,
@@ -106,12 +123,12 @@ def sign_certificate(
         .subject_name(subject)
         .issuer_name(issuer)
         .public_key(public_key)
-        .serial_number(x509.random_serial_number())
+        .serial_number(serial_number)
         .not_valid_before(_NOT_BEFORE)
         .not_valid_after(expiry)
         .add_extension(x509.BasicConstraints(is_authority, 0 if is_authority else None), True)
         .add_extension(key_usage, True)
-        .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), False)
+        .add_extension(key_identifier, False)
         .add_extension(
             x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key()), False
         )
@@ -122,7 +139,7 @@ def sign_certificate(
     if hosts:
         names = x509.SubjectAlternativeName(map(_create_alternative_name, hosts))
         builder = builder.add_extension(names, False)
-    return format_certificate(builder.sign(issuer_key, hashes.SHA256()))
+    return format_certificate(builder.sign(issuer_key, hashes.SHA256(), ecdsa_deterministic=True))
 
 
 def _create_alternative_name(host: str) -> x509.GeneralName:
