@@ -57,13 +57,49 @@ class ModelManifest(msgspec.Struct, frozen=True, kw_only=True):
         return sum(layer.size_bytes for layer in self.layers)
 
 
-class SamplingParameters(msgspec.Struct, frozen=True, array_like=True):
+class SamplingOptions(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """The optional sampling features of a request. A request without any has no such object."""
+
+    presence_penalty: float = 0.0
+    frequency_penalty: float = 0.0
+    repetition_penalty: float = 1.0
+    min_p: float = 0.0
+    logit_bias: dict[int, float] = {}
+    grammar: str | None = None  # in llguidance's Lark syntax
+    top_logprob_count: int | None = None  # None: the request takes no log probabilities
+
+
+class RowOptions(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
+    """What `SamplingOptions` and the preceding tokens prescribe for one token.
+
+    A mask has one bit for each token id, least significant first, and is compressed with zlib.
+    """
+
+    allowed_mask: bytes = b""  # empty: every token is allowed
+    top_logprob_count: int | None = None
+    min_p: float = 0.0
+    biased_token_ids: bytes = b""  # little-endian int32
+    biases: bytes = b""  # little-endian float32
+    repetition_penalty: float = 1.0
+    repeated_mask: bytes = b""
+
+
+class TokenLogprobs(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The log probabilities of a sampled token and of the most probable tokens at its index."""
+
+    logprob: float
+    top_token_ids: list[int]
+    top_logprobs: list[float]
+
+
+class SamplingParameters(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """Sampling randomness is a function of `seed` and the token index alone."""
 
     seed: int  # signed 64-bit
     temperature: float = 1.0
     top_p: float = 1.0
     top_k: int = 0  # 0 disables the limit
+    row_options: RowOptions | None = None
 
 
 @dataclass(frozen=True)

@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
 from typing import Literal
 
 import msgspec
 
-from layerpool.models.interface import ModelManifest, SamplingParameters
+from layerpool.models.interface import ModelManifest, SamplingParameters, TokenLogprobs
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.measurements import ProbeResult, StageSample
 from layerpool.protocol.plans import Holding, Plan, Stage
@@ -258,6 +259,7 @@ class MicrobatchResult(Message, frozen=True):
     end_layer: int
     token_ids: list[int]  # of the rows that sample, in order
     route: Route = Route.DECODE
+    logprobs: Sequence[TokenLogprobs] = ()  # of the rows that request them, in order
 
 
 # Along the pipeline.
@@ -346,6 +348,8 @@ class TokenRun(Record, frozen=True):
     request_id: str
     first_token_index: int
     token_ids: list[int]
+    cached_token_count: int = 0  # in a run from index 0: prompt tokens that were not computed
+    logprobs: Sequence[TokenLogprobs] = ()  # one for each token, if the request has logprobs
 
 
 class Tokens(Message, frozen=True):

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import msgspec
 
-from layerpool.models.interface import SamplingParameters
+from layerpool.models.interface import SamplingOptions, SamplingParameters
 
 
 class GenerationRequest(msgspec.Struct, frozen=True, kw_only=True):
@@ -16,6 +16,9 @@ class GenerationRequest(msgspec.Struct, frozen=True, kw_only=True):
     max_tokens: int  # at least 1; prompt and output fit the context
     ignore_eos: bool
     sampling: SamplingParameters
+    sampling_options: SamplingOptions | None = None
+    stop_token_ids: tuple[int, ...] = ()  # end the output, with or without `ignore_eos`
+    cache_group: str = ""  # requests share cached prefixes within one group; "" shares nothing
     # These two affect only the order of service.
     is_batch: bool = False  # yields to interactive requests
     is_resumed: bool = False  # a client may have a token of it, so it precedes all new requests
@@ -23,6 +26,15 @@ class GenerationRequest(msgspec.Struct, frozen=True, kw_only=True):
     def is_finished(self, output_token_ids: list[int], end_token_ids: tuple[int, ...]) -> bool:
         if len(output_token_ids) >= self.max_tokens:
             return True
-        return (
-            not self.ignore_eos and bool(output_token_ids) and output_token_ids[-1] in end_token_ids
+        return bool(output_token_ids) and output_token_ids[-1] in self.get_final_token_ids(
+            end_token_ids
         )
+
+    def get_final_token_ids(self, end_token_ids: tuple[int, ...]) -> tuple[int, ...]:
+        """Return the tokens that end the output, given the manifest's `end_token_ids`."""
+        return self.stop_token_ids if self.ignore_eos else end_token_ids + self.stop_token_ids
+
+    @property
+    def has_logprobs(self) -> bool:
+        options = self.sampling_options
+        return options is not None and options.top_logprob_count is not None
