@@ -28,7 +28,7 @@ NamespacesOption = Annotated[
 ]
 
 
-def _print_result(report: dict[str, Any]) -> None:
+def print_result(report: dict[str, Any]) -> None:
     from layerpool.testbed.reports.summary import format_summary, list_failures
 
     typer.echo(format_summary(report))
@@ -106,7 +106,7 @@ def run_scenario(
         report = run_bench(
             scenario_path, output_directory, options, RunOptions(rebalancing), cluster
         )
-        _print_result(verify_run(output_directory, None, None) if verify else report)
+        print_result(verify_run(output_directory, None, None) if verify else report)
 
 
 def show_demo(
@@ -117,7 +117,7 @@ def show_demo(
     from layerpool.testbed.hosts.launcher import interrupt_on_termination
 
     with interrupt_on_termination():
-        _print_result(run_demo(output_directory))
+        print_result(run_demo(output_directory))
 
 
 def verify_tokens(
@@ -128,7 +128,7 @@ def verify_tokens(
     """Compare every token of a recorded run with the reference."""
     from layerpool.testbed.reports.report import verify_run
 
-    _print_result(verify_run(run_directory, model, process_count))
+    print_result(verify_run(run_directory, model, process_count))
 
 
 def merge_run_events(
@@ -138,7 +138,7 @@ def merge_run_events(
     """Add faults to the events of a `bench --attach` run, and update its report."""
     from layerpool.testbed.reports.report import merge_event_files
 
-    _print_result(merge_event_files(run_directory, event_files))
+    print_result(merge_event_files(run_directory, event_files))
 
 
 def run_testbed_host(

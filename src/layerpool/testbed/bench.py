@@ -19,13 +19,13 @@ from layerpool.testbed.hosts.launcher import list_limitations, raise_file_limit
 from layerpool.testbed.hosts.model_cache import get_cache_directory, get_cached_model
 from layerpool.testbed.hosts.pool import LocalPool
 from layerpool.testbed.hosts.spec import create_pool_spec
+from layerpool.testbed.http_run import HttpRun
 from layerpool.testbed.load.warm_up import RunOptions
 from layerpool.testbed.load.workload import Workload
 from layerpool.testbed.options import PoolOptions
 from layerpool.testbed.progress import show_progress
 from layerpool.testbed.reports.ceiling import Ceiling
 from layerpool.testbed.reports.report import Report, write_report
-from layerpool.testbed.run import Run
 from layerpool.testbed.scenario import Scenario, read_scenario
 
 
@@ -42,7 +42,7 @@ def run_bench(
     `observe_status` receives each status and the measurement's start on the monotonic clock.
     """
     scenario = read_scenario(scenario_path)
-    _create_run_directory(output_directory, scenario_path)
+    create_run_directory(output_directory, scenario_path)
     raise_file_limit()
     with show_progress("Preparing the model"):
         model_path = _find_model(scenario, pool_options.scale, cluster)
@@ -71,7 +71,7 @@ def run_bench(
             metadata |= asdict(pool.spec.options)
             metadata |= {"network": pool.network.kind, "throttle_method": pool.throttle_method}
             warnings = list_limitations(pool)
-        run = Run(scenario, cluster, pool, workload, stream_count, run_options)
+        run = HttpRun(scenario, cluster, pool, workload, stream_count, run_options)
         if observe_status:
             run.monitor.observers.append(lambda status: observe_status(status, run.start_s))
         try:
@@ -85,7 +85,7 @@ def run_bench(
         return write_report(output_directory, metadata)
 
 
-def _create_run_directory(directory: Path, scenario_path: Path) -> None:
+def create_run_directory(directory: Path, scenario_path: Path) -> None:
     if (directory / "streams.jsonl").exists():
         raise LayerpoolError(f"{directory} already holds a run; choose another --output-directory")
     try:

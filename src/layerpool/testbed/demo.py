@@ -3,9 +3,9 @@
 from __future__ import annotations
 
 import tempfile
-import time
 from pathlib import Path
 
+from layerpool.environment import get_time_s
 from layerpool.errors import LayerpoolError
 from layerpool.models.directory import open_model
 from layerpool.protocol.status import PoolStatus
@@ -60,7 +60,7 @@ class _OwnershipPrinter:
     def print_status(self, status: PoolStatus, start_s: float | None) -> None:
         if start_s is None or not status.pipelines:
             return
-        pipeline, time_s = status.pipelines[0], time.monotonic() - start_s
+        pipeline, time_s = status.pipelines[0], get_time_s() - start_s
         owners = "".join(_LAYER_SYMBOLS[s.node] * len(s.layers) for s in pipeline.stages)
         if self._previous is None:
             legend = ", ".join(f"{symbol} = {name}" for name, symbol in _LAYER_SYMBOLS.items())

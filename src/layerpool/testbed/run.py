@@ -3,22 +3,19 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import gc
 import logging
-import time
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-import aiohttp
-import numpy as np
-import psutil
-
-from layerpool.testbed.admin import AdminClient, Cluster
+from layerpool.environment import get_time_s, get_unix_time_s
+from layerpool.testbed.admin import AdminClient
 from layerpool.testbed.faults.events import EventRunner, sleep_until
-from layerpool.testbed.hosts.pool import LocalPool
+from layerpool.testbed.hosts.interface import Pool
 from layerpool.testbed.hosts.preload import Preloader
-from layerpool.testbed.load.clients import LoadGenerator
+from layerpool.testbed.load.clients import Client, LoadGenerator
 from layerpool.testbed.load.warm_up import RunOptions, WarmUp
 from layerpool.testbed.load.workload import Workload
 from layerpool.testbed.progress import console, wait_for_time
@@ -33,38 +30,42 @@ GARBAGE_COLLECTION_THRESHOLD = 50_000
 
 
 class Run:
-    """Without `pool`, processes and faults are managed from outside."""
+    """Without `pool`, processes and faults are managed from outside.
+
+    Subclasses supply the clients and the preloader. `urls` has the URL of each coordinator.
+    """
 
     def __init__(
         self,
         scenario: Scenario,
-        cluster: Cluster,
-        pool: LocalPool | None,
+        model_name: str,
+        urls: dict[str, str],
+        admin: AdminClient,
+        pool: Pool | None,
         workload: Workload,
         stream_count: int,
         options: RunOptions,
     ) -> None:
-        self._scenario = scenario
-        self._cluster = cluster
+        self.scenario = scenario
+        self.load: LoadGenerator | None = None
+        self.monitor = StatusMonitor(admin)
+        self.start_s: float | None = None  # `get_time_s()` at the end of the warm-up
+        self._model_name = model_name
+        self._urls = urls
         self._pool = pool
         self._workload = workload
         self._options = options
-        self._admin = AdminClient(cluster.urls, cluster.admin_key)
-        self._load: LoadGenerator | None = None
         self._events: list[EventRecord] = []
         self._runner = pool and EventRunner(
             scenario, pool, self._record_event, self._count_connections
         )
         self._first_link_bytes: dict[str, tuple[int, int]] = {}
-        self._first_cpu_times_s = _read_cpu_times_s()
         self._warnings: list[str] = []
-        self.monitor = StatusMonitor(self._admin)
-        self.start_s: float | None = None  # `time.monotonic()` at the end of the warm-up
-        self._unix_offset_s = time.time() - time.monotonic()
+        self._unix_offset_s = get_unix_time_s() - get_time_s()
         self._warm_up = WarmUp(
             scenario,
             pool,
-            self._admin,
+            admin,
             self.monitor,
             stream_count,
             options,
@@ -75,26 +76,15 @@ class Run:
 
     async def generate_load(self) -> None:
         gc.set_threshold(GARBAGE_COLLECTION_THRESHOLD)
-        connector = aiohttp.TCPConnector(limit=0)
-        async with (
-            aiohttp.ClientSession(connector=connector) as session,
-            asyncio.TaskGroup() as tasks,
-        ):
+        async with contextlib.AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
             background = [tasks.create_task(self.monitor.poll_forever())]
-            preloader = self._pool and Preloader(self._pool, use_cache=True)
+            preloader = self._create_preloader()
             try:
                 if preloader:
                     self.monitor.observers.append(preloader.observe_status)
                 await self._warm_up.wait_for_pool()
-                api_keys = await asyncio.to_thread(self._create_keys)
-                self._load = load = LoadGenerator(
-                    self._cluster.urls,
-                    api_keys,
-                    self._cluster.model,
-                    self._workload,
-                    session,
-                    tasks,
-                )
+                clients = await self._create_clients(stack)
+                self.load = load = LoadGenerator(clients, self._model_name, self._workload, tasks)
                 await self._warm_up.calibrate_planner(load)
                 if self._runner:
                     await asyncio.to_thread(self._runner.snapshot_disks)
@@ -109,42 +99,38 @@ class Run:
             if self._runner:
                 background.append(tasks.create_task(self._runner.run_events(start_s)))
             await wait_for_time(
-                "Measuring", start_s + self._scenario.duration_s, self._poll_progress
+                "Measuring", start_s + self.scenario.duration_s, self._poll_progress
             )
             for task in background:
                 task.cancel()
             await load.cancel_requests()
 
-    def _create_keys(self) -> list[str]:
-        names = [f"bench-{index}" for index in range(self._scenario.load.api_key_count)]
-        with ThreadPoolExecutor(8) as executor:
-            return list(executor.map(self._admin.create_key, names))
+    def _create_preloader(self) -> Preloader | None:
+        raise NotImplementedError
+
+    async def _create_clients(self, stack: contextlib.AsyncExitStack) -> Sequence[Client]:
+        """Return one client for each API key. `stack` is closed at the end of the run."""
+        raise NotImplementedError
 
     async def _reset_counters(self) -> None:
         self.monitor.reset_counters()
-        self._first_cpu_times_s = _read_cpu_times_s()
         if self._pool:
-            self._first_link_bytes = await asyncio.to_thread(self._pool.network.read_link_bytes)
+            self._first_link_bytes = await asyncio.to_thread(self._pool.read_link_bytes)
 
     def _poll_progress(self) -> str:
-        """Notice exited processes, and return the text for the progress bar."""
-        if self._pool and self.start_s is None:
-            self._pool.check_processes()
-        elif self._pool:
-            for host, exit_code in self._pool.collect_exits().items():
-                self._record_warning(f"{host} exited by itself with code {exit_code}")
-        if self._load is None:
+        """Return the text for the progress bar."""
+        if self.load is None:
             return ""
-        return f"{self._load.count_running_streams()} streams, {self._load.token_count} tokens"
+        return f"{self.load.count_running_streams()} streams, {self.load.token_count} tokens"
 
     def _record_warning(self, message: str) -> None:
         logger.warning("%s", message)
         self._warnings.append(message)
 
     def _count_connections(self) -> dict[str, int]:
-        assert self._load is not None
-        counts = self._load.count_connections()
-        return {host: counts[entry.url] for host, entry in self._cluster.coordinators.items()}
+        assert self.load is not None
+        counts = self.load.count_connections()
+        return {host: counts[url] for host, url in self._urls.items()}
 
     def _record_event(self, record: EventRecord) -> None:
         self._events.append(record)
@@ -152,12 +138,12 @@ class Run:
         console.print(f"{time_s:6.1f} s  {record.action} {', '.join(record.hosts)}".rstrip())
 
     async def _send_bursts(self, load: LoadGenerator, start_s: float) -> None:
-        for index, event in sorted(enumerate(self._scenario.events), key=lambda item: item[1].at_s):
+        for index, event in sorted(enumerate(self.scenario.events), key=lambda item: item[1].at_s):
             if event.action == "burst":
                 await sleep_until(start_s + event.at_s)
                 self._record_event(
                     EventRecord(
-                        action="burst", hosts=[], unix_time_s=time.time(), event_index=index
+                        action="burst", hosts=[], unix_time_s=get_unix_time_s(), event_index=index
                     )
                 )
                 load.start_burst(index, event)
@@ -165,7 +151,7 @@ class Run:
     def collect_metadata(self) -> dict[str, Any]:
         """Return the part of report.json that cannot be computed from the other files."""
         workers = self.monitor.get_worker_metrics()
-        link_bytes = self._pool.network.read_link_bytes() if self._pool else {}
+        link_bytes = self._pool.read_link_bytes() if self._pool else {}
         for host, (sent_bytes, received_bytes) in link_bytes.items():
             first_sent_bytes, first_received_bytes = self._first_link_bytes.get(host, (0, 0))
             workers.setdefault(host, {}).update(
@@ -176,7 +162,7 @@ class Run:
             for worker in self._pool.spec.workers:
                 metrics = workers.setdefault(worker.name, {})
                 metrics["memory_limit_bytes"] = worker.memory_bytes
-                peak_bytes = _read_peak_memory(self._pool.get_pid(worker.name))
+                peak_bytes = self._read_peak_memory(worker.name)
                 metrics["peak_memory_bytes"] = max(peak_bytes, metrics.get("peak_memory_bytes", 0))
                 if metrics["peak_memory_bytes"] > (worker.memory_bytes or float("inf")):
                     self._record_warning(f"{worker.name} exceeded its memory limit")
@@ -184,47 +170,34 @@ class Run:
             self._record_warning(
                 f"the load generator lagged by up to {self.monitor.max_loop_delay_s:.2f} s"
             )
-        stolen_s, runnable_s = np.subtract(_read_cpu_times_s(), self._first_cpu_times_s)
-        node_names = {node.name for node in self._scenario.expand_nodes()}
+        node_names = {node.name for node in self.scenario.expand_nodes()}
         return {
             "start_unix_time_s": self._get_start_s() + self._unix_offset_s,
             "is_rebalancing_enabled": self._options.is_rebalancing_enabled,
             "warnings": self._warnings + (self._runner.warnings if self._runner else []),
             "max_load_generator_delay_s": self.monitor.max_loop_delay_s,
-            "cpu_steal_ratio": float(stolen_s / max(runnable_s, 1e-9)),
             "workers": {name: value for name, value in workers.items() if name in node_names},
             "other_hosts": {
                 name: value for name, value in workers.items() if name not in node_names
             },
         }
 
+    def _read_peak_memory(self, host: str) -> int:
+        """Return the high-water mark of the resident set, which sampling can miss; 0 if unknown."""
+        return 0
+
     def _get_start_s(self) -> float:
         """The records of a run that ends in its warm-up are relative to that end."""
-        self.start_s = self.start_s or time.monotonic()
+        self.start_s = self.start_s or get_time_s()
         return self.start_s
 
     def write_records(self, directory: Path) -> None:
         start_s = self._get_start_s()
         start_unix_time_s = start_s + self._unix_offset_s
-        node_names = {node.name for node in self._scenario.expand_nodes()}
-        streams = self._load.iterate_records(start_s) if self._load else ()
+        node_names = {node.name for node in self.scenario.expand_nodes()}
+        streams = self.load.iterate_records(start_s) if self.load else ()
         write_lines(directory / "streams.jsonl", streams)
         events = merge_events(self._events, node_names, start_unix_time_s)
         write_lines(directory / "events.jsonl", events)
         write_lines(directory / "cutovers.jsonl", self.monitor.list_cutovers(start_unix_time_s))
         write_lines(directory / "status.jsonl", self.monitor.iterate_samples(start_s))
-
-
-def _read_cpu_times_s() -> tuple[float, float]:
-    """Return the CPU time that a hypervisor withheld from this machine, and the time requested."""
-    times = psutil.cpu_times()
-    stolen_s = getattr(times, "steal", 0.0)
-    return stolen_s, sum(times) - times.idle - getattr(times, "iowait", 0.0)
-
-
-def _read_peak_memory(pid: int | None) -> int:
-    """Return the high-water mark of the resident set, which sampling can miss; 0 if unknown."""
-    if pid is None or not psutil.LINUX:
-        return 0
-    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
-    return next((int(line.split()[1]) * 1024 for line in lines if line.startswith("VmHWM:")), 0)

@@ -82,6 +82,8 @@ class PoolTable(Table, frozen=True):
     coordinator_count: Annotated[int, Meta(ge=1, le=9)] = 1
     pipeline_count: Annotated[int, Meta(ge=1, le=MAX_NODE_COUNT)] | None = None
     speed_noise: Annotated[float, Meta(ge=0, lt=1)] = 0.0
+    disk_gb: Positive | None = None
+    disk_mb_s: Positive = 500.0
 
 
 class Node(Table, frozen=True):
@@ -91,6 +93,7 @@ class Node(Table, frozen=True):
     count: Annotated[int, Meta(ge=1, le=MAX_NODE_COUNT)] = 1
     link_mbit_s: Positive | None = None
     online: bool = True
+    failure_domain: Annotated[str, Meta(min_length=1, max_length=64)] | None = None
 
 
 class LengthDistribution(Table, frozen=True):

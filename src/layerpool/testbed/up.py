@@ -16,7 +16,7 @@ from layerpool.settings import DEFAULT_HTTP_PORT
 from layerpool.testbed.hosts.launcher import raise_file_limit
 from layerpool.testbed.hosts.model_cache import get_cached_model
 from layerpool.testbed.hosts.pool import COORDINATOR_MODEL_DIRECTORY_NAME, LocalPool
-from layerpool.testbed.hosts.preload import Preloader
+from layerpool.testbed.hosts.preload import LocalPreloader
 from layerpool.testbed.hosts.spec import PoolSpec, WorkerSpec, create_pool_spec
 from layerpool.testbed.load.warm_up import READY_TIMEOUT_S, STANDBY_TIMEOUT_S
 from layerpool.testbed.options import PoolOptions
@@ -101,7 +101,7 @@ def wait_until_serving(pool: LocalPool) -> None:
     """Load the first plan over unlimited links, then apply the limits and write cluster.json."""
     with (
         show_progress("Waiting for the pool"),
-        contextlib.closing(Preloader(pool, use_cache=False)) as preloader,
+        contextlib.closing(LocalPreloader(pool, use_cache=False)) as preloader,
     ):
 
         def is_ready() -> bool:

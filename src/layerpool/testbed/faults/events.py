@@ -1,4 +1,4 @@
-"""Carries out a scenario's timed events on the hosts of a `LocalPool`."""
+"""Carries out a scenario's timed events on the hosts of a `Pool`."""
 
 from __future__ import annotations
 
@@ -6,13 +6,13 @@ import asyncio
 import contextlib
 import logging
 import random
-import time
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
+from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.testbed.admin import AdminError
 from layerpool.testbed.faults.selectors import is_host_name, resolve_selector
-from layerpool.testbed.hosts.pool import LocalPool
+from layerpool.testbed.hosts.interface import Pool
 from layerpool.testbed.hosts.spec import scale_link_rate, scale_memory
 from layerpool.testbed.reports.records import UNDO_PREFIX, EventRecord
 from layerpool.testbed.scenario import Event, Scenario
@@ -32,7 +32,7 @@ class _Fault:
 
 
 async def sleep_until(monotonic_s: float) -> None:
-    await asyncio.sleep(monotonic_s - time.monotonic())
+    await asyncio.sleep(monotonic_s - get_time_s())
 
 
 class EventRunner:
@@ -45,7 +45,7 @@ class EventRunner:
     def __init__(
         self,
         scenario: Scenario,
-        pool: LocalPool,
+        pool: Pool,
         record_event: Callable[[EventRecord], None],
         count_connections: Callable[[], Mapping[str, int]] = dict,
         lookahead_s: float = 0.0,
@@ -69,7 +69,7 @@ class EventRunner:
         """Return when every event other than a burst has been applied and, if due, undone."""
         async with asyncio.TaskGroup() as task_group:
             for index, event in enumerate(self._scenario.events):
-                if event.action in LINK_ACTIONS and not self._pool.network.has_link_control:
+                if event.action in LINK_ACTIONS and not self._pool.has_link_control:
                     self._record_warning(index, "skipped: it needs network namespaces")
                 elif event.action != "burst" and self._can_be_local(event):
                     task_group.create_task(self._run_event(index, event, start_s))
@@ -94,7 +94,7 @@ class EventRunner:
         hosts = list(dict.fromkeys(selected[: len(event.targets)]))
         fault = _Fault(event, hosts, selected[len(event.targets) :] or None)
         await sleep_until(start_s + event.at_s)
-        applied_s = time.monotonic()
+        applied_s = get_time_s()
         await self._change_fault(index, fault, is_undo=False)
         if event.duration_s is not None:
             await sleep_until(applied_s + event.duration_s)
@@ -103,8 +103,8 @@ class EventRunner:
     async def _resolve_selectors(self, index: int, selectors: tuple[str, ...]) -> list[str] | None:
         if all(map(is_host_name, selectors)):
             return list(selectors)
-        deadline_s = time.monotonic() + SELECTOR_TIMEOUT_S
-        while time.monotonic() < deadline_s:
+        deadline_s = get_time_s() + SELECTOR_TIMEOUT_S
+        while get_time_s() < deadline_s:
             with contextlib.suppress(AdminError):
                 status = await asyncio.to_thread(self._pool.get_status)
                 generator = random.Random(f"{self._scenario.seed}/event/{index}")
@@ -127,7 +127,7 @@ class EventRunner:
     async def _change_fault(self, index: int, fault: _Fault, is_undo: bool) -> None:
         event = fault.event
         hosts = [host for host in fault.hosts if host in self._pool.local_hosts]
-        deadline_s = time.monotonic() + SELECTOR_TIMEOUT_S
+        deadline_s = get_time_s() + SELECTOR_TIMEOUT_S
         # A drain can wait for a quorum, and must not delay the restart that restores it.
         async with contextlib.nullcontext() if event.action == "drain" else self._lock:
             if is_undo:
@@ -135,14 +135,14 @@ class EventRunner:
             else:
                 self._faults.append(fault)
             while hosts:
-                unix_time_s = time.time()
+                unix_time_s = get_unix_time_s()
                 try:
                     await asyncio.gather(
                         *(asyncio.to_thread(self._update_host, h, event, is_undo) for h in hosts)
                     )
                     break
                 except AdminError as error:
-                    if time.monotonic() > deadline_s:
+                    if get_time_s() > deadline_s:
                         self._record_warning(index, f"failed: {error}")
                         return
                     await asyncio.sleep(RETRY_INTERVAL_S)

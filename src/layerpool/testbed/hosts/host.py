@@ -18,6 +18,7 @@ from typing import NoReturn, TypeVar
 import msgspec
 
 from layerpool.configuration import read_toml
+from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.errors import LayerpoolError
 from layerpool.testbed.admin import AdminClient, AdminError, Cluster, Step
 from layerpool.testbed.faults.events import EventRunner, sleep_until
@@ -25,7 +26,7 @@ from layerpool.testbed.hosts.launcher import list_limitations, raise_file_limit
 from layerpool.testbed.hosts.launcher_state import Access
 from layerpool.testbed.hosts.network import PORT_BLOCK_SIZE, Endpoint, Network
 from layerpool.testbed.hosts.pool import LocalPool
-from layerpool.testbed.hosts.preload import Preloader
+from layerpool.testbed.hosts.preload import LocalPreloader
 from layerpool.testbed.hosts.spec import PoolSpec
 from layerpool.testbed.load.warm_up import ANNOUNCEMENT_S, WARM_UP_COST_SCALE
 from layerpool.testbed.progress import console
@@ -121,9 +122,9 @@ def run_machine(scenario: Scenario, pool: LocalPool, events_path: Path) -> NoRet
         def wait_for_step(step: Step) -> float:
             """Return the announced start of `step` on the monotonic clock."""
             unix_time_s = _poll_pool(pool, lambda: pool.admin.find_step_time(step), interval_s)
-            return unix_time_s - time.time() + time.monotonic()
+            return unix_time_s - get_unix_time_s() + get_time_s()
 
-        with contextlib.closing(Preloader(pool, use_cache=False)) as preloader:
+        with contextlib.closing(LocalPreloader(pool, use_cache=False)) as preloader:
             while preloader.has_remaining_hosts:
                 status = _poll_pool(pool, pool.get_status, interval_s)
                 preloader.observe_status(status)
@@ -136,7 +137,7 @@ def run_machine(scenario: Scenario, pool: LocalPool, events_path: Path) -> NoRet
         asyncio.run(sleep_until(wait_for_step("settle")))
         pool.set_cost_scale(1.0)
         start_s = wait_for_step("measure")
-        console.print(f"True cost; the events start in {start_s - time.monotonic():.0f} s")
+        console.print(f"True cost; the events start in {start_s - get_time_s():.0f} s")
         asyncio.run(runner.run_events(start_s))
         supervise_forever(pool)
 

@@ -8,7 +8,7 @@ import shutil
 import threading
 import time
 import zlib
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import Literal, Self
 
@@ -20,11 +20,11 @@ from layerpool.desktop.state_files import read_state, write_state
 from layerpool.errors import LayerpoolError
 from layerpool.models.directory import open_model
 from layerpool.models.synthetic.cost import PROFILE_VARIABLE, SpeedProfile
-from layerpool.protocol.status import PoolStatus
 from layerpool.testbed.admin import AdminClient, AdminError, Cluster, CoordinatorEntry, WorkerEntry
 from layerpool.testbed.faults.throttle import select_throttle_method
 from layerpool.testbed.hosts.cleanup import CleanupProcess
 from layerpool.testbed.hosts.host_commands import HostCommands
+from layerpool.testbed.hosts.interface import Pool
 from layerpool.testbed.hosts.launcher_state import (
     STATE_FILE_NAME,
     Access,
@@ -35,7 +35,7 @@ from layerpool.testbed.hosts.model_cache import copy_without_layers, link_or_cop
 from layerpool.testbed.hosts.network import Network
 from layerpool.testbed.hosts.spec import PoolSpec
 from layerpool.testbed.hosts.supervisor import HostSupervisor
-from layerpool.testbed.scenario import LOAD_GENERATOR, ORIGIN
+from layerpool.testbed.scenario import ORIGIN
 
 START_TIMEOUT_S = 180.0
 STOP_TIMEOUT_S = 3.0
@@ -44,11 +44,10 @@ LOG_TAIL_CHARACTERS = 1500
 COORDINATOR_MODEL_DIRECTORY_NAME = "coordinator-model"
 
 
-class LocalPool:
-    """Use it as a context manager, or call `start` and `stop`. All methods block.
+class LocalPool(Pool):
+    """Use it as a context manager, or call `start` and `stop`.
 
     With `network`, `local_hosts` and `access`, it is the part of a pool that runs on this machine.
-    Links start unlimited; `set_links_limited` applies the rates of `spec`.
     """
 
     def __init__(
@@ -157,7 +156,6 @@ class LocalPool:
                 self._save_state()
 
     def start_host(self, host: str) -> None:
-        """Start an offline or killed host on its present disk; no effect on a running one."""
         if host in self.spec.coordinator_names:
             arguments = self._get_coordinator_arguments(host)
         else:
@@ -225,8 +223,12 @@ class LocalPool:
     def get_pid(self, host: str) -> int | None:
         return self._supervisor.get_pid(host)
 
-    def get_status(self) -> PoolStatus:
-        return self.admin.get_status()
+    @property
+    def has_link_control(self) -> bool:
+        return self.network.has_link_control
+
+    def read_link_bytes(self) -> dict[str, tuple[int, int]]:
+        return self.network.read_link_bytes()
 
     def get_cluster(self) -> Cluster:
         return Cluster(
@@ -284,7 +286,6 @@ class LocalPool:
     # Conditions and faults
 
     def set_cost_scale(self, cost_scale: float) -> None:
-        """Multiply the CPU cost of a synthetic model on every local worker."""
         for host in self._workers.keys() & self.local_hosts:
             noise_seed = zlib.crc32(f"{self.spec.seed}/{host}".encode())
             speed = self._workers[host].speed
@@ -292,7 +293,6 @@ class LocalPool:
             write_state(self._get_profile_path(host), profile)
 
     def set_links_limited(self, is_limited: bool) -> None:
-        """Apply or lift the link rates of the spec; no effect without namespaces."""
         if self.network.has_link_control:
             self.network.set_link_rates(
                 {
@@ -302,23 +302,13 @@ class LocalPool:
             )
 
     def limit_link(self, host: str, bytes_per_s: float | None) -> None:
-        """None restores the rate of the spec."""
         self.network.set_link_rates({host: bytes_per_s or self.spec.get_link_rate(host)})
-
-    def list_partition_pairs(
-        self, host: str, peers: Iterable[str] | None = None, is_one_way: bool = False
-    ) -> set[tuple[str, str]]:
-        """`peers` defaults to every other host and the clients. One-way: `host` cannot send."""
-        peers = [*self.spec.host_names, LOAD_GENERATOR] if peers is None else peers
-        pairs = {(host, peer) for peer in peers if peer != host}
-        return pairs if is_one_way else pairs | {(peer, host) for _, peer in pairs}
 
     def set_blocked_pairs(self, pairs: set[tuple[str, str]]) -> None:
         with self._lock:
             self.network.set_blocked_pairs(pairs)
 
     def throttle_host(self, host: str, factor: float) -> None:
-        """Limit `host` to `factor` of one core, also across restarts. 1 removes the limit."""
         self._supervisor.set_throttle(host, factor)
 
     def pause_host(self, host: str) -> None:
@@ -328,7 +318,6 @@ class LocalPool:
         self._supervisor.resume_process(host)
 
     def kill_host(self, host: str, disk: Literal["keep", "empty", "old"] = "keep") -> None:
-        """SIGKILL `host`. `disk="old"` restores the copy that `snapshot_disk` made."""
         self._supervisor.kill_process(host)
         if disk != "keep":
             shutil.rmtree(self.get_data_directory(host), ignore_errors=True)
@@ -342,11 +331,7 @@ class LocalPool:
         _copy_disk(self.get_data_directory(host), snapshot)
 
     def limit_memory(self, host: str, memory_bytes: int | None) -> None:
-        """None restores the limit of the spec."""
         write_overrides(self.get_data_directory(host), memory_bytes=memory_bytes)
-
-    def drain_host(self, host: str, is_drained: bool = True) -> None:
-        self.admin.set_drained(host, is_drained)
 
 
 def _copy_disk(source: Path, destination: Path) -> None:

@@ -5,6 +5,7 @@ from __future__ import annotations
 from concurrent.futures import Future, ThreadPoolExecutor
 
 from layerpool.protocol.status import PoolStatus
+from layerpool.testbed.hosts.interface import Pool
 from layerpool.testbed.hosts.model_cache import get_cache_directory, preload_layer
 from layerpool.testbed.hosts.pool import LocalPool
 
@@ -12,17 +13,12 @@ THREAD_COUNT = 8
 
 
 class Preloader:
-    """`use_cache` hard-links cached files, which is safe only if nobody edits the disks."""
+    """Selects the layers. Subclasses write them."""
 
-    def __init__(self, pool: LocalPool, use_cache: bool) -> None:
-        self._pool = pool
-        device = pool.state_directory.stat().st_dev
-        self._use_cache = use_cache and device == get_cache_directory().stat().st_dev
+    def __init__(self, pool: Pool) -> None:
         self._remaining_hosts = {w.name for w in pool.spec.workers if w.is_online}
         self._remaining_hosts &= set(pool.local_hosts)
         self._submitted: set[tuple[str, int]] = set()  # host and layer
-        self._executor = ThreadPoolExecutor(THREAD_COUNT)
-        self._futures: list[Future[None]] = []
 
     @property
     def has_remaining_hosts(self) -> bool:
@@ -36,19 +32,40 @@ class Preloader:
             if node.name in self._remaining_hosts and node.assigned_layers:
                 if node.pipeline_id in planned_ids:
                     self._remaining_hosts.remove(node.name)
-                directory = self._pool.get_data_directory(node.name)
                 layers = [i for i in node.assigned_layers if (node.name, i) not in self._submitted]
                 self._submitted.update((node.name, i) for i in layers)
-                tasks += [(i not in node.owned_layers, i, directory) for i in layers]
-        self._futures += [
-            self._executor.submit(preload_layer, self._pool.model, layer, path, self._use_cache)
-            for _, layer, path in sorted(tasks)
-        ]
+                tasks += [(i not in node.owned_layers, i, node.name) for i in layers]
+        for _, layer, host in sorted(tasks):
+            self._write_layer(host, layer)
 
     def close(self) -> None:
         """Stop preloading, and raise the first error that occurred."""
         self._remaining_hosts.clear()
+
+    def _write_layer(self, host: str, layer: int) -> None:
+        raise NotImplementedError
+
+
+class LocalPreloader(Preloader):
+    """`use_cache` hard-links cached files, which is safe only if nobody edits the disks."""
+
+    def __init__(self, pool: LocalPool, use_cache: bool) -> None:
+        super().__init__(pool)
+        self._pool = pool
+        device = pool.state_directory.stat().st_dev
+        self._use_cache = use_cache and device == get_cache_directory().stat().st_dev
+        self._executor = ThreadPoolExecutor(THREAD_COUNT)
+        self._futures: list[Future[None]] = []
+
+    def close(self) -> None:
+        super().close()
         self._executor.shutdown(cancel_futures=True)
         for future in self._futures:
             if not future.cancelled():
                 future.result()
+
+    def _write_layer(self, host: str, layer: int) -> None:
+        path = self._pool.get_data_directory(host)
+        self._futures.append(
+            self._executor.submit(preload_layer, self._pool.model, layer, path, self._use_cache)
+        )

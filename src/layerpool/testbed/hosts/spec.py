@@ -19,6 +19,7 @@ class WorkerSpec:
     link_bytes_per_s: float | None = None  # None: that of the pool
     is_online: bool = True
     environment: Mapping[str, str] = field(default_factory=dict)
+    failure_domain: str | None = None
 
 
 @dataclass(frozen=True)
@@ -32,6 +33,8 @@ class PoolSpec:
     options: PoolOptions = field(default_factory=PoolOptions)
     coordinator_arguments: tuple[str, ...] = ()
     preferred_http_port: int | None = None  # of the first coordinator on loopback, if it is free
+    disk_bytes: int | None = None  # of each worker; None: the worker's default
+    disk_bytes_per_s: float | None = None  # the read rate; None: that of the real disk
 
     @property
     def coordinator_names(self) -> list[str]:
@@ -58,7 +61,7 @@ def scale_memory(memory_gb: float, scale: int) -> int:
 
 
 def create_pool_spec(scenario: Scenario, model_path: Path, options: PoolOptions) -> PoolSpec:
-    link_mbit_s = scenario.network.link_mbit_s
+    link_mbit_s, disk_gb = scenario.network.link_mbit_s, scenario.pool.disk_gb
     if options.pipeline_count is None:
         options = replace(options, pipeline_count=scenario.pool.pipeline_count)
     workers = tuple(
@@ -68,6 +71,7 @@ def create_pool_spec(scenario: Scenario, model_path: Path, options: PoolOptions)
             node.speed,
             scale_link_rate(node.link_mbit_s or link_mbit_s, options.scale),
             node.online,
+            failure_domain=node.failure_domain,
         )
         for node in scenario.expand_nodes()
     )
@@ -79,4 +83,6 @@ def create_pool_spec(scenario: Scenario, model_path: Path, options: PoolOptions)
         scenario.pool.speed_noise,
         scenario.seed,
         options,
+        disk_bytes=round(disk_gb * 1e9 / options.scale) if disk_gb else None,
+        disk_bytes_per_s=scenario.pool.disk_mb_s * 1e6 / options.scale,
     )

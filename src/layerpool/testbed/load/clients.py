@@ -4,16 +4,14 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import time
 from array import array
 from collections import Counter
-from collections.abc import Coroutine, Iterator
+from collections.abc import AsyncIterator, Coroutine, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, Protocol
 
-import aiohttp
-
-from layerpool.client import AsyncClient, ChunkStream, RefusedError, StreamError, StreamLostError
+from layerpool.client import RefusedError, StreamError, StreamLostError
+from layerpool.environment import get_time_s
 from layerpool.testbed.load.workload import PlannedRequest, Workload
 from layerpool.testbed.reports.records import Outcome, StreamRecord
 from layerpool.testbed.scenario import Event, LengthDistribution
@@ -23,6 +21,22 @@ SLOW_READER_PAUSE_S = 30.0
 RETRY_DELAY_S = 1.0
 CALIBRATION_PROMPT_TOKENS = LengthDistribution(median=4, sigma=0.8, max=32)
 CALIBRATION_OUTPUT_TOKENS = LengthDistribution(median=16, sigma=0.5, max=48)
+
+
+class Completion(Protocol):
+    """The part of `ChunkStream` that a load uses."""
+
+    current_url: str | None
+    request_id: str | None
+    resume_count: int
+
+    def __aiter__(self) -> AsyncIterator[dict[str, Any]]: ...
+
+    async def aclose(self) -> None: ...
+
+
+class Client(Protocol):
+    def stream_completion(self, body: Mapping[str, Any]) -> Completion: ...
 
 
 @dataclass(eq=False, slots=True)
@@ -43,29 +57,22 @@ class _Stream:
 
 
 class LoadGenerator:
-    """Times are `time.monotonic()` until `iterate_records` shifts them."""
+    """Times are `get_time_s()` until `iterate_records` shifts them."""
 
     def __init__(
         self,
-        urls: list[str],
-        api_keys: list[str],
+        clients: Sequence[Client],
         model_name: str,
         workload: Workload,
-        session: aiohttp.ClientSession,
         task_group: asyncio.TaskGroup,
     ) -> None:
-        # A client starts at its first URL, so rotate them to spread keys that send little.
-        rotations = [urls[index:] + urls[:index] for index in range(len(urls))]
-        self._clients = [
-            AsyncClient(rotations[index % len(urls)], key, session)
-            for index, key in enumerate(api_keys)
-        ]
+        self._clients = clients  # one for each API key
         self._model_name = model_name
         self._workload = workload
         self._task_group = task_group
         self._tasks: set[asyncio.Task[Any]] = set()
         self._streams: list[_Stream] = []
-        self._connections: dict[_Stream, ChunkStream] = {}
+        self._connections: dict[_Stream, Completion] = {}
         self._is_closed_loop = True
         self.started_client_count = 0
         self.token_count = 0
@@ -125,10 +132,10 @@ class LoadGenerator:
 
         async def send_arrivals() -> None:
             generator = self._workload.create_generator("arrivals")
-            arrival_s = time.monotonic()
+            arrival_s = get_time_s()
             while True:
                 arrival_s += generator.expovariate(requests_per_hour / 3600)
-                await asyncio.sleep(arrival_s - time.monotonic())
+                await asyncio.sleep(arrival_s - get_time_s())
                 request = self._workload.draw_request(
                     generator, self._workload.draw_lengths(generator)
                 )
@@ -173,7 +180,7 @@ class LoadGenerator:
         }
         chunks = self._clients[request.key_index].stream_completion(body)
         del body
-        stream = _Stream(request, kind, time.monotonic())
+        stream = _Stream(request, kind, get_time_s())
         self._streams.append(stream)
         self._connections[stream] = chunks
         has_started = has_started or asyncio.Event()
@@ -187,7 +194,7 @@ class LoadGenerator:
         except StreamLostError as error:
             stream.outcome, stream.message = "lost", str(error)
         finally:
-            stream.end_s = time.monotonic()
+            stream.end_s = get_time_s()
             stream.request_id, stream.resume_count = chunks.request_id, chunks.resume_count
             del self._connections[stream]
             has_started.set()
@@ -195,7 +202,7 @@ class LoadGenerator:
             await asyncio.sleep(RETRY_DELAY_S)
 
     async def _read_tokens(
-        self, stream: _Stream, chunks: ChunkStream, has_started: asyncio.Event
+        self, stream: _Stream, chunks: Completion, has_started: asyncio.Event
     ) -> Outcome:
         request = stream.request
         async for chunk in chunks:
@@ -203,7 +210,7 @@ class LoadGenerator:
                 for token_id in choice.get("token_ids") or ():
                     stream.token_ids.append(token_id)
                     stream.token_indexes.append(choice["token_index"])
-                    stream.token_times_s.append(time.monotonic())
+                    stream.token_times_s.append(get_time_s())
                     self.token_count += 1
                     has_started.set()
                     if len(stream.token_ids) == request.cancel_after_count:

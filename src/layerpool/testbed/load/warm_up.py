@@ -7,14 +7,14 @@ from __future__ import annotations
 
 import asyncio
 import gc
-import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from layerpool.environment import get_time_s
 from layerpool.errors import LayerpoolError
 from layerpool.testbed.admin import AdminClient, AdminError, Step
 from layerpool.testbed.faults.events import sleep_until
-from layerpool.testbed.hosts.pool import LocalPool
+from layerpool.testbed.hosts.interface import Pool
 from layerpool.testbed.load.clients import LoadGenerator
 from layerpool.testbed.progress import wait_for_progress, wait_for_time
 from layerpool.testbed.reports.monitor import POLL_INTERVAL_S, StatusMonitor, is_settled
@@ -49,7 +49,7 @@ class WarmUp:
     def __init__(
         self,
         scenario: Scenario,
-        pool: LocalPool | None,
+        pool: Pool | None,
         admin: AdminClient,
         monitor: StatusMonitor,
         stream_count: int,
@@ -91,7 +91,7 @@ class WarmUp:
         """At true cost, let the planner measure the nodes and place layers and standbys."""
         await self._set_rebalancing(True)
         load.start_calibration(self._stream_count, self._options.calibration_s)
-        end_s = time.monotonic() + self._options.calibration_s
+        end_s = get_time_s() + self._options.calibration_s
         await wait_for_time("Warm-up: calibrating", end_s, self._poll_progress)
         await self._wait_for_step(
             "placing standbys", lambda: is_settled(self._monitor.status) or None, STANDBY_TIMEOUT_S
@@ -121,7 +121,7 @@ class WarmUp:
         await self._set_conditions("settle", 1.0)
         if self._options.is_rebalancing_enabled:
             await self._set_rebalancing(True)
-        start_s = time.monotonic() + self._options.settling_s
+        start_s = get_time_s() + self._options.settling_s
         if requests_per_hour := self._scenario.load.requests_per_hour:
             load.switch_to_open_loop(requests_per_hour)
         if not self._pool:
@@ -136,7 +136,7 @@ class WarmUp:
             await asyncio.to_thread(self._pool.set_cost_scale, cost_scale)
             await asyncio.to_thread(self._pool.set_links_limited, step == "settle")
         else:
-            start_s = time.monotonic() + ANNOUNCEMENT_S
+            start_s = get_time_s() + ANNOUNCEMENT_S
             await self._announce_step(step, start_s)
             await sleep_until(start_s)
         await asyncio.sleep(PROFILE_DELAY_S)
@@ -145,12 +145,12 @@ class WarmUp:
         await asyncio.to_thread(self._admin.announce_step, step, start_s + self._unix_offset_s)
 
     async def _set_rebalancing(self, is_enabled: bool) -> None:
-        deadline_s = time.monotonic() + ADMIN_TIMEOUT_S
+        deadline_s = get_time_s() + ADMIN_TIMEOUT_S
         while True:
             try:
                 return await asyncio.to_thread(self._admin.set_rebalancing, is_enabled)
             except AdminError:
-                if time.monotonic() > deadline_s:
+                if get_time_s() > deadline_s:
                     raise
                 await asyncio.sleep(0.2)
 

@@ -4,12 +4,12 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
 import msgspec
 
+from layerpool.environment import get_time_s
 from layerpool.protocol.status import Cutover, NodeStatus, PipelineStatus, PoolStatus
 from layerpool.testbed.admin import AdminClient, AdminError
 from layerpool.testbed.reports.records import (
@@ -39,14 +39,14 @@ class StatusMonitor:
         while True:
             with contextlib.suppress(AdminError):
                 self._add_status(await asyncio.to_thread(self._admin.get_status))
-            wake_s = time.monotonic() + self.interval_s
+            wake_s = get_time_s() + self.interval_s
             await asyncio.sleep(self.interval_s)
-            self.max_loop_delay_s = max(self.max_loop_delay_s, time.monotonic() - wake_s)
+            self.max_loop_delay_s = max(self.max_loop_delay_s, get_time_s() - wake_s)
 
     def _add_status(self, status: PoolStatus) -> None:
         self.status = status
         sample = StatusSample(
-            time_s=time.monotonic(),
+            time_s=get_time_s(),
             pipelines=[_sample_pipeline(pipeline) for pipeline in status.pipelines],
             nodes={node.name: _sample_node(node) for node in status.nodes},
         )

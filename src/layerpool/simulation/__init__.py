@@ -1,0 +1,1 @@
+"""The production coordinators and workers on simulated machines, in virtual time."""

@@ -1,0 +1,56 @@
+"""The properties of machines that a scenario leaves open. Fitted in journal/simulator.md."""
+
+from __future__ import annotations
+
+import math
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True, kw_only=True)
+class Hardware:
+    scale: int = 1  # as `bench --scale`
+    delay_s: float = 0.0  # one way, between two hosts
+    jitter_s: float = 0.0  # mean of an exponential addition to each frame's delay
+    delay_spread: float = 0.0  # each connection multiplies both by 1 +- `delay_spread`
+    queue_delay_s: float = 0.0  # longest wait behind other flows at a saturated link
+    payload_ratio: float = 1.0  # of a link's rate
+    flow_bytes_per_s: float = math.inf  # limit of one connection
+    frame_cpu_s: float = 0.0  # event loop time for one frame, at each end
+    byte_cpu_s: float = 0.0  # the same for one byte
+    disk_byte_cpu_s: float = 0.0  # to read, write or hash one byte
+    interference_ratio: float = 0.0  # time that computation loses for a second of event loop time
+    steal_ratio: float = 0.0  # time that computation loses to the hypervisor, for a second of it
+    steal_duration_s: float = 0.005  # mean of one such loss
+    store_delay_s: float = 0.002  # one way
+    start_delay_s: float = 0.0  # from the start of a process to its first connection
+
+
+ONE_MACHINE = Hardware(
+    scale=16,
+    delay_s=0.0001,
+    jitter_s=0.0003,
+    queue_delay_s=0.005,
+    payload_ratio=0.95,
+    frame_cpu_s=0.0003,
+    byte_cpu_s=2e-9,
+    disk_byte_cpu_s=0.5e-9,
+    interference_ratio=0.15,
+    steal_ratio=0.005,
+    start_delay_s=1.0,
+)
+SEPARATE_MACHINES = Hardware(
+    delay_s=0.0013,
+    jitter_s=0.0008,
+    delay_spread=0.2,
+    queue_delay_s=0.005,
+    payload_ratio=0.98,
+    flow_bytes_per_s=100e6,
+    frame_cpu_s=0.0004,
+    byte_cpu_s=2e-9,
+    disk_byte_cpu_s=0.7e-9,
+    interference_ratio=0.15,
+    steal_ratio=0.03,
+    store_delay_s=0.005,
+    start_delay_s=1.0,
+)
+HARDWARE_BY_NAME = {"one-machine": ONE_MACHINE, "separate-machines": SEPARATE_MACHINES}
