@@ -46,7 +46,7 @@ class HostCommands:
             arguments.append("--replicated")
             if join_token is not None:
                 arguments += ["--join", join_token, *self._list_address_arguments(host)]
-        return [*arguments, "--no-discovery", *spec.coordinator_arguments]
+        return [*arguments, "--no-discovery", "--plain-http", *spec.coordinator_arguments]
 
     def list_worker_arguments(self, host: str, model_path: Path, join_token: str) -> list[str]:
         """Only the origin reads `model_path`."""
