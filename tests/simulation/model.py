@@ -94,7 +94,12 @@ class Backend:
 class Model:
     has_weights = True
     tokenizer = SimpleNamespace(
-        create_detokenizer=lambda: SimpleNamespace(decode_next=lambda token_id: "")
+        end_token_ids=(),
+        stop_strings=[],
+        special_token_ids={},
+        create_detokenizer=lambda prompt_token_ids=(): SimpleNamespace(
+            decode_next=lambda token_id: "", decode_pending=lambda: ""
+        ),
     )
 
     def __init__(self, layer_count):
