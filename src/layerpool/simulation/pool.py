@@ -206,9 +206,10 @@ class _SimulatedAdminClient(AdminClient):
                     asyncio.wait([task], timeout=REQUEST_TIMEOUT_S)
                 ).add_done_callback(lambda _: thread.resume())
                 thread.block()
-                if not task.cancel() and not task.cancelled():
-                    if not isinstance(task.exception(), LayerpoolError):
-                        return task.result()
+                is_answered = task.done() and not task.cancelled()
+                if is_answered and not isinstance(task.exception(), LayerpoolError):
+                    return task.result()
+                task.cancel()
         raise AdminError("no coordinator answered")
 
 

@@ -33,7 +33,7 @@ KNOWN_ANSWER = "size-only"
 
 
 class _UnbackedMapping(mmap.mmap):
-    def madvise(self, *arguments: int) -> None:  # type: ignore[override]
+    def madvise(self, *arguments: int) -> None:
         pass
 
 
@@ -70,6 +70,7 @@ class SizeOnlyModel:
     def __init__(self, table: ModelTable, scale: int, has_weights: bool) -> None:
         self.table = table
         self.has_weights = has_weights
+        self.tokenizer_digest = "size-only"
         layer_bytes = max(table.layer_weight_bytes // scale, 1)
         self.manifest = ModelManifest(
             name="size-only",

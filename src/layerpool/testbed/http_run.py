@@ -46,7 +46,7 @@ class HttpRun(Run):
         return super().collect_metadata() | {"cpu_steal_ratio": steal_ratio}
 
     def _create_preloader(self) -> LocalPreloader | None:
-        return self._local_pool and LocalPreloader(self._local_pool, use_cache=True)
+        return LocalPreloader(self._local_pool, use_cache=True) if self._local_pool else None
 
     async def _create_clients(self, stack: contextlib.AsyncExitStack) -> list[AsyncClient]:
         session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
