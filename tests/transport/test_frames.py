@@ -36,7 +36,7 @@ FENCE = Fence(Revocation(1, 5), [TrustedCache(1, 2, ((3, 4),))])
 MESSAGES = [
     Hello(1, "1.0", "pool", "desk", 5, "control"),
     Microbatch(STAMP, 3, 0, [Row(1, 0, 2, 8, SamplingParameters(-(2**63)), 0)], [5, 6]),
-    CacheUpdate(STAMP, [CacheSegment([1], [2], [3], [4])], {1: 0}),
+    CacheUpdate(STAMP, [CacheSegment([1], [2], [3], [4])], True),
     Assignment(STAMP, 1, 2, (), (Holding(1),), {"a": Address("h", 1)}, frozenset("a"), FENCE),
 ]
 TAGS = [message_type.__name__ for message_type in Message.__subclasses__()]

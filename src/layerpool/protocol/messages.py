@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
+from enum import IntEnum
 from typing import Literal
 
 import msgspec
@@ -31,6 +32,17 @@ RetainedLengths = tuple[tuple[int, int], ...]
 
 StageLengths = list[tuple[int, dict[int, int]]]
 """For each run of layers with equal prefixes: its end layer, and the prefixes by sequence id."""
+
+
+class TrafficClass(IntEnum):
+    """What a link carries, in order of priority."""
+
+    ACTIVATIONS = 0
+    TAIL = 1  # cache that an owner lacks, so that tokens wait for it
+    LIVE = 2  # new cache entries, and small gaps in a warm replica
+    URGENT = 3  # a copy that the plan waits for
+    REPAIR = 4  # any other copy for a holding
+    PREFETCH = 5  # weights for the disk that no holding needs
 
 
 class Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -286,34 +298,57 @@ class Microbatch(Message, frozen=True):
     route: Route = Route.DECODE
 
 
-# Between a standby and an owner.
+# Between a follower of a layer's cache and one of its owners.
 
 
 class Subscribe(Message, frozen=True):
+    """Replaces the connection's last subscription, and is answered with `CacheLengths`."""
+
+    stamp: Stamp
+    layers: list[int]
+    live_layers: frozenset[int]  # the subset of which the owner pushes all that it writes
+
+
+class CacheLengths(Message, frozen=True):
+    """The owner's prefixes. It follows the pushes of the entries that it counts."""
+
     stamp: Stamp
     sequence_ids: list[int]
-    lengths: dict[int, list[int]]  # by layer: what the standby has of each sequence
-
-
-class CachePull(Message, frozen=True):
-    layers: list[int]  # in priority order
-    max_bytes: int
-    is_congested: bool  # suspends live updates until the next pull
+    lengths: dict[int, bytes]  # by layer: a little-endian int32 for each sequence
 
 
 class CacheSegment(Record, frozen=True):
-    """Entries of several sequences; the payload holds them once for each layer."""
+    """Entries of distinct sequences; the payload holds them once for each layer."""
 
     layers: list[int]
     sequence_ids: list[int]
     start_positions: list[int]
     token_counts: list[int]
 
+    @property
+    def is_well_formed(self) -> bool:
+        row_count = len(set(self.sequence_ids))
+        columns = (self.sequence_ids, self.start_positions, self.token_counts)
+        return (
+            bool(self.layers and row_count)
+            and all(len(column) == row_count for column in columns)
+            and min(self.start_positions) >= 0
+            and min(self.token_counts) > 0
+        )
+
+
+class CachePull(Message, frozen=True):
+    stamp: Stamp
+    segment: CacheSegment
+    traffic_class: TrafficClass
+
 
 class CacheUpdate(Message, frozen=True):
+    """A push, or the answer to a pull, which omits the sequences that the owner has released."""
+
     stamp: Stamp
     segments: list[CacheSegment]
-    backlogs: dict[int, int] | None  # in the answer to a pull: unsent entries by layer
+    is_busy: bool = False  # traffic of a higher class occupies the owner's link
 
 
 # Between a worker and a holder of weights.

@@ -41,6 +41,7 @@ class Connection:
         self._reader = reader
         self._transport = transport
         self._has_sent = False
+        self._pacing_rate = MAX_PACING_BYTES_PER_S
         self._silent_interval_count = 0
         self._schedule_keep_alive()
 
@@ -67,7 +68,9 @@ class Connection:
     def set_pacing_rate(self, bytes_per_s: float) -> None:
         """Have the kernel space this connection's packets."""
         rate = int(min(bytes_per_s, MAX_PACING_BYTES_PER_S))
-        self._set_linux_option(socket.SOL_SOCKET, SO_MAX_PACING_RATE, rate)
+        if rate != self._pacing_rate:
+            self._pacing_rate = rate
+            self._set_linux_option(socket.SOL_SOCKET, SO_MAX_PACING_RATE, rate)
 
     def select_reno(self) -> None:
         """Select Reno, which every user may. A default of BBR would delay each burst."""

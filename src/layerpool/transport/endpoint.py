@@ -16,6 +16,7 @@ from layerpool.security.interface import Credentials, PeerIdentity, Role
 from layerpool.settings import Address
 from layerpool.transport.connection import CONNECTION_ERRORS, Connection, PeerRefusedError
 from layerpool.transport.frame_reader import FrameReader
+from layerpool.transport.link import Link
 
 HANDSHAKE_TIMEOUT_S = 5.0
 LISTEN_BACKLOG = 1024
@@ -32,6 +33,7 @@ class Endpoint:
         self.name = name
         self.pool_id = credentials.pool_id
         self.incarnation = get_random().getrandbits(62) + 1
+        self.link = Link()
         self._credentials = credentials
         self._connections: set[Connection] = set()
         self._revoked_certificates = RevokedCertificates()

@@ -49,6 +49,19 @@ async def run_in_background(*coroutines: Coroutine[Any, Any, None]) -> AsyncIter
             task.cancel()
 
 
+async def run_concurrently(*coroutines: Coroutine[Any, Any, None]) -> None:
+    """Wait for all of `coroutines`. An error in one cancels the others, and is raised as it is."""
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+        # An error's traceback refers to this frame, and the cycle would retain TLS buffers.
+        tasks.clear()
+        task = None  # type: ignore[assignment]
+
+
 async def wait_for_event(event: asyncio.Event, timeout_s: float) -> None:
     """Return when `event` is set or `timeout_s` has passed, with the event cleared."""
     with contextlib.suppress(TimeoutError):

@@ -12,7 +12,7 @@ import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -105,6 +105,8 @@ class LayerCache:
     memory: mmap.mmap
     entries: ByteArray  # [slot, entry_bytes]
     lengths: IndexArray  # by sequence index: the contiguous prefix that is present
+    # By sequence index: the sorted positions `[start, end)` that arrived ahead of that prefix.
+    detached_ranges: dict[int, list[tuple[int, int]]] = field(default_factory=dict)
 
 
 def populate_pages(reference: weakref.ref[LayerCache], byte_ranges: list[tuple[int, int]]) -> None:
@@ -138,7 +140,6 @@ class PagedCache:
         self.entry_bytes = entry_bytes
         self.layers: dict[int, LayerCache] = {}
         self.indexes: dict[int, int] = {}  # sequence id -> sequence index
-        self.sequence_ids = create_length_table()  # the inverse of `indexes`
         blocks_per_sequence = -(-max_context_tokens // BLOCK_TOKEN_COUNT)
         self._block_bytes = entry_bytes * BLOCK_TOKEN_COUNT
         self._max_block_count = min(
@@ -170,6 +171,10 @@ class PagedCache:
         entries = array.reshape(-1, self.entry_bytes)
         self.layers[layer] = LayerCache(memory, entries, create_length_table())
 
+    def find_indexes(self, sequence_ids: Iterable[int]) -> IndexArray:
+        """Return the index of each sequence, or -1 if it is not registered."""
+        return np.array([self.indexes.get(key, -1) for key in sequence_ids], np.int64)
+
     def get_indexes(self, sequence_ids: Iterable[int]) -> IndexArray:
         """Return the index of each sequence, and register those that are new."""
         indexes = []
@@ -177,7 +182,6 @@ class PagedCache:
             index = self.indexes.get(sequence_id)
             if index is None:
                 index = self.indexes[sequence_id] = heapq.heappop(self._free_indexes)
-                self.sequence_ids[index] = sequence_id
                 self.index_limit = max(self.index_limit, index + 1)
             indexes.append(index)
         return np.array(indexes, np.int64)
@@ -207,6 +211,8 @@ class PagedCache:
         self._block_counts[indexes] = 0
         for layer_cache in self.layers.values():
             layer_cache.lengths[indexes] = 0
+            for index in indexes if layer_cache.detached_ranges else ():
+                layer_cache.detached_ranges.pop(index, None)
         return indexes
 
     def truncate_sequences(self, trusted: list[TrustedCache]) -> None:
@@ -217,6 +223,7 @@ class PagedCache:
         for layer, layer_cache in self.layers.items():
             limits = np.array([entry.get_length(layer) for entry in trusted], np.int64)
             layer_cache.lengths[indexes] = np.minimum(layer_cache.lengths[indexes], limits)
+            layer_cache.detached_ranges.clear()
 
     def trim_memory(self, max_free_block_count: int) -> None:
         """Return the pages of free blocks to the system if there are more than the given count."""

@@ -1,102 +1,150 @@
-"""Receives the cache of the layers that a worker follows, and pulls what it lacks."""
+"""Receives the cache of the layers that a worker follows, and pulls what it lacks.
+
+Each writer pushes what it writes after a layer has become live in a `Subscribe`. The lengths in the
+answers show the rest: older entries, and those that a broken or congested connection lost.
+"""
 
 from __future__ import annotations
 
 import asyncio
 import logging
+from collections import deque
 from dataclasses import dataclass, field
 from functools import partial
 
-from layerpool.environment import get_time_s
+import numpy as np
+
 from layerpool.protocol.epochs import Verdict
-from layerpool.protocol.messages import CachePull, CacheUpdate
+from layerpool.protocol.messages import (
+    CacheLengths,
+    CachePull,
+    CacheSegment,
+    CacheUpdate,
+    Subscribe,
+    TrafficClass,
+)
+from layerpool.protocol.plans import Plan
+from layerpool.protocol.routes import get_all_stages
 from layerpool.protocol.status import Transfer
+from layerpool.settings import Address
+from layerpool.transport.chunks import BUSY_RETRY_DELAY_S, PIPELINE_DEPTH, ChunkClient
 from layerpool.transport.connection import CONNECTION_ERRORS, Connection
 from layerpool.transport.endpoint import Endpoint
-from layerpool.transport.pacing import MIN_CHUNK_BYTES, ChunkPacer
-from layerpool.transport.tasks import TaskSet, wait_for_event
+from layerpool.transport.frames import Buffer, ProtocolError
+from layerpool.transport.link import Priority
+from layerpool.transport.tasks import TaskSet, run_concurrently, wait_for_event
+from layerpool.worker.cache_backlog import Backlog, PullTracker
 from layerpool.worker.cache_publisher import wait_for_verdict
+from layerpool.worker.cache_updates import decode_lengths
 from layerpool.worker.node import WorkerNode
 
-POLL_INTERVAL_S = 0.5
+POLL_INTERVAL_S = 1.0
+"""Also the time for which entries that one writer has received from another count as in transit."""
 RETRY_DELAY_S = 0.1
-CONGESTED_ROUND_TRIP_S = 0.4
-NEARLY_COMPLETE_RATIO = 0.1
 
 logger = logging.getLogger(__name__)
 
 
 @dataclass(eq=False)
 class Source:
-    """A node that this worker follows."""
+    """A writer that this worker follows."""
 
     name: str
-    layers: list[int]
-    backlogs: dict[int, int] = field(default_factory=dict)
-    synchronized_serial: int = 0  # the assignment as of which nothing was missing
-    needs_subscription: bool = True
-    changed: asyncio.Event = field(default_factory=asyncio.Event)
+    layers: list[int] = field(default_factory=list)  # in transfer order
+    backlogs: dict[int, Backlog] = field(default_factory=dict)
+    backlog_serial: int = 0  # the assignment after which `backlogs` were requested
+    synchronized_serial: int = 0  # the assignment as of which no handed-off entry was missing
+    last_lengths: CacheLengths | None = None
+    # Layers of which pushes may have been missed, so that the next lengths apply without delay.
+    interrupted_layers: set[int] = field(default_factory=set)
+    # For each unanswered `Subscribe`: the assignment's serial, and `interrupted_layers`.
+    requests: deque[tuple[int, set[int]]] = field(default_factory=deque)
+    needs_request: asyncio.Event = field(default_factory=asyncio.Event)
+    has_backlog: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+def get_writers(plan: Plan, layer: int) -> list[str]:
+    return [s.node for s in get_all_stages(plan) if s.start_layer <= layer < s.end_layer]
 
 
 class CacheFollower:
-    """The standby's side: one connection per source, and one large backlog pulled at a time."""
+    """Follows every other owner of each cached layer, in all routes of all live plans."""
 
     def __init__(self, node: WorkerNode, endpoint: Endpoint, tasks: TaskSet) -> None:
         self._node = node
         self._endpoint = endpoint
         self._tasks = tasks
+        self._pulls = PullTracker(node.cache, node.is_sequence_live)
         self._sources: dict[str, Source] = {}
         self._source_tasks: dict[str, asyncio.Task[None]] = {}
+        self._writers: dict[int, list[str]] = {}  # by layer, without this worker
+        # Pushes of a layer would waste the link while its copy waits for its turn.
+        self._live_layers: set[int] = set()
 
     def get_handoff_serial(self, assignment_serial: int) -> int:
-        serials = [s.synchronized_serial for s in self._sources.values() if self._is_handoff(s)]
+        """Return the assignment as of which this worker has all that former owners wrote."""
+        serials = []
+        for source in self._sources.values():
+            if layers := self._get_handoff_layers(source):
+                backlogs = filter(None, map(source.backlogs.get, layers))
+                if all(map(self._pulls.is_complete, backlogs)):
+                    source.synchronized_serial = source.backlog_serial
+                serials.append(source.synchronized_serial)
         return min(serials, default=assignment_serial)
 
     def get_transfers(self) -> list[Transfer]:
         cache = self._node.cache
-        transfers = []
+        transfers = {}
         for source in self._sources.values():
             for layer, backlog in source.backlogs.items():
-                if backlog * cache.entry_bytes > 4 * MIN_CHUNK_BYTES and layer in cache.layers:
-                    present = cache.count_entries(layer) * cache.entry_bytes
-                    total = present + backlog * cache.entry_bytes
-                    transfers.append(Transfer(layer, "cache", source.name, present, total))
-        return transfers
+                if not backlog.is_gap and not self._pulls.is_complete(backlog):
+                    total = backlog.source_entry_count * cache.entry_bytes
+                    present = min(cache.count_entries(layer) * cache.entry_bytes, total)
+                    transfers[layer] = Transfer(layer, "cache", source.name, present, total)
+        return list(transfers.values())
 
     def update_sources(self, is_new_revocation: bool = False) -> None:
-        expected = self._node.get_cache_sources()
+        node, previous_writers = self._node, self._writers
+        self._writers = {}
+        source_layers: dict[str, list[int]] = {}
+        for layer in filter(node.cache.layers.__contains__, node.holdings):
+            owners = {name for plan in node.plans for name in get_writers(plan, layer)}
+            self._writers[layer] = sorted(owners - {node.name})
+            for name in self._writers[layer]:
+                source_layers.setdefault(name, []).append(layer)
         for name in list(self._sources):
-            if is_new_revocation or name not in expected:
-                self._sources.pop(name).layers = []  # its tasks may take one more step
+            if is_new_revocation or name not in source_layers:
+                source = self._sources.pop(name)
+                source.layers, source.backlogs = [], {}  # its tasks may take one more step
                 self._source_tasks.pop(name).cancel()
-        for name, layers in expected.items():
+        changed = {k for k, names in self._writers.items() if names != previous_writers.get(k)}
+        changed |= node.owned_layers - self._live_layers
+        self._live_layers = (self._live_layers | node.owned_layers) & self._writers.keys()
+        for name, layers in source_layers.items():
             if name not in self._sources:
-                self._sources[name] = Source(name, layers)
+                self._sources[name] = Source(name)
                 task = self._tasks.start_task(self._follow_source(self._sources[name]))
                 self._source_tasks[name] = task
             source = self._sources[name]
-            source.needs_subscription |= set(layers) != set(source.layers)
+            source.interrupted_layers |= changed.intersection(layers)
+            needs_request = set(layers) != set(source.layers) or source.interrupted_layers
             source.layers = layers
-            source.changed.set()
+            if needs_request or self._get_handoff_layers(source):
+                source.needs_request.set()
 
-    def _is_handoff(self, source: Source) -> bool:
-        """Whether this worker has taken over a layer of `source`, so tokens wait for its tail."""
-        stages = map(self._node.plans[-1].get_stage, source.layers)
-        return any(stage and stage.node == self._node.name for stage in stages)
+    def _get_handoff_layers(self, source: Source) -> list[int]:
+        """Return the layers that this worker owns in the newest plan, and `source` no longer."""
+        if len(self._node.plans) == 1:
+            return []
+        owners = {layer: get_writers(self._node.plans[-1], layer) for layer in source.layers}
+        return [k for k, n in owners.items() if self._node.name in n and source.name not in n]
 
-    def _sort_layers(self, source: Source) -> list[int]:
-        """Owned layers go first; then nearly complete ones, so that they stay warm."""
-
-        def get_rank(layer: int) -> tuple[bool, bool]:
-            backlog = source.backlogs.get(layer, 0)
-            is_cold = backlog > NEARLY_COMPLETE_RATIO * self._node.cache.count_entries(layer)
-            return layer not in self._node.owned_layers, is_cold
-
-        return sorted(source.layers, key=get_rank)
-
-    def _get_next_holding_layer(self) -> int | None:
-        lagging = {key for s in self._sources.values() for key, n in s.backlogs.items() if n}
-        return next((layer for layer in self._node.holdings if layer in lagging), None)
+    def _subscribe_layer(self, layer: int) -> None:
+        if layer not in self._live_layers:
+            self._live_layers.add(layer)
+            for source in map(self._sources.__getitem__, self._writers[layer]):
+                source.interrupted_layers.add(layer)
+                source.needs_request.set()
 
     async def _follow_source(self, source: Source) -> None:
         while assignment := self._node.assignment:
@@ -104,57 +152,140 @@ class CacheFollower:
                 if (address := assignment.addresses.get(source.name)) is None:
                     raise ConnectionError("the leader has no address for it")
                 async with self._endpoint.connect(address, "cache", "worker") as connection:
-                    source.needs_subscription = True
-                    answers: asyncio.Queue[int] = asyncio.Queue()
-                    puller = self._tasks.start_task(self._pull_backlog(source, connection, answers))
-                    try:
-                        await self._receive_updates(source, connection, answers)
-                    finally:
-                        puller.cancel()
+                    await run_concurrently(
+                        self._send_requests(source, connection),
+                        self._receive_updates(source, connection),
+                        self._pull_backlogs(source, address),
+                    )
             except CONNECTION_ERRORS as error:
                 logger.debug("cache connection to %r ended: %r", source.name, error)
-            source.backlogs = {}
+            source.backlogs, source.backlog_serial = {}, source.synchronized_serial
+            source.last_lengths = None
+            source.requests.clear()
             await asyncio.sleep(RETRY_DELAY_S)
 
-    async def _receive_updates(
-        self, source: Source, connection: Connection, answers: asyncio.Queue[int]
-    ) -> None:
-        while True:
-            update, payload = await connection.receive_expected(CacheUpdate)
-            verdict = await wait_for_verdict(
-                partial(self._node.handle_cache_update, update, payload)
-            )
-            if verdict is Verdict.REJECT:
-                source.needs_subscription = True
-                source.changed.set()
-            if update.backlogs is not None:
-                source.backlogs = update.backlogs
-                answers.put_nowait(len(payload))
-
-    async def _pull_backlog(
-        self, source: Source, connection: Connection, answers: asyncio.Queue[int]
-    ) -> None:
-        pacer, duration_s = ChunkPacer(), 0.0
+    async def _send_requests(self, source: Source, connection: Connection) -> None:
         while assignment := self._node.assignment:
-            source.changed.clear()
-            if source.needs_subscription:
-                source.needs_subscription = False
-                connection.send(self._node.create_subscribe(source.layers))
-            start_s = get_time_s()
-            is_congested = duration_s > CONGESTED_ROUND_TRIP_S and not self._is_handoff(source)
-            connection.send(CachePull(self._sort_layers(source), pacer.chunk_bytes, is_congested))
-            size_bytes = await answers.get()
-            duration_s = get_time_s() - start_s
-            lagging = [layer for layer in source.layers if source.backlogs.get(layer)]
-            has_handoff_backlog = any(layer in self._node.owned_layers for layer in lagging)
-            if not has_handoff_backlog and not source.needs_subscription:
-                source.synchronized_serial = assignment.serial
-            is_urgent = has_handoff_backlog or any(
-                self._node.holdings[layer].is_urgent for layer in lagging
+            source.needs_request.clear()
+            live_layers = frozenset(self._live_layers.intersection(source.layers))
+            connection.send(Subscribe(self._node.stamp, source.layers, live_layers))
+            layers = source.interrupted_layers.union(self._get_handoff_layers(source))
+            source.requests.append((assignment.serial, layers))
+            source.interrupted_layers = set()
+            await wait_for_event(source.needs_request, POLL_INTERVAL_S)
+
+    async def _receive_updates(self, source: Source, connection: Connection) -> None:
+        while True:
+            message, payload = await connection.receive()
+            if isinstance(message, CacheUpdate):
+                self._endpoint.link.ingress.record_bytes(TrafficClass.LIVE, len(payload))
+                if not await self._apply_update(message, payload):
+                    source.interrupted_layers.update(source.layers)
+                    source.needs_request.set()
+            elif isinstance(message, CacheLengths) and source.requests:
+                self._update_backlogs(source, message)
+            else:
+                raise ProtocolError(f"unexpected {type(message).__name__} from {source.name!r}")
+
+    async def _apply_update(self, update: CacheUpdate, payload: Buffer) -> bool:
+        verdict = await wait_for_verdict(partial(self._node.handle_cache_update, update, payload))
+        return verdict is Verdict.ACCEPT
+
+    def _update_backlogs(self, source: Source, newest: CacheLengths) -> None:
+        """The newest lengths may include another writer's pushes that are still in transit."""
+        cache = self._node.cache
+        serial, interrupted_layers = source.requests.popleft()
+        previous, source.last_lengths = source.last_lengths, newest
+        layers = {key for key in source.layers if key in newest.lengths and key in cache.layers}
+        delayed_layers = set()
+        if previous:
+            delayed_layers = {
+                layer
+                for layer in (layers - interrupted_layers) & previous.lengths.keys()
+                if len(self._writers[layer]) > 1
+            }
+        backlogs = {}
+        for message, keys in ((newest, layers - delayed_layers), (previous, delayed_layers)):
+            if message and keys:
+                sequence_ids = np.array(message.sequence_ids, np.int64)
+                indexes = cache.find_indexes(message.sequence_ids)
+                for layer in keys:
+                    lengths = decode_lengths(message.lengths[layer], len(indexes))
+                    backlogs[layer] = Backlog(cache, layer, sequence_ids, indexes, lengths)
+        source.backlogs, source.backlog_serial = backlogs, serial
+        for layer, backlog in backlogs.items():
+            if backlog.is_gap:
+                self._subscribe_layer(layer)
+            if backlog.lengths:
+                source.has_backlog.set()
+
+    def _select_backlog(self, source: Source) -> tuple[Priority, Backlog] | None:
+        """Prefer a writer that is not throttled, and one whose link carries no decode steps."""
+        node = self._node
+        degraded_nodes = node.assignment.degraded_nodes if node.assignment else frozenset()
+        is_decoding = any(stage.node == source.name for stage in node.plans[-1].stages)
+        candidates = []
+        for rank, (layer, holding) in enumerate(node.holdings.items()):
+            if not (backlog := source.backlogs.get(layer)) or not backlog.lengths:
+                continue
+            if source.name in degraded_nodes and layer not in node.owned_layers:
+                others = (s for s in self._sources.values() if s.name not in degraded_nodes)
+                if any(layer in s.backlogs and s.backlogs[layer].lengths for s in others):
+                    continue
+            if layer in node.owned_layers:
+                traffic_class = TrafficClass.TAIL
+            elif backlog.is_gap:
+                traffic_class = TrafficClass.LIVE
+            else:
+                traffic_class = TrafficClass.URGENT if holding.is_urgent else TrafficClass.REPAIR
+            candidates.append((Priority(traffic_class, rank + is_decoding / 2), backlog))
+        candidates.sort(key=lambda candidate: candidate[0])
+        return next((c for c in candidates if self._pulls.has_unrequested_entries(c[1])), None)
+
+    async def _wait_for_backlog(self, source: Source) -> tuple[Priority, Backlog]:
+        while not (selection := self._select_backlog(source)):
+            source.has_backlog.clear()
+            await source.has_backlog.wait()
+        return selection
+
+    async def _pull_backlogs(self, source: Source, address: Address) -> None:
+        """Pulls have their own connection, so that they and the pushes are paced separately."""
+        await self._wait_for_backlog(source)
+        async with self._endpoint.connect(address, "cache", "worker") as connection:
+            client = ChunkClient(connection)
+            await run_concurrently(
+                *(self._pull_chunks(source, client) for _ in range(PIPELINE_DEPTH))
             )
-            pacer.typical_round_trip_s = self._node.round_trip_s
-            delay_s = pacer.record_chunk(size_bytes, duration_s, is_urgent, source.name, assignment)
-            if not is_urgent and self._get_next_holding_layer() not in lagging:
-                delay_s = POLL_INTERVAL_S
-            if delay_s:
-                await wait_for_event(source.changed, delay_s)
+
+    async def _pull_chunks(self, source: Source, client: ChunkClient) -> None:
+        link, entry_bytes = self._endpoint.link, self._node.cache.entry_bytes
+        while True:
+            priority, backlog = await self._wait_for_backlog(source)
+            assignment, is_busy = self._node.assignment, False
+            is_throttled = bool(assignment and source.name in assignment.degraded_nodes)
+            size_bytes = link.get_chunk_bytes(priority.traffic_class, is_throttled)
+            async with link.ingress.reserve_chunk(priority, size_bytes) as is_granted:
+                if not is_granted or backlog.layer not in source.layers:
+                    continue
+                self._subscribe_layer(backlog.layer)
+                segment = self._pulls.start_pull(backlog, max(1, size_bytes // entry_bytes))
+                try:
+                    if segment.sequence_ids:
+                        is_busy = not await self._pull_segment(client, priority, backlog, segment)
+                finally:
+                    self._pulls.finish_pull(segment)
+            if is_busy:
+                await asyncio.sleep(BUSY_RETRY_DELAY_S)
+
+    async def _pull_segment(
+        self, client: ChunkClient, priority: Priority, backlog: Backlog, segment: CacheSegment
+    ) -> bool:
+        """Return False if the source is busy or no longer owns the layer."""
+        pull = CachePull(self._node.stamp, segment, priority.traffic_class)
+        update, payload = await client.request_chunk(pull, CacheUpdate)
+        if update.is_busy or not await self._apply_update(update, payload):
+            return False
+        sent_ids = {key for part in update.segments for key in part.sequence_ids}
+        for sequence_id in set(segment.sequence_ids) - sent_ids:  # the source has released them
+            backlog.lengths.pop(sequence_id, None)
+        return True

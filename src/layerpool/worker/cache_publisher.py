@@ -1,26 +1,47 @@
-"""Sends an owner's cache entries to its standbys."""
+"""Pushes the cache entries that this worker writes to its followers, and answers their pulls."""
 
 from __future__ import annotations
 
 import asyncio
 import math
+from collections import deque
 from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
 
 from layerpool.environment import get_time_s
-from layerpool.protocol.epochs import Verdict
-from layerpool.protocol.messages import CachePull, CacheUpdate, Subscribe
+from layerpool.protocol.epochs import Stamp, Verdict, get_owned_layers
+from layerpool.protocol.messages import (
+    CacheLengths,
+    CachePull,
+    CacheSegment,
+    CacheUpdate,
+    Subscribe,
+    TrafficClass,
+)
+from layerpool.transport.chunks import reserve_answer
 from layerpool.transport.connection import Connection
 from layerpool.transport.frames import ProtocolError
-from layerpool.transport.pacing import MAX_CHUNK_BYTES, UpdatePacer
-from layerpool.worker.cache_updates import Entries
+from layerpool.transport.link import MAX_CHUNK_BYTES, Link, Priority
+from layerpool.transport.pacing import UpdatePacer
+from layerpool.transport.tasks import run_concurrently, wait_for_event
+from layerpool.worker.cache_updates import (
+    count_segment_entries,
+    encode_lengths,
+    get_written_segments,
+    read_segments,
+)
 from layerpool.worker.jobs import Job
 from layerpool.worker.node import WorkerNode
 
 EPOCH_POLL_INTERVAL_S = 0.005
 EPOCH_TIMEOUT_S = 2.0
-MAX_UNSENT_LIVE_BYTES = 4 * 2**20
-UPDATES_PER_JOB = 1
-"""An update costs the same CPU time whatever its size, so standbys take turns."""
+UPDATE_INTERVAL_S = 0.08  # much of an update's CPU time does not depend on its size
+MAX_UPDATE_BYTES = 2 * 2**20  # unless one job wrote more to one layer
+MAX_UNSENT_BYTES = 2 * 2**20
+DRAIN_POLL_INTERVAL_S = 0.01
+MAX_LAG_S = 2.0  # older entries are not pushed; the follower pulls them when it can
 
 
 async def wait_for_verdict(check: Callable[[], Verdict]) -> Verdict:
@@ -33,95 +54,168 @@ async def wait_for_verdict(check: Callable[[], Verdict]) -> Verdict:
     return verdict
 
 
-class CachePublisher:
-    """The owner's side: pushes new entries after each job, and answers pulls for older ones."""
+@dataclass(eq=False)
+class Subscription:
+    """The queue holds positions only; entries are copied from the cache when they are sent."""
 
-    def __init__(self, node: WorkerNode) -> None:
+    connection: Connection
+    request: Subscribe
+    queue: deque[tuple[float, CacheSegment | CacheLengths]] = field(default_factory=deque)
+    is_handoff: bool = False  # a cutover is under way, and the follower owns a subscribed layer
+    has_items: asyncio.Event = field(default_factory=asyncio.Event)
+    needs_flush: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class CachePublisher:
+    """Pushes only what this worker's own jobs wrote, so two writers of a layer never echo."""
+
+    def __init__(self, node: WorkerNode, link: Link) -> None:
         self.sent_bytes = 0
         self._node = node
-        self._connections: dict[str, Connection] = {}
-        self._pacers: dict[str, UpdatePacer] = {}  # of the standbys that have caught up
+        self._link = link
+        self._connections: set[Connection] = set()
+        self._subscriptions: dict[str, Subscription] = {}
 
     def close_connections(self) -> None:
-        for connection in self._connections.values():
+        for connection in self._connections:
             connection.close()
+        self._subscriptions.clear()
 
-    def record_job(self, job: Job) -> None:
-        for name, subscription in self._node.subscriptions.items():
-            is_writable = self._connections[name].unsent_bytes < MAX_UNSENT_LIVE_BYTES
-            if subscription.is_live and is_writable:
-                subscription.record_job(job)
+    def handle_assignment(self) -> None:
+        for subscription in self._subscriptions.values():
+            self._update_handoff(subscription)
 
-    def publish_entries(self) -> None:
-        """Update the standbys that lack the most, or all of them during a cutover."""
-        subscriptions = self._node.subscriptions
-        names = sorted(subscriptions, key=lambda name: -subscriptions[name].pending_entry_count)
-        for name in names if len(self._node.plans) > 1 else names[:UPDATES_PER_JOB]:
-            self._send_live_entries(name)
+    def publish_entries(self, job: Job) -> None:
+        now_s, entry_bytes = get_time_s(), self._node.cache.entry_bytes
+        for segment in get_written_segments(job) if self._subscriptions else ():
+            step = max(1, MAX_UPDATE_BYTES // (sum(segment.token_counts) * entry_bytes))
+            for subscription in self._subscriptions.values():
+                layers = [key for key in segment.layers if key in subscription.request.live_layers]
+                for offset in range(0, len(layers), step):
+                    part = replace(segment, layers=layers[offset : offset + step])
+                    subscription.queue.append((now_s, part))
+                    subscription.has_items.set()
+                    if subscription.is_handoff:
+                        subscription.needs_flush.set()
 
-    def _send_live_entries(self, name: str) -> None:
-        entries = self._node.subscriptions[name].collect_live_entries()
-        if len(self._node.plans) > 1:
-            self._stop_pacing(name)
-        elif entries[0] and name in self._pacers and (assignment := self._node.assignment):
-            size_bytes = sum(array.nbytes for array in entries[1])
-            rate = self._pacers[name].record_update(
-                get_time_s(), size_bytes, assignment.link_bytes_per_s
-            )
-            self._connections[name].set_pacing_rate(rate)
-        if entries[0]:
-            self._send_update(self._connections[name], entries, None)
-
-    def _stop_pacing(self, name: str) -> None:
-        if self._pacers.pop(name, None):
-            self._connections[name].set_pacing_rate(math.inf)
-
-    def _answer_pull(self, name: str, pull: CachePull) -> None:
-        self._send_live_entries(name)
-        subscription = self._node.subscriptions[name]
-        subscription.is_live = not pull.is_congested
-        max_bytes = min(pull.max_bytes, MAX_CHUNK_BYTES)
-        entries = subscription.collect_backlog_entries(pull.layers, max_bytes)
-        if entries[0] or pull.is_congested:
-            self._stop_pacing(name)
-        else:
-            self._pacers.setdefault(name, UpdatePacer())
-        self._send_update(self._connections[name], entries, subscription.count_backlogs())
-
-    async def serve_standby(self, connection: Connection) -> None:
-        name = connection.peer.name
-        if previous := self._connections.get(name):
-            previous.close()
-        self._node.subscriptions.pop(name, None)
-        self._pacers.pop(name, None)
-        self._connections[name] = connection
+    async def serve_follower(self, connection: Connection) -> None:
+        """A connection carries either a subscription or pulls."""
+        self._connections.add(connection)
         try:
-            while True:
-                message, _ = await connection.receive()
-                if connection.is_closed:
-                    return
-                if isinstance(message, Subscribe):
-                    await self._accept_subscription(connection, message)
-                elif isinstance(message, CachePull) and name in self._node.subscriptions:
-                    self._answer_pull(name, message)
-                else:
-                    raise ProtocolError(f"unexpected {type(message).__name__} from {name!r}")
+            request, _ = await connection.receive()
+            if isinstance(request, Subscribe):
+                await self._serve_subscription(connection, request)
+            elif isinstance(request, CachePull):
+                await self._serve_pulls(connection, request)
+            else:
+                name = connection.peer.name
+                raise ProtocolError(f"unexpected {type(request).__name__} from {name!r}")
         finally:
-            if self._connections.get(name) is connection:
-                del self._connections[name]
-                self._pacers.pop(name, None)
-                self._node.subscriptions.pop(name, None)
+            self._connections.remove(connection)
 
-    async def _accept_subscription(self, connection: Connection, request: Subscribe) -> None:
+    async def _validate_follower(self, connection: Connection, stamp: Stamp) -> None:
         verdict = await wait_for_verdict(
-            lambda: Verdict.REJECT if connection.is_closed else self._node.handle_subscribe(request)
+            lambda: Verdict.REJECT if connection.is_closed else self._node.validate_follower(stamp)
         )
         if verdict is not Verdict.ACCEPT:
-            raise ProtocolError(f"subscription of epoch {request.stamp.epoch} is stale")
+            raise ProtocolError(f"cache request of epoch {stamp.epoch} is stale")
 
-    def _send_update(
-        self, connection: Connection, entries: Entries, backlogs: dict[int, int] | None
-    ) -> None:
-        payloads = [array.data.cast("B") for array in entries[1]]
-        self.sent_bytes += sum(map(len, payloads))
-        connection.send(CacheUpdate(self._node.stamp, entries[0], backlogs), payloads)
+    async def _serve_subscription(self, connection: Connection, request: Subscribe) -> None:
+        await self._validate_follower(connection, request.stamp)
+        name = connection.peer.name
+        if previous := self._subscriptions.get(name):
+            previous.connection.close()
+        subscription = self._subscriptions[name] = Subscription(connection, request)
+        try:
+            await run_concurrently(
+                self._receive_requests(subscription), self._send_updates(subscription)
+            )
+        finally:
+            if self._subscriptions.get(name) is subscription:
+                del self._subscriptions[name]
+
+    async def _receive_requests(self, subscription: Subscription) -> None:
+        cache, request = self._node.cache, subscription.request
+        while True:
+            await self._validate_follower(subscription.connection, request.stamp)
+            subscription.request = request
+            self._update_handoff(subscription)
+            lengths = encode_lengths(cache, request.layers)
+            answer = CacheLengths(self._node.stamp, list(cache.indexes), lengths)
+            subscription.queue.append((math.inf, answer))
+            subscription.has_items.set()
+            subscription.needs_flush.set()
+            request, _ = await subscription.connection.receive_expected(Subscribe)
+
+    def _update_handoff(self, subscription: Subscription) -> None:
+        plans, request = self._node.plans, subscription.request
+        subscription.is_handoff = len(plans) > 1 and not request.live_layers.isdisjoint(
+            get_owned_layers(plans[-1:], request.stamp.node, request.stamp.incarnation)
+        )
+        if subscription.is_handoff:  # the kernel may still hold a part of the last update
+            subscription.connection.set_pacing_rate(math.inf)
+            subscription.needs_flush.set()
+
+    async def _send_updates(self, subscription: Subscription) -> None:
+        connection, queue, pacer = subscription.connection, subscription.queue, UpdatePacer()
+        while True:
+            await subscription.has_items.wait()
+            while queue and not connection.is_closed:
+                written_s, item = queue[0]
+                if isinstance(item, CacheLengths):
+                    connection.send(item)
+                    queue.popleft()
+                elif get_time_s() - written_s > MAX_LAG_S:
+                    queue.popleft()
+                elif connection.unsent_bytes > MAX_UNSENT_BYTES:
+                    await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
+                else:
+                    await self._send_next_update(subscription, pacer)
+            subscription.has_items.clear()
+            subscription.needs_flush.clear()
+            await wait_for_event(subscription.needs_flush, UPDATE_INTERVAL_S)
+
+    async def _send_next_update(self, subscription: Subscription, pacer: UpdatePacer) -> None:
+        segments: list[CacheSegment] = []
+        size_bytes = 0
+        for _, item in subscription.queue:
+            if isinstance(item, CacheLengths):
+                break
+            item_bytes = count_segment_entries(item) * self._node.cache.entry_bytes
+            if segments and size_bytes + item_bytes > MAX_UPDATE_BYTES:
+                break
+            segments.append(item)
+            size_bytes += item_bytes
+        traffic_class = TrafficClass.TAIL if subscription.is_handoff else TrafficClass.LIVE
+        egress, connection = self._link.egress, subscription.connection
+        async with egress.reserve_chunk(Priority(traffic_class), size_bytes) as is_granted:
+            if is_granted:
+                for _ in segments:
+                    subscription.queue.popleft()
+                rate = pacer.record_update(get_time_s(), size_bytes, self._link.bytes_per_s)
+                connection.set_pacing_rate(math.inf if subscription.is_handoff else rate)
+                self._send_entries(connection, segments)
+
+    async def _serve_pulls(self, connection: Connection, pull: CachePull) -> None:
+        connection.select_reno()
+        entry_bytes = self._node.cache.entry_bytes
+        while True:
+            await self._validate_follower(connection, pull.stamp)
+            size_bytes = count_segment_entries(pull.segment) * entry_bytes
+            if not pull.segment.is_well_formed or size_bytes > max(MAX_CHUNK_BYTES, entry_bytes):
+                raise ProtocolError(f"invalid cache pull of {size_bytes} bytes")
+            async with reserve_answer(
+                self._link, connection, pull.traffic_class, size_bytes
+            ) as is_granted:
+                if is_granted:
+                    self._send_entries(connection, [pull.segment])
+                else:
+                    connection.send(CacheUpdate(self._node.stamp, [], is_busy=True))
+            pull, _ = await connection.receive_expected(CachePull)
+
+    def _send_entries(self, connection: Connection, segments: list[CacheSegment]) -> None:
+        if not connection.is_closed:  # a revocation closes it, and voids the positions
+            segments, arrays = read_segments(self._node.cache, segments)
+            payloads = [array.data.cast("B") for array in arrays]
+            self.sent_bytes += sum(map(len, payloads))
+            connection.send(CacheUpdate(self._node.stamp, segments), payloads)

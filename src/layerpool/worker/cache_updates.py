@@ -1,128 +1,142 @@
-"""Turns cache differences into updates, and applies them. No I/O."""
+"""Reads and writes the cache entries that workers exchange. No I/O."""
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Iterable
+from itertools import compress, groupby
 
 import numpy as np
 
 from layerpool.models.interface import ByteArray, IndexArray
-from layerpool.protocol.messages import CacheSegment, Subscribe
-from layerpool.transport.frames import Buffer
-from layerpool.worker.cache import PagedCache, create_length_table
+from layerpool.protocol.messages import CacheSegment
+from layerpool.transport.frames import Buffer, ProtocolError
+from layerpool.worker.cache import LayerCache, PagedCache
 from layerpool.worker.jobs import Job
 
-Entries = tuple[list[CacheSegment], list[ByteArray]]
+LENGTH_TYPE = np.dtype("<i4")
 
 
-class Subscription:
-    """What an owner has sent to one standby. The difference to its cache is the only queue."""
+def count_segment_entries(segment: CacheSegment) -> int:
+    return len(segment.layers) * sum(segment.token_counts)
 
-    def __init__(self, cache: PagedCache, request: Subscribe) -> None:
-        self.is_live = True
-        self._cache = cache
-        self._sent_lengths: dict[int, IndexArray] = {}
-        self._pending_rows: list[tuple[IndexArray, IndexArray]] = []  # indexes and token counts
-        self._pending_layers: set[int] = set()
-        self.pending_entry_count = 0
-        is_known = [sequence_id in cache.indexes for sequence_id in request.sequence_ids]
-        indexes = cache.get_indexes(i for i in request.sequence_ids if i in cache.indexes)
-        for layer, lengths in request.lengths.items():
-            self._sent_lengths[layer] = create_length_table()
-            self._sent_lengths[layer][indexes] = np.array(lengths, np.int64)[is_known]
 
-    def reset_sequences(self, indexes: list[int]) -> None:
-        for sent_lengths in self._sent_lengths.values():
-            sent_lengths[indexes] = 0
+def select_rows(segment: CacheSegment, is_selected: Collection[bool]) -> CacheSegment:
+    columns = (segment.sequence_ids, segment.start_positions, segment.token_counts)
+    return CacheSegment(segment.layers, *(list(compress(c, is_selected)) for c in columns))
 
-    def count_backlogs(self) -> dict[int, int]:
-        return {
-            layer: int(np.maximum(self._get_deficits(layer), 0).sum())
-            for layer in self._sent_lengths
-            if layer in self._cache.layers
-        }
 
-    def record_job(self, job: Job) -> None:
-        if layers := self._sent_lengths.keys() & range(job.microbatch.next_layer, job.end_layer):
-            self._pending_rows.append((job.sequence_indexes, job.layout.token_counts))
-            self._pending_layers |= layers
-            self.pending_entry_count += len(layers) * len(job.layout.token_rows)
+def get_written_segments(job: Job) -> list[CacheSegment]:
+    """Return the entries that `job` added, without those that it only recomputed."""
+    sequence_ids = [row.sequence_id for row in job.microbatch.rows]
+    starts = job.layout.start_positions
+    ends = starts + job.layout.token_counts
 
-    def collect_live_entries(self) -> Entries:
-        """Take what the recorded jobs added to sequences that the standby had in full."""
-        entries: Entries = ([], [])
-        if not self._pending_rows:
-            return entries
-        added_counts = np.bincount(*map(np.concatenate, zip(*self._pending_rows, strict=True)))
-        indexes = added_counts.nonzero()[0]
-        groups: dict[bytes, tuple[list[int], IndexArray]] = {}
-        for layer in sorted(self._pending_layers & self._cache.layers.keys()):
-            starts = self._sent_lengths[layer][indexes]
-            counts = self._cache.layers[layer].lengths[indexes] - starts
-            groups.setdefault(starts.tobytes() + counts.tobytes(), ([], counts))[0].append(layer)
-        self._pending_rows, self._pending_layers, self.pending_entry_count = [], set(), 0
-        for layers, counts in groups.values():
-            rows = (counts > 0) & (counts <= added_counts[indexes])
-            self._take_entries(entries, layers, indexes[rows], counts[rows])
-        return entries
+    def get_starts(layer: int) -> list[int] | None:
+        lengths = job.present_lengths[layer - job.microbatch.next_layer]
+        return None if lengths is None else np.maximum(lengths, starts).tolist()
 
-    def collect_backlog_entries(self, layers: list[int], max_bytes: int) -> Entries:
-        entries: Entries = ([], [])
-        token_budget = max(1, max_bytes // self._cache.entry_bytes)
-        for layer in layers:
-            if token_budget and layer in self._sent_lengths and layer in self._cache.layers:
-                deficits = self._get_deficits(layer)
-                indexes = (deficits > 0).nonzero()[0]
-                counts = np.diff(np.minimum(np.cumsum(deficits[indexes]), token_budget), prepend=0)
-                self._take_entries(entries, [layer], indexes[counts > 0], counts[counts > 0])
-                token_budget -= int(counts.sum())
-        return entries
+    segments = []
+    for new_starts, layers in groupby(range(job.microbatch.next_layer, job.end_layer), get_starts):
+        positions = new_starts or starts.tolist()
+        counts = ends - positions
+        segment = CacheSegment(list(layers), sequence_ids, positions, counts.tolist())
+        segments.append(select_rows(segment, counts > 0) if new_starts else segment)
+    return [segment for segment in segments if segment.sequence_ids]
 
-    def _get_deficits(self, layer: int) -> IndexArray:
-        limit = self._cache.index_limit
-        return self._cache.layers[layer].lengths[:limit] - self._sent_lengths[layer][:limit]
 
-    def _take_entries(
-        self, entries: Entries, layers: list[int], indexes: IndexArray, counts: IndexArray
-    ) -> None:
-        if len(indexes) == 0:
-            return
-        starts = self._sent_lengths[layers[0]][indexes]
-        slots = self._cache.create_layout(indexes, starts, counts).token_slots
-        sequence_ids = self._cache.sequence_ids[indexes].tolist()
-        entries[0].append(CacheSegment(layers, sequence_ids, starts.tolist(), counts.tolist()))
-        for layer in layers:
-            entries[1].append(self._cache.layers[layer].entries.take(slots, axis=0))
-            self._sent_lengths[layer][indexes] = starts + counts
+def read_segments(
+    cache: PagedCache, segments: Iterable[CacheSegment]
+) -> tuple[list[CacheSegment], list[ByteArray]]:
+    """Copy the entries of `segments`, and omit the layers and rows that `cache` lacks."""
+    present_segments, arrays = [], []
+    for segment in segments:
+        layers = [layer for layer in segment.layers if layer in cache.layers]
+        if not layers:
+            continue
+        indexes = cache.find_indexes(segment.sequence_ids)
+        starts = np.array(segment.start_positions, np.int64)
+        counts = np.array(segment.token_counts, np.int64)
+        lengths = np.min([cache.layers[layer].lengths[indexes] for layer in layers], axis=0)
+        is_present = (indexes >= 0) & (starts + counts <= lengths)
+        if is_present.any():
+            if not is_present.all():
+                segment = select_rows(segment, is_present)
+            layout = cache.create_layout(
+                indexes[is_present], starts[is_present], counts[is_present]
+            )
+            present_segments.append(
+                CacheSegment(
+                    layers, segment.sequence_ids, segment.start_positions, segment.token_counts
+                )
+            )
+            arrays += [cache.layers[key].entries.take(layout.token_slots, axis=0) for key in layers]
+    return present_segments, arrays
 
 
 def apply_segments(
     cache: PagedCache, segments: list[CacheSegment], payload: Buffer, is_live: Callable[[int], bool]
-) -> bool:
-    """Append the entries of live sequences. Returns False if some would have left a gap."""
-    is_contiguous = True
+) -> None:
+    """Store the entries of live sequences, in any order. A present prefix is never replaced."""
+    expected_bytes = sum(map(count_segment_entries, segments)) * cache.entry_bytes
+    if len(payload) != expected_bytes:
+        raise ProtocolError(f"cache update has {len(payload)} bytes, expected {expected_bytes}")
     remaining = np.frombuffer(payload, np.uint8).reshape(-1, cache.entry_bytes)
     for segment in segments:
-        starts = np.array(segment.start_positions, np.int64)
-        counts = np.array(segment.token_counts, np.int64)
-        size = len(segment.layers) * sum(segment.token_counts)
+        size = count_segment_entries(segment)
         layer_entries = remaining[:size].reshape(len(segment.layers), -1, cache.entry_bytes)
         remaining = remaining[size:]
         live_rows = [is_live(sequence_id) for sequence_id in segment.sequence_ids]
         if not any(live_rows):
             continue
         if not all(live_rows):
-            layer_entries = layer_entries[:, np.repeat(live_rows, counts)]
-            starts, counts = starts[live_rows], counts[live_rows]
-        indexes = cache.get_indexes(filter(is_live, segment.sequence_ids))
-        slots = cache.create_layout(indexes, starts, counts).token_slots
-        ends = starts + counts
+            layer_entries = layer_entries[:, np.repeat(live_rows, segment.token_counts)]
+            segment = select_rows(segment, live_rows)
+        indexes = cache.get_indexes(segment.sequence_ids)
+        starts = np.array(segment.start_positions, np.int64)
+        layout = cache.create_layout(indexes, starts, np.array(segment.token_counts, np.int64))
+        ends = starts + layout.token_counts
         for layer, entries in zip(segment.layers, layer_entries, strict=True):
-            if layer_cache := cache.layers.get(layer):
-                lengths = layer_cache.lengths[indexes]
-                if (starts > lengths).any():
-                    is_contiguous = False
-                else:
-                    layer_cache.entries[slots] = entries
-                    layer_cache.lengths[indexes] = np.maximum(lengths, ends)
-    return is_contiguous
+            if not (layer_cache := cache.layers.get(layer)):
+                continue
+            lengths = layer_cache.lengths[indexes]
+            if not layer_cache.detached_ranges and starts.tobytes() == lengths.tobytes():
+                layer_cache.entries[layout.token_slots] = entries
+                layer_cache.lengths[indexes] = ends
+                continue
+            if (starts < lengths).any():
+                is_new = layout.token_positions >= lengths[layout.token_rows]
+                layer_cache.entries[layout.token_slots[is_new]] = entries[is_new]
+            else:
+                layer_cache.entries[layout.token_slots] = entries
+            for row in zip(indexes.tolist(), segment.start_positions, ends.tolist(), strict=True):
+                _add_range(layer_cache, *row)
+
+
+def _add_range(layer_cache: LayerCache, index: int, start: int, end: int) -> None:
+    merged = [(0, int(layer_cache.lengths[index]))]
+    for start_position, end_position in sorted(
+        [*layer_cache.detached_ranges.pop(index, ()), (start, end)]
+    ):
+        if start_position <= merged[-1][1]:
+            merged[-1] = (merged[-1][0], max(merged[-1][1], end_position))
+        else:
+            merged.append((start_position, end_position))
+    layer_cache.lengths[index] = merged[0][1]
+    if len(merged) > 1:
+        layer_cache.detached_ranges[index] = merged[1:]
+
+
+def encode_lengths(cache: PagedCache, layers: Iterable[int]) -> dict[int, bytes]:
+    """Return, for each of `layers` that `cache` has, the lengths in the order of its sequences."""
+    indexes = np.fromiter(cache.indexes.values(), np.int64)
+    return {
+        layer: cache.layers[layer].lengths[indexes].astype(LENGTH_TYPE).tobytes()
+        for layer in layers
+        if layer in cache.layers
+    }
+
+
+def decode_lengths(data: bytes, sequence_count: int) -> IndexArray:
+    if len(data) != sequence_count * LENGTH_TYPE.itemsize:
+        raise ProtocolError(f"got {len(data)} bytes for the lengths of {sequence_count} sequences")
+    return np.frombuffer(data, LENGTH_TYPE).astype(np.int64)

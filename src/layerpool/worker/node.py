@@ -27,13 +27,12 @@ from layerpool.protocol.messages import (
     RouteProgress,
     SequenceLog,
     StageLengths,
-    Subscribe,
 )
 from layerpool.protocol.plans import Holding, Plan
-from layerpool.protocol.routes import Route, get_all_stages, get_route_stages
+from layerpool.protocol.routes import Route, get_route_stages
 from layerpool.transport.frames import Buffer
 from layerpool.worker.cache import PagedCache
-from layerpool.worker.cache_updates import Subscription, apply_segments
+from layerpool.worker.cache_updates import apply_segments
 from layerpool.worker.jobs import Job
 from layerpool.worker.route_sharing import RouteSharing
 from layerpool.worker.sequence_log import SequenceLogReplica
@@ -83,12 +82,10 @@ class WorkerNode:
         self.holdings: dict[int, Holding] = {}
         self.owned_layers: frozenset[int] = frozenset()
         self.layers: dict[int, Layer] = {}
-        self.subscriptions: dict[str, Subscription] = {}
         self.sequence_log = SequenceLogReplica()
         self.samples: deque[StageSample] = deque(maxlen=MAX_SAMPLE_COUNT)
         self.jobs: list[Job] = []  # handed to the compute thread, in order
         self.rejected_frame_count = 0
-        self.round_trip_s = 0.0  # typical, to other workers
         self._pool_id = pool_id
         self._incarnation = incarnation
         self._manifest = manifest
@@ -209,7 +206,6 @@ class WorkerNode:
         self._revocations.append(Revocation(plan.revocation_epoch, plan.leader_incarnation))
         self._live_sequence_ids, self._next_sequence_id = set(), 0
         self._forwarded_ids = dict.fromkeys(Route, -1)
-        self.subscriptions.clear()
 
     def _get_stage_lengths(self, route: Route) -> StageLengths:
         """Report by layer: the leader compares each standby with its own layer's entry count."""
@@ -241,9 +237,7 @@ class WorkerNode:
         finished_ids = {key for key in self.cache.indexes if not self.is_sequence_live(key)}
         # A job of a discarded microbatch still writes to its blocks; the coming fence frees them.
         finished_ids -= {row.sequence_id for job in self.jobs for row in job.microbatch.rows}
-        indexes = self.cache.release_sequences(sorted(finished_ids))
-        for subscription in self.subscriptions.values():
-            subscription.reset_sequences(indexes)
+        self.cache.release_sequences(sorted(finished_ids))
         self.sequence_log.prune_entries(self.is_sequence_live)
 
     def release_holdings(self, layout_version: int) -> None:
@@ -254,7 +248,6 @@ class WorkerNode:
             self._queue.clear()
             self._blocked_ids.clear()
             self.cache.truncate_sequences([])
-            self.subscriptions.clear()
             self.sequence_log = SequenceLogReplica()
             self._port.handle_assignment(is_new_revocation=True)
 
@@ -399,44 +392,19 @@ class WorkerNode:
 
     # Replication.
 
-    def get_cache_sources(self) -> dict[str, list[int]]:
-        """Return the layers to follow on each other node, in transfer order.
-
-        A standby follows the current owner. A new owner follows the previous ones until their
-        plans are retired, which gives it the tail that they wrote before the cutover.
-        """
-        sources: dict[str, list[int]] = {}
-        for layer in self.holdings:
-            plans = self.plans if layer in self.owned_layers else self.plans[-1:]
-            owners = [s.node for plan in plans for s in get_all_stages(plan) if layer in s.layers]
-            if layer in self.cache.layers:
-                for owner in dict.fromkeys(owners):
-                    if owner != self.name:
-                        sources.setdefault(owner, []).append(layer)
-        return sources
-
-    def create_subscribe(self, layers: list[int]) -> Subscribe:
-        indexes = list(self.cache.indexes.values())
-        lengths = {layer: self.cache.layers[layer].lengths[indexes].tolist() for layer in layers}
-        return Subscribe(self.stamp, list(self.cache.indexes), lengths)
-
-    def handle_subscribe(self, request: Subscribe) -> Verdict:
+    def validate_follower(self, stamp: Stamp) -> Verdict:
         """A node that the leader does not list, such as a revoked one, gets no cache."""
-        verdict = self.validate_stamp(request.stamp, [])
+        verdict = self.validate_stamp(stamp, [])
         members = self.assignment.member_incarnations if self.assignment else frozenset()
-        if verdict is Verdict.ACCEPT and request.stamp.incarnation not in members:
-            verdict = Verdict.WAIT
-        if verdict is Verdict.ACCEPT:
-            self.subscriptions[request.stamp.node] = Subscription(self.cache, request)
+        if verdict is Verdict.ACCEPT and stamp.incarnation not in members:
+            return Verdict.WAIT
         return verdict
 
     def handle_cache_update(self, update: CacheUpdate, payload: Buffer) -> Verdict:
-        """After REJECT, the standby must subscribe anew."""
-        layers = [layer for segment in update.segments for layer in segment.layers]
-        verdict = self.validate_stamp(update.stamp, layers)
+        layers = {layer for segment in update.segments for layer in segment.layers}
+        verdict = self.validate_stamp(update.stamp, list(layers))
         if verdict is Verdict.ACCEPT:
-            if not apply_segments(self.cache, update.segments, payload, self.is_sequence_live):
-                verdict = Verdict.REJECT
+            apply_segments(self.cache, update.segments, payload, self.is_sequence_live)
             if self._queue and not self.jobs:
                 self._process_queue()
         return verdict

@@ -11,7 +11,13 @@ from itertools import pairwise
 
 from layerpool.environment import create_thread_pool, get_process_time_s, get_random, get_time_s
 from layerpool.models.interface import Backend, ByteArray, ModelManifest
-from layerpool.protocol.messages import Message, Microbatch, WeightSources, WorkerReport
+from layerpool.protocol.messages import (
+    Message,
+    Microbatch,
+    TrafficClass,
+    WeightSources,
+    WorkerReport,
+)
 from layerpool.protocol.routes import Route, get_route_stages
 from layerpool.settings import Address, WorkerLimits, WorkerSettings
 from layerpool.transport.connection import CONNECTION_ERRORS, Connection
@@ -34,8 +40,6 @@ MAINTENANCE_INTERVAL_S = 0.5
 LINK_PROBE_INTERVAL_S = 6.0
 IDLE_LINK_PROBE_INTERVAL_S = 60.0
 BUSY_DURATION_S = 60.0
-# Replication follows the activations onto the link, and stays off the GIL as the next job starts.
-PUBLISH_DELAY_S = 0.001
 
 
 class WorkerRuntime:
@@ -62,7 +66,7 @@ class WorkerRuntime:
             endpoint.pool_id, endpoint.name, endpoint.incarnation, manifest, cache, self
         )
         self.executor = Executor(backend, manifest, self._finish_job, tasks.report_error)
-        self.publisher = CachePublisher(self.node)
+        self.publisher = CachePublisher(self.node, endpoint.link)
         self._follower = CacheFollower(self.node, endpoint, tasks)
         self._files = WeightFiles(host, settings.data_directory / "layers", manifest)
         self.loader = WeightLoader(
@@ -154,7 +158,9 @@ class WorkerRuntime:
 
     async def receive_activations(self, connection: Connection) -> None:
         while True:
-            self.node.handle_microbatch(*await connection.receive_expected(Microbatch))
+            microbatch, payload = await connection.receive_expected(Microbatch)
+            self.node.handle_microbatch(microbatch, payload)
+            self._endpoint.link.ingress.record_bytes(TrafficClass.ACTIVATIONS, len(payload))
 
     def send_to_leader(self, message: Message) -> None:
         self._send_to_leader(message)
@@ -163,21 +169,22 @@ class WorkerRuntime:
         if node in self._get_addresses():
             self._activation_bytes += activations.size
             self._get_link(node).send_microbatch(microbatch, activations)
+            self._endpoint.link.egress.record_bytes(TrafficClass.ACTIVATIONS, activations.size)
 
     def start_job(self, job: Job) -> None:
         self._job_start_s = get_time_s()
         self.executor.start_job(job)
 
     def publish_entries(self, job: Job) -> None:
-        if self.node.subscriptions:
-            self.publisher.record_job(job)
-            asyncio.get_running_loop().call_later(PUBLISH_DELAY_S, self.publisher.publish_entries)
+        self.publisher.publish_entries(job)
 
     def handle_assignment(self, is_new_revocation: bool) -> None:
+        if assignment := self.node.assignment:
+            allows_queueing = assignment.is_stopped or self.node.name in assignment.degraded_nodes
+            self._endpoint.link.set_conditions(assignment.link_bytes_per_s, allows_queueing)
         if is_new_revocation:
             self.publisher.close_connections()
-        elif len(self.node.plans) > 1:
-            self.publisher.publish_entries()
+        self.publisher.handle_assignment()
         self.loader.update_layers()
         self._follow_layers(is_new_revocation)
         addresses = self._get_addresses()
@@ -247,4 +254,4 @@ class WorkerRuntime:
                     )
                     self._link_rates.append(rate)
                     round_trips_s.append(round_trip_s)
-                    self.node.round_trip_s = min(round_trips_s)
+                    self._endpoint.link.round_trip_s = min(round_trips_s)

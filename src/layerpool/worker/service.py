@@ -121,7 +121,7 @@ class Worker:
         await self._get_runtime().receive_activations(connection)
 
     async def _serve_cache(self, connection: Connection) -> None:
-        await self._get_runtime().publisher.serve_standby(connection)
+        await self._get_runtime().publisher.serve_follower(connection)
 
     async def _serve_weights(self, connection: Connection) -> None:
         if not self._revoked_certificates:  # an origin has weights before it registers

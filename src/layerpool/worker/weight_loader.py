@@ -198,7 +198,10 @@ class WeightLoader:
             await self._store_chunk(download, offset, payload)
             download.completed_bytes += size_bytes
             self.received_bytes += size_bytes
-            name, pacer.typical_round_trip_s = connection.peer.name, self._node.round_trip_s
+            name, pacer.typical_round_trip_s = (
+                connection.peer.name,
+                self._endpoint.link.round_trip_s,
+            )
             await asyncio.sleep(
                 pacer.record_chunk(size_bytes, duration_s, is_urgent, name, assignment)
             )

@@ -1,0 +1,45 @@
+"""Pipelined chunk requests on one connection: the common part of weight and cache copies."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator
+
+from layerpool.protocol.messages import Message, TrafficClass
+from layerpool.transport.connection import Connection, MessageType
+from layerpool.transport.frames import Buffer
+from layerpool.transport.link import WINDOW_CHUNK_COUNT, Link, Priority
+
+PIPELINE_DEPTH = WINDOW_CHUNK_COUNT - 1
+"""Requests in flight on one connection. A slow source leaves room in the window for another."""
+
+BUSY_RETRY_DELAY_S = 0.25
+
+
+class ChunkClient:
+    """Lets concurrent tasks share a connection. Cancelling one of them requires closing it."""
+
+    def __init__(self, connection: Connection) -> None:
+        self._connection = connection
+        self._receive_lock = asyncio.Lock()  # first in, first out, like the answers
+
+    async def request_chunk(
+        self, request: Message, expected: type[MessageType]
+    ) -> tuple[MessageType, Buffer]:
+        self._connection.send(request)
+        async with self._receive_lock:
+            return await self._connection.receive_expected(expected)
+
+
+@contextlib.asynccontextmanager
+async def reserve_answer(
+    link: Link, connection: Connection, traffic_class: TrafficClass, size_bytes: int
+) -> AsyncIterator[bool]:
+    """Yield whether the link has room for a chunk. If not, the caller answers that it is busy."""
+    if link.egress.is_preempted(traffic_class):
+        yield False
+    else:
+        connection.set_pacing_rate(link.get_pacing_rate(traffic_class))
+        async with link.egress.reserve_chunk(Priority(traffic_class), size_bytes) as is_granted:
+            yield is_granted

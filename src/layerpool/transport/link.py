@@ -1,0 +1,178 @@
+"""Shares each direction of a worker's link among traffic classes (journal/transfers.md).
+
+A link is a FIFO queue, so a class has priority only if lower classes keep that queue short.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import bisect
+import contextlib
+import math
+from collections.abc import AsyncIterator
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from layerpool.environment import get_time_s
+from layerpool.protocol.messages import TrafficClass
+
+RATE_SHARES = {
+    TrafficClass.LIVE: 0.9,
+    TrafficClass.URGENT: 1.1,  # above 1, as the measured rate may be low; the window also limits it
+    TrafficClass.REPAIR: 0.6,
+    TrafficClass.PREFETCH: 0.3,
+}
+"""Of the rate that the higher classes leave. The other classes never wait."""
+
+PREEMPTION_DURATION_S = 0.2  # after a chunk of a copy, copies of lower classes wait this long
+GRANT_TIMEOUT_S = 0.25
+MAX_DEBT_S = 0.1
+WINDOW_CHUNK_COUNT = 4
+OVERDUE_CHUNK_S = 0.15  # the source of an older request is stalled, and does not use the link
+
+MIN_CHUNK_BYTES = 16 * 2**10
+MAX_CHUNK_BYTES = 4 * 2**20
+UNMEASURED_CHUNK_BYTES = 256 * 2**10
+CHUNK_DURATION_S = 0.004
+MAX_ROUND_TRIP_S = 0.02
+BACKGROUND_CHUNK_DURATION_S = 0.012  # the kernel paces these chunks
+# While no tokens flow, a queue delays nothing. A throttled node runs for a part of each scheduler
+# period, and its requests in flight must keep the link busy for the rest.
+LONG_CHUNK_DURATION_S = 0.03
+
+
+class Priority(NamedTuple):
+    traffic_class: TrafficClass
+    rank: float = 0.0  # within the class, lowest first
+
+
+@dataclass(eq=False)
+class _Request:
+    priority: Priority
+    size_bytes: int
+    decision: asyncio.Future[bool] = field(default_factory=asyncio.Future)
+    time_s: float = field(default_factory=get_time_s)  # of its creation, and then of its grant
+
+
+class LinkScheduler:
+    """Grants chunks in one direction of a link, in strict order of priority.
+
+    Each class has a clock: the time until which its own traffic and that of higher classes occupy
+    the link. A chunk waits for its class's clock, and for room in the window of chunks in flight.
+    """
+
+    def __init__(self) -> None:
+        self.bytes_per_s = 0.0  # 0 while it is not measured; only the window applies then
+        self.credit_s = CHUNK_DURATION_S  # idle time that a late chunk may make up for
+        self._clocks_s = dict.fromkeys(RATE_SHARES, -math.inf)
+        self._preempted_until_s = dict.fromkeys(RATE_SHARES, -math.inf)
+        self._waiting: list[_Request] = []
+        self._in_flight: list[_Request] = []
+        self._timer: asyncio.TimerHandle | None = None
+
+    def record_bytes(self, traffic_class: TrafficClass, size_bytes: int) -> None:
+        """Account for traffic that did not wait for a grant."""
+        now_s = get_time_s()
+        duration_s = size_bytes / self.bytes_per_s if self.bytes_per_s else 0.0
+        for other, share in RATE_SHARES.items():
+            clock_s = max(self._clocks_s[other], now_s - self.credit_s)
+            if other == traffic_class:
+                self._clocks_s[other] = clock_s + duration_s / share
+            elif other > traffic_class:
+                self._clocks_s[other] = max(clock_s, min(clock_s + duration_s, now_s + MAX_DEBT_S))
+                if traffic_class >= TrafficClass.URGENT:
+                    self._preempted_until_s[other] = now_s + PREEMPTION_DURATION_S
+
+    def is_preempted(self, traffic_class: TrafficClass) -> bool:
+        return get_time_s() < self._preempted_until_s.get(traffic_class, -math.inf)
+
+    @contextlib.asynccontextmanager
+    async def reserve_chunk(self, priority: Priority, size_bytes: int) -> AsyncIterator[bool]:
+        """Yield whether the chunk was granted within GRANT_TIMEOUT_S.
+
+        A granted chunk is in flight until the block ends.
+        """
+        if priority.traffic_class not in RATE_SHARES:
+            self.record_bytes(priority.traffic_class, size_bytes)
+            yield True
+            return
+        request = _Request(priority, size_bytes)
+        bisect.insort(self._waiting, request, key=lambda other: other.priority)
+        self._grant_chunks()
+        try:
+            yield await request.decision
+        finally:
+            for requests in (self._waiting, self._in_flight):
+                if request in requests:
+                    requests.remove(request)
+            if self._waiting:
+                # The caller's next chunk then competes for the room in the window.
+                asyncio.get_running_loop().call_soon(self._grant_chunks)
+
+    def _grant_chunks(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+            self._timer = None
+        now_s, wake_s = get_time_s(), math.inf
+        for request in list(self._waiting):
+            is_first = request is self._waiting[0]
+            grant_s = self._get_grant_time_s(request) if is_first else math.inf
+            decision_s = min(grant_s, request.time_s + GRANT_TIMEOUT_S)
+            if decision_s > now_s and not request.decision.done():
+                wake_s = min(wake_s, decision_s)
+                continue
+            self._waiting.remove(request)
+            if not request.decision.done():  # not cancelled
+                request.decision.set_result(grant_s <= now_s)
+                if grant_s <= now_s:
+                    request.time_s = now_s
+                    self._in_flight.append(request)
+                    self.record_bytes(request.priority.traffic_class, request.size_bytes)
+        if self._waiting:
+            delay_s = max(wake_s - now_s, 0.001)  # the resolution of the event loop's timers
+            self._timer = asyncio.get_running_loop().call_later(delay_s, self._grant_chunks)
+
+    def _get_grant_time_s(self, request: _Request) -> float:
+        traffic_class = request.priority.traffic_class
+        grant_s = max(self._clocks_s[traffic_class], self._preempted_until_s[traffic_class])
+        window = [r for r in self._in_flight if r.priority.traffic_class <= traffic_class]
+        if len(window) >= WINDOW_CHUNK_COUNT:
+            return max(grant_s, window[-WINDOW_CHUNK_COUNT].time_s + OVERDUE_CHUNK_S)
+        return grant_s
+
+
+class Link:
+    """A process's link. Senders wait for `egress`; receivers wait for `ingress` to request."""
+
+    def __init__(self) -> None:
+        self.ingress = LinkScheduler()
+        self.egress = LinkScheduler()
+        self.round_trip_s = 0.0  # typical, to other workers
+        self._allows_queueing = False
+
+    @property
+    def bytes_per_s(self) -> float:
+        return self.egress.bytes_per_s
+
+    def set_conditions(self, bytes_per_s: float, allows_queueing: bool) -> None:
+        """`allows_queueing` is set while this node is throttled or its pipeline is stopped."""
+        self._allows_queueing = allows_queueing
+        for scheduler in (self.ingress, self.egress):
+            scheduler.bytes_per_s = bytes_per_s
+            scheduler.credit_s = MAX_DEBT_S if allows_queueing else CHUNK_DURATION_S
+
+    def get_chunk_bytes(self, traffic_class: TrafficClass, is_source_throttled: bool) -> int:
+        if not self.bytes_per_s:
+            return UNMEASURED_CHUNK_BYTES
+        duration_s = CHUNK_DURATION_S + min(self.round_trip_s, MAX_ROUND_TRIP_S) / 3
+        if traffic_class > TrafficClass.URGENT:
+            duration_s = max(duration_s, BACKGROUND_CHUNK_DURATION_S)
+        elif is_source_throttled or self._allows_queueing:
+            duration_s = LONG_CHUNK_DURATION_S
+        return int(min(max(self.bytes_per_s * duration_s, MIN_CHUNK_BYTES), MAX_CHUNK_BYTES))
+
+    def get_pacing_rate(self, traffic_class: TrafficClass) -> float:
+        """Return the rate at which the kernel should space the packets of a copy."""
+        if traffic_class <= TrafficClass.URGENT or not self.bytes_per_s:
+            return math.inf
+        return RATE_SHARES[traffic_class] * self.bytes_per_s
