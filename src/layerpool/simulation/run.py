@@ -19,6 +19,7 @@ from layerpool.simulation.pool import SimulatedPool, SimulatedPreloader
 from layerpool.simulation.size_only import VOCABULARY_SIZE
 from layerpool.simulation.world import World
 from layerpool.testbed.bench import create_run_directory
+from layerpool.testbed.faults.events import EventRunner
 from layerpool.testbed.hosts.spec import create_pool_spec
 from layerpool.testbed.load.warm_up import RunOptions
 from layerpool.testbed.load.workload import Workload
@@ -70,6 +71,12 @@ class SimulatedRun(Run):
         if self._task.done():
             self._task.result()
 
+    def start_events(self, scenario: Scenario) -> None:
+        """Add the events of `scenario` to a run that has passed its warm-up."""
+        assert self.start_s is not None
+        runner = EventRunner(scenario, self.pool, self._record_event, self._count_connections)
+        self.world.driver.create_task(runner.run_events(self.start_s))
+
     def _create_preloader(self) -> SimulatedPreloader:
         return SimulatedPreloader(self.pool)
 
@@ -86,7 +93,10 @@ class SimulatedRun(Run):
 
     def write_records(self, directory: Path) -> None:
         super().write_records(directory)
-        with (directory / "diagnostics.log").open("w", encoding="utf-8") as file:
+        self.write_log(directory / "diagnostics.log")
+
+    def write_log(self, path: Path) -> None:
+        with path.open("w", encoding="utf-8") as file:
             file.writelines(self.log.format_lines(self._get_start_s()))
 
 

@@ -51,6 +51,7 @@ class Run:
         self.monitor = StatusMonitor(admin)
         self.start_s: float | None = None  # `get_time_s()` at the end of the warm-up
         self._model_name = model_name
+        self.stream_count = stream_count
         self._urls = urls
         self._pool = pool
         self._workload = workload

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 import re
 from collections import Counter
 from pathlib import Path
@@ -229,3 +230,21 @@ def parse_layer_selector(selector: str) -> int | None:
 
 def read_scenario(path: Path) -> Scenario:
     return read_toml(path, Scenario)
+
+
+def format_scenario(scenario: Scenario) -> str:
+    """Return the text of a file that `read_scenario` reads as `scenario`."""
+    return "".join(f"{entry}\n" for entry in _format_entries(msgspec.to_builtins(scenario)))
+
+
+def _format_entries(table: dict[str, object]) -> list[str]:
+    return [f"{key} = {_format_value(value)}" for key, value in table.items() if value is not None]
+
+
+def _format_value(value: object) -> str:
+    if isinstance(value, dict):
+        return f"{{ {', '.join(_format_entries(value))} }}"
+    if isinstance(value, list | tuple):
+        separator = "\n  " if value and isinstance(value[0], dict) else ""
+        return f"[{', '.join(separator + _format_value(item) for item in value)}]"
+    return json.dumps(value, ensure_ascii=False)

@@ -46,7 +46,7 @@ class _Stream:
     request: PlannedRequest
     kind: str
     sent_s: float
-    end_s: float = 0.0
+    end_s: float = 0.0  # 0 while it runs
     outcome: Outcome = "cancelled"
     message: str | None = None
     request_id: str | None = None
@@ -229,7 +229,7 @@ class LoadGenerator:
                 temperature=TEMPERATURE,
                 ignore_eos=True,
                 sent_s=round(stream.sent_s - start_s, 4),
-                end_s=round(stream.end_s - start_s, 4),
+                end_s=round((stream.end_s or get_time_s()) - start_s, 4),
                 token_ids=stream.token_ids.tolist(),
                 token_indexes=stream.token_indexes.tolist(),
                 token_times_s=[round(time_s - start_s, 4) for time_s in stream.token_times_s],

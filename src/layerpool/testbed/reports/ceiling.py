@@ -44,7 +44,7 @@ class Ceiling:
         total = prompt + output
         self._mean_output_tokens = float(output.mean())
         self._tokens_per_output_token = float(total.sum() / output.sum())
-        self._mean_cached_tokens = float(np.average(prompt + output / 2, weights=output))
+        self.mean_cached_tokens = float(np.average(prompt + output / 2, weights=output))
         attended_tokens = float(np.average(total / 2, weights=total))
         self._token_ms = model.token_cost_ms + model.context_cost_ms * attended_tokens / 1000
         factors = [model.layer_cost_factors.get(str(i), 1.0) for i in range(model.layer_count)]
@@ -98,7 +98,7 @@ class Ceiling:
 
     def _compute_pipeline_rate(self, nodes: list[_Node], stream_count: float) -> float:
         model, cost_sums = self._scenario.model, self._cost_sums
-        cache_bytes = stream_count * self._mean_cached_tokens * model.cache_bytes_per_token
+        cache_bytes = stream_count * self.mean_cached_tokens * model.cache_bytes_per_token
         layer_bytes = model.layer_weight_bytes + cache_bytes
         orders = [nodes]
         if model.layer_cost_factors:

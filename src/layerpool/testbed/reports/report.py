@@ -34,7 +34,7 @@ Report = dict[str, Any]
 
 
 @dataclass(frozen=True)
-class _Measurements:
+class Measurements:
     token_times_s: NDArray[np.float64]  # sorted
     gap_starts_s: NDArray[np.float64]  # gaps are clipped to the measured time
     gap_ends_s: NDArray[np.float64]
@@ -65,7 +65,7 @@ def write_report(directory: Path, metadata: Report) -> Report:
     events = read_lines(directory / "events.jsonl", EventRecord)
     events = [event for event in events if event.time_s < duration_s]
     cutovers = read_lines(directory / "cutovers.jsonl", CutoverRecord)
-    measurements = _collect_measurements(streams, duration_s)
+    measurements = collect_measurements(streams, duration_s)
     phases = _describe_phases(scenario, events, cutovers, measurements)
     ceiling_token_count = sum(
         (phase["ceiling_tokens_per_s"] or 0) * (phase["end_s"] - phase["start_s"])
@@ -107,7 +107,7 @@ def write_report(directory: Path, metadata: Report) -> Report:
     return report
 
 
-def _collect_measurements(streams: list[StreamRecord], duration_s: float) -> _Measurements:
+def collect_measurements(streams: list[StreamRecord], duration_s: float) -> Measurements:
     """The silence between a stream's last token and its end counts as a gap."""
     token_times_s, starts_s, ends_s = [np.empty(0)], [np.empty(0)], [np.empty(0)]
     for stream in streams:
@@ -117,7 +117,7 @@ def _collect_measurements(streams: list[StreamRecord], duration_s: float) -> _Me
             is_positive = times_s[1:] > times_s[:-1]
             starts_s.append(times_s[:-1][is_positive])
             ends_s.append(times_s[1:][is_positive])
-    return _Measurements(
+    return Measurements(
         np.sort(np.concatenate(token_times_s)), np.concatenate(starts_s), np.concatenate(ends_s)
     )
 
@@ -126,7 +126,7 @@ def _describe_phases(
     scenario: Scenario,
     events: list[EventRecord],
     cutovers: list[CutoverRecord],
-    measurements: _Measurements,
+    measurements: Measurements,
 ) -> list[Report]:
     ceiling, concurrency = Ceiling(scenario), scenario.load.concurrency
     ceilings: dict[frozenset[tuple[str, float]], float] = {}

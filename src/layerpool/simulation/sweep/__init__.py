@@ -1,0 +1,1 @@
+"""Runs one kind of fault against many pools and victims."""
