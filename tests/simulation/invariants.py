@@ -14,6 +14,7 @@ from layerpool.gateway.router import LEADERLESS_TIMEOUT_S
 from layerpool.leader.pipeline import Phase, PipelineController
 from layerpool.models.interface import BLOCK_TOKEN_COUNT
 from layerpool.protocol.plans import Plan
+from layerpool.protocol.routes import Route, get_all_stages, get_route_stages
 from layerpool.scheduler.scheduler import Scheduler
 from layerpool.worker import memory
 from layerpool.worker.node import WorkerNode
@@ -45,11 +46,12 @@ class InvariantChecker:
         commit_results, handle_tick = Scheduler.commit_results, PipelineController.handle_tick
         evict_layer = WorkerNode.evict_layer
 
-        def observe_commit(scheduler):
+        def observe_commit(scheduler, *arguments):
             batches = list(scheduler.in_flight.values())
-            result = commit_results(scheduler)
-            for batch in batches[: len(batches) - len(scheduler.in_flight)]:
-                self._check_commit(scheduler, batch)
+            result = commit_results(scheduler, *arguments)
+            for batch in batches:
+                if batch.microbatch_id not in scheduler.in_flight:
+                    self._check_commit(scheduler, batch)
             return result
 
         def observe_tick(controller, now_s):
@@ -200,7 +202,7 @@ class InvariantChecker:
             owned_layers = {
                 layer
                 for live_plan in plans
-                for stage in live_plan.stages
+                for stage in get_route_stages(live_plan, getattr(batch, "route", Route.DECODE))
                 if stage.node == node and live_plan.incarnations[node] == incarnation
                 for layer in stage.layers
             }
@@ -217,7 +219,7 @@ class InvariantChecker:
             return
         term, holders = get_term(plans[-1]), defaultdict(list)
         for plan in plans:
-            for stage in plan.stages:
+            for stage in get_all_stages(plan):
                 machine = self._pool.machines[stage.node]
                 node = machine.node
                 if not node or machine.incarnation != plan.incarnations[stage.node]:
