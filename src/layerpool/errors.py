@@ -13,5 +13,9 @@ class PoolOverloadedError(LayerpoolError):
     """The queue is full, for all API keys or for this one."""
 
 
+class ModelChangedError(LayerpoolError):
+    """Ends a `Worker`, which runs one model; its caller starts another one."""
+
+
 class UnknownNodeError(LayerpoolError):
     """The pool has no node of that name."""

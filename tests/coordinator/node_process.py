@@ -9,10 +9,11 @@ import msgspec
 from layerpool.coordinator.config import CoordinatorConfig
 from layerpool.coordinator.etcd.process import _OPTIONS
 from layerpool.coordinator.node import open_node
+from layerpool.coordinator.policy import ModelIdentity
 
 
 async def run_node(config):
-    async with open_node(config, "model", "digest") as node:
+    async with open_node(config, ModelIdentity("model", "digest")) as node:
         await node.member.wait_until_voting()
         print("voting", flush=True)
         await asyncio.Future()

@@ -15,6 +15,7 @@ from layerpool.coordinator.backup import restore_backup
 from layerpool.coordinator.config import CoordinatorConfig, load_coordinator_config
 from layerpool.coordinator.etcd.process import find_etcd_binary
 from layerpool.coordinator.node import open_node
+from layerpool.coordinator.policy import ModelIdentity
 from layerpool.errors import LayerpoolError
 from layerpool.security import certificates
 from layerpool.security.authority import create_pool_authority
@@ -132,11 +133,13 @@ async def test_coordinator_refuses_another_model_or_name_and_a_sqlite_join(tmp_p
 
     async def start_and_stop(name, directory, digest, **fields):
         fields = {"host": "127.0.0.1", "port": port, **fields}
-        async with open_node(CoordinatorConfig(name, str(directory), **fields), "model", digest):
+        async with open_node(
+            CoordinatorConfig(name, str(directory), **fields), ModelIdentity("model", digest)
+        ):
             pass
 
     config = CoordinatorConfig("c0", str(tmp_path / "c0"), host="127.0.0.1", port=port)
-    async with open_node(config, "model", "digest") as node:
+    async with open_node(config, ModelIdentity("model", "digest")) as node:
         policy = node.policies.current
         token = format_pool_token(node.state.authority, policy, policy.tokens[1])
         with pytest.raises(LayerpoolError, match="with --replicated"):

@@ -18,6 +18,7 @@ from layerpool.coordinator.access import (
 )
 from layerpool.coordinator.config import CoordinatorConfig
 from layerpool.coordinator.node import open_node
+from layerpool.coordinator.policy import ModelIdentity
 from layerpool.errors import LayerpoolError
 from layerpool.security import certificates
 from layerpool.security.authority import create_identity, create_pool_authority
@@ -37,7 +38,7 @@ def config(tmp_path):
 
 @contextlib.asynccontextmanager
 async def open_pool(config):
-    async with open_node(config, "model", "digest") as node:
+    async with open_node(config, ModelIdentity("model", "digest")) as node:
         policy = node.policies.current
         yield node, format_pool_token(node.state.authority, policy, policy.tokens[0])
 

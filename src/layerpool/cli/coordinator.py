@@ -26,7 +26,10 @@ def run_coordinator(
     context: typer.Context,
     config_path: ConfigOption = None,
     name: Annotated[
-        str | None, typer.Option(help="Unique in the pool.", show_default="the host name")
+        str | None,
+        typer.Option(
+            help="Unique in the pool.", show_default="the enrolled name, else the host name"
+        ),
     ] = None,
     data_directory: DataDirectoryOption = None,
     model: Annotated[
@@ -242,6 +245,21 @@ def restore_pool(
     typer.echo(f"Restored into {path}. Start a coordinator there with model {policy.model_name}.")
 
 
+def change_model(
+    model: Annotated[
+        str, typer.Argument(help="Model directory, checkpoint directory or Hugging Face name.")
+    ],
+    config_path: ConfigOption = None,
+    data_directory: DataDirectoryOption = None,
+) -> None:
+    """Switch the pool to another model. Keys and enrolled nodes stay; running requests end."""
+    from layerpool.coordinator.model_change import request_model_change
+
+    path = _get_data_directory(config_path, data_directory)
+    identity = asyncio.run(request_model_change(path, model))
+    typer.echo(f"The pool's model is {identity.name}. `layerpool status` shows when it is loaded.")
+
+
 def register_commands(app: typer.Typer) -> None:
     app.command("coordinator")(run_coordinator)
     token_app = typer.Typer(no_args_is_help=True, help="Manage join tokens and revoke nodes.")
@@ -250,5 +268,6 @@ def register_commands(app: typer.Typer) -> None:
     token_app.command("revoke")(revoke_token)
     token_app.command("revoke-node")(revoke_node)
     app.add_typer(token_app, name="token")
+    app.command("change-model")(change_model)
     app.command("backup")(back_up_pool)
     app.command("restore")(restore_pool)

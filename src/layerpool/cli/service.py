@@ -1,30 +1,60 @@
 """The `service` command."""
 
 import getpass
+import os
+import shutil
 import sys
+from dataclasses import replace
+from enum import StrEnum
 from pathlib import Path
-from typing import Annotated, cast
+from typing import Annotated, Any, cast
 
 import typer
 from typer.core import TyperGroup
 
 from layerpool.cli.worker import load_config_from_parameters
-from layerpool.desktop.systemd import format_coordinator_unit, format_worker_unit
+from layerpool.coordinator.config import load_coordinator_config
+from layerpool.desktop.logs import LogLevel
+from layerpool.desktop.service_definitions import (
+    Service,
+    format_launchd_job,
+    format_systemd_unit,
+    format_windows_task,
+)
+from layerpool.desktop.service_environment import select_environment
 from layerpool.errors import LayerpoolError
 from layerpool.security.interface import Role
 
 
-def print_service_unit(
+class ServiceManager(StrEnum):
+    SYSTEMD = "systemd"
+    LAUNCHD = "launchd"
+    WINDOWS = "windows"
+
+
+_FORMATTERS = {
+    ServiceManager.SYSTEMD: format_systemd_unit,
+    ServiceManager.LAUNCHD: format_launchd_job,
+    ServiceManager.WINDOWS: format_windows_task,
+}
+_PLATFORM_MANAGERS = {"darwin": ServiceManager.LAUNCHD, "win32": ServiceManager.WINDOWS}
+_DEFAULT_MANAGER = _PLATFORM_MANAGERS.get(sys.platform, ServiceManager.SYSTEMD)
+
+
+def print_service_definition(
     context: typer.Context,
     role: Role,
     account: Annotated[
         str | None, typer.Option(help="Account that runs the service.", show_default="this one")
     ] = None,
-    is_user_unit: Annotated[
-        bool, typer.Option("--user", help="Print a unit for `systemctl --user`.")
+    is_user_service: Annotated[
+        bool, typer.Option("--user", help="Run in this account's login session.")
     ] = False,
+    manager: Annotated[
+        ServiceManager, typer.Option(help="The service manager that reads the definition.")
+    ] = _DEFAULT_MANAGER,
 ) -> None:
-    """Print a systemd unit that runs `layerpool ROLE` with the options that follow ROLE."""
+    """Print a service that runs `layerpool ROLE` with these options and this environment."""
     root_context = context.find_root()
     role_command = cast(TyperGroup, root_context.command).commands[role]
     parameters = role_command.make_context(role, list(context.args), root_context).params
@@ -42,16 +72,50 @@ def print_service_unit(
                 f"{parameter.opts[0]} {value}: a service needs an absolute path, "
                 f"such as {value.absolute()}"
             )
-    command = [sys.executable, "-P", "-m", "layerpool", role, *context.args]
-    account = None if is_user_unit else account or getpass.getuser()
+    environment = _get_service_environment(role, root_context.params, is_own_account=not account)
+    account = account or getpass.getuser()
+    service = Service(
+        role, sys.executable, [role, *context.args], environment, account, is_user_service
+    )
     if role == "worker":
-        unit = format_worker_unit(command, account, load_config_from_parameters(parameters))
+        config = load_config_from_parameters(parameters)
+        service = replace(
+            service, niceness=config.nice, shutdown_timeout_s=config.shutdown_timeout_s
+        )
+        data_directory = config.data_directory
     else:
-        unit = format_coordinator_unit(command, account)
-    typer.echo(unit, nl=False)
+        options = {"data_directory": parameters["data_directory"]}
+        data_directory = load_coordinator_config(parameters["config_path"], options).data_directory
+    if manager != ServiceManager.SYSTEMD:  # only systemd keeps standard error
+        environment.setdefault("LAYERPOOL_LOG_FILE", str(Path(data_directory, "layerpool.log")))
+    typer.echo(_FORMATTERS[manager](service), nl=False)
+
+
+def _get_service_environment(
+    role: Role, global_options: dict[str, Any], is_own_account: bool
+) -> dict[str, str]:
+    variables = dict(os.environ)
+    if global_options["log_file"] is not None:
+        variables["LAYERPOOL_LOG_FILE"] = str(global_options["log_file"])
+    if (log_level := LogLevel(global_options["log_level"])) != LogLevel.INFO:
+        variables["LAYERPOOL_LOG_LEVEL"] = log_level.value
+    environment, secret_names = select_environment(variables)
+    # A service has another PATH.
+    if role == "coordinator" and (path := shutil.which(variables.get("LAYERPOOL_ETCD", "etcd"))):
+        environment["LAYERPOOL_ETCD"] = str(Path(path).absolute())
+    if is_own_account and "HOME" in variables:  # the default data directory depends on it
+        environment["HOME"] = variables["HOME"]
+    if secret_names:
+        typer.echo(
+            f"warning: every account can read a service definition, so it omits "
+            f"{', '.join(secret_names)}; run `layerpool {role}` once in this terminal to enroll "
+            "or to download the model",
+            err=True,
+        )
+    return environment
 
 
 def register_commands(app: typer.Typer) -> None:
     app.command(
         "service", context_settings={"allow_extra_args": True, "ignore_unknown_options": True}
-    )(print_service_unit)
+    )(print_service_definition)

@@ -38,7 +38,10 @@ def run_worker(
     context: typer.Context,
     config_path: ConfigOption = None,
     name: Annotated[
-        str | None, typer.Option(help="Unique in the pool.", show_default="the host name")
+        str | None,
+        typer.Option(
+            help="Unique in the pool.", show_default="the enrolled name, else the host name"
+        ),
     ] = None,
     data_directory: DataDirectoryOption = None,
     join: Annotated[
@@ -86,8 +89,9 @@ def run_worker(
         Path | None, typer.Option(help="Only serve the weights in this model directory.")
     ] = None,
 ) -> None:
-    """Lend this machine to a pool. Options take precedence over the configuration file."""
-    from layerpool.desktop.operating_system import lock_data_directory, lower_priority
+    """Run a worker on this machine. Options take precedence over the configuration file."""
+    from layerpool.desktop.operating_system import lock_data_directory
+    from layerpool.desktop.priority import lower_priority
 
     config = load_config_from_parameters(context.params)
     lower_priority(config.nice)  # before numpy is imported, which starts threads

@@ -1,19 +1,23 @@
 """Assembles a worker process from its configuration."""
 
+import dataclasses
+import gc
 import logging
 from collections.abc import Callable
 from pathlib import Path
 
-from layerpool.desktop.config import WorkerConfig
+from layerpool.desktop.config import WorkerConfig, get_default_name
 from layerpool.desktop.discovery import browse_coordinators
 from layerpool.desktop.joining import CoordinatorAddresses, read_join_token
 from layerpool.desktop.limits import LimitSampler
 from layerpool.desktop.operating_system import run_event_loop
 from layerpool.desktop.supervisor import (
+    ShutdownRequest,
     apply_limits_until_shutdown,
     drain_worker,
     handle_termination_signals,
 )
+from layerpool.errors import ModelChangedError
 from layerpool.security.credentials import NodeCredentials
 from layerpool.security.enrollment import load_or_enroll
 from layerpool.security.tokens import parse_join_token
@@ -40,7 +44,9 @@ async def _join_pool(config: WorkerConfig) -> tuple[NodeCredentials, Coordinator
     add_address = addresses.add_discovered_address
     discovery = [_discover_coordinators(config, token.pool_id, add_address)] if token else []
     async with run_in_background(*discovery):
-        credentials = await load_or_enroll(data_directory, config.name, token_text, addresses)
+        credentials = await load_or_enroll(
+            data_directory, config.name, token_text, addresses, get_default_name("worker")
+        )
     addresses.save_addresses()
     return credentials, addresses
 
@@ -49,7 +55,7 @@ async def _serve_worker(config: WorkerConfig) -> None:
     sampler = LimitSampler(config)
     credentials, addresses = await _join_pool(config)
     settings = WorkerSettings(
-        name=config.name,
+        name=credentials.identity.name,
         data_directory=Path(config.data_directory),
         listen_address=Address(config.host, config.port),
         coordinator_addresses=tuple(addresses),
@@ -57,10 +63,30 @@ async def _serve_worker(config: WorkerConfig) -> None:
         thread_count=config.threads,
         origin_directory=None if config.origin is None else Path(config.origin),
     )
-    worker = Worker(settings, credentials, sampler.sample_limits())
     logger.info(
-        "worker %s of pool %s uses %s", config.name, credentials.pool_id, config.data_directory
+        "worker %s of pool %s uses %s", settings.name, credentials.pool_id, config.data_directory
     )
+
+    with handle_termination_signals() as shutdown:
+        while not shutdown.requested.is_set():
+            settings = dataclasses.replace(settings, coordinator_addresses=tuple(addresses))
+            try:
+                await _serve_model(config, settings, credentials, addresses, sampler, shutdown)
+            except* ModelChangedError as errors:
+                logger.info("%s", errors.exceptions[0])
+            gc.collect()  # frees the previous model's weights and caches
+
+
+async def _serve_model(
+    config: WorkerConfig,
+    settings: WorkerSettings,
+    credentials: NodeCredentials,
+    addresses: CoordinatorAddresses,
+    sampler: LimitSampler,
+    shutdown: ShutdownRequest,
+) -> None:
+    """Return after a shutdown, or raise `ModelChangedError`."""
+    worker = Worker(settings, credentials, sampler.sample_limits())
 
     def add_address(address: Address) -> None:
         if address not in addresses:
@@ -68,16 +94,15 @@ async def _serve_worker(config: WorkerConfig) -> None:
             addresses.add_discovered_address(address)
             worker.add_coordinator_address(address)
 
-    with handle_termination_signals() as shutdown:
-        async with run_in_background(
-            worker.run(),
-            credentials.renew_forever(),
-            _discover_coordinators(config, credentials.pool_id, add_address),
-        ):
-            await apply_limits_until_shutdown(
-                worker, sampler.sample_limits, shutdown, config.keep_awake
-            )
-            await drain_worker(worker, sampler.sample_limits(), shutdown, config.shutdown_timeout_s)
+    async with run_in_background(
+        worker.run(),
+        credentials.renew_forever(),
+        _discover_coordinators(config, credentials.pool_id, add_address),
+    ):
+        await apply_limits_until_shutdown(
+            worker, sampler.sample_limits, shutdown, config.keep_awake
+        )
+        await drain_worker(worker, sampler.sample_limits(), shutdown, config.shutdown_timeout_s)
 
 
 def run_worker_process(config: WorkerConfig) -> None:

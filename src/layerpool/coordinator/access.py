@@ -5,11 +5,19 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import hmac
+import itertools
 import logging
+from collections.abc import Iterator
 
 import msgspec
 
-from layerpool.coordinator.policy import PolicyCache, PoolPolicy, TokenRecord, create_token_record
+from layerpool.coordinator.policy import (
+    ModelIdentity,
+    PolicyCache,
+    PoolPolicy,
+    TokenRecord,
+    create_token_record,
+)
 from layerpool.coordinator.rpc_server import RpcServer
 from layerpool.coordinator.state import CoordinatorState, StoreKind
 from layerpool.errors import LayerpoolError, UnknownNodeError
@@ -36,6 +44,8 @@ class EnrollCoordinator(Request):
     secret: bytes
     address: Address
     model_digest: str
+    tokenizer_digest: str = ""
+    is_name_flexible: bool = False  # if the name is taken, the coordinator adds a suffix
 
 
 class CoordinatorGrant(msgspec.Struct):
@@ -69,17 +79,19 @@ class RevokeNode(Request):
     name: str
 
 
-def check_model_digest(policy: PoolPolicy, model_digest: str) -> None:
-    if model_digest != policy.model_digest:
-        raise LayerpoolError(
-            f"--model has digest {model_digest[:16]}, but the pool serves {policy.model_name} "
-            f"with digest {policy.model_digest[:16]}"
-        )
+class ChangeModel(Request):
+    model: ModelIdentity
+    source: str  # where every coordinator finds the model
 
 
 def format_pool_token(authority: PoolAuthority, policy: PoolPolicy, record: TokenRecord) -> str:
     addresses = tuple(policy.coordinators.values())
     return format_join_token(authority.build_join_token(record.role, record.token_id, addresses))
+
+
+def _generate_names(name: str) -> Iterator[str]:
+    yield name
+    yield from (f"{name}-{number}" for number in itertools.count(2))
 
 
 class AccessService:
@@ -95,6 +107,7 @@ class AccessService:
         self._credentials = credentials
         self._store = store
         self._policies = policies
+        self._granted_addresses: dict[str, Address] = {}  # the policy has them only after the join
 
     def register_handlers(self, server: RpcServer) -> None:
         server.add_handler(GetAuthorityCertificate, "anyone", self._get_authority_certificate)
@@ -105,16 +118,27 @@ class AccessService:
         server.add_handler(ListAccess, "coordinator", self._list_access)
         server.add_handler(RevokeToken, "coordinator", self._revoke_token)
         server.add_handler(RevokeNode, "coordinator", self._revoke_node)
+        server.add_handler(ChangeModel, "coordinator", self._change_model)
 
     async def _get_authority_certificate(self, _: Request, peer: object) -> str:
         return self._authority.nodes.certificate_pem
 
     async def _enroll_worker(self, request: EnrollWorker, peer: object) -> str:
         identity, policy = await self._authorize_enrollment(request, "worker")
-        if identity.name in policy.coordinators:
+        if identity.name in policy.coordinators and not request.is_name_flexible:
             raise LayerpoolError(f"{identity.name} is a coordinator's name; pass another --name")
-        certificate_pem = self._authority.issue_node_certificate(identity, request.public_key_pem)
-        await self._store.commit({NODE_PREFIX + identity.name: msgspec.json.encode(identity)})
+        enrolled_keys = await self._store.get_prefix(NODE_PREFIX + request.name)
+        for name in _generate_names(request.name):
+            key, identity = NODE_PREFIX + name, identity._replace(name=name)
+            is_taken = key in enrolled_keys or name in policy.coordinators
+            if request.is_name_flexible and (is_taken or policy.is_revoked(identity)):
+                continue
+            certificate_pem = self._authority.issue_node_certificate(
+                identity, request.public_key_pem
+            )
+            conditions = {key: 0} if request.is_name_flexible else {}
+            if await self._store.commit({key: msgspec.json.encode(identity)}, (), conditions):
+                break
         logger.info("enrolled worker %s with token %s", identity.name, request.token_id)
         return certificate_pem
 
@@ -127,7 +151,9 @@ class AccessService:
                 "this pool's store is SQLite, which supports one coordinator; restart the first "
                 "coordinator with --replicated"
             )
-        check_model_digest(policy, request.model_digest)
+        policy.check_model(ModelIdentity("", request.model_digest, request.tokenizer_digest))
+        if request.is_name_flexible:
+            identity = identity._replace(name=self._select_coordinator_name(request, policy))
         address = policy.coordinators.get(identity.name, request.address)
         if address != request.address:
             with contextlib.suppress(CoordinatorUnavailableError):
@@ -138,8 +164,18 @@ class AccessService:
                     f"coordinator {identity.name} is running at {address}; pass another --name"
                 )
         logger.info("enrolled coordinator %s with token %s", identity.name, request.token_id)
+        self._granted_addresses[identity.name] = request.address
         addresses = list(policy.coordinators.values())
         return CoordinatorGrant(self._authority, identity, self._store_kind, addresses)
+
+    def _select_coordinator_name(self, request: EnrollCoordinator, policy: PoolPolicy) -> str:
+        """A machine that has lost its disk is known by its address, not by its host name."""
+        addresses = self._granted_addresses | policy.coordinators
+        for name, address in addresses.items():
+            if address == request.address and name not in policy.revoked_nodes:
+                return name
+        taken_names = {*addresses, *policy.revoked_nodes}
+        return next(name for name in _generate_names(request.name) if name not in taken_names)
 
     async def _authorize_enrollment(
         self, request: EnrollWorker | EnrollCoordinator, role: Role
@@ -179,6 +215,11 @@ class AccessService:
         entries = await self._store.get_prefix(NODE_PREFIX)
         workers = [msgspec.json.decode(value, type=PeerIdentity) for value, _ in entries.values()]
         return AccessListing(await self._policies.refresh_policy(self._store), workers)
+
+    async def _change_model(self, request: ChangeModel, peer: object) -> None:
+        await self._policies.update_policy(
+            self._store, lambda policy: policy.change_model(request.model, request.source)
+        )
 
     async def _revoke_token(self, request: RevokeToken, peer: object) -> None:
         def mark_revoked(policy: PoolPolicy) -> None:

@@ -83,7 +83,7 @@ async def restore_backup(backup_path: Path, data_directory: Path) -> PoolPolicy:
                 authority, policy = await _convert_backup_to_store(staged_path)
             except LayerpoolError as error:
                 raise LayerpoolError(f"{backup_path} is not a valid backup: {error}") from error
-        state = CoordinatorState(authority, "sqlite", is_founder=True)
+        state = CoordinatorState(authority, "sqlite", is_creator=True)
         write_document(data_directory / STATE_FILE_NAME, state)
     return policy
 

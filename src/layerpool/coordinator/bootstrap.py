@@ -7,25 +7,29 @@ from pathlib import Path
 from layerpool.coordinator.access import CoordinatorGrant, EnrollCoordinator
 from layerpool.coordinator.beacon import Beacon
 from layerpool.coordinator.config import CoordinatorConfig
+from layerpool.coordinator.policy import ModelIdentity
 from layerpool.coordinator.state import (
+    ACCESS_FILE_NAME,
+    RESTORE_REMEDY,
     SQLITE_FILE_NAME,
     STATE_FILE_NAME,
     CoordinatorState,
     StoreKind,
+    read_state_file,
 )
+from layerpool.desktop.config import get_default_name
 from layerpool.desktop.network import parse_coordinator_address
 from layerpool.errors import LayerpoolError
 from layerpool.security.authority import create_identity, create_pool_authority
 from layerpool.security.enrollment import call_with_token
-from layerpool.security.files import read_document
 from layerpool.security.tokens import JoinToken, parse_join_token
 from layerpool.settings import Address
 
-FOUNDER_TOKEN_ID = "founder"
+CREATOR_TOKEN_ID = "founder"  # stored in the certificate id of a pool's first coordinator
 
 
 async def resolve_state(
-    config: CoordinatorConfig, model_digest: str, beacon: Beacon
+    config: CoordinatorConfig, model: ModelIdentity, beacon: Beacon
 ) -> tuple[CoordinatorState, list[Address]]:
     """Return the stored or new state, and addresses at which other coordinators may listen.
 
@@ -37,26 +41,31 @@ async def resolve_state(
         raise LayerpoolError("--join has a worker token; a coordinator needs a coordinator token")
     addresses = [*map(parse_coordinator_address, config.coordinators)]
     addresses += token.addresses if token else ()
-    state = read_document(data_directory / STATE_FILE_NAME, CoordinatorState)
+    state = read_state_file(data_directory)
     if state is None:
         if (data_directory / SQLITE_FILE_NAME).exists() or (data_directory / "etcd").exists():
             raise LayerpoolError(
-                f"{data_directory} has a store but no {STATE_FILE_NAME}; use an empty directory"
+                f"{data_directory} has a store but no {STATE_FILE_NAME}; {RESTORE_REMEDY}"
             )
         if token is None:
             state = await _create_pool(config, beacon)
         else:
-            grant = await _enroll_coordinator(config, token, model_digest, addresses, beacon)
+            grant = await _enroll_coordinator(config, token, model, addresses, beacon)
             addresses += grant.addresses
             state = CoordinatorState(grant.authority, grant.store_kind, False, grant.identity)
+    elif (data_directory / ACCESS_FILE_NAME).exists():  # the pool has served
+        is_store_lost = not (data_directory / SQLITE_FILE_NAME).exists()
+        if state.store_kind == "sqlite" and is_store_lost:
+            raise LayerpoolError(f"{data_directory} has lost {SQLITE_FILE_NAME}; {RESTORE_REMEDY}")
     if token is not None and token.pool_id != state.authority.pool_id:
         raise LayerpoolError(
             f"{data_directory} belongs to pool {state.authority.pool_id}, but --join names pool "
             f"{token.pool_id}; use an empty data directory"
         )
     if state.identity is None:
-        state.identity = create_identity(config.name, "coordinator", FOUNDER_TOKEN_ID)
-    if state.identity.name != config.name:
+        name = config.name or get_default_name("coordinator")
+        state.identity = create_identity(name, "coordinator", CREATOR_TOKEN_ID)
+    if config.name not in (None, state.identity.name):
         raise LayerpoolError(
             f"{data_directory} belongs to coordinator {state.identity.name}, not to {config.name}; "
             f"pass --name {state.identity.name}"
@@ -84,18 +93,27 @@ async def _create_pool(config: CoordinatorConfig, beacon: Beacon) -> Coordinator
             f"the coordinator at {senders[0]} has this address in its pool; pass --join with a "
             "coordinator token to rejoin, or stop that coordinator to create a new pool"
         )
-    return CoordinatorState(create_pool_authority(), "sqlite", is_founder=True)
+    return CoordinatorState(create_pool_authority(), "sqlite", is_creator=True)
 
 
 async def _enroll_coordinator(
     config: CoordinatorConfig,
     token: JoinToken,
-    model_digest: str,
+    model: ModelIdentity,
     addresses: list[Address],
     beacon: Beacon,
 ) -> CoordinatorGrant:
     address = config.get_advertised_address()
-    request = EnrollCoordinator(config.name, token.token_id, token.secret, address, model_digest)
+    name = config.name or get_default_name("coordinator")
+    request = EnrollCoordinator(
+        name,
+        token.token_id,
+        token.secret,
+        address,
+        model.digest,
+        model.tokenizer_digest,
+        config.name is None,
+    )
     grant, _ = await call_with_token(
         token, lambda: [*beacon.senders, *addresses], request, CoordinatorGrant
     )

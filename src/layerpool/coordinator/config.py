@@ -7,7 +7,7 @@ from typing import Annotated
 import msgspec
 
 from layerpool.configuration import ConfigurationError, load_config
-from layerpool.desktop.config import get_default_data_directory, get_default_name
+from layerpool.desktop.config import get_default_data_directory
 from layerpool.desktop.network import get_default_host
 from layerpool.settings import (
     DEFAULT_COORDINATOR_PORT,
@@ -29,7 +29,7 @@ Seconds = Annotated[float, msgspec.Meta(gt=0, le=86400)]
 
 
 class CoordinatorConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    name: str = msgspec.field(default_factory=lambda: f"{get_default_name()[:50]}-coordinator")
+    name: str | None = None
     data_directory: str = msgspec.field(
         default_factory=lambda: get_default_data_directory("coordinator")
     )

@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import logging
 import secrets
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -13,13 +14,19 @@ from typing import TypeVar
 
 import msgspec
 
-from layerpool.coordinator.access import AccessService, check_model_digest
+from layerpool.coordinator.access import AccessService
 from layerpool.coordinator.backup import WriteSnapshot, copy_entries
 from layerpool.coordinator.beacon import open_beacon
 from layerpool.coordinator.bootstrap import resolve_state, select_store_kind
 from layerpool.coordinator.config import CoordinatorConfig
 from layerpool.coordinator.etcd.member import EtcdMember
-from layerpool.coordinator.policy import POLICY_KEY, PolicyCache, PoolPolicy, create_token_record
+from layerpool.coordinator.policy import (
+    POLICY_KEY,
+    ModelIdentity,
+    PolicyCache,
+    PoolPolicy,
+    create_token_record,
+)
 from layerpool.coordinator.rpc_server import RpcServer
 from layerpool.coordinator.state import (
     POLICY_FILE_NAME,
@@ -27,6 +34,7 @@ from layerpool.coordinator.state import (
     STATE_FILE_NAME,
     CoordinatorState,
 )
+from layerpool.desktop.disk import DiskError, check_directory
 from layerpool.errors import LayerpoolError
 from layerpool.security.credentials import NodeCredentials, issue_credentials
 from layerpool.security.files import sync_directory, write_document
@@ -36,6 +44,11 @@ from layerpool.store.etcd_client import create_external_client
 from layerpool.store.interface import StoreUnavailableError
 from layerpool.store.sqlite import SqliteStore
 from layerpool.transport.tasks import run_in_background
+
+DISK_CHECK_INTERVAL_S = 2.0
+DISK_ERROR_INTERVAL_S = 30.0
+STORE_WARNING_INTERVAL_S = 60.0
+MIN_FREE_BYTES = 20_000_000
 
 logger = logging.getLogger(__name__)
 
@@ -53,20 +66,20 @@ class CoordinatorNode:
 
 
 async def retry_until_available(operation: Callable[[], Awaitable[T]]) -> T:
-    is_reported = False
+    warning_time_s = 0.0
     while True:
         try:
             return await operation()
         except StoreUnavailableError as error:
-            if not is_reported:
+            if time.monotonic() >= warning_time_s:
                 logger.warning("waiting for the store: %s", error)
-                is_reported = True
+                warning_time_s = time.monotonic() + STORE_WARNING_INTERVAL_S
             await asyncio.sleep(0.2)
 
 
 @contextlib.asynccontextmanager
 async def open_node(
-    config: CoordinatorConfig, model_name: str, model_digest: str
+    config: CoordinatorConfig, model: ModelIdentity
 ) -> AsyncIterator[CoordinatorNode]:
     """A first start waits for the store. A restart does not, so that clients get a 503."""
     data_directory = Path(config.data_directory)
@@ -74,11 +87,9 @@ async def open_node(
     address = config.get_advertised_address()
     async with contextlib.AsyncExitStack() as stack:
         beacon = await stack.enter_async_context(open_beacon(listen_address))
-        state, seed_addresses = await resolve_state(config, model_digest, beacon)
+        state, seed_addresses = await resolve_state(config, model, beacon)
         assert state.identity is not None
         policies = PolicyCache(data_directory / POLICY_FILE_NAME)
-        if policies.current is not None:
-            check_model_digest(policies.current, model_digest)
         credentials = issue_credentials(data_directory, state.authority, state.identity)
         server = RpcServer(credentials, policies.is_revoked)
         store_kind = select_store_kind(config, state.store_kind)
@@ -124,7 +135,7 @@ async def open_node(
         stack.callback((await server.start_listener(listen_address)).close)
 
         async def register_node() -> None:
-            await retry_until_available(lambda: _register_node(node, model_name, model_digest))
+            await retry_until_available(lambda: _register_node(node, model))
 
         async def maintain_node() -> None:
             await register_node()
@@ -132,24 +143,41 @@ async def open_node(
                 await retry_until_available(store.remove_stale_markers)
             await policies.refresh_forever(store)
 
-        if store_kind == "sqlite" or policies.current is None:
+        # Only the store can refuse a model: the copy of the policy may predate a change.
+        if store_kind == "sqlite" or not (
+            policies.current and policies.current.is_known_model(model)
+        ):
             await register_node()
             if member is not None:
                 await member.wait_until_voting()
-        async with run_in_background(maintain_node(), credentials.renew_forever()):
+        disk_monitor = _monitor_disk(data_directory)
+        async with run_in_background(maintain_node(), credentials.renew_forever(), disk_monitor):
             yield node
 
 
-async def _register_node(node: CoordinatorNode, model_name: str, model_digest: str) -> None:
+async def _monitor_disk(data_directory: Path) -> None:
+    """Report a failed disk even while the pool is idle and writes nothing."""
+    while True:
+        await asyncio.sleep(DISK_CHECK_INTERVAL_S)
+        try:
+            await asyncio.to_thread(check_directory, data_directory, MIN_FREE_BYTES)
+        except DiskError as error:
+            logger.error("cannot use data directory %s", error)
+            await asyncio.sleep(DISK_ERROR_INTERVAL_S)
+
+
+async def _register_node(node: CoordinatorNode, model: ModelIdentity) -> None:
     """Create the policy of a new pool, and record this coordinator's address in it."""
     identity = node.credentials.identity
-    if node.state.is_founder and node.policies.current is None:
+    if node.state.is_creator and node.policies.current is None:
         tokens = [create_token_record(role, "initial") for role in ("worker", "coordinator")]
-        value = msgspec.json.encode(PoolPolicy(model_name, model_digest, tokens))
+        value = msgspec.json.encode(PoolPolicy(model.name, model.digest, tokens))
         await node.store.commit({POLICY_KEY: value}, expected_revisions={POLICY_KEY: 0})
 
     def add_address(policy: PoolPolicy) -> None:
-        check_model_digest(policy, model_digest)
+        policy.check_model(model)
+        if not policy.tokenizer_digest and policy.model_digest == model.digest:
+            policy.set_model(model)
         if policy.is_revoked(identity):
             raise LayerpoolError(f"coordinator {identity.name} is revoked")
         policy.coordinators[identity.name] = node.address

@@ -12,10 +12,12 @@ from pathlib import Path
 
 import msgspec
 
+from layerpool.coordinator.state import RESTORE_REMEDY, read_coordinator_file
+from layerpool.desktop.disk import describe_disk_error
 from layerpool.errors import LayerpoolError
 from layerpool.protocol.messages import RevokedCertificates
 from layerpool.security.authority import get_token_id
-from layerpool.security.files import Document, decode_document, read_document, write_document
+from layerpool.security.files import Document, decode_document, write_document
 from layerpool.security.interface import PeerIdentity, Role
 from layerpool.settings import Address
 from layerpool.store.interface import Entry, Store, StoreUnavailableError
@@ -34,6 +36,17 @@ class TokenRecord(msgspec.Struct):
     is_revoked: bool = False
 
 
+class ModelIdentity(msgspec.Struct, frozen=True):
+    name: str
+    digest: str
+    tokenizer_digest: str = ""  # includes the chat template; empty in a policy of release 0.1.0
+    revision: str = ""  # of its Hugging Face repository
+
+    def is_same_model(self, other: ModelIdentity) -> bool:
+        """`self` is the stored identity, whose tokenizer may be unknown."""
+        return self.digest == other.digest and self.tokenizer_digest in ("", other.tokenizer_digest)
+
+
 class PoolPolicy(Document):
     model_name: str
     model_digest: str
@@ -41,6 +54,48 @@ class PoolPolicy(Document):
     # Name -> len(tokens) at the revocation. Only a later token can enroll that name again.
     revoked_nodes: dict[str, int] = msgspec.field(default_factory=dict)
     coordinators: dict[str, Address] = msgspec.field(default_factory=dict)
+    tokenizer_digest: str = ""
+    model_revision: str = ""
+    model_source: str = ""  # the argument of the latest `layerpool change-model`
+    previous_models: list[ModelIdentity] = msgspec.field(default_factory=list)
+    has_stale_plans: bool = False  # the stored plans are those of a previous model
+
+    @property
+    def model(self) -> ModelIdentity:
+        return ModelIdentity(
+            self.model_name, self.model_digest, self.tokenizer_digest, self.model_revision
+        )
+
+    def set_model(self, model: ModelIdentity) -> None:
+        self.model_name, self.model_digest = model.name, model.digest
+        self.tokenizer_digest, self.model_revision = model.tokenizer_digest, model.revision
+
+    def change_model(self, model: ModelIdentity, source: str) -> None:
+        if not self.model.is_same_model(model):
+            self.previous_models = [*dict.fromkeys([*self.previous_models, self.model])]
+            self.has_stale_plans = True
+            self.set_model(model)
+        self.model_source = source
+
+    def can_serve(self, model: ModelIdentity) -> bool:
+        return self.model.is_same_model(model) and not self.has_stale_plans
+
+    def is_known_model(self, model: ModelIdentity) -> bool:
+        """A service that still names a previous model starts, and then loads the current one."""
+        return any(known.is_same_model(model) for known in (self.model, *self.previous_models))
+
+    def check_model(self, model: ModelIdentity) -> None:
+        if self.is_known_model(model):
+            return
+        difference = "another tokenizer or chat template"
+        if model.digest != self.model_digest:
+            difference = f"digest {model.digest[:16]}"
+        revision = f" at revision {self.model_revision} (NAME@REVISION)" * bool(self.model_revision)
+        raise LayerpoolError(
+            f"--model has {difference}, but the pool serves {self.model_name}{revision} with "
+            f"digest {self.model_digest[:16]}; pass that model, or switch the pool to this one "
+            "with `layerpool change-model MODEL`"
+        )
 
     def find_token(self, token_id: str) -> TokenRecord | None:
         return next((token for token in self.tokens if token.token_id == token_id), None)
@@ -66,7 +121,8 @@ class PolicyCache:
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._saved_policy = self.current = read_document(path, PoolPolicy)
+        remedy = "it is a copy from the store, so delete it and restart"
+        self._saved_policy = self.current = read_coordinator_file(path, PoolPolicy, remedy)
         self._revision = 0
         self._save_lock = asyncio.Lock()
 
@@ -102,7 +158,7 @@ class PolicyCache:
     async def _read_policy(self, store: Store) -> tuple[PoolPolicy, Entry]:
         entry = await store.get(POLICY_KEY)
         if entry is None:
-            raise LayerpoolError(f"the store has no key {POLICY_KEY}; restore it from a backup")
+            raise LayerpoolError(f"the store has lost its key {POLICY_KEY}; {RESTORE_REMEDY}")
         policy = decode_document(entry.value, PoolPolicy, POLICY_KEY)
         await self._cache_policy(policy, entry.revision)
         return policy, entry
@@ -116,5 +172,5 @@ class PolicyCache:
                 try:
                     await asyncio.to_thread(write_document, self._path, policy)
                 except OSError as error:
-                    logger.warning("cannot write %s: %s", self._path, error)
+                    logger.warning("cannot write %s", describe_disk_error(error, self._path))
                 self._saved_policy = policy

@@ -15,6 +15,11 @@ from pathlib import Path
 from layerpool.coordinator.access import format_pool_token
 from layerpool.coordinator.config import CoordinatorConfig
 from layerpool.coordinator.https import create_https_settings, get_api_url, load_office_context
+from layerpool.coordinator.model_change import (
+    identify_model,
+    prepare_pool_model,
+    wait_for_model_change,
+)
 from layerpool.coordinator.model_source import open_or_import_model
 from layerpool.coordinator.node import (
     CoordinatorNode,
@@ -22,8 +27,9 @@ from layerpool.coordinator.node import (
     retry_until_available,
 )
 from layerpool.coordinator.service import Coordinator
-from layerpool.coordinator.state import ACCESS_FILE_NAME, AccessFile
+from layerpool.coordinator.state import ACCESS_FILE_NAME, AccessFile, read_access_file
 from layerpool.desktop.discovery import announce_coordinator
+from layerpool.desktop.disk import describe_disk_error
 from layerpool.desktop.operating_system import (
     lock_data_directory,
     raise_descriptor_limit,
@@ -33,7 +39,7 @@ from layerpool.errors import LayerpoolError
 from layerpool.gateway.api_keys import ApiKeys
 from layerpool.gateway.server import serve_gateway
 from layerpool.models.interface import Model
-from layerpool.security.files import read_document, write_document
+from layerpool.security.files import write_document
 from layerpool.security.interface import Role
 from layerpool.settings import Address, CoordinatorSettings
 from layerpool.transport.tasks import run_in_background
@@ -75,39 +81,52 @@ async def serve_pool(
     report_ready: ReadyCallback,
 ) -> None:
     """Run until cancelled."""
-    async with open_node(config, model.manifest.name, model.manifest.digest) as node:
-        pool_settings = config.get_pool_settings()
-        settings = CoordinatorSettings(
-            config.name, Address(config.host, config.port), node.address.host, pool_settings
-        )
-        coordinator = Coordinator(
-            settings,
-            node.store,
-            node.credentials,
-            model,
-            node.policies.get_revoked_certificates,
-            node.member.is_voting if node.member else None,
-        )
-        api_keys = ApiKeys(node.store)
-        coroutines = [
-            coordinator.run(),
-            serve_gateway(
-                coordinator,
-                node.store,
-                model,
-                api_keys,
-                Address(config.host, config.http_port),
-                create_https_settings(config, office_context, node.state.authority),
-                pool_settings.stall_timeout_s,
-                get_worker_token=lambda: _format_token(node, "worker"),
-            ),
-        ]
-        if config.discovery:
-            pool_id = node.credentials.pool_id
-            coroutines.append(announce_coordinator(pool_id, config.name, node.address))
-        async with run_in_background(*coroutines):
-            await _wait_until_listening(Address(config.local_host, config.http_port))
-            await _maintain_access_file(config, node, api_keys, report_ready)
+    async with open_node(config, identify_model(model)) as node:
+        pool_id, name = node.credentials.pool_id, node.credentials.identity.name
+        discovery = [announce_coordinator(pool_id, name, node.address)] if config.discovery else []
+        async with run_in_background(*discovery):
+            while True:
+                model = await prepare_pool_model(config, node.store, node.policies, model)
+                await _serve_model(config, node, model, office_context, report_ready)
+
+
+async def _serve_model(
+    config: CoordinatorConfig,
+    node: CoordinatorNode,
+    model: Model,
+    office_context: ssl.SSLContext | None,
+    report_ready: ReadyCallback,
+) -> None:
+    """Return when the pool's model has changed."""
+    pool_settings = config.get_pool_settings()
+    settings = CoordinatorSettings(
+        node.credentials.identity.name,
+        Address(config.host, config.port),
+        node.address.host,
+        pool_settings,
+    )
+    coordinator = Coordinator(
+        settings,
+        node.store,
+        node.credentials,
+        model,
+        node.policies.get_revoked_certificates,
+        node.member.is_voting if node.member else None,
+    )
+    api_keys = ApiKeys(node.store)
+    gateway = serve_gateway(
+        coordinator,
+        node.store,
+        model,
+        api_keys,
+        Address(config.host, config.http_port),
+        create_https_settings(config, office_context, node.state.authority),
+        pool_settings.stall_timeout_s,
+        get_worker_token=lambda: _format_token(node, "worker"),
+    )
+    access_file = _maintain_access_file(config, node, api_keys, report_ready)
+    async with run_in_background(coordinator.run(), gateway, access_file):
+        await wait_for_model_change(node.policies, model)
 
 
 async def _wait_until_listening(address: Address) -> None:
@@ -123,24 +142,25 @@ async def _maintain_access_file(
     config: CoordinatorConfig, node: CoordinatorNode, api_keys: ApiKeys, report_ready: ReadyCallback
 ) -> None:
     """Keep the tokens in access.json valid, with the addresses of all coordinators."""
+    await _wait_until_listening(Address(config.local_host, config.http_port))
     path = Path(config.data_directory) / ACCESS_FILE_NAME
-    saved = read_document(path, AccessFile)
+    saved = read_access_file(path.parent)
     api_key, admin_key = (saved.api_key, saved.admin_key) if saved else (None, None)
-    if saved is None and node.state.is_founder:
+    if saved is None and node.state.is_creator:
         api_key = await retry_until_available(lambda: api_keys.create_key("default"))
         admin_key = await retry_until_available(lambda: api_keys.create_key("admin", is_admin=True))
     url = get_api_url(config, node.address.host)
     is_reported = False
     while True:
         if node.policies.is_revoked(node.credentials.identity):
-            raise LayerpoolError(f"coordinator {config.name} is revoked")
+            raise LayerpoolError(f"coordinator {node.credentials.identity.name} is revoked")
         tokens = _format_token(node, "worker"), _format_token(node, "coordinator")
         access = AccessFile(url, api_key, admin_key, *tokens)
         if access != saved:
             try:
                 await asyncio.to_thread(write_document, path, access)
             except OSError as error:
-                logger.error("cannot write %s: %s", path, error)
+                logger.error("cannot write %s", describe_disk_error(error, path))
             saved = access
         if not is_reported:
             report_ready(access, path)

@@ -24,8 +24,12 @@ MAX_DEFAULT_RESERVED_MEMORY_BYTES = 4 * BYTES_PER_GB
 _PATH_KEYS = ("data_directory", "join_file", "origin")
 
 
-def get_default_name() -> str:
-    return re.sub(r"[^a-z0-9]+", "-", socket.gethostname().split(".")[0].lower()).strip("-")
+def get_default_name(role: Role) -> str:
+    """Return the name that a node proposes at its enrollment; afterwards it keeps its name."""
+    label = re.sub(r"[^a-z0-9]+", "-", socket.gethostname().split(".")[0].lower()).strip("-")
+    if not label:
+        return role
+    return label[:58] if role == "worker" else f"{label[:46]}-coordinator"  # 64 with a suffix
 
 
 def get_default_data_directory(role: Role) -> str:
@@ -38,9 +42,7 @@ def get_default_thread_count() -> int:
 
 
 class WorkerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    name: Annotated[str, msgspec.Meta(min_length=1)] = msgspec.field(
-        default_factory=get_default_name
-    )
+    name: Annotated[str, msgspec.Meta(min_length=1)] | None = None
     data_directory: str = msgspec.field(
         default_factory=lambda: get_default_data_directory("worker")
     )

@@ -3,11 +3,13 @@
 import json
 import logging
 import sys
+from contextlib import suppress
 from datetime import UTC, datetime
 from enum import StrEnum
 from logging.handlers import RotatingFileHandler
 from pathlib import Path
 
+from layerpool.desktop.disk import describe_disk_error
 from layerpool.errors import LayerpoolError
 
 MAX_FILE_BYTES = 10_000_000
@@ -65,12 +67,23 @@ def _is_reportable(record: logging.LogRecord) -> bool:
     return not (is_closed_handle and record.getMessage().startswith("Fatal error on SSL protocol"))
 
 
+class _FileHandler(RotatingFileHandler):
+    def handleError(self, record: logging.LogRecord) -> None:
+        """Write the record to stderr with the cause, instead of a traceback."""
+        if isinstance(error := sys.exception(), OSError):
+            cause = describe_disk_error(error, Path(self.baseFilename))
+            with suppress(OSError):
+                print(f"cannot write log file {cause}: {self.format(record)}", file=sys.stderr)
+        else:
+            super().handleError(record)
+
+
 def _create_handler(log_file: Path | None) -> logging.Handler:
     if log_file is None:
         return logging.StreamHandler(sys.stderr)
     try:
         log_file.parent.mkdir(parents=True, exist_ok=True)
-        return RotatingFileHandler(
+        return _FileHandler(
             log_file, maxBytes=MAX_FILE_BYTES, backupCount=BACKUP_FILE_COUNT, encoding="utf-8"
         )
     except OSError as error:

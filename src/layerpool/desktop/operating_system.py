@@ -4,20 +4,22 @@ import asyncio
 import ctypes
 import logging
 import os
+import signal
 import subprocess
 import sys
-from collections.abc import Coroutine, Iterator
+from collections.abc import Callable, Coroutine, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-import psutil
 from filelock import FileLock, Timeout
 
+from layerpool.desktop.disk import DiskError, describe_disk_error, is_disk_error
 from layerpool.errors import LayerpoolError
 
 logger = logging.getLogger(__name__)
 
+_PR_SET_PDEATHSIG = 1
 _ES_CONTINUOUS = 0x80000000
 _ES_SYSTEM_REQUIRED = 0x00000001
 _MACOS_INHIBIT_COMMAND = ("caffeinate", "-i")
@@ -51,18 +53,26 @@ def raise_descriptor_limit(max_count: int) -> None:
                 resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))
 
 
-def lower_priority(niceness: int) -> None:
-    """Raise the niceness to `niceness`. On Linux only threads started afterwards inherit it."""
-    if sys.platform == "win32":
-        if niceness > 0:
-            psutil.Process().nice(psutil.BELOW_NORMAL_PRIORITY_CLASS)
-    elif niceness > psutil.Process().nice():
-        os.setpriority(os.PRIO_PROCESS, 0, niceness)
+def create_parent_death_hook() -> Callable[[], None] | None:
+    """On Linux, return a function that makes a child receive SIGKILL when this process dies."""
+    if sys.platform != "linux":
+        return None
+    prctl, parent_pid = ctypes.CDLL(None).prctl, os.getpid()
+
+    def set_parent_death_signal() -> None:
+        prctl(_PR_SET_PDEATHSIG, int(signal.SIGKILL))
+        if os.getppid() != parent_pid:
+            os._exit(1)
+
+    return set_parent_death_signal
 
 
 @contextmanager
 def lock_data_directory(data_directory: Path) -> Iterator[None]:
-    """Create `data_directory` and hold its lock, which the kernel releases after a crash."""
+    """Create `data_directory` and hold its lock, which the kernel releases after a crash.
+
+    A disk error that ends the block, also in a task group, becomes a `DiskError`.
+    """
     lock = FileLock(data_directory / "worker.lock", mode=0o600)
     try:
         data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -72,11 +82,18 @@ def lock_data_directory(data_directory: Path) -> Iterator[None]:
             f"data directory {data_directory} is in use by another process"
         ) from error
     except OSError as error:
-        raise LayerpoolError(
-            f"cannot use data directory {data_directory}: {error.strerror}"
-        ) from error
+        error.filename = data_directory
+        cause = describe_disk_error(error, data_directory)
+        raise DiskError(f"cannot use data directory {cause}") from error
     try:
         yield
+    except (OSError, ExceptionGroup) as error:
+        first_error: Exception = error
+        while isinstance(first_error, ExceptionGroup):
+            first_error = first_error.exceptions[0]
+        if not (isinstance(first_error, OSError) and is_disk_error(first_error)):
+            raise
+        raise DiskError(describe_disk_error(first_error, data_directory)) from error
     finally:
         lock.release()
 

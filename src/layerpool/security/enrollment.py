@@ -49,6 +49,7 @@ class EnrollWorker(Request):
     token_id: str
     secret: bytes
     public_key_pem: str
+    is_name_flexible: bool = False  # if the name is taken, the coordinator adds a suffix
 
 
 class RenewCertificate(Request):
@@ -98,15 +99,17 @@ async def call_with_token(
 
 async def load_or_enroll(
     data_directory: Path,
-    name: str,
+    name: str | None,
     join_token: str | None,
     coordinator_addresses: Iterable[Address] = (),
+    default_name: str = "worker",
 ) -> NodeCredentials:
     """Return a worker's stored credentials, or enroll if they do not match `name` and the token.
 
+    Without `name`, an enrolled worker keeps its name, and a new one proposes `default_name`.
     `coordinator_addresses` is iterated again at each attempt, so the caller may extend it.
     """
-    certificates.validate_node_name(name)
+    certificates.validate_node_name(name or default_name)
     path = data_directory / CREDENTIALS_FILE_NAME
     token = None if join_token is None else parse_join_token(join_token)
 
@@ -131,13 +134,18 @@ async def load_or_enroll(
     if token is None:
         assert stored is not None
         return stored
-    if stored and (stored.pool_id != token.pool_id or stored.expiry < datetime.now(UTC)):
+    if stored and stored.pool_id != token.pool_id:
+        stored = None
+    name = stored.identity.name if stored else name
+    if stored and stored.expiry < datetime.now(UTC):
         stored = None
     if stored and get_token_id(stored.identity) == token.token_id:
         return stored
 
     key_pem, public_key_pem = certificates.generate_key()
-    request = EnrollWorker(name, token.token_id, token.secret, public_key_pem)
+    request = EnrollWorker(
+        name or default_name, token.token_id, token.secret, public_key_pem, name is None
+    )
     try:
         certificate_pem, authority_pem = await call_with_token(
             token, lambda: coordinator_addresses, request, str
@@ -151,11 +159,15 @@ async def load_or_enroll(
     return NodeCredentials(path, request_renewal)
 
 
-def _load_worker_credentials(path: Path, name: str, issuer: CertificateIssuer) -> NodeCredentials:
+def _load_worker_credentials(
+    path: Path, name: str | None, issuer: CertificateIssuer
+) -> NodeCredentials:
     if not path.exists():
         raise LayerpoolError(f"this node is not enrolled: {path} does not exist")
     credentials = NodeCredentials(path, issuer)
     identity = credentials.identity
-    if (identity.name, identity.role) != (name, "worker"):
-        raise LayerpoolError(f"{path} belongs to {identity.role} {identity.name}, not to {name}")
+    if (identity.name, identity.role) != (name or identity.name, "worker"):
+        raise LayerpoolError(
+            f"{path} belongs to {identity.role} {identity.name}, not to {name or 'a worker'}"
+        )
     return credentials

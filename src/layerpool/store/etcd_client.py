@@ -15,6 +15,7 @@ import aiohttp
 import msgspec
 
 from layerpool.errors import LayerpoolError
+from layerpool.security.https import describe_connection_error
 from layerpool.store.interface import StoreUnavailableError
 
 CALL_TIMEOUT_S = 5.0
@@ -60,14 +61,27 @@ class EtcdClient:
         requires_leader: bool = True,
     ) -> Json:
         """Make one attempt."""
+        headers = _HEADERS if requires_leader else {}
+        content = msgspec.json.encode(body)
+        return await self._send_request("POST", endpoint, f"v3/{path}", content, headers, timeout_s)
+
+    async def get_versions(self, endpoint: str, timeout_s: float) -> Json:
+        return await self._send_request("GET", endpoint, "version", None, {}, timeout_s)
+
+    async def _send_request(
+        self,
+        method: str,
+        endpoint: str,
+        path: str,
+        body: bytes | None,
+        headers: dict[str, str],
+        timeout_s: float,
+    ) -> Json:
         try:
             async with (
                 asyncio.timeout(timeout_s),
-                self._session.post(
-                    f"{endpoint}/v3/{path}",
-                    data=msgspec.json.encode(body),
-                    headers=_HEADERS if requires_leader else None,
-                    allow_redirects=False,
+                self._session.request(
+                    method, f"{endpoint}/{path}", data=body, headers=headers, allow_redirects=False
                 ) as response,
             ):
                 content = await response.read()
@@ -76,7 +90,7 @@ class EtcdClient:
             # A streaming call returns one document per line.
             result: Json = msgspec.json.decode(content.partition(b"\n")[0], type=dict)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-            raise EtcdError(f"{endpoint}: {str(error) or type(error).__name__}") from error
+            raise EtcdError(f"{endpoint}: {describe_connection_error(error)}") from error
         if "error" in result:
             raise EtcdError(f"{endpoint}: {result['error']}")
         return result

@@ -5,6 +5,8 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import itertools
+import logging
+import os
 import sqlite3
 import time
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
@@ -25,6 +27,7 @@ from layerpool.store.validation import (
 SCHEMA_VERSION = 1
 OPERATION_TIMEOUT_S = 5.0
 WAL_TRUNCATION_INTERVAL_S = 60.0
+ERROR_LOG_INTERVAL_S = 10.0
 
 _SCHEMA = f"""
 BEGIN;
@@ -37,6 +40,19 @@ INSERT INTO counters VALUES (0);
 PRAGMA user_version = {SCHEMA_VERSION};
 COMMIT;
 """
+
+_RESTORE_REMEDY = "move the data directory away, and run `layerpool restore` with a backup"
+_REMEDIES = {  # by primary result code
+    sqlite3.SQLITE_BUSY: "another process is using it",
+    sqlite3.SQLITE_FULL: "free space on that disk",
+    sqlite3.SQLITE_IOERR: "free space on that disk if it is full; otherwise check it for faults",
+    sqlite3.SQLITE_READONLY: "make the file and its directory writable for this account",
+    sqlite3.SQLITE_CANTOPEN: "make the file and its directory writable for this account",
+    sqlite3.SQLITE_CORRUPT: _RESTORE_REMEDY,
+    sqlite3.SQLITE_NOTADB: _RESTORE_REMEDY,
+}
+
+logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
@@ -65,6 +81,8 @@ class SqliteStore:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._connection = _open_database(path)
+        self._file_status = path.stat()
+        self._next_error_log_s = 0.0
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
         self._pending: list[_Operation] = []
         self._flush_task: asyncio.Task[None] | None = None
@@ -224,7 +242,10 @@ class SqliteStore:
                 if operation.error is None:
                     operation.future.set_result(operation.result)
                 else:
-                    message = f"store {self._path} failed: {operation.error}"
+                    message = f"store {self._path} failed: {_describe_error(operation.error)}"
+                    if time.monotonic() >= self._next_error_log_s:
+                        self._next_error_log_s = time.monotonic() + ERROR_LOG_INTERVAL_S
+                        logger.error("%s", message)
                     operation.future.set_exception(StoreUnavailableError(message))
 
     def _execute_batch(self, batch: list[_Operation], ended_lease_ids: set[int]) -> bool:
@@ -233,6 +254,7 @@ class SqliteStore:
         is_committed = True
         try:
             if writes or ended_lease_ids:
+                self._check_file_exists()
                 with self._connection:
                     self._connection.execute("BEGIN IMMEDIATE")
                     self._connection.executemany(
@@ -255,6 +277,16 @@ class SqliteStore:
             self._truncate_wal()
         return is_committed
 
+    def _check_file_exists(self) -> None:
+        """SQLite would acknowledge writes to a deleted file, which a restart then loses."""
+        with contextlib.suppress(OSError):
+            if os.path.samestat(self._path.stat(), self._file_status):
+                return
+        raise sqlite3.OperationalError(
+            "the file was deleted, moved or replaced; move it back, or stop the coordinator and "
+            "run `layerpool restore` with a backup"
+        )
+
     def _truncate_wal(self) -> None:
         """Erase deleted values. An automatic checkpoint needs 1,000 pages, and keeps the WAL."""
         self._wal_truncation_s = time.monotonic()
@@ -262,12 +294,18 @@ class SqliteStore:
             self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
 
 
+def _describe_error(error: Exception) -> str:
+    remedy = _REMEDIES.get(getattr(error, "sqlite_errorcode", 0) & 0xFF)
+    return f"{error}; {remedy}" if remedy else str(error)
+
+
 def _open_database(path: Path) -> sqlite3.Connection:
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     if not path.exists():
         path.touch(mode=0o600)  # SQLite gives the WAL file the same mode
-    connection = sqlite3.connect(path, timeout=0, isolation_level=None, check_same_thread=False)
+    connection = None
     try:
+        connection = sqlite3.connect(path, timeout=0, isolation_level=None, check_same_thread=False)
         for pragma in (
             "locking_mode = EXCLUSIVE",
             "journal_mode = WAL",
@@ -284,8 +322,7 @@ def _open_database(path: Path) -> sqlite3.Connection:
             raise sqlite3.DatabaseError(f"schema version is {version}; expected {SCHEMA_VERSION}")
         connection.execute("DELETE FROM entries WHERE lease_id != 0")
     except sqlite3.Error as error:
-        connection.close()
-        is_locked = getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_BUSY
-        cause = "another process is using it" if is_locked else error
-        raise LayerpoolError(f"cannot open store {path}: {cause}") from error
+        if connection is not None:
+            connection.close()
+        raise LayerpoolError(f"cannot open store {path}: {_describe_error(error)}") from error
     return connection

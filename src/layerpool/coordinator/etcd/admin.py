@@ -27,6 +27,11 @@ class EtcdAdmin:
     async def get_status(self, url: str) -> Json:
         return await self._client.post(url, "maintenance/status", {}, REQUEST_TIMEOUT_S)
 
+    async def get_cluster_version(self, url: str) -> tuple[int, ...]:
+        """Return the lowest major and minor version that can join; () while it is undecided."""
+        version = (await self._client.get_versions(url, REQUEST_TIMEOUT_S))["etcdcluster"]
+        return () if version == "not_decided" else tuple(map(int, version.split(".")[:2]))
+
     async def list_members(self, url: str) -> list[Json]:
         response = await self._client.post(url, "cluster/member/list", {}, REQUEST_TIMEOUT_S)
         return list(response["members"])

@@ -11,13 +11,15 @@ import msgspec
 from layerpool.coordinator.beacon import BEACON_INTERVAL_S, Beacon
 from layerpool.coordinator.config import CoordinatorConfig
 from layerpool.coordinator.etcd.recovery import (
-    Lineage,
+    STORED_FIELD_NAMES,
+    ClusterIdentity,
     MemberReport,
-    RosterEntry,
+    PeerEntry,
 )
 from layerpool.coordinator.policy import PolicyCache
+from layerpool.coordinator.state import RESTORE_REMEDY, read_coordinator_file
 from layerpool.security.credentials import NodeCredentials
-from layerpool.security.files import Document, read_document, write_document
+from layerpool.security.files import Document, write_document
 from layerpool.security.rpc import (
     CoordinatorUnavailableError,
     Request,
@@ -30,19 +32,19 @@ MEMBER_FILE_NAME = "etcd-member.json"
 REPORT_TIMEOUT_S = 1.5
 
 
-class MemberFile(Document):
-    roster: dict[str, RosterEntry] = msgspec.field(default_factory=dict)  # all known coordinators
-    lineage: Lineage | None = None  # set while the etcd directory is that of a voter
+class MemberFile(Document, rename=STORED_FIELD_NAMES):
+    peers: dict[str, PeerEntry] = msgspec.field(default_factory=dict)  # all known coordinators
+    cluster: ClusterIdentity | None = None  # set while the etcd directory is that of a voter
     is_new_cluster: bool = False  # the first member has not yet had a quorum
 
 
 class GetMemberReport(Request):
-    """Returns a `MemberReport`. The receiver first saves the sender in its roster."""
+    """Returns a `MemberReport`. The receiver first saves the sender in its peer list."""
 
     address: Address
 
 
-class Roster:
+class PeerList:
     """A change to `file` is durable once `save_file` has returned."""
 
     def __init__(
@@ -55,8 +57,8 @@ class Roster:
         seed_addresses: list[Address],
         log_warning: Callable[[str], None],
     ) -> None:
-        self.entry = RosterEntry(credentials.identity, address)
-        self._name = config.name
+        self.entry = PeerEntry(credentials.identity, address)
+        self._name = credentials.identity.name
         self._lost_names = set(config.lost_coordinators)
         self._credentials = credentials
         self._policies = policies
@@ -64,7 +66,7 @@ class Roster:
         self._seed_addresses = seed_addresses
         self._log_warning = log_warning
         self._path = Path(config.data_directory) / MEMBER_FILE_NAME
-        self.file = read_document(self._path, MemberFile) or MemberFile()
+        self.file = read_coordinator_file(self._path, MemberFile, RESTORE_REMEDY) or MemberFile()
         self._saved_content = msgspec.json.encode(self.file)
         self._save_lock = asyncio.Lock()
 
@@ -72,22 +74,22 @@ class Roster:
         self.file = MemberFile(is_new_cluster=True)
         write_document(self._path, self.file)
 
-    def get_peers(self) -> list[RosterEntry]:
+    def get_peers(self) -> list[PeerEntry]:
         return [
             entry
-            for name, entry in self.file.roster.items()
+            for name, entry in self.file.peers.items()
             if name != self._name and not self._policies.is_revoked(entry.identity)
         ]
 
     def get_missing_names(self, reports: dict[str, MemberReport]) -> set[str]:
         return {peer.identity.name for peer in self.get_peers()} - self._lost_names - set(reports)
 
-    async def add_peer(self, entry: RosterEntry) -> None:
-        self.file.roster[entry.identity.name] = entry
+    async def add_peer(self, entry: PeerEntry) -> None:
+        self.file.peers[entry.identity.name] = entry
         await self.save_file()
 
     async def poll_peers(self) -> dict[str, MemberReport]:
-        """Return the reports of the reachable coordinators, and extend the roster from them."""
+        """Return the reports of the reachable coordinators, and extend the peer list from them."""
         reports: dict[str, MemberReport] = {}
 
         async def request_report(address: Address) -> None:
@@ -109,12 +111,12 @@ class Roster:
         addresses = {peer.address for peer in self.get_peers()}
         addresses.update(self._seed_addresses, self._beacon.senders)
         await asyncio.gather(*map(request_report, addresses - {self.entry.address}))
-        roster = self.file.roster
+        peers = self.file.peers
         for report in reports.values():
-            for name, entry in report.roster.items():
-                if name not in roster or self._policies.is_revoked(roster[name].identity):
-                    roster[name] = entry
-        roster.update({name: report.entry for name, report in reports.items()})
+            for name, entry in report.peers.items():
+                if name not in peers or self._policies.is_revoked(peers[name].identity):
+                    peers[name] = entry
+        peers.update({name: report.entry for name, report in reports.items()})
         await self.save_file()
         return reports
 

@@ -3,26 +3,25 @@
 from __future__ import annotations
 
 import asyncio
-import collections
 import contextlib
-import ctypes
+import json
 import logging
 import os
 import re
 import shutil
-import signal
 import socket
 import ssl
 import subprocess
-import sys
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from pathlib import Path
 
+from layerpool.desktop.disk import find_remedy
+from layerpool.desktop.operating_system import create_parent_death_hook
 from layerpool.errors import LayerpoolError
 from layerpool.security import certificates
 from layerpool.security.authority import CertificateAuthority
 from layerpool.security.credentials import create_tls_context
-from layerpool.security.files import sync_directory, write_private_file
+from layerpool.security.files import write_private_file
 from layerpool.settings import Address
 from layerpool.store.validation import MAX_COMMIT_BYTES, MAX_OPERATION_COUNT
 
@@ -35,8 +34,10 @@ VERSION_TIMEOUT_S = 30.0
 EtcdVersion = tuple[int, ...]
 MIN_VERSION = (3, 4, 17)  # the JSON gateway of earlier releases fails on a response above 4 MiB
 
-_PR_SET_PDEATHSIG = 1
-_NOISE_PATTERN = re.compile(r"^\t|^WARNING|environment variable")  # hides the cause of an exit
+BINARY_VARIABLE = "LAYERPOOL_ETCD"
+
+_MAX_LINE_BYTES = 2**20
+_MAX_MESSAGE_LENGTH = 400
 
 # Passed as environment variables, because etcd ignores unknown ones and the names differ between
 # its releases.
@@ -75,11 +76,11 @@ def get_peer_url(node_address: Address) -> str:
 
 
 def find_etcd_binary() -> str:
-    name = os.environ.get("LAYERPOOL_ETCD", "etcd")
+    name = os.environ.get(BINARY_VARIABLE, "etcd")
     path = shutil.which(name)
     if path is None:
         raise LayerpoolError(
-            f"a replicated pool needs etcd {_format_version(MIN_VERSION)} or later, but {name!r} "
+            f"a replicated pool needs etcd {format_version(MIN_VERSION)} or later, but {name!r} "
             "is not an executable on PATH; install it (Debian: etcd-server) or set LAYERPOOL_ETCD "
             "to its path"
         )
@@ -105,8 +106,8 @@ def read_supported_version(binary: str) -> EtcdVersion:
     version = tuple(map(int, match.groups()))
     if version < MIN_VERSION:
         raise LayerpoolError(
-            f"a replicated pool needs etcd {_format_version(MIN_VERSION)} or later, but {binary} "
-            f"is {_format_version(version)}; upgrade it or set LAYERPOOL_ETCD to another binary"
+            f"a replicated pool needs etcd {format_version(MIN_VERSION)} or later, but {binary} "
+            f"is {format_version(version)}; upgrade it or set LAYERPOOL_ETCD to another binary"
         )
     return version
 
@@ -122,11 +123,13 @@ class EtcdProcess:
     ) -> None:
         self.directory = data_directory / "etcd"
         self._binary = find_etcd_binary()
+        self.version = read_supported_version(self._binary)
         # etcd 3.4 and 3.5 know only the prefixed name, 3.7 only the other; 3.6 exits on both.
-        flag_prefix = "experimental-" if read_supported_version(self._binary) < (3, 6) else ""
+        flag_prefix = "experimental-" if self.version < (3, 6) else ""
         self._process: asyncio.subprocess.Process | None = None
         self._output_task: asyncio.Task[None] | None = None
-        self._output_lines: collections.deque[str] = collections.deque(maxlen=5)
+        self._last_error = ""
+        self._has_fatal_error = False
         try:
             listen_address = Address(socket.gethostbyname(listen_host), address.port)
         except OSError as error:
@@ -166,20 +169,22 @@ class EtcdProcess:
         process = self._process
         return process.pid if process is not None and process.returncode is None else None
 
-    @property
-    def last_output(self) -> str:
-        return " | ".join(self._output_lines)
+    def describe_exit(self, default_remedy: str = "") -> str:
+        """Return why the stopped process has exited, and what to do."""
+        cause = self._last_error or "it printed no error, so it was probably killed"
+        return "; ".join(filter(None, [cause, find_remedy(cause) or default_remedy]))
 
     async def start_process(self, options: dict[str, str]) -> None:
         self.directory.mkdir(mode=0o700, exist_ok=True)
-        self._output_lines.clear()
+        self._last_error, self._has_fatal_error = "", False
         self._process = await asyncio.create_subprocess_exec(
             self._binary,
             env=_create_environment({**self._options, **options}),
             stdin=asyncio.subprocess.DEVNULL,
             stdout=asyncio.subprocess.DEVNULL,
             stderr=asyncio.subprocess.PIPE,
-            preexec_fn=_create_parent_death_hook(),
+            preexec_fn=create_parent_death_hook(),
+            limit=_MAX_LINE_BYTES,
         )
         assert self._process.stderr is not None
         self._output_task = asyncio.create_task(self._read_output(self._process.stderr))
@@ -201,20 +206,28 @@ class EtcdProcess:
             await self._output_task
         self._process = None
 
-    async def delete_data(self) -> None:
-        if self.directory.exists():
-            await asyncio.to_thread(shutil.rmtree, self.directory)
-            sync_directory(self.directory.parent)
-
     async def _read_output(self, stream: asyncio.StreamReader) -> None:
-        while chunk := await stream.read(65536):
-            for line in chunk.decode(errors="replace").splitlines():
-                logger.debug("etcd: %s", line)
-                if not _NOISE_PATTERN.search(line):
-                    self._output_lines.append(line[:400])
+        async for content in stream:
+            line = content.decode(errors="replace").rstrip()
+            logger.debug("etcd: %s", line)
+            if not self._has_fatal_error and (error := parse_error_line(line)):
+                self._last_error, self._has_fatal_error = error
 
 
-def _format_version(version: EtcdVersion) -> str:
+def parse_error_line(line: str) -> tuple[str, bool] | None:
+    """Return a line's message without its stack trace, and whether it ends the process."""
+    if line.startswith(("panic: ", "fatal error: ", "unexpected fault ")):  # from Go's runtime
+        return line[:_MAX_MESSAGE_LENGTH], True
+    try:
+        record = json.loads(line)
+        message = ": ".join(str(record[key]) for key in ("msg", "error") if key in record)
+        return message[:_MAX_MESSAGE_LENGTH], record["level"] in ("fatal", "panic")
+    except (ValueError, LookupError, TypeError):
+        match = re.search(r" ([CE]) \| (.+)", line)  # the format of etcd 3.4's older logger
+        return (match[2][:_MAX_MESSAGE_LENGTH], match[1] == "C") if match else None
+
+
+def format_version(version: EtcdVersion) -> str:
     return ".".join(map(str, version))
 
 
@@ -224,17 +237,3 @@ def _create_environment(options: Mapping[str, object]) -> dict[str, str]:
         environment["ETCD_" + option.upper().replace("-", "_")] = str(value)
     environment["GOMAXPROCS"] = "4"
     return environment
-
-
-def _create_parent_death_hook() -> Callable[[], None] | None:
-    """On Linux, return a function that makes a child receive SIGKILL when this process dies."""
-    if sys.platform != "linux":
-        return None
-    prctl, parent_pid = ctypes.CDLL(None).prctl, os.getpid()
-
-    def set_parent_death_signal() -> None:
-        prctl(_PR_SET_PDEATHSIG, int(signal.SIGKILL))
-        if os.getppid() != parent_pid:
-            os._exit(1)
-
-    return set_parent_death_signal

@@ -11,36 +11,43 @@ from layerpool.settings import Address
 from layerpool.store.etcd_log import LogPosition
 
 
-class RosterEntry(msgspec.Struct, frozen=True):
+class PeerEntry(msgspec.Struct, frozen=True):
     identity: PeerIdentity
     address: Address
 
 
-class Lineage(msgspec.Struct, frozen=True):
+class ClusterIdentity(msgspec.Struct, frozen=True):
     """Identifies the latest creation or recovery of the cluster."""
 
     generation: int
-    lineage_id: str
+    cluster_token: str = msgspec.field(name="lineage_id")
     participants: tuple[str, ...]  # the coordinators whose logs were compared
 
 
-class MemberReport(msgspec.Struct, frozen=True):
-    entry: RosterEntry
-    roster: dict[str, RosterEntry]
-    lineage: Lineage | None  # None unless the member's disk is that of a voter
+STORED_FIELD_NAMES = {"peers": "roster", "cluster": "lineage"}
+
+
+class MemberReport(msgspec.Struct, frozen=True, rename=STORED_FIELD_NAMES):
+    entry: PeerEntry
+    peers: dict[str, PeerEntry]
+    cluster: ClusterIdentity | None  # None unless the member's disk is that of a voter
     has_quorum: bool  # as a voter, at the latest check
     stop_id: str | None  # set while etcd is stopped; differs between stops
     position: LogPosition | None  # of a stopped voter's log
+    etcd_version: tuple[int, ...] = ()  # of its binary
 
 
 def select_newest_member(reports: Mapping[str, MemberReport]) -> str | None:
-    """Return the member whose log holds every acknowledged write that any of the logs holds."""
+    """Return the member whose log holds every acknowledged write that any of the logs holds.
+
+    Among equal logs the oldest etcd wins: the cluster takes its version, which all others can join.
+    """
     candidates = [
-        (report.lineage.generation, report.position, name)
+        (report.cluster.generation, report.position, [-part for part in report.etcd_version], name)
         for name, report in reports.items()
-        if report.lineage is not None and report.position is not None
+        if report.cluster is not None and report.position is not None
     ]
-    return max(candidates)[2] if candidates else None
+    return max(candidates)[-1] if candidates else None
 
 
 def get_stop_ids(
@@ -55,6 +62,8 @@ def get_stop_ids(
     return stop_ids if is_complete else None
 
 
-def is_log_superseded(name: str, own_lineage: Lineage | None, live_lineage: Lineage) -> bool:
+def is_log_superseded(
+    name: str, own_cluster: ClusterIdentity | None, live_cluster: ClusterIdentity
+) -> bool:
     """Whether the live cluster has every acknowledged write in the log of member `name`."""
-    return own_lineage in (None, live_lineage) or name in live_lineage.participants
+    return own_cluster in (None, live_cluster) or name in live_cluster.participants

@@ -1,0 +1,129 @@
+"""Replaces the model of a pool, and keeps its keys, nodes and stored requests.
+
+The policy names the new model and marks the plans as stale. Each coordinator then stops serving,
+which ends its lease, but keeps its etcd member. When no lease is left, the plans are deleted and
+the coordinators serve the new model.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import logging
+from pathlib import Path
+
+import msgspec
+
+from layerpool.coordinator.access import ChangeModel
+from layerpool.coordinator.commands import call_local_coordinator
+from layerpool.coordinator.config import CoordinatorConfig
+from layerpool.coordinator.control_state import (
+    LAYOUT_KEY,
+    get_plan_key,
+    get_planner_key,
+    read_control_state,
+)
+from layerpool.coordinator.model_source import open_or_import_model
+from layerpool.coordinator.policy import POLICY_KEY, ModelIdentity, PolicyCache, PoolPolicy
+from layerpool.coordinator.state import POLICY_FILE_NAME, SQLITE_FILE_NAME, read_coordinator_state
+from layerpool.errors import LayerpoolError
+from layerpool.models.interface import Model
+from layerpool.protocol.plans import PoolLayout
+from layerpool.security.files import decode_document
+from layerpool.security.rpc import CoordinatorUnavailableError
+from layerpool.store.interface import Store, StoreUnavailableError
+from layerpool.store.sqlite import SqliteStore
+
+POLL_INTERVAL_S = 0.1
+LOAD_RETRY_DELAY_S = 10.0
+
+logger = logging.getLogger(__name__)
+
+
+def identify_model(model: Model) -> ModelIdentity:
+    manifest = model.manifest
+    return ModelIdentity(manifest.name, manifest.digest, model.tokenizer_digest, manifest.revision)
+
+
+async def request_model_change(data_directory: Path, source: str) -> ModelIdentity:
+    """Import `source`, and make it the model of a running pool or of a stopped one on SQLite."""
+    state = read_coordinator_state(data_directory)
+    model = identify_model(open_or_import_model(source, data_directory))
+    if (path := Path(source).expanduser()).exists():
+        source = str(path.resolve())
+    elif model.revision:
+        source = f"{source.partition('@')[0]}@{model.revision}"
+    try:
+        await call_local_coordinator(data_directory, ChangeModel(model, source), object)
+    except CoordinatorUnavailableError:
+        if state.store_kind != "sqlite":
+            raise
+        async with SqliteStore(data_directory / SQLITE_FILE_NAME) as store:
+            policies = PolicyCache(data_directory / POLICY_FILE_NAME)
+            await policies.update_policy(store, lambda policy: policy.change_model(model, source))
+    return model
+
+
+async def wait_for_model_change(policies: PolicyCache, model: Model) -> None:
+    identity = identify_model(model)
+    while policies.current is None or policies.current.can_serve(identity):
+        await asyncio.sleep(POLL_INTERVAL_S)
+
+
+async def prepare_pool_model(
+    config: CoordinatorConfig, store: Store, policies: PolicyCache, model: Model
+) -> Model:
+    """Return the pool's model once it can be served; that is `model` unless it was replaced."""
+    identity = identify_model(model)
+    while (policy := policies.current) is not None and not policy.can_serve(identity):
+        if policy.has_stale_plans:
+            with contextlib.suppress(StoreUnavailableError):
+                await _delete_stale_plans(store)
+                await policies.refresh_policy(store)
+            await asyncio.sleep(POLL_INTERVAL_S)
+            continue
+        logger.warning(
+            "the pool's model was changed from %s to %s; loading it, and ignoring --model %s",
+            identity.name,
+            policy.model_source,
+            config.model,
+        )
+        try:
+            model = await asyncio.to_thread(_load_model, config, policy)
+            identity = identify_model(model)
+        except (LayerpoolError, OSError) as error:
+            logger.error(
+                "this coordinator serves nothing until it has the pool's model: %s; copy the model "
+                "to %s, or restart with a --model that names a copy",
+                error,
+                policy.model_source,
+            )
+            await asyncio.sleep(LOAD_RETRY_DELAY_S)
+    return model
+
+
+def _load_model(config: CoordinatorConfig, policy: PoolPolicy) -> Model:
+    source, data_directory = policy.model_source, Path(config.data_directory)
+    model = open_or_import_model(source, data_directory, config.max_context_tokens)
+    if not policy.model.is_same_model(identify_model(model)):
+        raise LayerpoolError(f"{source} has other weights or another tokenizer on this machine")
+    return model
+
+
+async def _delete_stale_plans(store: Store) -> None:
+    """Do nothing while a coordinator has a lease, or if another one has finished this step."""
+    entry = await store.get(POLICY_KEY)
+    assert entry is not None
+    policy = decode_document(entry.value, PoolPolicy, POLICY_KEY)
+    state = await read_control_state(store)
+    if not policy.has_stale_plans or state.coordinators:
+        return
+    condition = {POLICY_KEY: entry.revision}
+    for pipeline_id in state.layout.pipelines:
+        await store.commit({}, [get_plan_key(pipeline_id), get_planner_key(pipeline_id)], condition)
+    policy.has_stale_plans = False
+    layout = PoolLayout(
+        version=state.layout.version + 1, next_pipeline_id=state.layout.next_pipeline_id
+    )
+    puts = {POLICY_KEY: msgspec.json.encode(policy), LAYOUT_KEY: msgspec.json.encode(layout)}
+    await store.commit(puts, (), condition)
