@@ -130,10 +130,11 @@ def run_coordinator(
         typer.echo(f"Serving at {access.url}. Keys and join tokens are in {path}.")
         if access.url.startswith("https:") and config.https_certificate is None:
             authority_path = path.absolute().with_name(AUTHORITY_FILE_NAME)
+            quoted_path = shlex.quote(str(authority_path))
             typer.echo(
                 f"The pool's certificate authority is in {authority_path}. For curl and the openai "
                 "SDK, copy it to the client's machine and run:\n\n"
-                f"  export SSL_CERT_FILE={shlex.quote(str(authority_path))}\n"
+                f"  export SSL_CERT_FILE={quoted_path} CURL_CA_BUNDLE={quoted_path}\n"
             )
         if access.worker_token is not None:
             typer.echo(

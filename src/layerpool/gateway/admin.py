@@ -84,6 +84,7 @@ class AdminApi:
     async def _get_traffic(self, request: web.Request) -> web.Response:
         traffic = {
             "unix_time_s": get_unix_time_s(),
+            "gateway_id": self._metrics.gateway_id,
             "samples": list(self._metrics.history),
             "prefix_query_count": self._metrics.prefix_query_count,
             "prefix_hit_count": self._metrics.prefix_hit_count,

@@ -4,14 +4,14 @@ from __future__ import annotations
 
 import asyncio
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import msgspec
 from prometheus_client import CollectorRegistry, Counter, Histogram, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from layerpool.environment import get_time_s, get_unix_time_s
+from layerpool.environment import get_random, get_time_s, get_unix_time_s
 from layerpool.protocol.status import PoolStatus
 
 HISTORY_INTERVAL_S = 1.0
@@ -26,6 +26,7 @@ class TrafficSample(msgspec.Struct, frozen=True):
     tokens_per_s: float
     mean_gap_s: float | None
     max_gap_s: float | None
+    is_ready: bool
 
 
 class Metrics:
@@ -59,6 +60,7 @@ class Metrics:
         self._latency = self._create_histogram(
             "e2e_request_latency_seconds", "From admission to the last token.", _LATENCY_BUCKETS_S
         )
+        self.gateway_id = get_random().randbytes(8).hex()  # identifies the source of `history`
         self.history: deque[TrafficSample] = deque(maxlen=HISTORY_SAMPLE_COUNT)
         self.prefix_query_count = self.prefix_hit_count = 0
         self._interval_token_count = 0
@@ -92,7 +94,7 @@ class Metrics:
     def record_stream_error(self, code: str) -> None:
         self._errors.labels(self._model_name, code).inc()
 
-    async def sample_forever(self) -> None:
+    async def sample_forever(self, is_ready: Callable[[], bool]) -> None:
         while True:
             start_s = get_time_s()
             await asyncio.sleep(HISTORY_INTERVAL_S)
@@ -102,6 +104,7 @@ class Metrics:
                 tokens_per_s=self._interval_token_count / (get_time_s() - start_s),
                 mean_gap_s=sum(gaps_s) / len(gaps_s) if gaps_s else None,
                 max_gap_s=max(gaps_s, default=None),
+                is_ready=is_ready(),
             )
             self.history.append(sample)
             self._interval_token_count, self._interval_gaps_s = 0, []

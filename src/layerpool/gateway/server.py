@@ -21,7 +21,12 @@ from layerpool.gateway.dashboard import get_dashboard_routes
 from layerpool.gateway.event_stream import EventStreams
 from layerpool.gateway.expiry import DEFAULT_RETENTION_S, expire_requests_forever
 from layerpool.gateway.http import MAX_BODY_BYTES, convert_errors, create_json_response
-from layerpool.gateway.https import HttpsSettings, create_authority_route, is_loopback
+from layerpool.gateway.https import (
+    HttpsSettings,
+    create_authority_route,
+    is_loopback,
+    require_https,
+)
 from layerpool.gateway.listener import Connections, open_listeners
 from layerpool.gateway.memory import reclaim_memory_forever
 from layerpool.gateway.metrics import Metrics
@@ -70,6 +75,7 @@ async def serve_gateway(
         middlewares=[
             connections.close_anonymous,
             convert_errors,
+            *([] if https.allows_plain_http else [require_https]),
             answer_preflight,
             create_authentication(api_keys, public_paths, connections),
         ],
@@ -102,7 +108,7 @@ async def serve_gateway(
                 tasks.create_task(registry.follow_cancellations_forever())
                 tasks.create_task(event_streams.keep_alive_forever())
                 tasks.create_task(api_keys.synchronize_forever())
-                tasks.create_task(metrics.sample_forever())
+                tasks.create_task(metrics.sample_forever(backend.is_ready))
                 tasks.create_task(reclaim_memory_forever(runner.server))
     finally:
         await runner.cleanup()
