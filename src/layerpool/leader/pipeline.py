@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 from collections.abc import Collection
 from enum import Enum
+from itertools import chain
 from typing import Protocol
 
 from layerpool.leader.assignments import AssignmentSender
@@ -25,6 +26,8 @@ from layerpool.protocol.messages import (
     Message,
     Microbatch,
     MicrobatchResult,
+    PrefixQuery,
+    PrefixReport,
     ProbeRequest,
     RequestFailure,
     Revocation,
@@ -50,7 +53,7 @@ SETTLE_TIMEOUT_S = 30.0
 FINISHED_RETENTION_S = 60.0
 BARRIER_MICROBATCH_OFFSET = 10_000
 
-WorkerMessage = MicrobatchResult | FenceReport | SequenceLog
+WorkerMessage = MicrobatchResult | PrefixReport | FenceReport | SequenceLog
 
 
 class Phase(Enum):
@@ -116,7 +119,7 @@ class PipelineController:
         self._last_tick_s = math.inf
         self._freed_count = 0  # of sequence ids, as last sent to the workers
         self._needs_live_sequences = True
-        self._early_requests: dict[str, tuple[GenerationRequest, list[int]]] = {}
+        self._early_requests: dict[str, list[tuple[GenerationRequest, list[int]]]] = {}
         self._finished_outputs: dict[str, tuple[float, list[int]]] = {}
 
     # Configuration and status.
@@ -176,7 +179,7 @@ class PipelineController:
         """Publish all tokens past `known_token_ids`, now and as they are committed."""
         request_id, known_count = request.request_id, len(known_token_ids)
         if self.phase is Phase.STARTING:
-            self._early_requests[request_id] = (request, known_token_ids)
+            self._early_requests.setdefault(request_id, []).append((request, known_token_ids))
             return
         sequence = self.scheduler.sequences.get(request_id)
         output = sequence.output_token_ids if sequence else []
@@ -250,16 +253,22 @@ class PipelineController:
         pending_plan = self.epochs.pending_plan
         if pending_plan and pending_plan.is_revocation:
             return
-        layers = [message.end_layer - 1] if isinstance(message, MicrobatchResult) else []
+        layers, route = range(0), Route.DECODE
+        if isinstance(message, MicrobatchResult):
+            layers, route = range(message.end_layer - 1, message.end_layer), message.route
+        elif isinstance(message, PrefixReport):
+            layers = message.stage.layers
         verdict = epochs.validate_stamp(
-            message.stamp, self._identity.pool_id, self.epochs.live_plans, layers
+            message.stamp, self._identity.pool_id, self.epochs.live_plans, layers, route
         )
         if verdict is not Verdict.ACCEPT:
             return
         if isinstance(message, MicrobatchResult):
             self.scheduler.record_result(
-                now_s, message.microbatch_id, message.end_layer, message.token_ids
+                now_s, message.microbatch_id, message.end_layer, message.token_ids, route
             )
+        elif isinstance(message, PrefixReport):
+            self.scheduler.handovers.record_lengths(now_s, message.stage, message.lengths)
         elif self.phase is Phase.FENCING:
             self._record_fence_report(now_s, message)
         self._advance_microbatches(now_s)
@@ -267,6 +276,7 @@ class PipelineController:
     def handle_plan_written(self, now_s: float, unix_time_s: float) -> None:
         plan = self.epochs.activate_plan(now_s, unix_time_s)
         scheduler = self.scheduler
+        scheduler.has_prompt_route = bool(plan.prompt_stages)
         scheduler.next_microbatch_id = max(scheduler.next_microbatch_id, plan.first_microbatch_id)
         scheduler.next_sequence_id = max(scheduler.next_sequence_id, plan.epoch << 32)
         self._update_plans(now_s)
@@ -281,7 +291,7 @@ class PipelineController:
         if self.phase is Phase.STARTING:
             self._continue_start(now_s)
             return
-        for failure in self.scheduler.expire_sequences(now_s, self.phase is Phase.RUNNING):
+        for failure in self.scheduler.expire_sequences(now_s, self._is_capacity_settled()):
             self._port.publish_failure(failure)
         for request_id, (finished_s, _) in list(self._finished_outputs.items()):
             if now_s - finished_s < FINISHED_RETENTION_S:
@@ -292,6 +302,16 @@ class PipelineController:
         self._update_plans(now_s)
         self._advance_microbatches(now_s)
         self._send_sequence_state(now_s)
+
+    def _is_capacity_settled(self) -> bool:
+        """Whether no layer is about to leave a node, which could make room for more cache."""
+        if self.phase is not Phase.RUNNING or len(self.epochs.live_plans) > 1:
+            return False
+        return not any(
+            holding.is_urgent and holding.layer not in member.report.owned_layers
+            for member in self.members.connected.values()
+            for holding in member.holdings or ()
+        )
 
     # Taking over.
 
@@ -316,7 +336,7 @@ class PipelineController:
             member.has_valid_cache &= member.report.revocation_epoch >= self._base.epoch
         self._renew_plan(now_s, f"{self._identity.node} became the leader")
         requests, self._early_requests = self._early_requests, {}
-        for request, known_token_ids in requests.values():
+        for request, known_token_ids in chain.from_iterable(requests.values()):
             self.attach_request(now_s, request, known_token_ids)
 
     # Epochs.
@@ -445,7 +465,7 @@ class PipelineController:
         self._needs_live_sequences = True
         self._reset_stall_deadlines(now_s)
         self.placement.update_scheduler(now_s, healthy)
-        decode_lengths, _ = (
+        decode_lengths, prompt_lengths = (
             [
                 run
                 for stage in get_route_stages(plan, route)
@@ -453,7 +473,7 @@ class PipelineController:
             ]
             for route in Route
         )
-        self.scheduler.resume_sequences(now_s, decode_lengths)
+        self.scheduler.resume_sequences(now_s, decode_lengths, prompt_lengths)
 
     # Sending.
 
@@ -475,17 +495,28 @@ class PipelineController:
         """Commit what has returned, and keep the pipeline full. Both need a valid lease."""
         if self.phase in (Phase.STARTING, Phase.FENCING) or not self._port.is_lease_valid():
             return
-        runs, finished = self.scheduler.commit_results()
+        runs, finished = self.scheduler.commit_results(now_s)
         for sequence in finished:
             self._finished_outputs[sequence.request_id] = (now_s, sequence.output_token_ids)
+        if self.phase is Phase.RUNNING:
+            self._advance_handovers(now_s)
         while self.phase is Phase.RUNNING and (batch := self.scheduler.create_microbatch(now_s)):
-            stage = epochs.find_stage(self.epochs.live_plans, batch.microbatch_id, 0)
+            stage = epochs.find_stage(self.epochs.live_plans, batch.microbatch_id, 0, batch.route)
             assert stage is not None
             stamp = self._create_stamp()
-            microbatch = Microbatch(stamp, batch.microbatch_id, 0, batch.rows, batch.token_ids)
+            microbatch = Microbatch(
+                stamp, batch.microbatch_id, 0, batch.rows, batch.token_ids, route=batch.route
+            )
             self._port.send_to_worker(stage.node, microbatch)
         if runs:
             self._port.publish_tokens(runs)
+
+    def _advance_handovers(self, now_s: float) -> None:
+        stages = self.epochs.stages
+        self.scheduler.complete_handovers(now_s, stages)
+        for stage, sequence_ids in self.scheduler.handovers.create_queries(now_s, stages).items():
+            query = PrefixQuery(self._create_stamp(), stage, sequence_ids)
+            self._port.send_to_worker(stage.node, query)
 
     def _send_sequence_state(self, now_s: float) -> None:
         if self.phase is Phase.FENCING or not self.epochs.live_plans:

@@ -8,9 +8,12 @@ from dataclasses import dataclass
 import numpy as np
 
 from layerpool.planner.interface import PipelineTiming
+from layerpool.scheduler.sequences import Sequence
 
 NORMAL_GAP_LIMIT_S = 1.3
 """Leaves room below a 3 s pause for detecting a failure and repeating one cycle."""
+STAGE_WORK_LIMIT_S = 0.78
+"""Per cycle. A stage that drops to 30% speed then still pauses no stream for 3 s."""
 MAX_GAP_LIMIT_S = 2.2
 """Applies to pools whose decode alone is slow."""
 REPLAY_GAP_LIMIT_S = 1.8
@@ -26,6 +29,9 @@ MIN_GAP_RATIO, MAX_GAP_RATIO = 0.05, 3.0
 GAP_RATIO_ADAPTATION_S = 1.5
 LATENCY_GAIN = 2.5
 MAX_LATENCY_WEIGHT = 1.15
+BATCH_GAP_RATIO = 0.9
+"""What batch requests may add to the gap of interactive streams; both keep half of their speed."""
+MIN_BATCH_GAP_RATIO = 0.1
 
 
 @dataclass
@@ -37,6 +43,26 @@ class Demand:
     prefill_attended_count: float = 0.0
     replay_token_count: int = 0  # part of `prefill_token_count`
 
+    @property
+    def prefill_position(self) -> float:
+        return self.prefill_attended_count / max(self.prefill_token_count, 1)
+
+    def add_prefill(self, sequence: Sequence, start: int) -> None:
+        length = sequence.length
+        self.waiting_count += 1
+        self.prefill_token_count += length - start
+        self.prefill_attended_count += (length**2 - start**2) / 2
+        if sequence.is_replay:
+            self.replay_token_count += length - start
+
+    def add_demand(self, other: Demand, prefill_ratio: float = 1.0) -> None:
+        self.running_count += other.running_count
+        self.running_token_count += other.running_token_count
+        self.waiting_count += math.ceil(other.waiting_count * prefill_ratio)
+        self.prefill_token_count += math.ceil(other.prefill_token_count * prefill_ratio)
+        self.prefill_attended_count += other.prefill_attended_count * prefill_ratio
+        self.replay_token_count += math.ceil(other.replay_token_count * prefill_ratio)
+
 
 @dataclass(frozen=True)
 class Budget:
@@ -44,6 +70,7 @@ class Budget:
     decode_row_count: int = 1  # per microbatch
     layer_duration_s: float = 0.0  # prefill fills a microbatch up to this; 0 allows none
     predicted_gap_s: float = 0.0
+    batch_token_count: float | None = None  # per microbatch; None: batch rows count as any other
 
 
 def compute_prefill_duration_s(
@@ -58,6 +85,16 @@ def compute_prefill_duration_s(
     stream_weight = np.interp(demand.running_count, RUNNING_STREAM_COUNTS, RUNNING_STREAM_WEIGHTS)
     weight = idle_ratio + stream_weight * demand.running_count / demand.waiting_count
     return math.sqrt(backlog_s * decode_gap_s / weight)
+
+
+def get_fair_prefill_s(demand: Demand, decode_gap_s: float) -> float:
+    """Return the prefill time per cycle at which a waiting request has a running one's share.
+
+    Prompts may always have half of the time, so one long prompt at most doubles the gap.
+    """
+    if not demand.running_count:
+        return math.inf
+    return decode_gap_s * max(demand.waiting_count / demand.running_count, 1.0)
 
 
 class BudgetPolicy:
@@ -76,37 +113,80 @@ class BudgetPolicy:
         self._gap_ratio += weight * (ratio - self._gap_ratio)
 
     def compute_budget(
-        self, timing: PipelineTiming, demand: Demand, elapsed_s: float, allows_prefill: bool
+        self,
+        timing: PipelineTiming,
+        demand: Demand,
+        batch_demand: Demand,
+        elapsed_s: float,
+        allows_prefill: bool,
     ) -> Budget:
-        running_count = demand.running_count
-        position = demand.prefill_attended_count / max(demand.prefill_token_count, 1)
-
-        def predict_gap_s(prefill_count: float) -> float:
-            attended_count = demand.running_token_count + prefill_count * position
-            return self._gap_ratio * self._minimize_gap_s(
-                timing, running_count + prefill_count, attended_count
+        """`batch_demand` gets only what it can have without halving the speed of `demand`."""
+        running_count, position = demand.running_count, demand.prefill_position
+        prefill_count = self._compute_prefill_count(timing, demand, elapsed_s, allows_prefill)
+        token_count = running_count + prefill_count
+        attended_count = demand.running_token_count + prefill_count * position
+        batch_count = 0.0
+        if max_count := batch_demand.running_count + batch_demand.prefill_token_count:
+            batch_position = batch_demand.prefill_position
+            if batch_demand.running_count:
+                batch_position = batch_demand.running_token_count / batch_demand.running_count
+            decode_gap_s = self._predict_gap_s(
+                timing, max(running_count, 1), demand.running_token_count
             )
+            gap_s = max(
+                min((1 + BATCH_GAP_RATIO) * decode_gap_s, self._get_gap_limit_s(decode_gap_s)),
+                self._predict_gap_s(timing, token_count, attended_count)
+                + MIN_BATCH_GAP_RATIO * decode_gap_s,
+            )
+            batch_count = self._find_token_count(
+                timing, token_count, attended_count, max_count, batch_position, gap_s
+            )
+            batch_count = max(batch_count, 1)
+            gap_s = self._minimize_gap_s(
+                timing, token_count + batch_count, attended_count + batch_count * batch_position
+            )
+        else:
+            gap_s = self._minimize_gap_s(timing, token_count, attended_count)
+
+        count = self._microbatch_count
+        duration_s = timing.cost.predict_duration_s(token_count / count, attended_count / count)
+        # Prefill evens out the microbatches, so with it a spare row keeps decodes from waiting.
+        spare_count = int(prefill_count >= 4 * count)
+        return Budget(
+            count,
+            max(1, math.ceil(running_count / count) + spare_count),
+            duration_s if prefill_count else 0.0,
+            gap_s,
+            batch_count / count if batch_count else None,
+        )
+
+    def _compute_prefill_count(
+        self, timing: PipelineTiming, demand: Demand, elapsed_s: float, allows_prefill: bool
+    ) -> float:
+        """Return the number of prompt and replay tokens in one cycle."""
+        running_count, attended_count = demand.running_count, demand.running_token_count
+        max_count, position = demand.prefill_token_count, demand.prefill_position
 
         def find_prefill_count(gap_s: float) -> float:
-            low, high = 0.0, float(demand.prefill_token_count)
-            if predict_gap_s(high) <= gap_s:
-                return high
-            while high - low > max(1.0, 0.01 * high):
-                middle = (low + high) / 2
-                low, high = (middle, high) if predict_gap_s(middle) <= gap_s else (low, middle)
-            return low
+            return self._find_token_count(
+                timing, running_count, attended_count, max_count, position, gap_s
+            )
 
         prefill_count = 0.0
         single_gap_s = self._gap_ratio * timing.predict_cycle_s(1, 1, 0)
-        if demand.prefill_token_count and (allows_prefill or not running_count):
-            decode_gap_s = predict_gap_s(0)
-            limit_s = min(max(1.5 * decode_gap_s, NORMAL_GAP_LIMIT_S), MAX_GAP_LIMIT_S)
-            backlog_s = max(predict_gap_s(demand.prefill_token_count) - decode_gap_s, 0.0)
+        if max_count and (allows_prefill or not running_count):
+            decode_gap_s = self._predict_gap_s(timing, running_count, attended_count)
+            limit_s = max(self._get_gap_limit_s(decode_gap_s), 1.5 * single_gap_s)
+            full_gap_s = self._predict_gap_s(
+                timing, running_count + max_count, attended_count + max_count * position
+            )
+            backlog_s = max(full_gap_s - decode_gap_s, 0.0)
             self._prefill_s = max(
                 self._prefill_s * math.exp(-elapsed_s / decode_gap_s / PREFILL_DECAY_CYCLE_COUNT),
                 compute_prefill_duration_s(timing, demand, backlog_s, decode_gap_s),
             )
-            self._prefill_s = min(self._prefill_s, max(limit_s, 1.5 * single_gap_s) - decode_gap_s)
+            max_s = get_fair_prefill_s(demand, decode_gap_s)
+            self._prefill_s = min(self._prefill_s, limit_s - decode_gap_s, max_s)
             prefill_count = find_prefill_count(decode_gap_s + self._prefill_s)
             if self._prefill_s > 0:  # less than one token per microbatch would round to none
                 prefill_count = max(prefill_count, min(self._microbatch_count, running_count), 1)
@@ -117,17 +197,40 @@ class BudgetPolicy:
             replay_gap_s = max(replay_gap_s, 1.5 * single_gap_s)
             replay_count = min(find_prefill_count(replay_gap_s), demand.replay_token_count)
             prefill_count = max(prefill_count, replay_count)
+        return prefill_count
 
-        gap_s = predict_gap_s(prefill_count) / self._gap_ratio
-        count = self._microbatch_count
-        duration_s = timing.cost.predict_duration_s(
-            (running_count + prefill_count) / count,
-            (demand.running_token_count + prefill_count * position) / count,
-        )
-        # Prefill evens out the microbatches, so with it a spare row keeps decodes from waiting.
-        spare_count = int(prefill_count >= 4 * count)
-        decode_row_count = max(1, math.ceil(running_count / count) + spare_count)
-        return Budget(count, decode_row_count, duration_s if prefill_count else 0.0, gap_s)
+    def _get_gap_limit_s(self, decode_gap_s: float) -> float:
+        """What the measured gap adds to the predicted one is latency, which no slowdown scales."""
+        limit_s = min(STAGE_WORK_LIMIT_S * max(self._gap_ratio, 1.0), NORMAL_GAP_LIMIT_S)
+        return min(max(1.5 * decode_gap_s, limit_s), MAX_GAP_LIMIT_S)
+
+    def _predict_gap_s(
+        self, timing: PipelineTiming, token_count: float, attended_count: float
+    ) -> float:
+        return self._gap_ratio * self._minimize_gap_s(timing, token_count, attended_count)
+
+    def _find_token_count(
+        self,
+        timing: PipelineTiming,
+        base_count: float,
+        base_attended_count: float,
+        max_count: int,
+        position: float,
+        gap_s: float,
+    ) -> float:
+        """Return how many of `max_count` further tokens at `position` fit in a gap of `gap_s`."""
+
+        def is_affordable(count: float) -> bool:
+            attended_count = base_attended_count + count * position
+            return self._predict_gap_s(timing, base_count + count, attended_count) <= gap_s
+
+        low, high = 0.0, float(max_count)
+        if is_affordable(high):
+            return high
+        while high - low > max(0.25, 0.01 * high):
+            middle = (low + high) / 2
+            low, high = (middle, high) if is_affordable(middle) else (low, middle)
+        return low
 
     def _minimize_gap_s(
         self, timing: PipelineTiming, token_count: float, attended_count: float

@@ -1,48 +1,50 @@
-"""Continuous batching: admission, microbatch formation and in-order commit."""
+"""Continuous batching: admission, microbatch formation and commit."""
 
 from __future__ import annotations
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import numpy as np
 
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.interface import PipelineTiming
-from layerpool.protocol.messages import (
-    MAX_SEQUENCE_COUNT,
-    LogEntry,
-    RequestFailure,
-    Row,
-    TokenRun,
-)
+from layerpool.protocol.messages import LogEntry, RequestFailure, Row, StageLengths, TokenRun
+from layerpool.protocol.plans import Stage
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.protocol.routes import Route
+from layerpool.scheduler.admission import AdmissionControl
 from layerpool.scheduler.budget import Budget, BudgetPolicy, Demand
+from layerpool.scheduler.handover import HandoverTable
+from layerpool.scheduler.prompt_route import PromptRoutePolicy
 from layerpool.scheduler.sequences import Sequence
 from layerpool.scheduler.waiting import WaitingQueue
 
 DETACHED_GRACE_S = 5.0
 ADOPTED_GRACE_S = 20.0
-OVERSIZED_TIMEOUT_S = 30.0
 PREFILL_PAUSE_S = 1.0
-MAX_ADMITTED_COUNT = MAX_SEQUENCE_COUNT * 3 // 4  # the rest is for frees that are under way
 MAX_MICROBATCH_BYTES = 8 * 2**20
 MAX_PREFILL_TOKEN_COUNT = 2048
 # Demand is recounted in a pass over all sequences; this keeps that to a few percent of a core.
 REFRESH_INTERVAL_PER_SEQUENCE_S = 0.0002
 MAX_REFRESH_INTERVAL_S = 0.6
 DESIRED_CACHE_DECAY_S = 300.0
+OVERTAKING_LENGTH_RATIO = 4
+"""A prompt this many times shorter than the one in progress gets up to half of the prefill."""
 
 
 @dataclass(eq=False)
 class IssuedMicrobatch:
     microbatch_id: int
+    route: Route
     issued_s: float
     budget: Budget
     rows: list[Row] = field(default_factory=list)
     sequences: list[Sequence] = field(default_factory=list)
     token_ids: list[int] = field(default_factory=list)
+    attended_token_count: float = 0.0
+    bottleneck_s: float = 0.0  # on the prompt route: its predicted time on the slowest stage
     sampled_token_ids: list[int] | None = None  # None until its result arrives
 
 
@@ -55,9 +57,12 @@ class Scheduler:
         self.next_sequence_id = 1
         self.next_microbatch_id = 0
         self.timing: PipelineTiming | None = None
+        self.prompt_timing: PipelineTiming | None = None
+        self.has_prompt_route = False  # in the newest plan
+        self.handovers = HandoverTable()
         self.admission_capacity = 0  # cache entries per layer
         self.preemption_capacity = 0
-        self.demand = Demand()
+        self.demand = Demand()  # of both routes
         self.budget = Budget()
         self.cache_token_count = 0
         self.desired_cache_token_count = 0.0
@@ -67,10 +72,16 @@ class Scheduler:
         self._manifest = manifest
         self._policy = BudgetPolicy()
         self._waiting = WaitingQueue()
+        self._prompt_policy = PromptRoutePolicy()
+        self._admission = AdmissionControl(self.admitted, self._waiting)
         self._ready: dict[Sequence, None] = {}  # decodes, in arrival order
+        self._ready_batch: dict[Sequence, None] = {}  # the same of batch requests
         self._prefilling: dict[Sequence, None] = {}
-        self._reserved_token_count = 0
-        self._awaited_count = 0  # microbatches without a result
+        self._has_overflow = False  # the decode route also takes what the prompt route accepts
+        self._overtaking_token_count = 0  # that short prompts may take ahead of a long one
+        self._batch_token_credit = 0.0
+        self._awaited_count = 0  # microbatches of the decode route without a result
+        self._awaited_prompt_s = 0.0  # sum of `bottleneck_s` of those of the prompt route
         self._refreshed_s = -math.inf
         self._prefill_resume_s = -math.inf
 
@@ -82,17 +93,18 @@ class Scheduler:
         """Start, resume or claim a request. `known_token_ids` must not complete it."""
         sequence = self.sequences.get(request.request_id)
         if sequence is None:
-            sequence = Sequence(request.request_id, None, [], now_s)
+            sequence = Sequence(request.request_id, None, [])
             self.sequences[request.request_id] = sequence
         is_unclaimed = sequence.request is None
         sequence.request, sequence.prompt_length = request, len(request.prompt_token_ids)
         sequence.output_token_ids += known_token_ids[len(sequence.output_token_ids) :]
         sequence.expiry_s = None
-        if is_unclaimed and sequence.sequence_id and sequence.output_token_ids:
-            self._mark_replay(sequence)
+        self._dequeue_sequence(sequence)
+        if sequence.has_started:
+            sequence.mark_replay()
         elif is_unclaimed:
             self._waiting.assign_priority(now_s, sequence, request.api_key_id)
-        self._enqueue_sequence(sequence)
+        self._enqueue_sequence(now_s, sequence)
         return sequence
 
     def detach_request(self, now_s: float, request_id: str, is_gateway_lost: bool = False) -> None:
@@ -100,6 +112,10 @@ class Scheduler:
         if sequence := self.sequences.get(request_id):
             sequence.expiry_s = now_s + (ADOPTED_GRACE_S if is_gateway_lost else DETACHED_GRACE_S)
             self._dequeue_sequence(sequence)
+
+    def discard_request(self, request_id: str) -> None:
+        if sequence := self.sequences.get(request_id):
+            self._remove_sequence(sequence)
 
     def adopt_sequences(self, now_s: float, entries: list[LogEntry]) -> None:
         """Take over a previous leader's sequences. Call this before any other method."""
@@ -110,7 +126,6 @@ class Scheduler:
                 entry.request_id,
                 None,
                 list(entry.token_ids),
-                now_s,
                 sequence_id=entry.cache.sequence_id,
                 committed_length=entry.cache.committed_length,
                 issued_length=entry.cache.committed_length,
@@ -119,29 +134,29 @@ class Scheduler:
             )
             self.sequences[entry.request_id] = self.admitted[sequence.sequence_id] = sequence
 
-    def expire_sequences(self, now_s: float, is_serving: bool) -> list[RequestFailure]:
-        """Free unread sequences, and fail a waiting one that is larger than the whole cache."""
+    def expire_sequences(self, now_s: float, is_capacity_settled: bool) -> list[RequestFailure]:
+        """Free unread sequences, and fail waiting ones that stay larger than the whole cache."""
         for sequence in list(self.sequences.values()):
             if sequence.expiry_s is not None and now_s >= sequence.expiry_s:
                 self._remove_sequence(sequence)
-        head = self._waiting.peek_sequence()
-        if not (is_serving and head and head.cache_token_count > self.admission_capacity):
-            return []
-        if now_s - head.arrival_s < OVERSIZED_TIMEOUT_S:
-            return []
-        self._remove_sequence(head)
-        reason = (
-            f"the request needs cache for {head.length} tokens, "
-            f"but the pool's memory holds {self.admission_capacity}"
-        )
-        return [RequestFailure(head.request_id, reason)]
+        capacity, failures = self.admission_capacity, []
+        for sequence in self._admission.find_oversized_sequences(
+            now_s, capacity, is_capacity_settled
+        ):
+            self._remove_sequence(sequence)
+            reason = (
+                f"the request needs cache for {sequence.length} tokens, "
+                f"but the pool's memory holds {capacity}"
+            )
+            failures.append(RequestFailure(sequence.request_id, reason))
+        return failures
 
     def get_live_sequence_ids(self) -> set[int]:
         in_flight = (row.sequence_id for batch in self.in_flight.values() for row in batch.rows)
         return {*self.admitted, *in_flight}
 
     def get_oldest_awaited_id(self, route: Route) -> int | None:
-        batches = self.in_flight.values() if route is Route.DECODE else ()
+        batches = (batch for batch in self.in_flight.values() if batch.route is route)
         return next((b.microbatch_id for b in batches if b.sampled_token_ids is None), None)
 
     def count_trusted_entries(self) -> list[int]:
@@ -163,25 +178,25 @@ class Scheduler:
 
     def discard_microbatches(self) -> None:
         self.in_flight.clear()
-        self._awaited_count = 0
+        self._awaited_count, self._awaited_prompt_s = 0, 0.0
         for sequence in self.admitted.values():
             sequence.issued_length = sequence.committed_length
 
     def resume_sequences(
-        self, now_s: float, stage_lengths: list[tuple[int, dict[int, int]]]
+        self, now_s: float, decode_lengths: StageLengths, prompt_lengths: StageLengths
     ) -> None:
-        """Rewind to the `(end_layer, length by sequence id)` that each stage reported."""
-        self._ready.clear()
-        self._prefilling.clear()
+        """Rewind to the prefixes that the stages of each route reported."""
         # The stream that has waited longest goes first, which shortens the longest pause.
         for sequence in sorted(self.admitted.values(), key=lambda s: s.last_microbatch_id):
             sequence_id = sequence.sequence_id
+            self._dequeue_sequence(sequence)
             sequence.rewind_cache(
-                [(end_layer, lengths.get(sequence_id, 0)) for end_layer, lengths in stage_lengths]
+                [(end_layer, lengths.get(sequence_id, 0)) for end_layer, lengths in decode_lengths],
+                min((lengths.get(sequence_id, 0) for _, lengths in prompt_lengths), default=0),
             )
-            if sequence.request and sequence.output_token_ids:
-                self._mark_replay(sequence)
-            self._enqueue_sequence(sequence)
+            if sequence.request and sequence.has_started:
+                sequence.mark_replay()
+            self._enqueue_sequence(now_s, sequence)
         self.changed_sequences.update(self.admitted.values())
         self._prefill_resume_s = now_s + PREFILL_PAUSE_S
         self._refreshed_s = -math.inf
@@ -189,168 +204,324 @@ class Scheduler:
     # Microbatches.
 
     def create_microbatch(self, now_s: float) -> IssuedMicrobatch | None:
+        """Return the next microbatch of either route."""
         interval_s = REFRESH_INTERVAL_PER_SEQUENCE_S * len(self.sequences)
         if now_s - self._refreshed_s >= min(interval_s, MAX_REFRESH_INTERVAL_S):
             self.refresh_budget(now_s)
-        if self.timing is None or self._awaited_count >= self.budget.microbatch_count:
-            return None
-        batch = IssuedMicrobatch(self.next_microbatch_id, now_s, self.budget)
-        attended_count = 0
-        while self._ready and len(batch.rows) < self.budget.decode_row_count:
-            sequence = next(iter(self._ready))
-            attended_count += sequence.issued_length
-            self._add_row(batch, sequence, sequence.length - sequence.issued_length)
-
-        cost = self.timing.cost
-        free_s = self.budget.layer_duration_s
-        free_s -= cost.predict_duration_s(len(batch.token_ids), attended_count)
-        max_count = MAX_MICROBATCH_BYTES // self._manifest.activation_bytes
-        free_count = min(max_count, MAX_PREFILL_TOKEN_COUNT) if self.budget.layer_duration_s else 0
-        while free_count and (free_s > 0 or not batch.rows) and (prefill := self._select_prefill()):
-            token_s = cost.token_s + cost.context_s * prefill.issued_length
-            token_s += cost.context_s * min(max(free_s, 0) / token_s, free_count) / 2
-            missing_count = prefill.length - prefill.issued_length
-            affordable_count = max(round(free_s / token_s), int(not batch.rows))
-            token_count = min(missing_count, affordable_count, free_count)
-            if token_count:
-                self._add_row(batch, prefill, token_count)
-            if token_count < missing_count:
-                break
-            free_s -= token_count * token_s
-            free_count -= token_count
-        if not batch.rows:
-            return None
-        self.in_flight[batch.microbatch_id] = batch
-        self.next_microbatch_id += 1
-        self._awaited_count += 1
+        batch = self._create_decode_microbatch(now_s) or self._create_prompt_microbatch(now_s)
+        if batch:
+            self.in_flight[batch.microbatch_id] = batch
+            self.next_microbatch_id += 1
         return batch
 
     def record_result(
-        self, now_s: float, microbatch_id: int, end_layer: int, token_ids: list[int]
+        self,
+        now_s: float,
+        microbatch_id: int,
+        end_layer: int,
+        token_ids: list[int],
+        route: Route = Route.DECODE,
     ) -> None:
-        """Ignore a result that is unknown, repeated or incomplete."""
+        """Ignore a result that is unknown, repeated, incomplete or of another route."""
         batch = self.in_flight.get(microbatch_id)
         if (
-            batch
-            and batch.sampled_token_ids is None
-            and end_layer >= max(row.exit_layer for row in batch.rows)
-            and len(token_ids) == sum(row.sampling is not None for row in batch.rows)
+            batch is None
+            or batch.route is not route
+            or batch.sampled_token_ids is not None
+            or end_layer < max(row.exit_layer for row in batch.rows)
+            or len(token_ids) != sum(row.sampling is not None for row in batch.rows)
         ):
-            batch.sampled_token_ids = token_ids
-            if end_layer == self._manifest.layer_count and self._is_saturated(batch):
-                self._policy.record_round_trip(now_s - batch.issued_s, batch.budget)
-            self._awaited_count -= 1
+            return
+        batch.sampled_token_ids = token_ids
+        if route is Route.PROMPT:
+            awaited = (b for b in self.in_flight.values() if b.sampled_token_ids is None)
+            self._awaited_prompt_s = sum(other.bottleneck_s for other in awaited)
+            return
+        # Only in a full pipeline does a round trip equal the predicted gap.
+        is_saturated = self._awaited_count >= batch.budget.microbatch_count - 1
+        if end_layer == self._manifest.layer_count and is_saturated:
+            self._policy.record_round_trip(now_s - batch.issued_s, batch.budget)
+        self._awaited_count -= 1
 
-    def commit_results(self) -> tuple[list[TokenRun], list[Sequence]]:
-        """Commit in issue order. Returns the new tokens and the sequences that they finished."""
+    def commit_results(self, now_s: float) -> tuple[list[TokenRun], list[Sequence]]:
+        """Commit the rows of each sequence in order.
+
+        Returns the new tokens and the sequences that they finished.
+        """
         runs: list[TokenRun] = []
         finished: list[Sequence] = []
-        for batch in list(self.in_flight.values()):
-            if batch.sampled_token_ids is None:
-                break
-            del self.in_flight[batch.microbatch_id]
-            self.committed_token_count += len(batch.token_ids)
-            sampled_token_ids = iter(batch.sampled_token_ids)
-            for row, sequence in zip(batch.rows, batch.sequences, strict=True):
-                token_id = next(sampled_token_ids) if row.sampling else None
-                if self.admitted.get(row.sequence_id) is not sequence:
-                    continue
-                sequence.commit_row(row)
-                self.changed_sequences.add(sequence)
-                output = sequence.output_token_ids
-                if token_id is None or row.token_index != len(output):
-                    continue
-                output.append(token_id)
-                sequence.last_microbatch_id = batch.microbatch_id
-                runs.append(TokenRun(sequence.request_id, row.token_index, [token_id]))
-                assert sequence.request is not None
-                if sequence.request.is_finished(output, self._manifest.end_token_ids):
-                    self._remove_sequence(sequence)
-                    finished.append(sequence)
-                else:
-                    self._enqueue_sequence(sequence)
+        for batch in [b for b in self.in_flight.values() if b.sampled_token_ids is not None]:
+            if all(
+                row.start_position == sequence.committed_length
+                for row, sequence in zip(batch.rows, batch.sequences, strict=True)
+                if self.admitted.get(row.sequence_id) is sequence
+            ):
+                self._commit_microbatch(now_s, batch, runs, finished)
         self.generated_token_count += len(runs)
         return runs, finished
+
+    def complete_handovers(self, now_s: float, stages: tuple[Stage, ...]) -> None:
+        """Give the decode route, of `stages`, the sequences whose handover has ended."""
+        for sequence, length in self.handovers.pop_finished(now_s, stages):
+            if length < sequence.committed_length:
+                self._prompt_policy.suspend_route(now_s)
+                sequence.committed_length = sequence.issued_length = length
+                self.changed_sequences.add(sequence)
+            sequence.needs_handover = False
+            self._enqueue_sequence(now_s, sequence)
 
     def refresh_budget(self, now_s: float) -> None:
         """Recount memory and demand, preempt if memory has run out, and size the microbatches."""
         elapsed_s, self._refreshed_s = now_s - self._refreshed_s, now_s
-        self.cache_token_count = sum(s.cache_token_count for s in self.admitted.values())
-        while self.timing and self.cache_token_count > self.preemption_capacity:
-            self._preempt_sequence(now_s, next(reversed(self.admitted.values())))
-        growth_count = sum(s.growth_token_count for s in self.admitted.values())
-        self._reserved_token_count = self.cache_token_count + growth_count
-
+        self._refresh_memory(now_s)
+        can_admit = bool(self._admission.get_candidates(self.admission_capacity))
+        interactive, batch, pending = Demand(), Demand(), []
         demand, queued_count = Demand(), 0
-        head = self._waiting.peek_sequence()
-        can_admit = head is not None and self._has_memory_for(head)
         for sequence in self.sequences.values():
             if sequence.expiry_s is not None:
                 continue
-            length = sequence.length
             if sequence.sequence_id and sequence.is_decoding and sequence not in self._prefilling:
-                demand.running_count += 1
-                demand.running_token_count += length
-                continue
-            demand.waiting_count += 1
+                running = batch if sequence.is_batch else interactive
+                running.running_count += 1
+                running.running_token_count += sequence.length
+            elif sequence.sequence_id or can_admit:
+                pending.append(sequence)
+                demand.add_prefill(sequence, sequence.committed_length)
+            else:
+                demand.waiting_count += 1
             if not sequence.sequence_id:
-                queued_count += sequence.cache_token_count + sequence.growth_token_count
-            if sequence.sequence_id or can_admit:
-                demand.prefill_token_count += length - sequence.committed_length
-                demand.prefill_attended_count += (length**2 - sequence.committed_length**2) / 2
-                if sequence.is_replay:
-                    demand.replay_token_count += length - sequence.committed_length
+                queued_count += sequence.reserved_token_count
+        demand.add_demand(interactive)
+        demand.add_demand(batch)
         self.demand = demand
 
         max_queued_count = max(self._manifest.max_context_tokens, self.cache_token_count // 50)
         self.desired_cache_token_count = max(
-            self._reserved_token_count + min(queued_count, max_queued_count),
+            self._admission.reserved_token_count + min(queued_count, max_queued_count),
             self.desired_cache_token_count * math.exp(-min(elapsed_s, 1) / DESIRED_CACHE_DECAY_S),
         )
-        if self.timing:
-            allows_prefill = now_s >= self._prefill_resume_s
-            self.budget = self._policy.compute_budget(
-                self.timing, demand, elapsed_s, allows_prefill
-            )
+        if self.timing is None:
+            return
+        self._prompt_policy.update_policy(
+            now_s,
+            elapsed_s,
+            self.prompt_timing if self.has_prompt_route else None,
+            demand,
+            self.timing,
+        )
+        self._divide_prefill(now_s, pending, interactive, batch)
+        if not (interactive.running_count or interactive.waiting_count):
+            interactive, batch = batch, interactive
+        self.budget = self._policy.compute_budget(
+            self.timing, interactive, batch, elapsed_s, now_s >= self._prefill_resume_s
+        )
 
-    def _is_saturated(self, batch: IssuedMicrobatch) -> bool:
-        """Only in a full pipeline does a round trip equal the predicted gap."""
-        return self._awaited_count >= batch.budget.microbatch_count - 1
+    def _refresh_memory(self, now_s: float) -> None:
+        admission, capacity = self._admission, self.admission_capacity
+        self.cache_token_count = sum(s.cache_token_count for s in self.admitted.values())
+        victims = admission.iterate_victims()
+        while self.timing and self.cache_token_count > self.preemption_capacity:
+            self._preempt_sequence(now_s, next(victims))
+        admission.count_reservations(capacity, self.next_sequence_id)
+        if self.timing and (displaced := admission.find_displaced_sequences(capacity)):
+            for sequence in displaced:
+                self._preempt_sequence(now_s, sequence)
+            admission.count_reservations(capacity, self.next_sequence_id)
+
+    def _divide_prefill(
+        self, now_s: float, pending: list[Sequence], interactive: Demand, batch: Demand
+    ) -> None:
+        """Add to `interactive` and `batch` the part of `pending` that the decode route computes."""
+        shared = {False: Demand(), True: Demand()}  # either route may start these; by `is_batch`
+        backlog = Demand()  # of the prompt route
+        for sequence in pending:
+            is_accepted = self._prompt_policy.accepts_sequence(sequence)
+            if is_accepted:
+                backlog.add_prefill(sequence, sequence.issued_length)
+            if sequence.needs_handover:
+                self._enqueue_sequence(now_s, sequence)
+            elif is_accepted and not sequence.is_replay:
+                shared[sequence.is_batch].add_prefill(sequence, 0)
+            else:
+                demand = batch if sequence.is_batch else interactive
+                demand.add_prefill(sequence, sequence.committed_length)
+        ratio = self._prompt_policy.get_overflow_ratio(backlog, self.demand.running_count)
+        interactive.add_demand(shared[False], ratio)
+        batch.add_demand(shared[True], ratio)
+        self._has_overflow = ratio > 0
+
+    def _create_decode_microbatch(self, now_s: float) -> IssuedMicrobatch | None:
+        budget = self.budget
+        if self.timing is None or self._awaited_count >= budget.microbatch_count:
+            return None
+        batch = IssuedMicrobatch(self.next_microbatch_id, Route.DECODE, now_s, budget)
+        self._add_decode_rows(batch, self._ready, budget.decode_row_count)
+        is_limited = budget.batch_token_count is not None
+        if not is_limited:
+            self._add_decode_rows(batch, self._ready_batch, budget.decode_row_count)
+        if budget.layer_duration_s:
+            self._add_prefill_rows(
+                batch,
+                self.timing,
+                budget.layer_duration_s,
+                MAX_PREFILL_TOKEN_COUNT,
+                lambda s: not (is_limited and s.is_batch) and self._accepts_on_decode_route(s),
+            )
+        if budget.batch_token_count is not None:
+            credit = min(self._batch_token_credit, 1.0) + budget.batch_token_count
+            start_count = len(batch.token_ids)
+            allowed_count = max(int(credit), not batch.rows)
+            self._add_decode_rows(batch, self._ready_batch, len(batch.rows) + allowed_count)
+            self._add_prefill_rows(
+                batch,
+                self.timing,
+                math.inf,
+                start_count + allowed_count - len(batch.token_ids),
+                lambda s: s.is_batch and self._accepts_on_decode_route(s),
+            )
+            self._batch_token_credit = max(credit - (len(batch.token_ids) - start_count), 0.0)
+        if not batch.rows:
+            return None
+        self._awaited_count += 1
+        return batch
+
+    def _create_prompt_microbatch(self, now_s: float) -> IssuedMicrobatch | None:
+        policy = self._prompt_policy
+        if (
+            not self.has_prompt_route
+            or policy.timing is None
+            or not policy.is_chunk_due(now_s, self._awaited_prompt_s)
+            or self.handovers.is_congested(now_s)
+        ):
+            return None
+        batch = IssuedMicrobatch(self.next_microbatch_id, Route.PROMPT, now_s, self.budget)
+        self._add_prefill_rows(
+            batch,
+            policy.timing,
+            policy.chunk_duration_s,
+            MAX_PREFILL_TOKEN_COUNT,
+            policy.accepts_sequence,
+        )
+        if not batch.rows:
+            return None
+        token_count = len(batch.token_ids)
+        batch.bottleneck_s = policy.record_chunk(now_s, token_count, batch.attended_token_count)
+        self._awaited_prompt_s += batch.bottleneck_s
+        return batch
+
+    def _accepts_on_decode_route(self, sequence: Sequence) -> bool:
+        return not sequence.needs_handover and (
+            self._has_overflow
+            or sequence.is_replay
+            or not self._prompt_policy.accepts_sequence(sequence)
+        )
+
+    def _add_decode_rows(
+        self, batch: IssuedMicrobatch, ready: dict[Sequence, None], max_row_count: int
+    ) -> None:
+        while ready and len(batch.rows) < max_row_count:
+            sequence = next(iter(ready))
+            self._add_row(batch, sequence, sequence.length - sequence.issued_length)
+
+    def _add_prefill_rows(
+        self,
+        batch: IssuedMicrobatch,
+        timing: PipelineTiming,
+        layer_duration_s: float,
+        max_token_count: int,
+        is_accepted: Callable[[Sequence], bool],
+    ) -> None:
+        """Add up to `max_token_count` tokens, until one layer takes `layer_duration_s`."""
+        cost = timing.cost
+        free_count = min(MAX_MICROBATCH_BYTES // self._manifest.activation_bytes, max_token_count)
+        while free_count > 0:
+            free_s = layer_duration_s
+            free_s -= cost.predict_duration_s(len(batch.token_ids), batch.attended_token_count)
+            if batch.rows and free_s <= 0:
+                return
+            sequence, is_overtaking = self._select_prefill(batch, is_accepted)
+            if sequence is None:
+                return
+            token_s = max(cost.token_s + cost.context_s * sequence.issued_length, 1e-12)
+            token_s += cost.context_s * min(max(free_s, 0) / token_s, free_count) / 2
+            affordable_count = max(round(min(free_s / token_s, free_count)), int(not batch.rows))
+            end = sequence.prompt_route_end if batch.route is Route.PROMPT else sequence.length
+            token_count = min(end - sequence.issued_length, affordable_count)
+            if token_count == 0:
+                return
+            if not sequence.sequence_id:
+                self._admit_sequence(sequence)
+            self._add_row(batch, sequence, token_count)
+            credit = self._overtaking_token_count + (-token_count if is_overtaking else token_count)
+            self._overtaking_token_count = min(credit, MAX_PREFILL_TOKEN_COUNT)
+            if sequence.issued_length < end:
+                return
+            free_count -= token_count
 
     def _add_row(self, batch: IssuedMicrobatch, sequence: Sequence, token_count: int) -> None:
+        batch.attended_token_count += token_count * (sequence.issued_length + (token_count - 1) / 2)
         row = sequence.issue_row(token_count, self._manifest.layer_count, batch.token_ids)
         batch.rows.append(row)
         batch.sequences.append(sequence)
+        sequence.needs_handover = batch.route is Route.PROMPT
         if row.sampling:
             self._ready.pop(sequence, None)
+            self._ready_batch.pop(sequence, None)
             self._prefilling.pop(sequence, None)
 
-    def _select_prefill(self) -> Sequence | None:
-        """Return the sequence to prefill next, and admit it if it has no cache yet."""
-        best = min(self._prefilling, key=lambda sequence: sequence.priority, default=None)
-        head = self._waiting.peek_sequence()
-        if not head or (best and best.priority <= head.priority) or not self._has_memory_for(head):
-            return best
-        self._waiting.remove_sequence(head)
-        head.sequence_id = self.next_sequence_id
+    def _select_prefill(
+        self, batch: IssuedMicrobatch, is_accepted: Callable[[Sequence], bool]
+    ) -> tuple[Sequence | None, bool]:
+        """Return the sequence to prefill next, and whether it overtakes a longer one."""
+        admissible = self._admission.get_candidates(self.admission_capacity)
+        candidates = list(filter(is_accepted, [*self._prefilling, *admissible]))
+        if not candidates:
+            return None, False
+        first = min(candidates, key=lambda sequence: sequence.priority)
+        shortest = min(candidates, key=lambda s: (s.priority.service_class, s.unissued_count))
+        if batch.route is Route.DECODE and self._has_overflow and not first.sequence_id:
+            return shortest, False  # a long prompt would be slow here, and cannot move later
+        if (
+            shortest.unissued_count * OVERTAKING_LENGTH_RATIO <= first.unissued_count
+            and self._overtaking_token_count > 0
+        ):
+            return shortest, True
+        return first, False
+
+    def _admit_sequence(self, sequence: Sequence) -> None:
+        self._waiting.remove_sequence(sequence)
+        sequence.sequence_id = self.next_sequence_id
         self.next_sequence_id += 1
-        self.admitted[head.sequence_id] = head
-        self._prefilling[head] = None
-        self._reserved_token_count += head.cache_token_count + head.growth_token_count
-        return head
+        self.admitted[sequence.sequence_id] = sequence
+        self._prefilling[sequence] = None
+        self._admission.record_admission(sequence)
 
-    def _has_memory_for(self, sequence: Sequence) -> bool:
-        if not self.admitted:
-            return sequence.cache_token_count <= self.admission_capacity
-        required_count = sequence.cache_token_count + sequence.growth_token_count
-        return (
-            self._reserved_token_count + required_count <= self.admission_capacity
-            and len(self.admitted) < MAX_ADMITTED_COUNT
-        )
-
-    def _mark_replay(self, sequence: Sequence) -> None:
-        """Replays go before new requests, shortest first, so streams resume one by one."""
-        sequence.priority = (0, sequence.length - sequence.committed_length)
+    def _commit_microbatch(
+        self, now_s: float, batch: IssuedMicrobatch, runs: list[TokenRun], finished: list[Sequence]
+    ) -> None:
+        del self.in_flight[batch.microbatch_id]
+        self.committed_token_count += len(batch.token_ids)
+        sampled_token_ids = iter(batch.sampled_token_ids or ())
+        for row, sequence in zip(batch.rows, batch.sequences, strict=True):
+            token_id = next(sampled_token_ids) if row.sampling else None
+            if self.admitted.get(row.sequence_id) is not sequence:
+                continue
+            sequence.commit_row(row)
+            self.changed_sequences.add(sequence)
+            output = sequence.output_token_ids
+            if token_id is None or row.token_index != len(output):
+                if sequence.needs_handover:
+                    self._enqueue_sequence(now_s, sequence)
+                continue
+            output.append(token_id)
+            sequence.last_microbatch_id = batch.microbatch_id
+            runs.append(TokenRun(sequence.request_id, row.token_index, [token_id]))
+            assert sequence.request is not None
+            if sequence.request.is_finished(output, self._manifest.end_token_ids):
+                self._remove_sequence(sequence)
+                finished.append(sequence)
+            else:
+                self._enqueue_sequence(now_s, sequence)
 
     def _preempt_sequence(self, now_s: float, sequence: Sequence) -> None:
         self.cache_token_count -= sequence.cache_token_count
@@ -358,24 +529,35 @@ class Scheduler:
         self._dequeue_sequence(sequence)
         del self.admitted[sequence.sequence_id]
         sequence.sequence_id = sequence.committed_length = sequence.issued_length = 0
-        sequence.retained_lengths, sequence.arrival_s = (), now_s
-        self._mark_replay(sequence)
-        self._enqueue_sequence(sequence)
+        sequence.retained_lengths, sequence.needs_handover = (), False
+        if sequence.has_started:
+            sequence.mark_replay()
+        self._enqueue_sequence(now_s, sequence)
 
-    def _enqueue_sequence(self, sequence: Sequence) -> None:
-        if sequence.expiry_s is not None:
+    def _enqueue_sequence(self, now_s: float, sequence: Sequence) -> None:
+        """Put `sequence` where its next row comes from."""
+        if sequence.expiry_s is not None or sequence in self.handovers.entries:
             return
         if not sequence.sequence_id:
             self._waiting.add_sequence(sequence)
-        elif sequence.issued_length < sequence.length:
-            self._ready.pop(sequence, None)
+        elif (
+            sequence.needs_handover
+            and sequence.issued_length == sequence.committed_length
+            and not self._prompt_policy.accepts_sequence(sequence)
+        ):
             self._prefilling.pop(sequence, None)
-            (self._ready if sequence.is_decoding else self._prefilling)[sequence] = None
+            self.handovers.start_handover(now_s, sequence)
+        elif sequence.issued_length < sequence.length:
+            ready = self._ready_batch if sequence.is_batch else self._ready
+            self._prefilling.pop(sequence, None)
+            (ready if sequence.is_decoding else self._prefilling)[sequence] = None
 
     def _dequeue_sequence(self, sequence: Sequence) -> None:
         self._waiting.remove_sequence(sequence)
         self._ready.pop(sequence, None)
+        self._ready_batch.pop(sequence, None)
         self._prefilling.pop(sequence, None)
+        self.handovers.entries.pop(sequence, None)
 
     def _remove_sequence(self, sequence: Sequence) -> None:
         self._dequeue_sequence(sequence)

@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 from dataclasses import dataclass
+from enum import IntEnum
+from typing import NamedTuple
 
 from layerpool.models.interface import BLOCK_TOKEN_COUNT
 from layerpool.protocol.messages import RetainedLengths, Row, TrustedCache
@@ -14,6 +16,22 @@ MAX_DECODE_ROW_TOKENS = 32
 GROWTH_RESERVE_TOKENS = 48
 
 
+class ServiceClass(IntEnum):
+    """Each class is prefilled before the next. A replay has, or may have, sent a token."""
+
+    REPLAY = 0
+    INTERACTIVE = 1
+    BATCH_REPLAY = 2
+    BATCH = 3
+
+
+class Priority(NamedTuple):
+    """Lower values go first."""
+
+    service_class: ServiceClass = ServiceClass.INTERACTIVE
+    tag: float = 0.0
+
+
 @dataclass(eq=False, slots=True)
 class Sequence:
     """Prefill, decode and replay are one operation: compute the tokens past `issued_length`."""
@@ -21,14 +39,15 @@ class Sequence:
     request_id: str
     request: GenerationRequest | None  # None if adopted from a previous leader and not claimed yet
     output_token_ids: list[int]
-    arrival_s: float
     prompt_length: int = 0
     sequence_id: int = 0  # 0 until admitted; new after each preemption
-    committed_length: int = 0  # cache entries that every layer has
+    committed_length: int = 0  # cache entries that an owner of every layer has
     issued_length: int = 0  # including microbatches in flight
     last_microbatch_id: int = 0  # of its newest token
     retained_lengths: RetainedLengths = ()
-    priority: tuple[int, float] = (1, 0.0)  # class 0 replays; lower values go first
+    priority: Priority = Priority()  # noqa: RUF009
+    needs_handover: bool = False  # only the prompt route is known to have the issued prefix
+    first_overtaker_id: int = 0  # the next sequence id when it first lacked memory as queue head
     expiry_s: float | None = None  # set while no client reads it
 
     @property
@@ -37,23 +56,56 @@ class Sequence:
         return known_count if known_count > self.committed_length else self.committed_length
 
     @property
+    def unissued_count(self) -> int:
+        return self.length - self.issued_length
+
+    @property
     def is_replay(self) -> bool:
-        return self.priority[0] == 0
+        return self.priority.service_class is ServiceClass.REPLAY
+
+    @property
+    def is_batch(self) -> bool:
+        return self.request is not None and self.request.is_batch
+
+    @property
+    def is_detached(self) -> bool:
+        return self.expiry_s is not None
+
+    @property
+    def has_started(self) -> bool:
+        return bool(self.output_token_ids) or bool(self.request and self.request.is_resumed)
 
     @property
     def is_decoding(self) -> bool:
         missing_count = self.length - self.committed_length
-        return missing_count <= MAX_DECODE_ROW_TOKENS and bool(self.output_token_ids)
+        if self.needs_handover:
+            return False
+        if self.output_token_ids:
+            return missing_count <= MAX_DECODE_ROW_TOKENS
+        return missing_count == 1 and self.committed_length > 0
+
+    @property
+    def prompt_route_end(self) -> int:
+        """The position from which the decode route computes; it samples after the last token.
+
+        A replay leaves it the last few tokens too if the layers that kept their cache lack them.
+        """
+        end = self.length - 1
+        for _, length in self.retained_lengths:
+            if self.length - MAX_DECODE_ROW_TOKENS <= length < end:
+                end = length
+        return end
 
     @property
     def cache_token_count(self) -> int:
         return -(-self.length // BLOCK_TOKEN_COUNT) * BLOCK_TOKEN_COUNT
 
     @property
-    def growth_token_count(self) -> int:
-        """Memory reserved beyond the known tokens; never the whole of a large `max_tokens`."""
+    def reserved_token_count(self) -> int:
+        """The known tokens and room to grow; never the whole of a large `max_tokens`."""
         max_tokens = self.request.max_tokens if self.request else 0
-        return min(max(max_tokens - len(self.output_token_ids), 0), GROWTH_RESERVE_TOKENS)
+        growth_count = min(max(max_tokens - len(self.output_token_ids), 0), GROWTH_RESERVE_TOKENS)
+        return self.cache_token_count + growth_count
 
     @property
     def trusted_cache(self) -> TrustedCache:
@@ -83,8 +135,17 @@ class Sequence:
         ):
             self.retained_lengths = ()
 
-    def rewind_cache(self, stage_lengths: list[tuple[int, int]]) -> None:
-        """Adopt the `(end_layer, length)` that each stage has after a fence."""
+    def mark_replay(self) -> None:
+        """Replays go before new requests, shortest first, so streams resume one by one."""
+        service_class = ServiceClass.BATCH_REPLAY if self.is_batch else ServiceClass.REPLAY
+        self.priority = Priority(service_class, self.length - self.committed_length)
+
+    def rewind_cache(self, stage_lengths: list[tuple[int, int]], prompt_route_length: int) -> None:
+        """Adopt the `(end_layer, length)` that each decode stage has after a fence.
+
+        The sequence continues on the prompt route if that has `prompt_route_length` entries in
+        all layers, and the decode route has no more.
+        """
         limit = self.length - 1 if self.request else self.length
         steps: list[tuple[int, int]] = []
         for end_layer, length in stage_lengths:
@@ -92,5 +153,11 @@ class Sequence:
                 steps.pop()
             steps.append((end_layer, length))
         self.committed_length = min(limit, *(length for _, length in steps))
+        self.needs_handover = (
+            min(limit, prompt_route_length) >= max(self.committed_length, 1)
+            and self.length - self.committed_length > MAX_DECODE_ROW_TOKENS
+        )
+        if self.needs_handover:
+            self.committed_length = min(limit, prompt_route_length)
         self.issued_length = self.committed_length
         self.retained_lengths = tuple(steps) if len(steps) > 1 else ()

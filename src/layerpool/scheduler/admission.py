@@ -1,0 +1,120 @@
+"""Decides which sequences get cache memory, and which lose it."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+
+from layerpool.protocol.messages import MAX_SEQUENCE_COUNT
+from layerpool.scheduler.sequences import Sequence, ServiceClass
+from layerpool.scheduler.waiting import WaitingQueue
+
+MAX_ADMITTED_COUNT = MAX_SEQUENCE_COUNT * 3 // 4  # the rest is for frees that are under way
+MAX_CANDIDATE_COUNT = 32
+OVERSIZED_TIMEOUT_S = 30.0
+
+
+class AdmissionControl:
+    """`capacity` is the number of cache entries per layer that admitted sequences may reserve."""
+
+    def __init__(self, admitted: dict[int, Sequence], waiting: WaitingQueue) -> None:
+        self.reserved_token_count = 0
+        self._admitted = admitted
+        self._waiting = waiting
+        self._overtakable_head: Sequence | None = None
+        self._oversized_since_s: dict[Sequence, float] = {}
+
+    def count_reservations(self, capacity: int, next_sequence_id: int) -> None:
+        """Recount the reserved memory, and decide whether the queue's head may be overtaken.
+
+        It may while the sequences admitted before it first lacked memory exclude it by themselves.
+        Small requests then do not wait for it, and it waits for at most one set of them.
+        """
+        admitted = self._admitted.values()
+        self.reserved_token_count = sum(sequence.reserved_token_count for sequence in admitted)
+        self._overtakable_head = None
+        head = self._waiting.peek_sequence()
+        if head is None or self._has_memory_for(head.reserved_token_count, head, capacity):
+            return
+        head.first_overtaker_id = head.first_overtaker_id or next_sequence_id
+        earlier_count = sum(
+            s.reserved_token_count for s in admitted if s.sequence_id < head.first_overtaker_id
+        )
+        is_excluded = earlier_count > 0 and earlier_count + head.reserved_token_count > capacity
+        if is_excluded or head.cache_token_count > capacity:
+            self._overtakable_head = head
+
+    def get_candidates(self, capacity: int) -> list[Sequence]:
+        """Return the first waiting sequences that may be admitted now, each by itself."""
+        sequences = self._waiting.get_sequences(MAX_CANDIDATE_COUNT)
+        if not sequences:
+            return []
+        head = sequences[0]
+        head_count = 0 if head is self._overtakable_head else head.reserved_token_count
+        return [
+            sequence
+            for sequence in sequences
+            if self._has_memory_for(
+                sequence.reserved_token_count + head_count * (sequence is not head),
+                sequence if sequence is head or not head_count else None,
+                capacity,
+            )
+        ]
+
+    def record_admission(self, sequence: Sequence) -> None:
+        self.reserved_token_count += sequence.reserved_token_count
+        sequence.first_overtaker_id = 0
+
+    def iterate_victims(self) -> Iterator[Sequence]:
+        """Yield the admitted sequences in the order in which preemption takes their cache."""
+
+        def get_rank(s: Sequence) -> tuple[bool, bool, bool, int]:
+            return not s.is_detached, not s.is_batch, s.has_started, -s.sequence_id
+
+        yield from sorted(self._admitted.values(), key=get_rank)
+
+    def find_displaced_sequences(self, capacity: int) -> list[Sequence]:
+        """Return sequences of lower rank whose cache the queue's head needs; all or none.
+
+        An interactive request displaces batch requests. An interrupted stream also displaces
+        sequences that no client reads, and those without a token.
+        """
+        head = self._waiting.peek_sequence()
+        if head is None or head.is_batch:
+            return []
+        missing_count = self.reserved_token_count + head.reserved_token_count - capacity
+        is_interrupted = head.priority.service_class is ServiceClass.REPLAY
+        victims = []
+        for sequence in self.iterate_victims() if missing_count > 0 else ():
+            is_cancelled = sequence.is_detached and sequence.request is not None
+            is_new = sequence.request is not None and not sequence.has_started
+            if sequence.is_batch or (is_interrupted and (is_cancelled or is_new)):
+                victims.append(sequence)
+                missing_count -= sequence.reserved_token_count
+                if missing_count <= 0:
+                    return victims
+        return (
+            victims
+            if len(victims) == len(self._admitted) and head.cache_token_count <= capacity
+            else []
+        )
+
+    def find_oversized_sequences(
+        self, now_s: float, capacity: int, is_capacity_settled: bool
+    ) -> list[Sequence]:
+        """Return the waiting sequences that have exceeded `capacity` for `OVERSIZED_TIMEOUT_S`."""
+        self._oversized_since_s = {
+            sequence: self._oversized_since_s.get(sequence, now_s)
+            for sequence in (self._waiting.get_sequences() if is_capacity_settled else ())
+            if sequence.cache_token_count > capacity
+        }
+        deadline_s = now_s - OVERSIZED_TIMEOUT_S
+        return [s for s, since_s in self._oversized_since_s.items() if since_s <= deadline_s]
+
+    def _has_memory_for(self, token_count: int, sole: Sequence | None, capacity: int) -> bool:
+        """`sole` needs no reserve for growth if it would be the only admitted sequence."""
+        if sole and not self._admitted:
+            return sole.cache_token_count <= capacity
+        return (
+            self.reserved_token_count + token_count <= capacity
+            and len(self._admitted) < MAX_ADMITTED_COUNT
+        )

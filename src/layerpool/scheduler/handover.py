@@ -1,0 +1,69 @@
+"""Collects the evidence that the decode route has a prefix which the prompt route computed."""
+
+from __future__ import annotations
+
+import math
+from dataclasses import dataclass, field
+
+from layerpool.protocol.plans import Stage
+from layerpool.scheduler.sequences import Sequence
+
+QUERY_INTERVAL_S = 0.025
+CONGESTION_AGE_S = 4.0
+HANDOVER_TIMEOUT_S = 10.0
+"""After this time without a new entry, the decode route computes what it has not received."""
+
+
+@dataclass
+class Handover:
+    start_s: float
+    progress_s: float
+    lengths: dict[Stage, int] = field(default_factory=dict)  # as each stage last reported
+
+    def get_length(self, stages: tuple[Stage, ...]) -> int:
+        return min((self.lengths.get(stage, 0) for stage in stages), default=0)
+
+
+class HandoverTable:
+    """No sequence in this table has a row in flight."""
+
+    def __init__(self) -> None:
+        self.entries: dict[Sequence, Handover] = {}  # oldest first
+        self._next_query_s = -math.inf
+
+    def start_handover(self, now_s: float, sequence: Sequence) -> None:
+        if sequence not in self.entries:
+            self.entries[sequence] = Handover(now_s, now_s)
+            self._next_query_s = now_s
+
+    def is_congested(self, now_s: float) -> bool:
+        """Whether replication is too far behind for the prompt route to compute more."""
+        oldest = next(iter(self.entries.values()), None)
+        return oldest is not None and now_s - oldest.start_s > CONGESTION_AGE_S
+
+    def create_queries(self, now_s: float, stages: tuple[Stage, ...]) -> dict[Stage, list[int]]:
+        """Return, by stage, the ids of the sequences that it has not confirmed."""
+        queries: dict[Stage, list[int]] = {}
+        if self.entries and now_s >= self._next_query_s:
+            self._next_query_s = now_s + QUERY_INTERVAL_S
+            for sequence, handover in self.entries.items():
+                for stage in stages:
+                    if handover.lengths.get(stage, 0) < sequence.committed_length:
+                        queries.setdefault(stage, []).append(sequence.sequence_id)
+        return queries
+
+    def record_lengths(self, now_s: float, stage: Stage, lengths: dict[int, int]) -> None:
+        for sequence, handover in self.entries.items():
+            if (length := lengths.get(sequence.sequence_id, 0)) > handover.lengths.get(stage, 0):
+                handover.lengths[stage], handover.progress_s = length, now_s
+
+    def pop_finished(self, now_s: float, stages: tuple[Stage, ...]) -> list[tuple[Sequence, int]]:
+        """Return the complete and the expired handovers, with the prefix that all `stages` have."""
+        finished = []
+        for sequence, handover in list(self.entries.items()):
+            length = min(handover.get_length(stages), sequence.committed_length)
+            is_expired = now_s - handover.progress_s > HANDOVER_TIMEOUT_S
+            if length == sequence.committed_length or is_expired:
+                del self.entries[sequence]
+                finished.append((sequence, length))
+        return finished

@@ -1,0 +1,136 @@
+"""Sizes and paces the chunks of the prompt route, and divides prompts between the routes."""
+
+from __future__ import annotations
+
+import math
+
+from layerpool.planner.interface import PipelineTiming
+from layerpool.scheduler.budget import Demand
+from layerpool.scheduler.sequences import MAX_DECODE_ROW_TOKENS, Sequence
+
+MAX_CHUNK_COST_RATIO = 14.0
+"""The token cost of the largest chunk over its fixed cost."""
+MIN_CHUNK_TOKENS, MAX_CHUNK_TOKENS = 32, 512
+MAX_LATENCY_S = 4.0
+"""Of one chunk through the whole route. It delays first tokens and the settling of cutovers."""
+TARGET_UTILIZATION = 0.7
+"""Below this, smaller chunks trade the route's idle time for an earlier first token."""
+RATE_DECAY_S = 20.0
+PACING_RATIO = 0.85  # of a chunk's predicted time, which may be too high
+PACING_LEAD_S = 0.12  # more than the leader's tick interval
+WINDOW_LATENCY_RATIO = 1.15
+MAX_PROMPT_DURATION_S = 20.0
+"""A prompt that takes longer on the prompt route may slow the running streams instead."""
+MAX_RESERVE_S = 6.0
+RESERVED_PROMPTS_PER_STREAM = 0.01
+SUSPENSION_S = 30.0
+
+
+def predict_bottleneck_s(
+    timing: PipelineTiming, token_count: float, attended_count: float
+) -> float:
+    """Return the time of one microbatch on the slowest stage or link."""
+    layer_s = timing.cost.predict_duration_s(token_count, attended_count)
+    return max(layer_s * timing.bottleneck_factor, token_count * timing.slowest_hop_token_s, 1e-9)
+
+
+class PromptRoutePolicy:
+    def __init__(self) -> None:
+        self.timing: PipelineTiming | None = None  # None while the route must not be used
+        self.chunk_duration_s = 0.0  # of one layer
+        self._max_token_count = 0.0  # of a prompt that the route accepts
+        self._tokens_per_s = 0.0  # at the largest chunk
+        self._window_s = 0.0
+        self._busy_until_s = -math.inf  # of the slowest stage, if it were the first
+        self._issued_tokens_per_s = 0.0
+        self._suspension_end_s = -math.inf
+
+    def suspend_route(self, now_s: float) -> None:
+        self._suspension_end_s, self.timing = now_s + SUSPENSION_S, None
+
+    def update_policy(
+        self,
+        now_s: float,
+        elapsed_s: float,
+        timing: PipelineTiming | None,
+        demand: Demand,
+        decode_timing: PipelineTiming,
+    ) -> None:
+        self._issued_tokens_per_s *= math.exp(-elapsed_s / RATE_DECAY_S)
+        self.timing = timing if now_s >= self._suspension_end_s else None
+        if (timing := self.timing) is None:
+            return
+        backlog_token_count, position = demand.prefill_token_count, demand.prefill_position
+        fixed_s = timing.cost.batch_s
+        token_s = max(timing.cost.token_s + timing.cost.context_s * position, 1e-12)
+        hop_s = timing.total_hop_token_s
+        latency_count = (MAX_LATENCY_S - timing.predict_cycle_s(1, 0, 0)) / (
+            token_s * timing.total_factor + hop_s
+        )
+        overhead_count = fixed_s / token_s
+        max_count = min(MAX_CHUNK_COST_RATIO * overhead_count, latency_count, MAX_CHUNK_TOKENS)
+        max_count = max(max_count, MIN_CHUNK_TOKENS)
+
+        # The backlog takes `(backlog / count) * bottleneck + rest` times a chunk's layer time.
+        rest_factor = max(timing.total_factor - timing.bottleneck_factor, 1e-9)
+        fastest_count = math.sqrt(
+            backlog_token_count * overhead_count * timing.bottleneck_factor / rest_factor
+        )
+        load_factor = self._issued_tokens_per_s * timing.bottleneck_factor
+        spare_ratio = max(TARGET_UTILIZATION - load_factor * token_s, 1e-9)
+        count = max(fastest_count, load_factor * fixed_s / spare_ratio, MIN_CHUNK_TOKENS)
+        count = min(count, max_count)
+        self.chunk_duration_s = fixed_s + token_s * count
+
+        stage_s = predict_bottleneck_s(timing, max_count, max_count * position)
+        latency_s = timing.predict_cycle_s(1, max_count, max_count * position)
+        self._window_s = WINDOW_LATENCY_RATIO * latency_s + max(2 * stage_s, PACING_LEAD_S)
+        self._tokens_per_s = max_count / stage_s
+        decode_s = decode_timing.predict_cycle_s(
+            math.ceil(max(backlog_token_count, 1) / count),
+            backlog_token_count,
+            demand.prefill_attended_count,
+        )
+        decode_s += decode_timing.predict_cycle_s(1, count, count * position)
+        limit_s = max(decode_s, MAX_PROMPT_DURATION_S * bool(demand.running_count))
+        limit_s -= timing.predict_cycle_s(1, count, count * position)
+        self._max_token_count = limit_s * self._tokens_per_s
+
+    def accepts_sequence(self, sequence: Sequence) -> bool:
+        """Whether the prompt route would compute the next tokens of `sequence` if it had time."""
+        remaining_count = sequence.prompt_route_end - sequence.issued_length
+        min_count = 1 if sequence.needs_handover else MAX_DECODE_ROW_TOKENS
+        return (
+            self.timing is not None
+            and (sequence.needs_handover or sequence.issued_length == 0)
+            and remaining_count >= min_count
+            and (remaining_count <= self._max_token_count or sequence.is_replay)
+        )
+
+    def get_overflow_ratio(self, backlog: Demand, running_count: int) -> float:
+        """Return the share of the prompt route's backlog that it does not need to stay busy."""
+        if not (token_count := backlog.prefill_token_count):
+            return 0.0
+        reserved_ratio = (1 + RESERVED_PROMPTS_PER_STREAM * running_count) / backlog.waiting_count
+        reserved_ratio = min(reserved_ratio, MAX_RESERVE_S * self._tokens_per_s / token_count)
+        return max(1 - reserved_ratio, 0.0)
+
+    def is_chunk_due(self, now_s: float, in_flight_s: float) -> bool:
+        """Chunks leave at the pace of the slowest stage, so that no queue delays a short prompt.
+
+        `in_flight_s` is the time that the chunks in flight take on that stage.
+        """
+        if self.timing is None:
+            return False
+        lead_s = max(self.chunk_duration_s * self.timing.bottleneck_factor, PACING_LEAD_S)
+        is_paced = in_flight_s > 0 and self._busy_until_s - now_s > lead_s
+        return not is_paced and in_flight_s < self._window_s
+
+    def record_chunk(self, now_s: float, token_count: int, attended_count: float) -> float:
+        """Return the chunk's predicted time on the slowest stage."""
+        assert self.timing is not None
+        stage_s = predict_bottleneck_s(self.timing, token_count, attended_count)
+        start_s = min(max(self._busy_until_s, now_s), now_s + self._window_s)
+        self._busy_until_s = start_s + PACING_RATIO * stage_s
+        self._issued_tokens_per_s += token_count / RATE_DECAY_S
+        return stage_s
