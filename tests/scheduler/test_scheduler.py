@@ -10,7 +10,8 @@ from layerpool.planner.interface import PipelineTiming
 from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.messages import LogEntry, TrustedCache
 from layerpool.protocol.requests import GenerationRequest
-from layerpool.scheduler.scheduler import DETACHED_GRACE_S, OVERSIZED_TIMEOUT_S, Scheduler
+from layerpool.scheduler.admission import OVERSIZED_TIMEOUT_S
+from layerpool.scheduler.scheduler import DETACHED_GRACE_S, Scheduler
 
 LAYER_COUNT = 6
 MANIFEST = ModelManifest(
@@ -70,7 +71,7 @@ class Pipeline:
     def run_step(self):
         for batch in self.issue_microbatches():
             self.return_result(batch)
-        for run in self.scheduler.commit_results()[0]:
+        for run in self.scheduler.commit_results(self.now_s)[0]:
             output = self.outputs.setdefault(run.request_id, [])
             assert run.first_token_index == len(output)
             output += run.token_ids
@@ -109,17 +110,18 @@ def test_running_stream_gets_a_token_in_each_cycle_during_a_long_prefill():
     assert pipeline.outputs == {"running": list(range(11))}
 
 
-def test_results_are_committed_in_issue_order():
+def test_rows_of_one_sequence_are_committed_in_order():
     pipeline = Pipeline()
-    for index in range(20):
-        pipeline.submit_request(str(index), prompt_length=20)
+    sequence = pipeline.submit_request("a", prompt_length=3000)
     first, *others = pipeline.issue_microbatches()
     assert others
     for batch in others:
         pipeline.return_result(batch)
-    assert pipeline.scheduler.commit_results() == ([], [])
+    pipeline.scheduler.commit_results(pipeline.now_s)
+    assert sequence.committed_length == 0
     pipeline.return_result(first)
-    assert pipeline.scheduler.commit_results()[0]
+    pipeline.scheduler.commit_results(pipeline.now_s)
+    assert sequence.committed_length == sequence.issued_length
     assert not pipeline.scheduler.in_flight
 
 
@@ -132,7 +134,7 @@ def test_incomplete_unknown_and_repeated_results_are_ignored():
     scheduler.record_result(pipeline.now_s, batch.microbatch_id + 1, LAYER_COUNT, [2])
     scheduler.record_result(pipeline.now_s, batch.microbatch_id, LAYER_COUNT, [3])
     scheduler.record_result(pipeline.now_s, batch.microbatch_id, LAYER_COUNT, [4])
-    assert [run.token_ids for run in scheduler.commit_results()[0]] == [[3]]
+    assert [run.token_ids for run in scheduler.commit_results(pipeline.now_s)[0]] == [[3]]
 
 
 def test_backlog_of_one_key_does_not_delay_another_key():
@@ -183,10 +185,12 @@ def test_request_larger_than_the_cache_fails_and_unblocks_the_queue():
     pipeline.submit_request("large", prompt_length=100)
     pipeline.submit_request("small")
     pipeline.run_step()
-    assert pipeline.scheduler.expire_sequences(pipeline.now_s, is_serving=True) == []
+    assert pipeline.scheduler.expire_sequences(pipeline.now_s, is_capacity_settled=True) == []
     pipeline.now_s += OVERSIZED_TIMEOUT_S
-    assert pipeline.scheduler.expire_sequences(pipeline.now_s, is_serving=False) == []
-    [failure] = pipeline.scheduler.expire_sequences(pipeline.now_s, is_serving=True)
+    assert pipeline.scheduler.expire_sequences(pipeline.now_s, is_capacity_settled=False) == []
+    assert pipeline.scheduler.expire_sequences(pipeline.now_s, is_capacity_settled=True) == []
+    pipeline.now_s += OVERSIZED_TIMEOUT_S
+    [failure] = pipeline.scheduler.expire_sequences(pipeline.now_s, is_capacity_settled=True)
     assert failure.request_id == "large"
     assert "100" in failure.reason and "64" in failure.reason
     pipeline.run_until_idle()
@@ -203,7 +207,9 @@ def test_replay_exits_after_the_last_layer_that_lost_cache(retained_fractions, e
     pipeline.run_until(lambda: len(sequence.output_token_ids) == 3)
     lengths = [{sequence.sequence_id: 3002 * fraction} for fraction in retained_fractions]
     pipeline.scheduler.discard_microbatches()
-    pipeline.scheduler.resume_sequences(pipeline.now_s, list(zip((2, 4, 6), lengths, strict=True)))
+    pipeline.scheduler.resume_sequences(
+        pipeline.now_s, list(zip((2, 4, 6), lengths, strict=True)), []
+    )
     pipeline.rows.clear()
     pipeline.run_until_idle()
     assert pipeline.rows[0].start_position == 0
@@ -218,11 +224,11 @@ def test_revocation_with_complete_cache_reissues_one_token():
     pipeline.run_until(lambda: len(sequence.output_token_ids) == 2)
     [revoked] = pipeline.issue_microbatches()
     pipeline.scheduler.discard_microbatches()
-    pipeline.scheduler.resume_sequences(pipeline.now_s, [(6, {sequence.sequence_id: 101})])
+    pipeline.scheduler.resume_sequences(pipeline.now_s, [(6, {sequence.sequence_id: 101})], [])
     [reissued] = pipeline.issue_microbatches()
     assert reissued.rows == revoked.rows
     pipeline.return_result(revoked)
-    assert pipeline.scheduler.commit_results() == ([], [])
+    assert pipeline.scheduler.commit_results(pipeline.now_s) == ([], [])
 
 
 def test_detached_sequence_keeps_its_cache_for_the_grace_period():
@@ -231,9 +237,9 @@ def test_detached_sequence_keeps_its_cache_for_the_grace_period():
     pipeline.run_until(lambda: sequence.output_token_ids)
     scheduler.detach_request(pipeline.now_s, "a")
     assert pipeline.issue_microbatches() == []
-    scheduler.expire_sequences(pipeline.now_s, is_serving=True)
+    scheduler.expire_sequences(pipeline.now_s, is_capacity_settled=True)
     assert scheduler.get_live_sequence_ids() == {sequence.sequence_id}
-    scheduler.expire_sequences(pipeline.now_s + DETACHED_GRACE_S, is_serving=True)
+    scheduler.expire_sequences(pipeline.now_s + DETACHED_GRACE_S, is_capacity_settled=True)
     assert scheduler.get_live_sequence_ids() == set()
 
 
@@ -241,7 +247,7 @@ def test_adopted_sequence_continues_from_the_client_cursor():
     pipeline = Pipeline()
     scheduler = pipeline.scheduler
     scheduler.adopt_sequences(0.0, [LogEntry(TrustedCache(7, 11, ()), "a", 0, [100, 101])])
-    scheduler.resume_sequences(0.0, [(LAYER_COUNT, {7: 11})])
+    scheduler.resume_sequences(0.0, [(LAYER_COUNT, {7: 11})], [])
     assert pipeline.issue_microbatches() == []
     scheduler.attach_request(pipeline.now_s, create_request("a"), [100, 101, 102])
     [batch] = pipeline.issue_microbatches()
@@ -257,10 +263,10 @@ def test_stream_with_the_oldest_token_is_reissued_first():
     pipeline.run_until(lambda: all(sequence.output_token_ids for sequence in sequences))
     first, second, *_ = pipeline.issue_microbatches()
     pipeline.return_result(first)
-    scheduler.commit_results()
+    scheduler.commit_results(pipeline.now_s)
     scheduler.discard_microbatches()
     lengths = {sequence.sequence_id: sequence.committed_length for sequence in sequences}
-    scheduler.resume_sequences(pipeline.now_s, [(LAYER_COUNT, lengths)])
+    scheduler.resume_sequences(pipeline.now_s, [(LAYER_COUNT, lengths)], [])
     order = [sequence for batch in pipeline.issue_microbatches() for sequence in batch.sequences]
     assert order[0] is second.sequences[0]
     assert set(order[-len(first.sequences) :]) == set(first.sequences)

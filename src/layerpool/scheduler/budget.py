@@ -87,16 +87,6 @@ def compute_prefill_duration_s(
     return math.sqrt(backlog_s * decode_gap_s / weight)
 
 
-def get_fair_prefill_s(demand: Demand, decode_gap_s: float) -> float:
-    """Return the prefill time per cycle at which a waiting request has a running one's share.
-
-    Prompts may always have half of the time, so one long prompt at most doubles the gap.
-    """
-    if not demand.running_count:
-        return math.inf
-    return decode_gap_s * max(demand.waiting_count / demand.running_count, 1.0)
-
-
 class BudgetPolicy:
     """Spreads prefill over many cycles, because a large microbatch delays those behind it."""
 
@@ -185,8 +175,9 @@ class BudgetPolicy:
                 self._prefill_s * math.exp(-elapsed_s / decode_gap_s / PREFILL_DECAY_CYCLE_COUNT),
                 compute_prefill_duration_s(timing, demand, backlog_s, decode_gap_s),
             )
-            max_s = get_fair_prefill_s(demand, decode_gap_s)
-            self._prefill_s = min(self._prefill_s, limit_s - decode_gap_s, max_s)
+            if running_count:  # however long it is, one prompt at most doubles the gap
+                limit_s = min(limit_s, (1 + demand.waiting_count) * decode_gap_s)
+            self._prefill_s = min(self._prefill_s, limit_s - decode_gap_s)
             prefill_count = find_prefill_count(decode_gap_s + self._prefill_s)
             if self._prefill_s > 0:  # less than one token per microbatch would round to none
                 prefill_count = max(prefill_count, min(self._microbatch_count, running_count), 1)

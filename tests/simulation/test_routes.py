@@ -1,0 +1,96 @@
+"""The seeded faults under routes that change at random, whatever the planner would choose."""
+
+import dataclasses
+import random
+
+import pytest
+
+from layerpool.leader.placement import PlannerAdapter
+from layerpool.protocol.plans import Stage
+from layerpool.scheduler import prompt_route
+from layerpool.scheduler.handover import HandoverTable
+from tests.simulation.pool import SimulatedPool
+
+SEED_COUNT = 40
+CHANGE_PROBABILITY = 0.05  # per decision
+
+
+def draw_route(generator, layers_by_node, layer_count):
+    """Return a random contiguous partition within `layers_by_node`, or () if the draws fail."""
+    for _ in range(10):
+        stages, unused, start = [], dict(layers_by_node), 0
+        while names := sorted(name for name, layers in unused.items() if start in layers):
+            name, end = generator.choice(names), start + 1
+            while end in unused[name] and generator.random() < 0.8:
+                end += 1
+            stages.append(Stage(name, start, end))
+            del unused[name]
+            start = end
+        if start == layer_count:
+            return tuple(stages)
+    return ()
+
+
+def randomize_routes(monkeypatch, seed):
+    generator = random.Random(seed)
+    decide_placement = PlannerAdapter.decide_placement
+    update_scheduler = PlannerAdapter.update_scheduler
+
+    def decide_randomly(adapter, now_s, healthy, needs_recovery):
+        decision = decide_placement(adapter, now_s, healthy, needs_recovery)
+        stages, prompt_stages = adapter._epochs.stages, adapter._epochs.prompt_stages
+        layers_by_node = {
+            name: {h.layer for h in member.holdings or () if h.has_cache and h.has_weights}
+            & member.report.loaded_layers
+            & member.report.cached_token_counts.keys()
+            for name, member in healthy.items()
+            if not member.report.is_paused and name not in adapter.leaving_nodes
+        }
+        is_held = all(layers_by_node.get(s.node, set()) >= set(s.layers) for s in prompt_stages)
+        is_due = not is_held or generator.random() < CHANGE_PROBABILITY
+        if not decision.stages and (needs_recovery or not is_due):
+            return decision
+        new_stages = decision.stages or stages
+        new_prompt_stages = draw_route(
+            generator, layers_by_node, stages[-1].end_layer if stages else -1
+        )
+        if not decision.stages and is_held and prompt_stages and generator.random() < 0.3:
+            new_stages, new_prompt_stages = prompt_stages, stages
+        elif generator.random() < 0.15:
+            new_prompt_stages = ()
+        if not decision.stages and (new_stages, new_prompt_stages) == (stages, prompt_stages):
+            return decision
+        return dataclasses.replace(decision, stages=new_stages, prompt_stages=new_prompt_stages)
+
+    def update_both_timings(adapter, *arguments, **options):
+        update_scheduler(adapter, *arguments, **options)
+        adapter._scheduler.prompt_timing = adapter._scheduler.timing
+
+    monkeypatch.setattr(PlannerAdapter, "decide_placement", decide_randomly)
+    monkeypatch.setattr(PlannerAdapter, "update_scheduler", update_both_timings)
+    monkeypatch.setattr(prompt_route, "MAX_DECODE_ROW_TOKENS", 2)
+    monkeypatch.setattr(prompt_route, "MIN_CHUNK_TOKENS", 8)
+
+
+def run_with_random_routes(monkeypatch, seed):
+    """Return the pool, whose counts include the handovers."""
+    pool = SimulatedPool(seed)
+    pop_finished = HandoverTable.pop_finished
+
+    def count_handovers(table, *arguments):
+        finished = pop_finished(table, *arguments)
+        for sequence, length in finished:
+            pool.counts["handover" if length == sequence.committed_length else "expired"] += 1
+        return finished
+
+    with monkeypatch.context() as patch:
+        randomize_routes(patch, seed)
+        patch.setattr(HandoverTable, "pop_finished", count_handovers)
+        pool.run()
+    return pool
+
+
+@pytest.mark.parametrize("first_seed", range(0, SEED_COUNT, 10))
+def test_invariants_hold_while_routes_change(monkeypatch, first_seed):
+    pools = [run_with_random_routes(monkeypatch, first_seed + offset) for offset in range(10)]
+    assert sum(pool.counts["handover"] for pool in pools)
