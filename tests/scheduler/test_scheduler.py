@@ -2,89 +2,11 @@ import pytest
 
 from layerpool.models.interface import (
     BLOCK_TOKEN_COUNT,
-    LayerFile,
-    ModelManifest,
-    SamplingParameters,
 )
-from layerpool.planner.interface import PipelineTiming
-from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.messages import LogEntry, TrustedCache
-from layerpool.protocol.requests import GenerationRequest
 from layerpool.scheduler.admission import OVERSIZED_TIMEOUT_S
-from layerpool.scheduler.scheduler import DETACHED_GRACE_S, Scheduler
-
-LAYER_COUNT = 6
-MANIFEST = ModelManifest(
-    name="test",
-    backend="test",
-    digest="",
-    layers=(LayerFile(1, ""),) * LAYER_COUNT,
-    activation_bytes=8,
-    cache_bytes_per_token=8,
-    max_context_tokens=8192,
-    vocabulary_size=2**20,
-    end_token_ids=(),
-    known_answer="",
-    config={},
-)
-STEP_S = 0.25
-
-
-def create_request(request_id, prompt_length=10, max_tokens=5, api_key_id="key"):
-    return GenerationRequest(
-        request_id=request_id,
-        api_key_id=api_key_id,
-        prompt_token_ids=list(range(prompt_length)),
-        max_tokens=max_tokens,
-        ignore_eos=False,
-        sampling=SamplingParameters(seed=0),
-    )
-
-
-class Pipeline:
-    """Answers each microbatch with its rows' token indexes as token ids."""
-
-    def __init__(self, capacity=10**6):
-        self.scheduler = Scheduler(MANIFEST)
-        self.scheduler.timing = PipelineTiming(LayerCost(0.002, 0.001, 0.0), 2, 6, 0, 0, 0)
-        self.set_capacity(capacity)
-        self.now_s = 0.0
-        self.rows = []
-        self.outputs = {}  # by request id, in order of the first token
-
-    def set_capacity(self, capacity):
-        self.scheduler.admission_capacity = self.scheduler.preemption_capacity = capacity
-
-    def submit_request(self, request_id, **fields):
-        return self.scheduler.attach_request(self.now_s, create_request(request_id, **fields), [])
-
-    def issue_microbatches(self):
-        self.now_s += STEP_S
-        batches = list(iter(lambda: self.scheduler.create_microbatch(self.now_s), None))
-        self.rows += [row for batch in batches for row in batch.rows]
-        return batches
-
-    def return_result(self, batch):
-        token_ids = [row.token_index for row in batch.rows if row.sampling]
-        self.scheduler.record_result(self.now_s, batch.microbatch_id, LAYER_COUNT, token_ids)
-
-    def run_step(self):
-        for batch in self.issue_microbatches():
-            self.return_result(batch)
-        for run in self.scheduler.commit_results(self.now_s)[0]:
-            output = self.outputs.setdefault(run.request_id, [])
-            assert run.first_token_index == len(output)
-            output += run.token_ids
-
-    def run_until(self, condition):
-        for _ in range(5000):
-            if condition():
-                return
-            self.run_step()
-        pytest.fail("the scheduler makes no progress")
-
-    def run_until_idle(self):
-        self.run_until(lambda: not self.scheduler.sequences)
+from layerpool.scheduler.scheduler import DETACHED_GRACE_S
+from tests.scheduler.pipeline import LAYER_COUNT, MANIFEST, Pipeline, create_request, start_streams
 
 
 def test_long_prompt_is_prefilled_in_contiguous_chunks():
@@ -310,3 +232,67 @@ def test_key_is_not_starved_for_requests_that_were_already_served():
         queue.remove_sequence(sequence)
     pipeline.submit_request("other", prompt_length=2000, api_key_id="other")
     assert queue.peek_sequence() is last
+
+
+def test_drop_of_capacity_does_not_fail_a_request_that_has_waited_long():
+    pipeline = Pipeline(capacity=64)
+    pipeline.submit_request("running", max_tokens=1000, prompt_length=1)
+    pipeline.run_step()
+    pipeline.submit_request("queued", prompt_length=50)
+    pipeline.now_s += 10 * OVERSIZED_TIMEOUT_S
+    assert pipeline.scheduler.expire_sequences(pipeline.now_s, True) == []
+    pipeline.scheduler.admission_capacity = 0
+    assert pipeline.scheduler.expire_sequences(pipeline.now_s + 1, True) == []
+    assert pipeline.scheduler.expire_sequences(pipeline.now_s + OVERSIZED_TIMEOUT_S, True) == []
+
+
+@pytest.mark.parametrize(("known_count", "is_resumed"), [(200, False), (0, True)])
+def test_interrupted_stream_precedes_queued_prompts_of_its_key(known_count, is_resumed):
+    pipeline = Pipeline(capacity=3000)
+    for index in range(120):
+        pipeline.submit_request(f"queued-{index}", prompt_length=1400, max_tokens=500)
+    pipeline.run_until(lambda: len(pipeline.scheduler.admitted) == 2)
+    started_ids = set(pipeline.outputs)
+    request = create_request("stream", 300, 500, is_resumed=is_resumed)
+    pipeline.scheduler.attach_request(pipeline.now_s, request, list(range(known_count)))
+    pipeline.outputs["stream"] = output = list(range(known_count))
+    for _ in range(4):
+        pipeline.run_step()
+    assert len(output) > known_count
+    assert pipeline.outputs.keys() == started_ids | {"stream"}
+
+
+@pytest.mark.parametrize("long_length", [8000, 9400])
+def test_long_prompt_that_lacks_memory_and_short_requests_do_not_starve_each_other(long_length):
+    pipeline = Pipeline(capacity=9521)
+    start_streams(pipeline, 3, prompt_length=1000, max_tokens=200)
+    long = pipeline.submit_request("long", prompt_length=long_length, api_key_id="long")
+    for index in range(180):
+        pipeline.submit_request(str(index), api_key_id=str(index))
+        pipeline.run_step()
+        assert index < 3 or str(index - 3) in pipeline.outputs
+    for index in range(180, 230):
+        pipeline.submit_request(str(index), api_key_id=str(index))
+        pipeline.run_step()
+    assert long.sequence_id
+
+
+def test_short_request_overtakes_the_prefill_of_an_old_long_prompt():
+    pipeline = Pipeline()
+    start_streams(pipeline, 1, max_tokens=5000)
+    pipeline.submit_request("long", prompt_length=8000, api_key_id="long")
+    for _ in range(100):
+        pipeline.run_step()
+    pipeline.submit_request("short", api_key_id="short")
+    for _ in range(10):
+        pipeline.run_step()
+    assert "short" in pipeline.outputs and "long" not in pipeline.outputs
+
+
+def test_preemption_takes_the_cache_of_a_detached_sequence_first():
+    pipeline = Pipeline()
+    detached, live = start_streams(pipeline, 2, max_tokens=20)
+    pipeline.scheduler.detach_request(pipeline.now_s, detached.request_id)
+    pipeline.set_capacity(BLOCK_TOKEN_COUNT)
+    pipeline.run_step()
+    assert list(pipeline.scheduler.admitted.values()) == [live]

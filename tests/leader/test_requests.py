@@ -1,0 +1,19 @@
+from unittest import mock
+
+from layerpool.leader.pipeline import PipelineController
+from layerpool.protocol.epochs import Stamp
+from layerpool.settings import PoolSettings
+from tests.scheduler.pipeline import MANIFEST, create_request
+
+
+def test_starting_leader_brings_a_lagging_gateway_up_to_the_other():
+    for known_counts in (2, 4), (4, 2):
+        port = mock.Mock()
+        identity = Stamp("pool", 0, 0, "leader", 1)
+        controller = PipelineController(identity, MANIFEST, PoolSettings(), None, port, 0.0)
+        for count in known_counts:
+            controller.attach_request(0.0, create_request("a"), list(range(count)))
+        controller.handle_tick(1.0)
+        (run,) = port.publish_tokens.call_args.args[0]
+        assert (run.first_token_index, run.token_ids) == (2, [2, 3])
+        assert controller.scheduler.sequences["a"].output_token_ids == [0, 1, 2, 3]

@@ -1,0 +1,58 @@
+"""One node that computes microbatches in the predicted time, one after another."""
+
+import pytest
+
+from layerpool.planner.interface import PipelineTiming
+from layerpool.protocol.measurements import LayerCost
+from tests.scheduler.pipeline import Pipeline, start_streams
+
+COST = LayerCost(0.1, 0.004, 0.0)
+DURATION_S = 120
+
+
+def measure_rates(requests):
+    """Return the computed tokens per second of each API key."""
+    pipeline = Pipeline()
+    scheduler = pipeline.scheduler
+    scheduler.timing = PipelineTiming(COST, 1, 1, 0, 0, 0)
+    counts = {}
+    for index, fields in enumerate(requests):
+        pipeline.submit_request(str(index), **{"max_tokens": 5000} | fields)
+    while pipeline.now_s < DURATION_S:
+        batch = scheduler.create_microbatch(pipeline.now_s)
+        pipeline.now_s += COST.predict_duration_s(len(batch.token_ids), 0)
+        pipeline.return_result(batch)
+        scheduler.commit_results(pipeline.now_s)
+        for row, sequence in zip(batch.rows, batch.sequences, strict=True):
+            key = sequence.request.api_key_id
+            counts[key] = counts.get(key, 0) + row.token_count
+    return {key: count / DURATION_S for key, count in counts.items()}
+
+
+@pytest.mark.parametrize("prompt_length", [5, 300])
+def test_interactive_stream_and_batch_each_keep_half_of_their_speed(prompt_length):
+    person = [{"api_key_id": "person", "prompt_length": 1}]
+    bulk = {"api_key_id": "bulk", "prompt_length": prompt_length}
+    batch = [bulk | {"is_batch": True}] * 300
+    together = measure_rates(batch + person)
+    batch_rate = measure_rates(batch)["bulk"]
+    assert together["person"] >= 0.5 * measure_rates(person)["person"]
+    assert together["bulk"] >= 0.5 * batch_rate
+    assert batch_rate == measure_rates([bulk] * 300)["bulk"]
+
+
+def test_one_long_prompt_leaves_a_stream_half_of_its_speed():
+    person = [{"api_key_id": "person", "prompt_length": 1}]
+    summary = [{"api_key_id": "summary", "prompt_length": 8000}]
+    together = measure_rates(person + summary)
+    assert together["person"] >= 0.49 * measure_rates(person)["person"]
+
+
+def test_interactive_request_takes_the_cache_of_a_batch():
+    pipeline = Pipeline(capacity=1000)
+    start_streams(pipeline, 3, prompt_length=250, max_tokens=40, is_batch=True)
+    pipeline.submit_request("person", prompt_length=200, api_key_id="person")
+    pipeline.run_until(lambda: "person" in pipeline.outputs)
+    assert len(pipeline.scheduler.sequences) == 4
+    pipeline.run_until_idle()
+    assert pipeline.outputs["running-2"] == list(range(40))

@@ -1,0 +1,129 @@
+import pytest
+
+from layerpool.protocol.plans import Stage
+from layerpool.protocol.routes import Route
+from layerpool.scheduler.handover import HANDOVER_TIMEOUT_S
+from tests.scheduler.pipeline import LAYER_COUNT, Pipeline, start_streams
+
+STAGES = (Stage("first", 0, 3), Stage("second", 3, LAYER_COUNT))
+
+
+class TwoRoutes(Pipeline):
+    """The stages in `confirming_stages` have every prefix that they are asked for."""
+
+    def __init__(self):
+        super().__init__()
+        (self.stream,) = start_streams(self, 1, max_tokens=5000)
+        self.scheduler.prompt_timing = self.scheduler.timing
+        self.scheduler.has_prompt_route = True
+        self.confirming_stages = STAGES
+        self.batches = []
+
+    def issue_microbatches(self):
+        scheduler = self.scheduler
+        for stage, sequence_ids in scheduler.handovers.create_queries(self.now_s, STAGES).items():
+            if stage in self.confirming_stages:
+                lengths = {key: scheduler.admitted[key].committed_length for key in sequence_ids}
+                scheduler.handovers.record_lengths(self.now_s, stage, lengths)
+        scheduler.complete_handovers(self.now_s, STAGES)
+        batches = super().issue_microbatches()
+        self.batches += batches
+        return batches
+
+    def get_positions(self, sequence, route):
+        return [
+            position
+            for batch in self.batches
+            for row, owner in zip(batch.rows, batch.sequences, strict=True)
+            if owner is sequence and batch.route is route
+            for position in range(row.start_position, row.start_position + row.token_count)
+        ]
+
+
+def test_prompt_route_computes_all_but_the_last_token_and_never_samples():
+    pipeline = TwoRoutes()
+    sequence = pipeline.submit_request("a", prompt_length=1000, max_tokens=2)
+    pipeline.run_until(lambda: len(sequence.output_token_ids) == 2)
+    assert pipeline.get_positions(sequence, Route.PROMPT) == list(range(999))
+    assert pipeline.get_positions(sequence, Route.DECODE) == [999, 1000]
+    prompt_rows = [row for b in pipeline.batches if b.route is Route.PROMPT for row in b.rows]
+    assert not any(row.sampling for row in prompt_rows)
+
+
+def test_handover_waits_for_every_decode_stage_and_delays_no_stream():
+    pipeline = TwoRoutes()
+    pipeline.confirming_stages = STAGES[:1]
+    sequence = pipeline.submit_request("a", prompt_length=100)
+    for _ in range(20):
+        pipeline.run_step()
+    assert sequence.committed_length == 99
+    assert pipeline.get_positions(sequence, Route.DECODE) == []
+    assert len(pipeline.stream.output_token_ids) == 21
+    pipeline.confirming_stages = STAGES
+    pipeline.run_step()
+    assert sequence.output_token_ids == [0]
+
+
+def test_decode_route_computes_a_prefix_that_never_arrives_and_the_next_prompts():
+    pipeline = TwoRoutes()
+    pipeline.confirming_stages = ()
+    first = pipeline.submit_request("first", prompt_length=100, max_tokens=1)
+    pipeline.run_until(lambda: first.output_token_ids)
+    assert pipeline.now_s > HANDOVER_TIMEOUT_S
+    second = pipeline.submit_request("second", prompt_length=100, max_tokens=1)
+    pipeline.run_until(lambda: second.output_token_ids)
+    for sequence in first, second:
+        assert pipeline.get_positions(sequence, Route.DECODE) == list(range(100))
+    assert pipeline.get_positions(second, Route.PROMPT) == []
+
+
+def test_prompt_continues_on_the_decode_route_when_the_prompt_route_disappears():
+    pipeline = TwoRoutes()
+    sequence = pipeline.submit_request("a", prompt_length=2000, max_tokens=1)
+    batches = pipeline.issue_microbatches()
+    pipeline.scheduler.has_prompt_route = False
+    for batch in batches:
+        pipeline.return_result(batch)
+    pipeline.run_until(lambda: sequence.output_token_ids)
+    positions = [pipeline.get_positions(sequence, route) for route in (Route.PROMPT, Route.DECODE)]
+    assert all(positions) and positions[0] + positions[1] == list(range(2000))
+
+
+def test_result_of_the_other_route_is_ignored():
+    pipeline = TwoRoutes()
+    pipeline.submit_request("a", prompt_length=100)
+    batch = next(b for b in pipeline.issue_microbatches() if b.route is Route.PROMPT)
+    scheduler = pipeline.scheduler
+    scheduler.record_result(pipeline.now_s, batch.microbatch_id, LAYER_COUNT, [], Route.DECODE)
+    assert batch.sampled_token_ids is None
+
+
+def test_backlog_overflows_to_the_decode_route():
+    pipeline = TwoRoutes()
+    for index in range(20):
+        pipeline.submit_request(str(index), prompt_length=500, max_tokens=1)
+    pipeline.run_until(lambda: len(pipeline.outputs) == 21)
+    first_routes = {b.route for b in pipeline.batches for r in b.rows if r.start_position == 0}
+    assert first_routes == set(Route)
+
+
+@pytest.mark.parametrize(
+    ("decode_length", "prompt_length", "expected_route"),
+    [(40, 60, Route.PROMPT), (0, 0, Route.PROMPT), (60, 40, Route.DECODE)],
+)
+def test_prompt_resumes_on_the_route_with_the_longer_prefix(
+    decode_length, prompt_length, expected_route
+):
+    pipeline = TwoRoutes()
+    scheduler, sequence = pipeline.scheduler, pipeline.submit_request("a", prompt_length=1000)
+    pipeline.run_until(lambda: sequence.committed_length >= 60)
+    scheduler.discard_microbatches()
+    stream_length = {pipeline.stream.sequence_id: pipeline.stream.committed_length}
+    scheduler.resume_sequences(
+        pipeline.now_s,
+        [(LAYER_COUNT, stream_length | {sequence.sequence_id: decode_length})],
+        [(LAYER_COUNT, {sequence.sequence_id: prompt_length})],
+    )
+    pipeline.batches.clear()
+    pipeline.run_until(lambda: sequence.output_token_ids)
+    assert pipeline.get_positions(sequence, expected_route)[0] == max(decode_length, prompt_length)
