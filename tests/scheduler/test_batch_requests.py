@@ -53,6 +53,6 @@ def test_interactive_request_takes_the_cache_of_a_batch():
     start_streams(pipeline, 3, prompt_length=250, max_tokens=40, is_batch=True)
     pipeline.submit_request("person", prompt_length=200, api_key_id="person")
     pipeline.run_until(lambda: "person" in pipeline.outputs)
-    assert len(pipeline.scheduler.sequences) == 4
+    assert len(pipeline.outputs["running-2"]) < 40 and pipeline.scheduler.preemption_count == 1
     pipeline.run_until_idle()
     assert pipeline.outputs["running-2"] == list(range(40))

@@ -13,11 +13,11 @@ class TwoRoutes(Pipeline):
 
     def __init__(self):
         super().__init__()
+        self.confirming_stages = STAGES
+        self.batches = []
         (self.stream,) = start_streams(self, 1, max_tokens=5000)
         self.scheduler.prompt_timing = self.scheduler.timing
         self.scheduler.has_prompt_route = True
-        self.confirming_stages = STAGES
-        self.batches = []
 
     def issue_microbatches(self):
         scheduler = self.scheduler
