@@ -8,7 +8,7 @@ import time
 import traceback
 from collections import Counter
 
-from tests.simulation.loop import InvariantError
+from layerpool.simulation.clock import InvariantError
 from tests.simulation.pool import SimulatedPool
 
 
@@ -22,7 +22,7 @@ def run_seed(seed):
     except Exception as error:
         frame = traceback.extract_tb(error.__traceback__)[-1]
         failure = f"crash: {error!r} in {frame.name}, {frame.filename}:{frame.lineno}"
-    pool.counts["simulated_s"] = round(pool.simulator.now_s)
+    pool.counts["simulated_s"] = round(pool.clock.now_s)
     return seed, failure, pool.counts
 
 

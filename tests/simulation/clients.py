@@ -49,11 +49,11 @@ class Client:
             return
         if self._task and (self._task.done() or self._task.get_loop().is_frozen):
             self.disconnect()
-        machines = [m for m in self._pool.coordinators if m.is_alive and not m.process.is_frozen]
+        machines = [m for m in self._pool.coordinators if m.service and not m.process.is_frozen]
         if self._task is None and machines:
             machine = self._random.choice(machines)
             self._task = machine.process.create_task(self._read_stream(machine.registry))
-        self._pool.simulator.driver.call_later(POLL_INTERVAL_S, self._poll_connection)
+        self._pool.world.driver.call_later(POLL_INTERVAL_S, self._poll_connection)
 
     async def _read_stream(self, registry):
         try:
@@ -68,10 +68,11 @@ class Client:
                 self._pool.counts["resumed_stream"] += 1
         except ApiError as error:
             if not self.may_be_unknown:
-                self._pool.simulator.fail("durability", str(error))
+                self._pool.clock.fail("durability", str(error))
             self.is_done = True
             return
-        except LayerpoolError:
+        except LayerpoolError as error:
+            self._pool.checker.check_refused_request(error)
             self._pool.counts["refusal"] += 1
             return
         with registry.attach_reader(generation):
@@ -85,13 +86,14 @@ class Client:
     def _check_event(self, event):
         pool = self._pool
         if "error" in event:
+            pool.checker.check_stream_error(event["error"])
             pool.counts["explicit_error"] += 1
             return
         index, token_ids = event["choices"][0]["token_index"], event["choices"][0]["token_ids"]
         if index != self.token_count:
-            pool.simulator.fail("contiguity", f"got index {index}, expected {self.token_count}")
+            pool.clock.fail("contiguity", f"got index {index}, expected {self.token_count}")
         elif token_ids != self.expected_token_ids[index : index + 1]:
-            pool.simulator.fail("exactness", f"token {index} of {self.request_id} is wrong")
+            pool.clock.fail("exactness", f"token {index} of {self.request_id} is wrong")
         self.token_count += 1
         self.is_done |= self.token_count == len(self.expected_token_ids)
         pool.counts["token"] += 1

@@ -6,8 +6,8 @@ from layerpool.coordinator.control_state import DRAINED_PREFIX
 from layerpool.coordinator.lease import LEASE_TTL_S
 from layerpool.gateway.request_store import REQUEST_PREFIX
 from layerpool.protocol.plans import get_owners
+from layerpool.simulation.store import STORE_HOST
 from tests.simulation.model import FULL_LAYER_BYTES, LAYER_BYTES
-from tests.simulation.store import STORE_HOST
 
 DURATIONS_S = (0.05, 0.4, 0.8, 1.5, 3.0, 4.5, 8.0, 12.0)
 MIGRATION_PHASES = ("weights", "cache", "plan write", "announcement", "drain", "handoff")
@@ -38,6 +38,10 @@ class FaultInjector:
         # Each seed stresses a random subset, which reaches rare combinations sooner.
         self._weights = {k: v * generator.choice([0.05, 1, 1, 3]) for k, v in weights.items()}
 
+    @property
+    def has_active_fault(self):
+        return bool(self._undo_functions)
+
     def inject_fault(self):
         self._backups.append(self._pool.store.create_backup())
         [fault] = self._random.choices(list(self._weights), list(self._weights.values()))
@@ -55,6 +59,7 @@ class FaultInjector:
         machine = self._random.choice(workers + coordinators)
         peers = [other for other in workers if other is not machine]
         pool.counts["permanent_fault"] += 1
+        pool.checker.record_fault()
         pool.record_event(f"permanent fault of {machine.name}")
         if machine in workers and peers and self._random.random() < 0.4:
             self._block_links([machine.name], [self._random.choice(peers).name])
@@ -66,7 +71,7 @@ class FaultInjector:
             machine.process.kill(resets_connections=self._random.random() < 0.5)
 
     def heal_faults(self):
-        self._pool.simulator.after_step = None
+        self._pool.clock.after_step = None
         for undo in list(self._undo_functions):
             self._undo_fault(undo)
 
@@ -79,7 +84,11 @@ class FaultInjector:
 
     def slow_worker(self):
         machine = self._select_worker()
-        machine.speed = machine.base_speed * self._random.choice([0.3, 0.3, 0.15])
+        factor = self._random.choice([0.3, 0.3, 0.15])
+        if self._random.random() < 0.5:
+            machine.set_throttle(factor)
+            return lambda: machine.set_throttle(1)
+        machine.speed = machine.base_speed * factor
         return lambda: setattr(machine, "speed", machine.base_speed)
 
     def drain_worker(self, machine=None):
@@ -110,7 +119,7 @@ class FaultInjector:
     def break_connections(self):
         process = self._random.choice(list(self._pool.machines.values())).process
         self._pool.record_event(f"break connections of {process.name}")
-        transports = sorted(process.transports, key=lambda transport: transport.pipe.link)
+        transports = sorted(process.sockets, key=lambda transport: transport.pipe.pair)
         for transport in transports:
             if self._random.random() < 0.5:
                 transport.break_connection(self._random.choice([0.001, 0.3, 3.0]))
@@ -137,7 +146,7 @@ class FaultInjector:
             for restart in restarts:
                 restart()
 
-        pool.simulator.driver.call_later(LEASE_TTL_S + 0.1, finish_restoration)
+        pool.world.driver.call_later(LEASE_TTL_S + 0.1, finish_restoration)
 
     def cut_power(self):
         return _combine_functions([self._kill_machine(m) for m in self._pool.machines.values()])
@@ -158,13 +167,13 @@ class FaultInjector:
         def check_phase():
             coordinator, controller = leaders[0]
             if destination := self._find_destination(controller, source, phase):
-                pool.simulator.after_step = None
+                pool.clock.after_step = None
                 pool.counts[f"{role} failure in {phase}"] += 1
                 victim = {"source": source, "destination": destination, "leader": coordinator}[role]
                 self._start_fault(self._fail_machine, victim)
 
         if leaders:
-            pool.simulator.after_step = check_phase
+            pool.clock.after_step = check_phase
         return self.drain_worker(source)
 
     def interrupt_clients(self):
@@ -204,11 +213,12 @@ class FaultInjector:
     def _start_fault(self, fault, *arguments):
         duration_s = self._random.choice(DURATIONS_S) * self._random.uniform(0.8, 1.2)
         self._pool.record_event(f"{fault.__name__} for {duration_s:.2f} s")
+        self._pool.checker.record_fault()
         self._pool.counts[fault.__name__.strip("_")] += 1
         if undo := fault(*arguments):
             undo = functools.partial(undo)
             self._undo_functions[undo] = fault.__name__
-            self._pool.simulator.driver.call_later(duration_s, self._undo_fault, undo)
+            self._pool.world.driver.call_later(duration_s, self._undo_fault, undo)
 
     def _undo_fault(self, undo):
         if name := self._undo_functions.pop(undo, None):
@@ -224,8 +234,8 @@ class FaultInjector:
             return self._kill_machine(machine)
         if sample < 0.8:
             self._pool.record_event(f"freeze {machine.name}")
-            machine.process.freeze()
-            return machine.process.resume
+            machine.process.set_frozen(True)
+            return functools.partial(machine.process.set_frozen, False)
         others = [name for name in [*self._pool.machines, STORE_HOST] if name != machine.name]
         return self._block_links([machine.name], others)
 
@@ -234,10 +244,10 @@ class FaultInjector:
         self._pool.record_event(f"{'power loss of' if is_power_loss else 'kill'} {machine.name}")
         machine.process.kill(resets_connections=not is_power_loss)
         if machine in self._pool.workers and (sample := self._random.random()) < 0.4:
-            layers = [key for key in machine.disk if isinstance(key, int)]
-            machine.disk.update(dict.fromkeys(layers[::2], bytes(LAYER_BYTES)))
+            for content in list(machine.disk.files.values())[::2]:
+                content.data = bytearray(content.size_bytes)
             if sample < 0.2:
-                machine.disk.clear()
+                machine.disk.files.clear()
         return machine.start_process
 
     def _block_links(self, names, other_names):
@@ -245,8 +255,8 @@ class FaultInjector:
         incoming = [(other, name) for name, other in outgoing]
         links = self._random.choice([outgoing, incoming, outgoing + incoming])
         self._pool.record_event(f"block {' '.join(f'{a}>{b}' for a, b in links)}")
-        self._pool.network.block_links(links)
-        return lambda: self._pool.network.unblock_links(links)
+        self._pool.network.block_pairs(links)
+        return lambda: self._pool.network.unblock_pairs(links)
 
     def _change_limit(self, machines, name, value, get_normal_value):
         def set_values(get_value):

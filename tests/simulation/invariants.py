@@ -16,12 +16,15 @@ from layerpool.models.interface import BLOCK_TOKEN_COUNT
 from layerpool.protocol.plans import Plan
 from layerpool.protocol.routes import Route, get_all_stages, get_route_stages
 from layerpool.scheduler.scheduler import Scheduler
+from layerpool.store.interface import StoreUnavailableError
 from layerpool.worker import memory
 from layerpool.worker.node import WorkerNode
 from tests.simulation.model import ENTRY_BYTES, FULL_LAYER_BYTES, LAYER_BYTES
 
 MAX_MEMORY_EXCESS_S = memory.OWNED_EVICTION_DELAY_S + 1.5
 MAX_REFUSAL_DELAY_S = 2.5  # failure detection, a brief quarantine and two reports
+MAX_OUTAGE_AFTER_FAULT_S = 30.0
+MIN_MEMORY_SHORTAGE_S = 25.0
 
 
 def get_term(plan):
@@ -32,13 +35,14 @@ def get_term(plan):
 class InvariantChecker:
     def __init__(self, pool):
         self._pool = pool
-        self._fail = pool.simulator.fail
+        self._fail = pool.clock.fail
         self._stored_plans = []
         self._current_terms = {}  # by pipeline id
         self._commit_epochs = {}  # by pipeline id
-        self._provenance = defaultdict(list)  # (term, microbatch id) -> (node, incarnation, layers)
+        self._provenance = defaultdict(list)  # (term, microbatch id) -> (node, incarnation, layer)
         self._evictions = set()  # (term, node)
         self._excess_durations_s = defaultdict(float)
+        self._fault_s = self._sufficient_memory_s = 0.0  # the last time of each
         self._refusal_deadline_s = WORKER_RECONNECT_S + MAX_REFUSAL_DELAY_S
 
     @contextlib.contextmanager
@@ -90,19 +94,45 @@ class InvariantChecker:
     def is_revoked(self, plan):
         return self._current_terms.get(plan.pipeline_id) != get_term(plan)
 
-    def record_job(self, machine, plan, job):
+    def record_layer(self, machine, plan, job, layer):
         if plan not in reversed(self._stored_plans):
             self._fail("provenance", f"{machine.name} ran epoch {plan.epoch}, which is not stored")
         if (stamp := job.microbatch.stamp).epoch < plan.revocation_epoch:
             self._fail("fencing", f"{machine.name} in epoch {plan.epoch} used input of {stamp}")
-        self._pool.counts["stale_job"] += self.is_revoked(plan)
-        layers = range(job.microbatch.next_layer, job.end_layer)
+        self._pool.counts["stale_layer"] += self.is_revoked(plan)
+        self._pool.counts["prompt_route_layer"] += job.microbatch.route is Route.PROMPT
         key = (get_term(plan), job.microbatch.microbatch_id)
-        self._provenance[key].append((machine.name, machine.incarnation, layers))
+        self._provenance[key].append((machine.name, machine.incarnation, layer))
 
     def check_durability(self, request_id):
         if not self._pool.store.get(REQUEST_PREFIX + request_id):
             self._fail("durability", f"{request_id} was admitted before it was stored")
+
+    def record_state(self):
+        """Note the true conditions that can justify a refusal or an error."""
+        pool = self._pool
+        has_fault = pool.has_control_fault or (pool.faults and pool.faults.has_active_fault)
+        if has_fault or not pool.counts["token"]:
+            self.record_fault()
+        usable = [m for m in pool.workers if m.node and not m.limits.is_paused]
+        slot_count = sum(machine.memory_bytes // FULL_LAYER_BYTES for machine in usable)
+        if slot_count >= pool.model.manifest.layer_count:
+            self._sufficient_memory_s = pool.clock.now_s
+
+    def record_fault(self):
+        self._fault_s = self._pool.clock.now_s
+
+    def check_refused_request(self, error):
+        """The clients are too few for an overload, and an outage needs a recent fault."""
+        is_outage = isinstance(error, PoolUnavailableError | StoreUnavailableError)
+        if not is_outage or self._pool.clock.now_s - self._fault_s > MAX_OUTAGE_AFTER_FAULT_S:
+            self._fail("unjustified refusal", repr(error))
+
+    def check_stream_error(self, error):
+        """P4: an admitted request fails only after the pool has long lacked the memory for it."""
+        shortage_s = self._pool.clock.now_s - self._sufficient_memory_s
+        if "memory" not in error["message"] or shortage_s < MIN_MEMORY_SHORTAGE_S:
+            self._fail("unjustified error", f"{error} after a shortage of {shortage_s:.1f} s")
 
     def check_memory(self, elapsed_s):
         for machine in self._pool.workers:
@@ -126,7 +156,7 @@ class InvariantChecker:
 
     def check_refusal(self):
         """P4: while the coordinators are healthy, too little memory leads to refusals."""
-        pool, now_s = self._pool, self._pool.simulator.now_s
+        pool, now_s = self._pool, self._pool.clock.now_s
         if pool.has_control_fault:
             self._refusal_deadline_s = now_s + LEADERLESS_TIMEOUT_S + MAX_REFUSAL_DELAY_S
         layer_count = sum(
@@ -149,7 +179,7 @@ class InvariantChecker:
     def find_unfinished_drain(self):
         """Describe a leaving worker that owns layers which the rest of its pipeline could hold."""
         pool = self._pool
-        if any(pool.network.blocked_links.values()):
+        if pool.network.blocked_pairs:
             return None
         for leader in pool.leaders:
             controller = leader.controller
@@ -159,7 +189,7 @@ class InvariantChecker:
             slot_count = sum(machine.memory_bytes // FULL_LAYER_BYTES for machine in staying)
             if slot_count >= pool.model.manifest.layer_count:
                 for machine in members:
-                    if machine not in staying and machine.is_alive and machine.service.owns_layers:
+                    if machine not in staying and machine.service and machine.service.owns_layers:
                         return f"{machine.name} still owns layers"
         return None
 
@@ -181,9 +211,9 @@ class InvariantChecker:
 
     def _check_commit(self, scheduler, batch):
         """P3: the lease holder commits what the owners of unrevoked, stored plans computed."""
-        machine = self._pool.simulator.process.machine
+        machine = self._pool.machines[self._pool.world.process.name]
         leader = next((x for x in machine.leaders if x.controller.scheduler is scheduler), None)
-        if not self._pool.simulator.process.is_alive:
+        if not self._pool.world.process.is_alive:
             return
         claim = leader and self._pool.store.get(f"{LEADER_PREFIX}{leader.pipeline_id}")
         if not claim or claim.revision != leader.revision:
@@ -195,19 +225,19 @@ class InvariantChecker:
             self._fail("commit epoch", f"{machine.name} committed in revoked epoch {plan.epoch}")
         self._commit_epochs[plan.pipeline_id] = plan.epoch
         computed_layers = []
-        for node, incarnation, layers in self._provenance.pop(
+        for node, incarnation, layer in self._provenance.pop(
             (get_term(plan), batch.microbatch_id), ()
         ):
-            computed_layers += layers
+            computed_layers.append(layer)
             owned_layers = {
                 layer
                 for live_plan in plans
-                for stage in get_route_stages(live_plan, getattr(batch, "route", Route.DECODE))
+                for stage in get_route_stages(live_plan, batch.route)
                 if stage.node == node and live_plan.incarnations[node] == incarnation
                 for layer in stage.layers
             }
-            if not owned_layers.issuperset(layers):
-                self._fail("provenance", f"{node} computed {layers} but owns {owned_layers}")
+            if layer not in owned_layers:
+                self._fail("provenance", f"{node} computed {layer} but owns {owned_layers}")
         layer_count = max(len(computed_layers), *(row.exit_layer for row in batch.rows))
         if computed_layers != list(range(layer_count)):
             self._fail("provenance", f"microbatch {batch.microbatch_id} ran {computed_layers}")

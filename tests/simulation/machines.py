@@ -1,26 +1,17 @@
-"""Simulated machines, each of which runs one production process at a time."""
+"""The machines of the seeded fault tests: exact layers, and the gateway without HTTP."""
 
-import random
+import dataclasses
 from types import SimpleNamespace
 
-from layerpool.coordinator.service import Coordinator
 from layerpool.gateway.registry import GenerationRegistry
 from layerpool.gateway.request_store import RequestStore
-from layerpool.protocol.messages import RevokedCertificates
-from layerpool.settings import (
-    RUNTIME_ALLOWANCE_BYTES,
-    Address,
-    CoordinatorSettings,
-    WorkerLimits,
-    WorkerSettings,
-)
-from layerpool.worker.service import Worker
-from tests.simulation.environment import MemoryPath
-from tests.simulation.loop import Process
-from tests.simulation.network import Credentials
-from tests.simulation.store import StoreClient
+from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, WorkerLimits
+from layerpool.simulation import machines
+from layerpool.simulation.disk import Disk
+from tests.simulation.model import KNOWN_ANSWER, LAYER_BYTES, Layer
 
-PORT = 7400
+LINK_BYTES_PER_S = 2e6
+DISK_BYTES_PER_S = 1e6
 RETENTION_S = 3600.0
 
 
@@ -31,56 +22,66 @@ class NullRecorder:
         return lambda *arguments, **options: None
 
 
-class Machine:
-    def __init__(self, pool, name):
-        self.pool = pool
-        self.name = name
-        self.random = random.Random(f"{pool.seed} {name}")
-        self.is_removed = False
-        self.process = None
-        self.service = None
+class TimedLayer(Layer):
+    """Computes wrong values if it ends after the store has revoked its epoch."""
 
-    @property
-    def is_alive(self):
-        return self.service is not None and self.process.is_alive
+    def __init__(self, machine, index, weights):
+        super().__init__(weights)
+        self._machine, self._index, self._true_checksum = machine, index, self.checksum
 
-    def start_process(self):
-        if not self.is_removed and not (self.process and self.process.is_alive):
-            clock_offset_s = self.random.uniform(5, 1e5)
-            self.service = None
-            self.process = Process(
-                self.pool.simulator, self.name, clock_offset_s, self.pool.network
-            )
-            self.process.machine = self
-            self.start_task(self._run_service())
-
-    def start_task(self, coroutine):
-        """Start a task that must run for as long as the process does."""
-        process = self.process
-
-        def report_exit(task):
-            if process.is_alive:
-                error = AssertionError(f"{self.name} stopped") if task.cancelled() else None
-                self.pool.simulator.record_error(error or task.exception())
-
-        process.create_task(coroutine).add_done_callback(report_exit)
+    def forward(self, activations, layout, cache):
+        machine, pool = self._machine, self._machine.pool
+        job = next((job for job in machine.node.jobs if job.layout is layout), None)
+        plan = job and machine.node.plans[-1]
+        cpu_s = pool.layer_cost.predict_duration_s(len(activations), 0) / machine.base_speed
+        cpu_s *= machine.generator.uniform(0.97, 1.03)
+        pool.world.thread.spend_cpu(cpu_s, cpu_s * (machine.base_speed / machine.speed - 1))
+        if self._index is None:  # the speed probe
+            return activations
+        self.checksum = self._true_checksum + pool.checker.is_revoked(plan)
+        pool.checker.record_layer(machine, plan, job, self._index)
+        return super().forward(activations, layout, cache)
 
 
-class WorkerMachine(Machine):
+class ExactHost(machines.SimulatedHost):
+    """Also implements `Backend`."""
+
+    def create_backend(self, manifest, thread_count):
+        return self
+
+    def get_total_memory_bytes(self):
+        return 2**22
+
+    def get_layer_bytes(self, layer):
+        return LAYER_BYTES
+
+    def load_layer(self, layer_index, weights):
+        return TimedLayer(self.machine, layer_index, weights)
+
+    def create_probe_layer(self):
+        return TimedLayer(self.machine, None, b"")
+
+    def compute_known_answer(self):
+        return KNOWN_ANSWER
+
+    def get_statistics(self):
+        return {}
+
+
+class WorkerMachine(machines.WorkerMachine):
     def __init__(self, pool, name, speed, memory_bytes):
-        super().__init__(pool, name)
+        super().__init__(
+            pool.world,
+            machines.create_worker_settings(name, pool.coordinators),
+            LINK_BYTES_PER_S,
+            WorkerLimits(RUNTIME_ALLOWANCE_BYTES + memory_bytes, 10**9),
+            Disk(pool.world, DISK_BYTES_PER_S),
+            ExactHost,
+        )
+        self.pool = pool
         self.speed = self.base_speed = speed
         self.memory_bytes = self.base_memory_bytes = self.max_memory_bytes = memory_bytes
         self.is_paused = self.is_always_paused = False
-        self.disk = {}
-
-    @property
-    def runtime(self):
-        return self.service._runtime if self.is_alive else None
-
-    @property
-    def node(self):
-        return self.runtime and self.runtime.node
 
     @property
     def incarnation(self):
@@ -88,42 +89,29 @@ class WorkerMachine(Machine):
 
     def apply_limits(self):
         self.max_memory_bytes = max(self.max_memory_bytes, self.memory_bytes)
-        if self.is_alive:
-            self.process.call_soon(self.service.set_limits, self._create_limits())
-
-    def _create_limits(self):
-        is_paused = self.is_paused or self.is_always_paused
-        return WorkerLimits(RUNTIME_ALLOWANCE_BYTES + self.memory_bytes, 10**9, 1.0, is_paused)
-
-    async def _run_service(self):
-        addresses = tuple(Address(machine.name, PORT) for machine in self.pool.coordinators)
-        settings = WorkerSettings(
-            self.name, MemoryPath(self.disk), Address(self.name, PORT), addresses
+        self.set_limits(
+            dataclasses.replace(
+                self.limits,
+                memory_bytes=RUNTIME_ALLOWANCE_BYTES + self.memory_bytes,
+                is_paused=self.is_paused or self.is_always_paused,
+            )
         )
-        self.service = Worker(settings, Credentials(), self._create_limits())
-        await self.service.run()
 
 
-class CoordinatorMachine(Machine):
-    """Runs the gateway's request handling too, without HTTP."""
+class CoordinatorMachine(machines.CoordinatorMachine):
+    def __init__(self, pool, name):
+        super().__init__(pool.world, name, LINK_BYTES_PER_S, pool.settings, pool.model)
 
     @property
     def leaders(self):
-        return list(self.service._leaders.values()) if self.is_alive else []
+        return list(self.service._leaders.values()) if self.service else []
 
-    async def _run_service(self):
-        pool, recorder = self.pool, NullRecorder()
-        store = StoreClient(pool.store, pool.network, self.process, pool.store_latency_s)
-        settings = CoordinatorSettings(
-            self.name, Address(self.name, PORT), self.name, pool.settings
-        )
-        self.service = Coordinator(settings, store, Credentials(), pool.model, RevokedCertificates)
-        requests = RequestStore(store)
+    def _start_gateway(self, service, store):
+        recorder, requests = NullRecorder(), RequestStore(store)
         api_keys = SimpleNamespace(add_usage=recorder.add_usage, is_revoked=lambda key_id: False)
-        stall_timeout_s = pool.settings.stall_timeout_s
+        stall_timeout_s = self.settings.pool.stall_timeout_s
         self.registry = GenerationRegistry(
-            self.service, requests, pool.model, api_keys, recorder, stall_timeout_s, RETENTION_S
+            service, requests, self.model, api_keys, recorder, stall_timeout_s, RETENTION_S
         )
         self.start_task(requests.write_forever())
         self.start_task(self.registry.supervise_forever())
-        await self.service.run()

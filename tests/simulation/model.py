@@ -80,17 +80,6 @@ class Layer:
         return [sample_token(value, sampling.seed, index) for value, sampling, index in rows]
 
 
-class Backend:
-    def load_layer(self, layer_index, weights):
-        return Layer(weights)
-
-    def compute_known_answer(self):
-        return KNOWN_ANSWER
-
-    def get_statistics(self):
-        return {}
-
-
 class Model:
     has_weights = True
     tokenizer = SimpleNamespace(

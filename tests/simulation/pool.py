@@ -1,7 +1,5 @@
 """One seed: a random pool under load and faults, and then its recovery."""
 
-import contextlib
-import logging
 import random
 from collections import Counter
 
@@ -12,15 +10,13 @@ from layerpool.coordinator.lease import LEASE_TTL_S
 from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.plans import PoolLayout
 from layerpool.settings import PoolSettings
+from layerpool.simulation.hardware import Hardware
+from layerpool.simulation.world import World
 from tests.simulation.clients import Client
-from tests.simulation.environment import patch_environment
 from tests.simulation.faults import FaultInjector
 from tests.simulation.invariants import InvariantChecker
-from tests.simulation.loop import Simulator
 from tests.simulation.machines import CoordinatorMachine, WorkerMachine
 from tests.simulation.model import FULL_LAYER_BYTES, Model
-from tests.simulation.network import Network
-from tests.simulation.store import StoreServer
 
 STEP_S = 0.25
 START_TIMEOUT_S = 30.0
@@ -34,8 +30,8 @@ class SimulatedPool:
         self.events = []
         self.counts = Counter()
         self.clients = []
+        self.faults = None
         self.recovery_duration_s = 0.0  # from the healing of all faults to the last token
-        self.simulator = Simulator()
         self._random = generator = random.Random(seed)
         pipeline_count = generator.choice([1, 1, 1, 1, 1, 1, 2, 3])
         node_count = generator.randint(2, 5 if pipeline_count == 1 else 3)
@@ -49,10 +45,15 @@ class SimulatedPool:
         self.model = Model(layer_count)
         batch_s = generator.choice([0.1, 0.25, 0.4]) / layer_count
         self.layer_cost = LayerCost(batch_s, batch_s / generator.choice([10, 40]), 0.0)
-        self.store_latency_s = generator.choice([0.002, 0.03])
-        self.network = Network(self.simulator, seed, generator.choice([0.0003, 0.003, 0.01]))
+        store_delay_s = generator.choice([0.002, 0.03])
+        delay_s = generator.choice([0.0005, 0.005, 0.016])
+        hardware = Hardware(
+            delay_s=delay_s, jitter_s=delay_s / 2, delay_spread=0.9, store_delay_s=store_delay_s
+        )
+        self.world = world = World(seed, hardware, has_payload_bytes=True)
+        self.clock, self.network, self.store = world.clock, world.network, world.store
         self.checker = InvariantChecker(self)
-        self.store = StoreServer(self.simulator, self.checker.record_put)
+        self.store.on_put = self.checker.record_put
         self.coordinators = [
             CoordinatorMachine(self, f"coordinator-{index}")
             for index in range(generator.choice([1, 2, 2, 3]))
@@ -82,21 +83,20 @@ class SimulatedPool:
             self.store.outage_count
             or self.store.lost_answer_probability
             or self.network.spike_probability
-            or any(self.network.blocked_links.values())
-            or any(not m.is_alive or m.process.is_frozen for m in self.coordinators)
+            or self.network.blocked_pairs
+            or any(not m.service or m.process.is_frozen for m in self.coordinators)
         )
 
     def record_event(self, description):
-        self.events.append(f"{self.simulator.now_s:8.3f} {description}")
+        self.events.append(f"{self.clock.now_s:8.3f} {description}")
 
     def run(self):
         """Raise `InvariantError`, or the exception with which a process crashed."""
         self.record_event(f"{self.settings} {self.model.manifest.layer_count} layers")
         self.record_event(" ".join(f"{m.name}:{m.memory_bytes}" for m in self.workers))
         with (
-            patch_environment(self.seed),
+            self.world.activate(self.record_event),
             self.checker.observe_production_code(),
-            self._capture_logs(),
         ):
             try:
                 self._start_pool()
@@ -113,23 +113,23 @@ class SimulatedPool:
             self._wait_until("liveness", START_TIMEOUT_S, self._find_start_delay)
 
     def _inject_faults(self):
-        generator, simulator = self._random, self.simulator
-        faults = FaultInjector(self, generator)
+        generator, clock = self._random, self.clock
+        faults = self.faults = FaultInjector(self, generator)
         self.network.spike_probability = generator.choice([0, 0, 0.002, 0.02])
         self.store.lost_answer_probability = generator.choice([0, 0, 0, 0.03])
-        time_s = simulator.now_s
+        time_s = clock.now_s
         for _ in range(generator.randint(2, 6)):
             time_s += generator.choice([0.05, 1, 3, 6]) * generator.random()
-            simulator.driver.call_at(time_s, faults.inject_fault)
+            self.world.driver.call_at(time_s, faults.inject_fault)
         extra_generator = random.Random(f"extra faults {self.seed}")
         for _ in range(extra_generator.choice([0, 0, 3, 10])):
-            extra_time_s = extra_generator.uniform(simulator.now_s, time_s)
-            simulator.driver.call_at(extra_time_s, faults.inject_fault)
+            extra_time_s = extra_generator.uniform(clock.now_s, time_s)
+            self.world.driver.call_at(extra_time_s, faults.inject_fault)
         if extra_generator.random() < 0.5:
-            extra_time_s = extra_generator.uniform(simulator.now_s, time_s + LEASE_TTL_S)
-            simulator.driver.call_at(extra_time_s, faults.inject_permanent_fault)
+            extra_time_s = extra_generator.uniform(clock.now_s, time_s + LEASE_TTL_S)
+            self.world.driver.call_at(extra_time_s, faults.inject_permanent_fault)
         end_s = time_s + LEASE_TTL_S + generator.choice([0.2, 0.2, 3, 9])
-        while simulator.now_s < end_s:
+        while clock.now_s < end_s:
             self._add_clients()
             self._advance_clock()
         self.network.spike_probability = self.store.lost_answer_probability = 0.0
@@ -147,18 +147,18 @@ class SimulatedPool:
 
     def _check_recovery(self):
         self.clients.append(Client(self, random.Random(self._random.random()), 3))
-        healed_s = self.simulator.now_s
+        healed_s = self.clock.now_s
         self._wait_until("liveness", LIVENESS_TIMEOUT_S, self._find_unfinished_stream)
-        self.recovery_duration_s = self.simulator.now_s - healed_s
+        self.recovery_duration_s = self.clock.now_s - healed_s
         self._wait_until("drain", LIVENESS_TIMEOUT_S, self.checker.find_unfinished_drain)
         self._wait_until("leak", LEAK_TIMEOUT_S, self.checker.find_leak)
 
     def _stop_pool(self):
-        self.simulator.after_step = self.simulator.error = None
+        self.clock.after_step = self.clock.error = None
         for machine in self.machines.values():
             machine.process.kill()
-        self.simulator.timers.clear()
-        self.simulator.run_until(self.simulator.now_s)
+        self.clock.timers.clear()
+        self.clock.run_until(self.clock.now_s)
 
     def _add_clients(self):
         for _ in range(self._client_count - sum(not client.is_done for client in self.clients)):
@@ -166,16 +166,17 @@ class SimulatedPool:
             self.clients.append(Client(self, random.Random(self._random.random()), max_tokens))
 
     def _advance_clock(self):
-        self.simulator.run_until(self.simulator.now_s + STEP_S)
+        self.clock.run_until(self.clock.now_s + STEP_S)
         self.checker.check_memory(STEP_S)
         self.checker.check_refusal()
+        self.checker.record_state()
 
     def _wait_until(self, invariant, timeout_s, find_problem):
-        deadline_s = self.simulator.now_s + timeout_s
+        deadline_s = self.clock.now_s + timeout_s
         self._advance_clock()
         while problem := find_problem():
-            if self.simulator.now_s > deadline_s:
-                self.simulator.fail(invariant, problem)
+            if self.clock.now_s > deadline_s:
+                self.clock.fail(invariant, problem)
             self._advance_clock()
 
     def _find_start_delay(self):
@@ -186,21 +187,3 @@ class SimulatedPool:
             if not client.is_done:
                 return f"request {client.request_id} stays at token {client.token_count}"
         return None
-
-    @contextlib.contextmanager
-    def _capture_logs(self):
-        def record_log(record):
-            if self.simulator.process.is_alive:
-                self.record_event(f"{self.simulator.process.name}: {record.getMessage()}")
-
-        logger, handler = logging.getLogger("layerpool"), logging.Handler()
-        handler.emit, previous = record_log, (logger.level, logger.propagate)
-        logger.addHandler(handler)
-        logger.setLevel(logging.INFO)
-        logger.propagate = False
-        try:
-            yield
-        finally:
-            logger.removeHandler(handler)
-            logger.setLevel(previous[0])
-            logger.propagate = previous[1]

@@ -15,6 +15,7 @@ class FullCachePool(SimulatedPool):
             memory_bytes = slot_count * FULL_LAYER_BYTES
             machine.memory_bytes = machine.base_memory_bytes = memory_bytes
             machine.max_memory_bytes = memory_bytes
+            machine.apply_limits()
 
     def _inject_faults(self):
         for _ in range(40):
