@@ -232,7 +232,7 @@ class InvariantChecker:
             owned_layers = {
                 layer
                 for live_plan in plans
-                for stage in get_route_stages(live_plan, batch.route)
+                for stage in get_route_stages(live_plan, getattr(batch, "route", Route.DECODE))
                 if stage.node == node and live_plan.incarnations[node] == incarnation
                 for layer in stage.layers
             }
