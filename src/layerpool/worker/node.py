@@ -253,6 +253,10 @@ class WorkerNode:
 
     # Weights.
 
+    def needs_weights(self, layer_index: int) -> bool:
+        holding = self.holdings.get(layer_index)
+        return holding is not None and (holding.has_weights or layer_index in self.owned_layers)
+
     def add_layer(self, layer_index: int, layer: Layer) -> None:
         self.layers[layer_index] = layer
         self._align_layers()
@@ -261,14 +265,15 @@ class WorkerNode:
     def evict_layer(self, layer_index: int) -> None:
         """Give up a layer without the leader's consent; it learns of that from the next report."""
         self.layers.pop(layer_index, None)
-        self._align_layers()
+        self.cache.layers.pop(layer_index, None)
 
     def _align_layers(self) -> None:
-        self.layers = {key: layer for key, layer in self.layers.items() if key in self.holdings}
-        cached_layers = {key for key in self.layers if self.holdings[key].has_cache}
+        """The cache of a layer without weights is added by `MemoryGuard`, when it fits."""
+        self.layers = {key: layer for key, layer in self.layers.items() if self.needs_weights(key)}
+        cached_layers = {key for key, holding in self.holdings.items() if holding.has_cache}
         for layer in self.cache.layers.keys() - cached_layers:
             del self.cache.layers[layer]
-        for layer in cached_layers - self.cache.layers.keys():
+        for layer in cached_layers.intersection(self.layers) - self.cache.layers.keys():
             self.cache.add_layer(layer)
 
     # Microbatches.
@@ -342,7 +347,8 @@ class WorkerNode:
         """Return None while a layer lacks its weights or a row's contiguous prefix."""
         microbatch, activations = self._queue[microbatch_id]
         layer_range = range(microbatch.next_layer, end_layer)
-        if not all(key in self.cache.layers and key in self.owned_layers for key in layer_range):
+        ready_layers = self.owned_layers.intersection(self.layers, self.cache.layers)
+        if not ready_layers.issuperset(layer_range):
             return None
         rows = microbatch.rows
         indexes = self.cache.get_indexes(row.sequence_id for row in rows)
