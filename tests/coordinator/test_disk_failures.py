@@ -1,0 +1,127 @@
+"""A coordinator whose files or disk fail names the cause and the remedy, with no stack trace."""
+
+import contextlib
+import json
+import shutil
+import subprocess
+
+import pytest
+
+from layerpool.coordinator.etcd.process import parse_error_line
+from tests.coordinator.command_pool import CommandPool
+
+TRACE_MARKERS = ("Traceback", "goroutine", ".go:", "stacktrace")
+
+
+@pytest.fixture
+def pool(tmp_path):
+    with CommandPool(tmp_path) as pool:
+        yield pool
+
+
+@pytest.fixture
+def mount_disk(pool):
+    """Return a function that mounts a small file system as a node's data directory."""
+    with contextlib.ExitStack() as stack:
+
+        def mount_disk(name, size_mb):
+            path = pool.directory / name
+            path.mkdir()
+            command = ["mount", "-t", "tmpfs", "-o", f"size={size_mb}m", "tmpfs", path]
+            if shutil.which("mount") is None or subprocess.run(command).returncode:
+                pytest.skip("needs permission to mount a tmpfs")
+            stack.callback(subprocess.run, ["umount", "--lazy", path], check=True)
+            return path
+
+        yield mount_disk
+
+
+def fill_disk(directory):
+    with contextlib.suppress(OSError), (directory / "filler").open("wb", buffering=0) as file:
+        while True:
+            file.write(bytes(2**16))
+
+
+def check_log(pool, name, *expected_texts):
+    for text in expected_texts:
+        pool.wait_for_log(name, text)
+    assert not any(marker in pool.read_log(name) for marker in TRACE_MARKERS), pool.read_log(name)
+
+
+def check_failed_start(pool, model_path, *expected_texts):
+    pool.start_coordinator(0, model_path)
+    assert pool.processes["c0"].wait(60) == 1
+    check_log(pool, "c0", "error: ", *expected_texts)
+
+
+def test_damaged_file_is_named_with_its_remedy(pool, tiny_model_path):
+    directory = pool.directory / "c0"
+    pool.start_coordinator(0, tiny_model_path)
+    pool.wait_for_log("c0", "Serving at")
+    pool.processes["c0"].terminate()
+    pool.processes["c0"].wait()
+    for file_name, content, remedy in [
+        ("coordinator.json", b"{", "layerpool restore"),
+        ("policy.json", b"\xff", "delete it"),
+        ("access.json", b"", "delete it"),
+        ("store.sqlite", b"x" * 5000, "layerpool restore"),
+        ("store.sqlite", None, "layerpool restore"),
+    ]:
+        path = directory / file_name
+        saved_path = path.rename(pool.directory / "saved")
+        if content is not None:
+            path.write_bytes(content)
+        check_failed_start(pool, tiny_model_path, file_name, remedy)
+        saved_path.replace(path)
+
+
+def test_moved_data_directory_acknowledges_no_write(pool, tiny_model_path):
+    pool.start_coordinator(0, tiny_model_path)
+    pool.wait_for_log("c0", "Serving at")
+    admin_key = pool.read_access()["admin_key"]
+    moved_path = (pool.directory / "c0").rename(pool.directory / "moved")
+    pool.send_request("/admin/keys", admin_key, {"name": "user"}, expected_status=503)
+    check_log(pool, "c0", "deleted, moved or replaced", "No such file or directory; mount its disk")
+    moved_path.rename(pool.directory / "c0")
+    pool.run_command("key", "create", "user", "--cluster", pool.directory / "c0")
+
+
+def test_full_or_read_only_disk_is_named(pool, mount_disk, tiny_model_path):
+    directory = mount_disk("c0", 30)
+    pool.start_coordinator(0, tiny_model_path)
+    pool.wait_for_log("c0", "Serving at")
+    fill_disk(directory)
+    admin_key = pool.read_access()["admin_key"]
+    pool.send_request("/admin/keys", admin_key, {"name": "user"}, expected_status=503)
+    check_log(pool, "c0", "disk is full; free space", "cannot use data directory")
+    pool.kill_nodes("c0")
+    fill_disk(directory)
+    check_failed_start(pool, tiny_model_path, "No space left on device; free space")
+    subprocess.run(["mount", "-o", "remount,ro", directory], check=True)
+    check_failed_start(pool, tiny_model_path, "Read-only file system; check the disk")
+
+
+def test_coordinator_joins_once_its_disk_has_space(pool, mount_disk, tiny_model_path):
+    directory = mount_disk("c1", 50)
+    pool.start_coordinator(0, tiny_model_path, "--replicated")
+    pool.wait_for_log("c0", "Serving at")
+    pool.start_coordinator(1, tiny_model_path, "--join", pool.read_access()["coordinator_token"])
+    check_log(pool, "c1", "less than the required 150 MB free; free space")
+    subprocess.run(["mount", "-o", "remount,size=300m", directory], check=True)
+    check_log(pool, "c1", "Serving at")
+
+
+def test_corrupt_etcd_database_is_named(pool, tiny_model_path):
+    pool.start_coordinator(0, tiny_model_path, "--replicated")
+    pool.wait_for_log("c0", "Serving at")
+    pool.kill_nodes("c0")
+    (pool.directory / "c0/etcd/member/snap/db").write_bytes(b"x" * 50_000)
+    check_failed_start(pool, tiny_model_path, "invalid database", "move it away and restart")
+
+
+def test_etcd_output_loses_its_stack_trace():
+    record = {"level": "panic", "msg": "failed", "error": "disk", "stacktrace": "main.go:1"}
+    assert parse_error_line(json.dumps(record)) == ("failed: disk", True)
+    assert parse_error_line("panic: failed") == ("panic: failed", True)
+    for line in ("goroutine 1 [running]:", "\tmain.go:1 +0x1", "main.main()", "7", ""):
+        assert parse_error_line(line) is None

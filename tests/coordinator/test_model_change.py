@@ -1,0 +1,80 @@
+"""`layerpool change-model` on running pools of real processes."""
+
+import shutil
+
+import pytest
+
+from layerpool.coordinator.policy import ModelIdentity, PoolPolicy
+from layerpool.errors import LayerpoolError
+from layerpool.models.reference import verify_streams
+from tests.coordinator.command_pool import CommandPool, read_events, read_token_ids
+
+REQUEST = {"prompt": [5, 6, 7], "seed": 1, "max_tokens": 20, "temperature": 1.0, "ignore_eos": True}
+BODY = REQUEST | {"stream": True, "return_token_ids": True}
+
+
+def create_model(pool, name, layer_count):
+    options = ("--layer-count", layer_count, "--seed", layer_count, "--batch-cost-ms", 2)
+    options += ("--name", name, "--layer-weight-bytes", 4096)
+    pool.run_command("model", "create", pool.directory / name, *options)
+    return pool.directory / name
+
+
+def check_served_model(pool, access, model_path, index=0):
+    pool.wait_for_status(
+        access["admin_key"],
+        lambda status: status["is_ready"] and status["model"] == model_path.name,
+        index,
+    )
+    with pool.open_request("/v1/completions", access["api_key"], BODY, index) as response:
+        token_ids = read_token_ids(response)
+    assert len(token_ids) == REQUEST["max_tokens"]
+    assert verify_streams(model_path, [REQUEST | {"token_ids": token_ids}], 1) == [None]
+
+
+@pytest.mark.parametrize("coordinator_count", [1, 3])
+def test_model_change_keeps_keys_and_workers(tmp_path, coordinator_count):
+    with CommandPool(tmp_path) as pool:
+        first, second = create_model(pool, "first", 6), create_model(pool, "second", 4)
+        pool.start_coordinator(0, first, *(["--replicated"] if coordinator_count > 1 else []))
+        pool.wait_for_log("c0", "Serving at")
+        access = pool.read_access()
+        for index in range(1, coordinator_count):
+            pool.start_coordinator(index, first, "--join", access["coordinator_token"])
+        for name in ("desk-0", "desk-1"):
+            pool.start_worker(name, "--name", name, "--join", access["worker_token"])
+        for index in range(coordinator_count):
+            check_served_model(pool, access, first, index)
+        pool.wait_for_log("desk-1", "connected to coordinator")
+        certificate = (tmp_path / "desk-1/node.pem").read_bytes()
+
+        long_body = BODY | {"max_tokens": 8000}
+        with pool.open_request("/v1/completions", access["api_key"], long_body) as response:
+            pool.run_command("change-model", second, "--data-directory", tmp_path / "c0")
+            assert [*read_events(response)][-1]["error"]["code"] == "model_changed"
+            path = f"/v1/streams/{response.headers['X-Request-Id']}"
+        for index in range(coordinator_count):
+            check_served_model(pool, access, second, index)
+        pool.send_request(path, access["api_key"], expected_status=410)
+        pool.wait_for_log("desk-1", "the pool's model is now 'second'")
+        assert (tmp_path / "desk-1/node.pem").read_bytes() == certificate
+
+        pool.kill_nodes("c0")
+        pool.start_coordinator(0, first)  # as a service does whose definition was not updated
+        check_served_model(pool, access, second)
+        assert "ignoring --model" in pool.read_log("c0")
+
+        if coordinator_count == 1:
+            pool.kill_nodes("c0")
+            shutil.rmtree(second)
+            pool.run_command("change-model", first, "--data-directory", tmp_path / "c0")
+            pool.start_coordinator(0, first)
+            check_served_model(pool, access, first)
+
+
+def test_policy_refuses_another_tokenizer_and_names_the_revision():
+    policy = PoolPolicy("model", "digest", [])
+    policy.check_model(ModelIdentity("model", "digest", "any"))  # release 0.1.0 recorded none
+    policy.set_model(ModelIdentity("model", "digest", "tokenizer", "abc123"))
+    with pytest.raises(LayerpoolError, match=r"another tokenizer .* abc123 .* change-model"):
+        policy.check_model(ModelIdentity("model", "digest", "other"))
