@@ -6,7 +6,7 @@ import asyncio
 import logging
 
 from layerpool.environment import get_random
-from layerpool.errors import LayerpoolError
+from layerpool.errors import LayerpoolError, ModelChangedError
 from layerpool.models.interface import Backend, ByteArray, Model, ModelManifest
 from layerpool.protocol.messages import (
     CoordinatorList,
@@ -175,6 +175,7 @@ class Worker:
             async with self._runtime_lock:
                 if not self._model_digest:
                     await self._start_model(welcome.manifest)
+            self._check_model(welcome.manifest)
             host = self._settings.advertised_host or connection.local_host
             address, is_origin = Address(host, self._port), self._origin_model is not None
             connection.send(
@@ -187,6 +188,12 @@ class Worker:
         finally:
             del self._connections[connection.peer_incarnation]
             self._registered_incarnations.discard(connection.peer_incarnation)
+
+    def _check_model(self, manifest: ModelManifest) -> None:
+        """Keep the model while a coordinator serves it: another one may have a stale policy."""
+        is_changed = manifest.digest != self._model_digest
+        if is_changed and not self._origin_model and not self._registered_incarnations:
+            raise ModelChangedError(f"the pool's model is now {manifest.name!r}; loading it")
 
     async def _start_model(self, manifest: ModelManifest) -> None:
         if self._origin_model:
