@@ -179,3 +179,13 @@ async def test_malformed_request_gets_an_error(config, tmp_path, frame, expected
         assert expected in await reader.read(1000)
         writer.close()
         assert (await load_or_enroll(tmp_path / "desk", "desk", token)).identity.name == "desk"
+
+
+async def test_coordinator_of_release_0_1_0_is_refused_by_name_and_version(config, caplog):
+    async with open_pool(config) as (node, _):
+        token_id = node.policies.current.tokens[1].token_id
+        secret = node.state.authority.derive_token_secret("coordinator", token_id)
+        request = EnrollCoordinator("c1", token_id, secret, Address("127.0.0.1", 1), "digest")
+        with pytest.raises(RequestRefusedError, match=r"'c1' runs layerpool 0\.1\.0 .* 'c0' runs"):
+            await call_as_administrator(node, request)
+    assert "'c1' runs layerpool 0.1.0" in caplog.text

@@ -11,6 +11,7 @@ from collections.abc import Iterator
 
 import msgspec
 
+from layerpool import __version__
 from layerpool.coordinator.policy import (
     ModelIdentity,
     PolicyCache,
@@ -21,6 +22,7 @@ from layerpool.coordinator.policy import (
 from layerpool.coordinator.rpc_server import RpcServer
 from layerpool.coordinator.state import CoordinatorState, StoreKind
 from layerpool.errors import LayerpoolError, UnknownNodeError
+from layerpool.protocol.messages import PROTOCOL_VERSION
 from layerpool.security.authority import PoolAuthority, create_identity
 from layerpool.security.credentials import NodeCredentials
 from layerpool.security.enrollment import EnrollWorker, GetAuthorityCertificate, RenewCertificate
@@ -46,6 +48,8 @@ class EnrollCoordinator(Request):
     model_digest: str
     tokenizer_digest: str = ""
     is_name_flexible: bool = False  # if the name is taken, the coordinator adds a suffix
+    version: str = "0.1.0"  # that release sends neither this field nor the next
+    protocol_version: int = 1
 
 
 class CoordinatorGrant(msgspec.Struct):
@@ -146,6 +150,14 @@ class AccessService:
         self, request: EnrollCoordinator, peer: object
     ) -> CoordinatorGrant:
         identity, policy = await self._authorize_enrollment(request, "coordinator")
+        if request.protocol_version != PROTOCOL_VERSION:
+            message = (
+                f"{request.name!r} runs layerpool {request.version} with protocol "
+                f"{request.protocol_version}, but {self._credentials.identity.name!r} runs "
+                f"layerpool {__version__} with protocol {PROTOCOL_VERSION}"
+            )
+            logger.warning("refused %r: %s", request.name, message)
+            raise LayerpoolError(message)
         if self._store_kind == "sqlite":
             raise LayerpoolError(
                 "this pool's store is SQLite, which supports one coordinator; restart the first "

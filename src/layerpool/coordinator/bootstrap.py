@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from pathlib import Path
 
+from layerpool import __version__
 from layerpool.coordinator.access import CoordinatorGrant, EnrollCoordinator
 from layerpool.coordinator.beacon import Beacon
 from layerpool.coordinator.config import CoordinatorConfig
@@ -20,6 +21,7 @@ from layerpool.coordinator.state import (
 from layerpool.desktop.config import get_default_name
 from layerpool.desktop.network import parse_coordinator_address
 from layerpool.errors import LayerpoolError
+from layerpool.protocol.messages import PROTOCOL_VERSION
 from layerpool.security.authority import create_identity, create_pool_authority
 from layerpool.security.enrollment import call_with_token
 from layerpool.security.tokens import JoinToken, parse_join_token
@@ -113,6 +115,8 @@ async def _enroll_coordinator(
         model.digest,
         model.tokenizer_digest,
         config.name is None,
+        __version__,
+        PROTOCOL_VERSION,
     )
     grant, _ = await call_with_token(
         token, lambda: [*beacon.senders, *addresses], request, CoordinatorGrant
