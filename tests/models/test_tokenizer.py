@@ -3,6 +3,7 @@ import random
 
 import pytest
 
+from layerpool.models import chat_template
 from layerpool.models.directory import open_model
 from layerpool.models.synthetic import SyntheticConfig, create_model
 from layerpool.models.tokenizer import TokenizationError
@@ -55,6 +56,7 @@ def test_template_whitespace_special_tokens_and_json(model):
     [
         ("{{ messages.__class__.__mro__ }}", "unsafe"),
         ("{{ raise_exception('roles must alternate') }}", "roles must alternate"),
+        ("{{ messages[0].content + 1 }}", "chat template failed"),
         ("{% if %}", "chat template failed"),
     ],
 )
@@ -77,3 +79,17 @@ def test_template_may_be_in_the_tokenizer_config(model, template):
     (model.path / "chat_template.jinja").unlink()
     (model.path / "tokenizer_config.json").write_text(json.dumps({"chat_template": template}))
     assert model.tokenizer.encode_chat(MESSAGES) == model.tokenizer.encode("hi")
+
+
+def test_strftime_now_reads_the_injected_clock(model, monkeypatch):
+    (model.path / "chat_template.jinja").write_text("{{ strftime_now('%Y-%m') }}")
+    monkeypatch.setattr(chat_template, "get_unix_time_s", lambda: 1.7e9)
+    assert model.tokenizer.encode_chat(MESSAGES) == model.tokenizer.encode("2023-11")
+
+
+def test_variables_reach_the_template_but_replace_no_builtin(model):
+    (model.path / "chat_template.jinja").write_text("{{ enable_thinking }}{{ bos_token }}")
+    token_ids = model.tokenizer.encode_chat(
+        MESSAGES, variables={"enable_thinking": False, "bos_token": "x"}
+    )
+    assert token_ids == model.tokenizer.encode("False<|start|>")

@@ -2,13 +2,17 @@
 
 from __future__ import annotations
 
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Any, Protocol
+from typing import TYPE_CHECKING, Any, Protocol
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
+
+if TYPE_CHECKING:
+    from layerpool.models.grammar import GrammarCompiler
 
 BLOCK_TOKEN_COUNT = 32
 """Cache entries per block."""
@@ -18,6 +22,7 @@ MIN_CONTEXT_TOKENS = 2048
 
 ByteArray = NDArray[np.uint8]
 IndexArray = NDArray[np.int64]
+JsonObject = dict[str, Any]
 
 
 class LayerFile(msgspec.Struct, frozen=True):
@@ -159,6 +164,13 @@ class Layer(Protocol):
         """Return one token id per row of `activations`. Only the last layer supports this."""
 
 
+class LogitLayer(Layer, Protocol):
+    """The last layer of a model that serves log probabilities. The simulation's models do not."""
+
+    def compute_logits(self, activations: ByteArray) -> NDArray[np.float32]:
+        """Return `[row, vocabulary]`."""
+
+
 class Backend(Protocol):
     def load_layer(self, layer_index: int, weights: ByteArray) -> Layer:
         """Wrap a verified, page-aligned blob without copying it."""
@@ -178,16 +190,46 @@ class Backend(Protocol):
 
 class Detokenizer(Protocol):
     def decode_next(self, token_id: int) -> str:
-        """Return the text that `token_id` completes; a partial character is held back."""
+        """Return the text that `token_id` completes. Text that can still change is held back."""
+
+    def decode_pending(self) -> str:
+        """Return the text that is held back, as it would be if the output ended now."""
 
 
 class Tokenizer(Protocol):
-    def encode(self, text: str) -> list[int]: ...
+    @property
+    def end_token_ids(self) -> tuple[int, ...]:
+        """The end tokens that the tokenizer's files and the chat template declare."""
 
-    def encode_chat(self, messages: list[dict[str, str]]) -> list[int]:
-        """Apply the chat template to `role` and `content` pairs, with the generation prompt."""
+    @property
+    def stop_strings(self) -> list[str]:
+        """The stop strings that the checkpoint declares."""
 
-    def create_detokenizer(self) -> Detokenizer: ...
+    @property
+    def special_token_ids(self) -> Mapping[str, int]:
+        """By content, the tokens that produce no text."""
+
+    @property
+    def tool_format(self) -> str:
+        """A key of `TOOL_CALL_FORMATS`."""
+
+    def encode(self, text: str) -> list[int]:
+        """Encode a raw prompt, in which the text of a special token is that token."""
+
+    def encode_chat(
+        self,
+        messages: list[JsonObject],
+        tools: list[JsonObject] | None = None,
+        variables: JsonObject | None = None,
+    ) -> list[int]:
+        """Apply the chat template, with the generation prompt. Every argument stays text."""
+
+    def create_detokenizer(self, prompt_token_ids: Sequence[int] = ()) -> Detokenizer: ...
+
+    def decode_bytes(self, token_id: int) -> bytes:
+        """Return one token's text, which may be a part of a character."""
+
+    def load_grammar_compiler(self, vocabulary_size: int) -> GrammarCompiler: ...
 
 
 class Model(Protocol):

@@ -10,6 +10,8 @@ from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
+import msgspec
+
 from layerpool.models.directory import ModelDirectory, open_model
 from layerpool.models.parallel import get_core_count, run_tasks
 from layerpool.models.reference_requests import ReferenceRequest, parse_request, parse_stream
@@ -24,7 +26,12 @@ Result = TypeVar("Result")
 
 
 def generate_reference(model_path: Path, requests: list[dict[str, Any]]) -> list[list[int]]:
-    """Return the generated token ids of each request, including a final end token.
+    """Return the generated token ids of each request, including a final end token."""
+    return [result["token_ids"] for result in generate_results(model_path, requests)]
+
+
+def generate_results(model_path: Path, requests: list[dict[str, Any]]) -> list[dict[str, Any]]:
+    """Return the `token_ids` of each request and, if it asks for them, its `logprobs`.
 
     The cache takes at most a quarter of the model's size, but at least 64 MiB and one sequence.
     """
@@ -112,7 +119,7 @@ def _run_groups(
 
 def _generate_group(
     model_path: Path, thread_count: int, requests: list[ReferenceRequest]
-) -> list[list[int]]:
+) -> list[dict[str, Any]]:
     model = open_model(model_path)
     capacities = [len(request.prompt_token_ids) + request.max_tokens for request in requests]
     runner = ReferenceRunner(model, thread_count, requests, capacities, keep_cache=True)
@@ -126,7 +133,14 @@ def _generate_group(
             request.output_token_ids += token_ids
             if not request.is_finished_after(len(request.output_token_ids)):
                 spans.append(Span(index, position, token_ids))
-    return [request.output_token_ids for request in requests]
+    return list(map(_create_result, requests))
+
+
+def _create_result(request: ReferenceRequest) -> dict[str, Any]:
+    result: dict[str, Any] = {"token_ids": request.output_token_ids}
+    if request.logprobs:
+        result["logprobs"] = list(map(msgspec.structs.asdict, request.logprobs))
+    return result
 
 
 def _verify_group(

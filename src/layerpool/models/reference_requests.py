@@ -2,16 +2,15 @@
 
 from __future__ import annotations
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Annotated, Any, TypeVar
 
 import msgspec
 
 from layerpool.errors import LayerpoolError
 from layerpool.models.directory import ModelDirectory
-from layerpool.models.interface import (
-    SamplingParameters,
-)
+from layerpool.models.interface import SamplingOptions, SamplingParameters, TokenLogprobs
+from layerpool.models.sampling_fields import FieldError, SamplingFields, TopLogprobCount
 
 T = TypeVar("T")
 
@@ -20,16 +19,20 @@ class InvalidRequestError(LayerpoolError):
     """A reference request is malformed or does not fit the model."""
 
 
-class _RequestFields(msgspec.Struct):
+class _RequestFields(SamplingFields, kw_only=True):
     """Other keys are ignored, so that a line of a benchmark's streams.jsonl is a valid request."""
 
     prompt: str | list[int]
     max_tokens: Annotated[int, msgspec.Meta(ge=1)]
     seed: int = 0
     temperature: Annotated[float, msgspec.Meta(ge=0)] = 1.0
-    top_p: Annotated[float, msgspec.Meta(ge=0, le=1)] = 1.0
-    top_k: Annotated[int, msgspec.Meta(ge=-1)] = 0
-    ignore_eos: bool = False
+    logprobs: bool | TopLogprobCount | None = None  # as in chat, or as in completions
+    top_logprobs: TopLogprobCount = 0
+
+    def get_top_logprob_count(self) -> int | None:
+        if isinstance(self.logprobs, bool):
+            return self.top_logprobs if self.logprobs else None
+        return self.logprobs
 
 
 class _StreamFields(msgspec.Struct):
@@ -41,8 +44,10 @@ class ReferenceRequest:
     prompt_token_ids: list[int]
     max_tokens: int
     sampling: SamplingParameters
-    end_token_ids: tuple[int, ...]  # empty with ignore_eos
+    end_token_ids: tuple[int, ...]  # the model's, unless ignore_eos is set, and the request's
     output_token_ids: list[int]
+    sampling_options: SamplingOptions | None = None
+    logprobs: list[TokenLogprobs] = field(default_factory=list)
 
     def is_finished_after(self, token_count: int) -> bool:
         return token_count >= self.max_tokens or (
@@ -75,7 +80,12 @@ def parse_request(model: ModelDirectory, raw_fields: Any, index: int) -> Referen
         )
     sampling = SamplingParameters(fields.seed, fields.temperature, fields.top_p, fields.top_k)
     end_token_ids = () if fields.ignore_eos else manifest.end_token_ids
-    return ReferenceRequest(token_ids, fields.max_tokens, sampling, end_token_ids, [])
+    try:
+        end_token_ids += fields.list_stop_token_ids(model)
+        options = fields.create_sampling_options(model)
+    except FieldError as error:
+        raise InvalidRequestError(f"request {index + 1}: {error}") from error
+    return ReferenceRequest(token_ids, fields.max_tokens, sampling, end_token_ids, [], options)
 
 
 def parse_stream(model: ModelDirectory, raw_fields: Any, index: int) -> ReferenceRequest:

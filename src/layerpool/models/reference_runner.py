@@ -9,14 +9,18 @@ from typing import NamedTuple
 import numpy as np
 
 from layerpool.models.directory import ModelDirectory
+from layerpool.models.grammar import GrammarError
 from layerpool.models.interface import (
     BLOCK_TOKEN_COUNT,
     BatchLayout,
     ByteArray,
     Layer,
+    SamplingParameters,
 )
 from layerpool.models.reference_requests import ReferenceRequest
 from layerpool.models.registry import create_backend
+from layerpool.models.sampling import sample_rows
+from layerpool.models.sequence_sampler import SequenceSampler
 from layerpool.models.synthetic.backend import create_derived_layer
 from layerpool.models.synthetic.config import parse_config
 
@@ -46,6 +50,13 @@ class ReferenceRunner:
     ) -> None:
         manifest = model.manifest
         self._requests = requests
+        self._samplers = {
+            index: SequenceSampler(
+                model, request.sampling, options, request.prompt_token_ids, request.end_token_ids
+            )
+            for index, request in enumerate(requests)
+            if (options := request.sampling_options)
+        }
         self._load_layer: Callable[[int], Layer]
         if model.is_synthetic:
             self._load_layer = cache(partial(create_derived_layer, parse_config(manifest.config)))
@@ -125,6 +136,19 @@ class ReferenceRunner:
             request_indexes += [span.request_index] * len(offsets)
             first_row += len(span.token_ids)
         if rows:
-            parameters = [self._requests[index].sampling for index in request_indexes]
-            token_ids = layer.sample(outputs[rows], parameters, token_indexes)
+            parameters = list(map(self._create_parameters, request_indexes, token_indexes))
+            token_ids, logprobs = sample_rows(layer, outputs[rows], parameters, token_indexes)
+            for row, row_logprobs in logprobs.items():
+                self._requests[request_indexes[row]].logprobs.append(row_logprobs)
             yield from zip(request_indexes, token_ids, strict=True)
+
+    def _create_parameters(self, request_index: int, token_index: int) -> SamplingParameters:
+        request = self._requests[request_index]
+        if (sampler := self._samplers.get(request_index)) is None:
+            return request.sampling
+        try:
+            return sampler.create_parameters(request.output_token_ids[:token_index])
+        except GrammarError:
+            if token_index == len(request.output_token_ids):
+                raise
+            return request.sampling  # a stream under verification is wrong before this index

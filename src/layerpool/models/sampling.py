@@ -9,13 +9,22 @@ from __future__ import annotations
 import hashlib
 import math
 import struct
+import zlib
 from collections.abc import Sequence
 from functools import cache
+from typing import cast
 
 import numpy as np
 from numpy.typing import NDArray
 
-from layerpool.models.interface import SamplingParameters
+from layerpool.models.interface import (
+    ByteArray,
+    Layer,
+    LogitLayer,
+    RowOptions,
+    SamplingParameters,
+    TokenLogprobs,
+)
 
 Logits = NDArray[np.float32]
 
@@ -24,6 +33,46 @@ _FRACTION_BITS = 12  # log2 of a weight is rounded to 2**-12: a relative error b
 _ZERO_WEIGHT_EXPONENT = float((_WEIGHT_BITS + 1) << _FRACTION_BITS)
 _EXPONENT_SCALE = 1.4426950408889634 * (1 << _FRACTION_BITS)  # log2(e) in fixed point
 _MIN_TEMPERATURE = 1e-30  # keeps the reciprocal finite
+_MIN_LOGPROB = -9999.0  # JSON has no infinity
+_LOGPROB_DIGIT_COUNT = 6  # hides the last bits of `exp` and `log`, which differ by processor
+
+
+def sample_rows(
+    layer: Layer,
+    activations: ByteArray,
+    parameters: list[SamplingParameters],
+    token_indexes: list[int],
+) -> tuple[list[int], dict[int, TokenLogprobs]]:
+    """Return a token id for each row, and by row the log probabilities that are requested."""
+    top_counts = {
+        row: options.top_logprob_count
+        for row, item in enumerate(parameters)
+        if (options := item.row_options) and options.top_logprob_count is not None
+    }
+    if not top_counts:
+        return layer.sample(activations, parameters, token_indexes), {}
+    logits = cast(LogitLayer, layer).compute_logits(activations)
+    token_ids = sample_tokens(logits, parameters, token_indexes)
+    return token_ids, {
+        row: compute_logprobs(logits[row], token_ids[row], count)
+        for row, count in top_counts.items()
+    }
+
+
+def compute_logprobs(logits: Logits, token_id: int, top_count: int) -> TokenLogprobs:
+    """Describe the model's own distribution, before any sampling parameter applies."""
+    finite_logits = np.clip(np.fmax(logits, -1e30), None, 1e30).astype(np.float64)
+    distances = finite_logits - finite_logits.max()
+    log_total = math.log(np.exp(distances).sum())
+    top_ids: list[int] = []
+    if top_count := min(top_count, len(logits)):
+        candidates = np.flatnonzero(distances >= np.partition(distances, -top_count)[-top_count])
+        top_ids = candidates[np.argsort(-distances[candidates], kind="stable")[:top_count]].tolist()
+    logprob, *top_logprobs = (
+        round(max(distance - log_total, _MIN_LOGPROB), _LOGPROB_DIGIT_COUNT)
+        for distance in distances[[token_id, *top_ids]].tolist()
+    )
+    return TokenLogprobs(logprob, top_ids, top_logprobs)
 
 
 def sample_tokens(
@@ -31,10 +80,14 @@ def sample_tokens(
 ) -> list[int]:
     """Draw a token id from each row of `logits[row, vocabulary]`, independently of the others.
 
-    Temperature 0 is greedy. Otherwise temperature applies first, then `top_k`, then `top_p`.
+    The repetition penalty, the biases and the allowed mask apply first, in this order.
+    Temperature 0 is greedy. Otherwise temperature applies next, then `top_k`, `top_p` and `min_p`.
     Among equal logits the lowest token id ranks first.
     """
     logits = np.fmax(logits, np.finfo(np.float32).min)  # NaN and -inf rank last
+    for row, item in enumerate(parameters):
+        if item.row_options is not None:
+            _adjust_logits(logits[row], item.row_options)
     token_ids = logits.argmax(axis=1)
     rows = [row for row, item in enumerate(parameters) if item.temperature > 0]
     if rows:
@@ -42,6 +95,8 @@ def sample_tokens(
         for row, row_weights in zip(rows, weights, strict=True):
             if parameters[row].top_k > 0 or parameters[row].top_p < 1:
                 _truncate_weights(row_weights, logits[row], parameters[row])
+            if (options := parameters[row].row_options) and options.min_p:
+                row_weights *= row_weights >= math.ceil(math.ldexp(options.min_p, _WEIGHT_BITS))
         cumulative = np.cumsum(weights, axis=1, out=weights)
         targets = [
             _draw_uint64(parameters[row].seed, token_indexes[row]) * total >> 64
@@ -50,6 +105,24 @@ def sample_tokens(
         token_ids[rows] = (cumulative > np.array(targets)[:, None]).argmax(axis=1)
     result: list[int] = token_ids.tolist()
     return result
+
+
+def _adjust_logits(logits: Logits, options: RowOptions) -> None:
+    np.clip(logits, -1e30, 1e30, out=logits)  # no overflow, and above every masked token
+    if options.repeated_mask:
+        token_ids = np.flatnonzero(_unpack_mask(options.repeated_mask, len(logits)))
+        values, penalty = logits[token_ids], np.float32(options.repetition_penalty)
+        logits[token_ids] = np.where(values > 0, values / penalty, values * penalty)
+    if options.biases:
+        token_ids = np.frombuffer(options.biased_token_ids, "<i4")
+        np.add.at(logits, token_ids, np.frombuffer(options.biases, "<f4"))
+    if options.allowed_mask:
+        logits[_unpack_mask(options.allowed_mask, len(logits)) == 0] = np.finfo(np.float32).min
+
+
+def _unpack_mask(mask: bytes, token_count: int) -> ByteArray:
+    packed_bits = np.frombuffer(zlib.decompress(mask), np.uint8)
+    return np.unpackbits(packed_bits, count=token_count, bitorder="little")
 
 
 def _draw_uint64(seed: int, token_index: int) -> int:

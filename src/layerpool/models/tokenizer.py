@@ -3,37 +3,31 @@
 from __future__ import annotations
 
 import json
+import re
+import threading
+from collections.abc import Sequence
 from functools import cached_property
 from pathlib import Path
-from typing import Any, NoReturn
+from typing import Any
 
-import jinja2
 import tokenizers
-from jinja2.ext import Extension, loopcontrols
-from jinja2.parser import Parser
-from jinja2.sandbox import ImmutableSandboxedEnvironment
 
-from layerpool.errors import LayerpoolError
-from layerpool.models.directory import (
+from layerpool.models.chat_template import ChatTemplate
+from layerpool.models.control_tokens import ControlTokens, TokenizationError, encode_text
+from layerpool.models.detokenizer import REPLACEMENT_CHARACTER, StreamDetokenizer
+from layerpool.models.files import (
     CHAT_TEMPLATE_FILE_NAME,
     TOKENIZER_CONFIG_FILE_NAME,
     TOKENIZER_FILE_NAME,
     ModelError,
 )
+from layerpool.models.grammar import GrammarCompiler
+from layerpool.models.interface import JsonObject
+from layerpool.models.tool_formats import DEFAULT_TOOL_FORMAT
 
+__all__ = ["ModelTokenizer", "TokenizationError", "list_byte_symbols"]
 
-class TokenizationError(LayerpoolError):
-    """The text or the chat messages cannot be encoded for this model."""
-
-
-class StreamDetokenizer:
-    """Implements `Detokenizer`. Special tokens produce no text."""
-
-    def __init__(self, tokenizer: tokenizers.CompiledTokenizer) -> None:
-        self._stream = tokenizer.decode_stream(skip_special_tokens=True)
-
-    def decode_next(self, token_id: int) -> str:
-        return self._stream.step(token_id) or ""
+_PLAIN_TEXT_PATTERN = re.compile(r"[\w\s▁]+")
 
 
 class ModelTokenizer:
@@ -43,76 +37,145 @@ class ModelTokenizer:
         self._directory = directory
         path = directory / TOKENIZER_FILE_NAME
         try:
-            self._tokenizer = tokenizers.Tokenizer.from_str(path.read_text("utf-8-sig")).compile()
+            self._document = path.read_text("utf-8-sig")
+            editable = tokenizers.Tokenizer.from_str(self._document)
+            self._tokenizer = editable.compile()
+            path = directory / TOKENIZER_CONFIG_FILE_NAME
+            self._config: JsonObject = json.loads(path.read_bytes()) if path.is_file() else {}
         except (OSError, ValueError) as error:
             raise ModelError(f"cannot load tokenizer {path}: {error}") from error
-
-    def encode(self, text: str) -> list[int]:
-        return self._encode(text, add_special_tokens=True)
-
-    def encode_chat(self, messages: list[dict[str, str]]) -> list[int]:
-        try:
-            text = self._chat_template.render(
-                messages=messages, add_generation_prompt=True, tools=None, documents=None
-            )
-        except jinja2.TemplateError as error:
-            raise TokenizationError(f"the chat template failed on messages: {error}") from error
-        return self._encode(text, add_special_tokens=False)  # the template emits them
-
-    def create_detokenizer(self) -> StreamDetokenizer:
-        return StreamDetokenizer(self._tokenizer)
-
-    def _encode(self, text: str, add_special_tokens: bool) -> list[int]:
-        try:
-            text.encode()
-        except UnicodeEncodeError as error:
-            raise TokenizationError(f"unpaired surrogate at index {error.start}") from None
-        return self._tokenizer.encode(
-            text, add_special_tokens=add_special_tokens, padding=None, truncation=None
-        ).ids
+        self._added_tokens = self._tokenizer.added_tokens
+        self.special_token_ids = {
+            token.content: token_id
+            for token_id, token in self._added_tokens.items()
+            if token.special
+        }
+        self._special_id_set = frozenset(self.special_token_ids.values())
+        self._fallback_bytes: dict[int, bytes] = {}
+        for value in range(256) if _has_byte_fallback(editable.decoder) else ():
+            if (token_id := self._tokenizer.token_to_id(f"<0x{value:02X}>")) is not None:
+                self._fallback_bytes[token_id] = bytes([value])
+        self._anchor_token_ids = encode_text(self._tokenizer, "a", add_special_tokens=False)
+        self._anchor_length = len(self._tokenizer.decode(self._anchor_token_ids))
+        self._grammar_compiler: GrammarCompiler | None = None
+        self._grammar_lock = threading.Lock()
 
     @cached_property
-    def _chat_template(self) -> jinja2.Template:
-        config_path = self._directory / TOKENIZER_CONFIG_FILE_NAME
-        config = json.loads(config_path.read_bytes()) if config_path.is_file() else {}
-        path = self._directory / CHAT_TEMPLATE_FILE_NAME
-        source = path.read_text("utf-8-sig") if path.is_file() else config.get("chat_template")
-        if isinstance(source, list):
-            source = {item["name"]: item["template"] for item in source}.get("default")
-        if not source:
+    def end_token_ids(self) -> tuple[int, ...]:
+        named_tokens = _get_named_tokens(self._config)
+        contents = [named_tokens.get("eos_token"), named_tokens.get("eot_token")]
+        contents += self._config.get("end_tokens", [])
+        if self._chat_template is not None:
+            ending = self._chat_template.render_turn_ending()
+            texts = [self._added_tokens[token_id].content for token_id in self._control_token_ids]
+            matches = [text for text in texts if ending.lstrip().startswith(text)]
+            contents.append(max(matches, key=len, default=None))
+        token_ids = {self._tokenizer.token_to_id(content) for content in contents if content}
+        return tuple(sorted(token_id for token_id in token_ids if token_id is not None))
+
+    @property
+    def stop_strings(self) -> list[str]:
+        return list(filter(None, self._config.get("stop_strings", [])))
+
+    @property
+    def tool_format(self) -> str:
+        template = self._chat_template
+        return (template and template.native_tool_format) or DEFAULT_TOOL_FORMAT
+
+    def encode(self, text: str) -> list[int]:
+        return encode_text(self._tokenizer, text, add_special_tokens=True)
+
+    def encode_chat(
+        self,
+        messages: list[JsonObject],
+        tools: list[JsonObject] | None = None,
+        variables: JsonObject | None = None,
+    ) -> list[int]:
+        if self._chat_template is None:
             raise TokenizationError("the model has no chat template, so it cannot take messages")
-        # No `strftime_now`: a prompt must not depend on the clock.
-        environment = ImmutableSandboxedEnvironment(
-            trim_blocks=True, lstrip_blocks=True, extensions=[loopcontrols, _GenerationExtension]
+        try:
+            inputs = self._control_tokens.mark_value([messages, tools or [], variables or {}])
+        except RecursionError:
+            raise TokenizationError("a value in the messages is nested too deeply") from None
+        return self._control_tokens.encode_prompt(self._chat_template.render_prompt(*inputs))
+
+    def create_detokenizer(self, prompt_token_ids: Sequence[int] = ()) -> StreamDetokenizer:
+        return StreamDetokenizer(
+            self._tokenizer, self._special_id_set, self._fallback_bytes, prompt_token_ids
         )
-        environment.filters["tojson"] = _format_json
-        variables = {**_get_special_tokens(config), "raise_exception": _raise_template_error}
-        return environment.from_string(source, variables)
+
+    def decode_bytes(self, token_id: int) -> bytes:
+        if token_id in self._fallback_bytes:
+            return self._fallback_bytes[token_id]
+        # Some decoders drop the space of a text's first token.
+        text = self._tokenizer.decode([*self._anchor_token_ids, token_id], False)
+        text = text[self._anchor_length :]
+        if REPLACEMENT_CHARACTER in text:
+            symbols = self._tokenizer.id_to_token(token_id) or ""
+            if all(symbol in _BYTES_BY_SYMBOL for symbol in symbols):
+                return bytes(_BYTES_BY_SYMBOL[symbol] for symbol in symbols)
+        return text.encode()
+
+    def load_grammar_compiler(self, vocabulary_size: int) -> GrammarCompiler:
+        with self._grammar_lock:
+            if self._grammar_compiler is None:
+                tokens = list(map(self.decode_bytes, range(vocabulary_size)))
+                self._grammar_compiler = GrammarCompiler(tokens, self._special_id_set)
+            return self._grammar_compiler
+
+    @cached_property
+    def _control_token_ids(self) -> list[int]:
+        """The added tokens, except those that only shorten words or whitespace."""
+        return [
+            token_id
+            for token_id, token in self._added_tokens.items()
+            if token.special or not _PLAIN_TEXT_PATTERN.fullmatch(token.content)
+        ]
+
+    @cached_property
+    def _control_tokens(self) -> ControlTokens:
+        return ControlTokens(self._tokenizer, self._document, self._control_token_ids)
+
+    @cached_property
+    def _chat_template(self) -> ChatTemplate | None:
+        configured = self._config.get("chat_template")
+        sources = {"default": configured}
+        if isinstance(configured, list):
+            sources = {item["name"]: item["template"] for item in configured}
+        if (path := self._directory / CHAT_TEMPLATE_FILE_NAME).is_file():
+            sources["default"] = path.read_text("utf-8-sig")
+        if not (source := sources.get("default")):
+            return None
+        tool_source = sources.get("tool_use") or source
+        return ChatTemplate(source, tool_source, _get_named_tokens(self._config))
 
 
-class _GenerationExtension(Extension):
-    """Renders the body of `{% generation %}`, which marks the assistant's tokens for training."""
-
-    tags = {"generation"}  # noqa: RUF012
-
-    def parse(self, parser: Parser) -> jinja2.nodes.Node:
-        line_number = next(parser.stream).lineno
-        body = parser.parse_statements(("name:endgeneration",), drop_needle=True)
-        return jinja2.nodes.Scope(body, lineno=line_number)  # `set` is local, as in transformers
+def list_byte_symbols() -> list[str]:
+    """Return the character that stands for each byte in a byte-level tokenizer.json."""
+    substitutes = map(chr, range(256, 512))
+    return [
+        symbol if symbol.isprintable() and symbol != " " else next(substitutes)
+        for symbol in map(chr, range(256))
+    ]
 
 
-def _get_special_tokens(config: dict[str, Any]) -> dict[str, str]:
-    return {
-        key: value["content"] if isinstance(value, dict) else value
+_BYTES_BY_SYMBOL = {symbol: value for value, symbol in enumerate(list_byte_symbols())}
+
+
+def _has_byte_fallback(decoder: tokenizers.decoders.Decoder | None) -> bool:
+    return decoder is not None and b'"ByteFallback"' in decoder.__getstate__()
+
+
+def _get_named_tokens(config: JsonObject) -> dict[str, Any]:
+    """Return the entries such as `bos_token`, which are variables of a template."""
+
+    def get_content(value: str | JsonObject) -> Any:
+        return value["content"] if isinstance(value, dict) else value
+
+    tokens = {
+        key: get_content(value)
         for key, value in config.items()
         if key.endswith("_token") and isinstance(value, str | dict)
     }
-
-
-def _format_json(value: Any, **options: Any) -> str:
-    """Replace Jinja's `tojson`, which escapes HTML characters."""
-    return json.dumps(value, **{"ensure_ascii": False, **options})
-
-
-def _raise_template_error(message: str) -> NoReturn:
-    raise jinja2.TemplateError(message)
+    additional_tokens = config.get("additional_special_tokens") or []
+    return tokens | {"additional_special_tokens": list(map(get_content, additional_tokens))}

@@ -1,0 +1,87 @@
+"""Derives each token's sampling parameters from a request's options and its earlier tokens."""
+
+from __future__ import annotations
+
+import zlib
+from collections import Counter
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+
+from layerpool.models.interface import Model, RowOptions, SamplingOptions, SamplingParameters
+
+MASK_COMPRESSION_LEVEL = 1
+
+
+class SequenceSampler:
+    """Its state is a function of the tokens, so any process can rebuild it."""
+
+    def __init__(
+        self,
+        model: Model,
+        parameters: SamplingParameters,
+        options: SamplingOptions,
+        prompt_token_ids: list[int],
+        final_token_ids: Sequence[int],
+    ) -> None:
+        """Raises `GrammarError`. With a grammar, this is too slow for an event loop."""
+        vocabulary_size = model.manifest.vocabulary_size
+        self.consumed_count = 0
+        self._parameters = parameters
+        self._options = options
+        self._output_counts: Counter[int] = Counter()
+        self._is_repeated = None
+        self._repeated_mask = b""
+        if options.repetition_penalty != 1:
+            self._is_repeated = np.zeros(vocabulary_size, bool)
+            self._is_repeated[prompt_token_ids] = True
+        self._matcher = None
+        if options.grammar is not None:
+            compiler = model.tokenizer.load_grammar_compiler(vocabulary_size)
+            self._matcher = compiler.create_matcher(options.grammar, final_token_ids)
+
+    def create_parameters(self, output_token_ids: list[int]) -> SamplingParameters:
+        """Return the parameters of the next token, or raise `GrammarError`.
+
+        `output_token_ids` must start with those of the previous call.
+        """
+        options = self._options
+        self._consume_tokens(output_token_ids[self.consumed_count :])
+        allowed_mask = b""
+        if self._matcher is not None:
+            allowed_mask = zlib.compress(self._matcher.compute_mask().data, MASK_COMPRESSION_LEVEL)
+        biased_token_ids, biases = self._compute_biases()
+        row_options = RowOptions(
+            allowed_mask=allowed_mask,
+            top_logprob_count=options.top_logprob_count,
+            min_p=options.min_p,
+            biased_token_ids=biased_token_ids,
+            biases=biases,
+            repetition_penalty=options.repetition_penalty,
+            repeated_mask=self._repeated_mask,
+        )
+        return msgspec.structs.replace(self._parameters, row_options=row_options)
+
+    def _consume_tokens(self, token_ids: list[int]) -> None:
+        self.consumed_count += len(token_ids)
+        if self._options.presence_penalty or self._options.frequency_penalty:
+            self._output_counts.update(token_ids)
+        if self._matcher is not None and token_ids:
+            self._matcher.consume_tokens(token_ids)
+        is_repeated = self._is_repeated
+        if is_repeated is not None and not (self._repeated_mask and is_repeated[token_ids].all()):
+            is_repeated[token_ids] = True
+            bits = np.packbits(is_repeated, bitorder="little")
+            self._repeated_mask = zlib.compress(bits.data, MASK_COMPRESSION_LEVEL)
+
+    def _compute_biases(self) -> tuple[bytes, bytes]:
+        """A token id can occur twice: once for its penalties, and once for `logit_bias`."""
+        options, counts = self._options, self._output_counts
+        if not counts and not options.logit_bias:
+            return b"", b""
+        penalties = np.fromiter(counts.values(), np.float64, len(counts))
+        penalties = penalties * options.frequency_penalty + options.presence_penalty
+        biases = np.concatenate([-penalties, list(options.logit_bias.values())])
+        token_ids = np.array([*counts, *options.logit_bias], "<i4")
+        return token_ids.tobytes(), biases.astype("<f4").tobytes()
