@@ -7,7 +7,8 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from layerpool.models.interface import BatchLayout, ByteArray, IndexArray, Layer
+from layerpool.models.interface import BatchLayout, ByteArray, IndexArray, Layer, TokenLogprobs
+from layerpool.models.sampling import sample_rows
 from layerpool.protocol.messages import Microbatch
 from layerpool.worker.cache import LayerCache
 
@@ -25,6 +26,7 @@ class Job:
     is_last_stage: bool
     is_cancelled: bool = False
     token_ids: list[int] = field(default_factory=list)
+    logprobs: dict[int, TokenLogprobs] = field(default_factory=dict)  # by index in `token_ids`
     layer_durations_s: list[float] = field(default_factory=list)
 
     @property
@@ -49,19 +51,20 @@ def run_job(job: Job, get_time_s: Callable[[], float]) -> None:
             job.activations = layer.forward(job.activations, layout, cache.entries)
             cache.entries[slots] = present_entries
         if job.is_last_stage and offset == len(job.layers) - 1:
-            job.token_ids = _sample_tokens(job, layer)
+            job.token_ids, job.logprobs = _sample_tokens(job, layer)
         end_s = get_time_s()
         job.layer_durations_s.append(end_s - start_s)
         start_s = end_s
 
 
-def _sample_tokens(job: Job, layer: Layer) -> list[int]:
+def _sample_tokens(job: Job, layer: Layer) -> tuple[list[int], dict[int, TokenLogprobs]]:
     rows = job.microbatch.rows
     is_sampled = [row.sampling is not None for row in rows]
     if not any(is_sampled):
-        return []
+        return [], {}
     last_tokens = np.cumsum(job.layout.token_counts)[is_sampled] - 1
-    return layer.sample(
+    return sample_rows(
+        layer,
         job.activations[last_tokens],
         [row.sampling for row in rows if row.sampling],
         [row.token_index for row in rows if row.sampling],

@@ -383,7 +383,10 @@ class WorkerNode:
         if stage is None or stage.node != self.name:
             self._forwarded_ids[route] = max(self._forwarded_ids[route], microbatch_id)
         if not rows:
-            result = MicrobatchResult(self.stamp, microbatch_id, end_layer, job.token_ids, route)
+            logprobs = list(job.logprobs.values())
+            result = MicrobatchResult(
+                self.stamp, microbatch_id, end_layer, job.token_ids, route, logprobs
+            )
             self._port.send_to_leader(result)
             return
         activations = job.activations
