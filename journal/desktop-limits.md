@@ -53,6 +53,21 @@ On Linux niceness belongs to a thread, so it is set before numpy is imported and
 also counts only within a cgroup, so the systemd unit sets the equivalent `CPUWeight` in the root
 slice.
 
+A worker in a terminal did not yield at all to another session: with autogroups, each session has
+an equal share. The same job, in its own session, beside a loop of niceness 10 in a terminal:
+
+| The loop | Seconds |
+| --- | --- |
+| none | 0.98, 0.98, 0.99 |
+| niceness only | 1.96, 1.96, 1.97 |
+| in a child with its own session and autogroup niceness | 1.09, 1.09, 1.08 |
+
+Setting the niceness of the terminal's own autogroup would slow the user's shell, also after the
+worker's exit. `setsid` fails in a shell's job, which leads a process group, and would lose Ctrl-C;
+so the parent stays and forwards signals. Where systemd gives each application a cgroup, autogroups
+have no effect, and the worker asks for a scope with a low weight. That path was never run.
+Processes without a terminal are left alone, which keeps the testbed's workers as they were.
+
 ## Overrides in a polled file
 
 `layerpool pause` writes a file that the worker reads at each sample. A control socket would be

@@ -42,6 +42,26 @@ the child processes, 3 of 3 trials lost nothing even without the fix. The loss a
 kill directly follows the acknowledgment, which `test_write_just_before_all_members_die_survives`
 now does. The price is `store/etcd_log.py`, which depends on etcd's log format.
 
+## Mixed versions
+
+Two members on 3.4.23 and one on 3.5.16 were killed. The newer one had the newest log and recovered
+alone, which raised the cluster's version to 3.5. The others deleted their logs and were then
+refused, so one disk held the only copy. The wrong assumption was that a committed removal proves
+that a majority has the entries: after a recovery that majority is one member.
+
+| Option | Result |
+| --- | --- |
+| Refuse mixed versions | Not built: every rolling upgrade is mixed for a while. |
+| Recover from the newest log of the older members | Not built: it loses writes if one of them has a rolled-back disk. |
+| Hold the version down with a learner that never starts | Not built: etcd decides the version as soon as it leads, before a learner can be added. |
+| Compare with the cluster's version before the removal | Chosen. It gives the message, but covers only this cause of a failed join. |
+| Keep the previous log until the learner votes | Chosen. It covers a full disk and any other cause, and costs a second copy during a join. |
+| Among equal logs, recover on the oldest etcd | Chosen. It avoids the problem only if no write was in flight. |
+
+`tests/coordinator/test_etcd_upgrade.py` runs the case with both releases when
+`LAYERPOOL_TEST_NEWER_ETCD` names the newer binary. Until the older members are upgraded, the pool
+has one voter.
+
 ## Finding the pool from an empty disk
 
 The first coordinator's token may name only its own address. Coordinators therefore send each other
@@ -89,5 +109,5 @@ of them exposed the large-range problem.
 A 3 s lease ends after more than 4 s because the election renews it. That leaves about 3.5 s of the
 8 s for the takeover.
 
-Not tested: etcd 3.5 and later, five members, network partitions, and a power loss that drops
+Not tested here: etcd 3.6 and later, five members, network partitions, and a power loss that drops
 unsynced writes. The tests kill and freeze processes.

@@ -1,4 +1,4 @@
-"""Weekly windows of local time in which the desktop lends less."""
+"""Weekly windows of local time in which the worker has lower caps."""
 
 import re
 from datetime import datetime, time, timedelta
