@@ -11,6 +11,10 @@ from layerpool.testbed.reports.records import EventRecord, merge_events
 NODES = {"a", "b", "c"}
 
 
+def create_struct(**fields):
+    return msgspec.defstruct("Fields", list(fields))(**fields)
+
+
 def create_record(unix_time_s, action, hosts, event_index=None, factor=None):
     return EventRecord(
         action=action, hosts=hosts, unix_time_s=unix_time_s, event_index=event_index, factor=factor
@@ -64,15 +68,25 @@ def test_records_of_one_event_from_several_machines_become_one_line():
     ],
 )
 def test_selector_resolves_from_the_status(selector, unavailable_hosts, expected_host):
-    def create_struct(**fields):
-        return msgspec.defstruct("Fields", list(fields))(**fields)
-
     stages = [Stage("a", 0, 1), Stage("b", 1, 4), Stage("c", 4, 7)]
     transfers = [Transfer(1, "weights", "b", 0, 10)]
     status = create_struct(
-        pipelines=[create_struct(pipeline_id=0, leader="coordinator-1", stages=stages)],
+        pipelines=[
+            create_struct(pipeline_id=0, leader="coordinator-1", stages=stages, prompt_stages=[])
+        ],
         nodes=[create_struct(name="a", state="serving", transfers=transfers)],
     )
     connection_counts = {"coordinator-0": 5, "coordinator-1": 4}
     host = resolve_selector(selector, status, unavailable_hosts, connection_counts, random.Random())
     assert host == expected_host
+
+
+def test_most_layers_counts_the_distinct_layers_of_both_routes():
+    pipeline = create_struct(
+        pipeline_id=0,
+        stages=[Stage("a", 0, 3), Stage("b", 3, 5), Stage("c", 5, 8)],
+        prompt_stages=[Stage("a", 0, 3), Stage("d", 3, 6), Stage("b", 6, 8)],
+    )
+    status = create_struct(pipelines=[pipeline], nodes=[])
+    assert resolve_selector("most_layers", status, (), {}, random.Random()) == "b"
+    assert resolve_selector("random", status, "abc", {}, random.Random()) == "d"

@@ -8,7 +8,7 @@ import itertools
 import math
 from collections import deque
 from collections.abc import Callable
-from typing import Any, Protocol, cast
+from typing import Any, Protocol
 
 MAX_STEPS_PER_INSTANT = 200_000
 
@@ -83,7 +83,7 @@ class Clock:
                     continue
                 if owner is not self.owner:
                     self.owner = owner
-                    asyncio._set_running_loop(cast("asyncio.AbstractEventLoop", owner))
+                    asyncio._set_running_loop(owner)  # type: ignore[arg-type]
                 callback(*handle.arguments)
                 self.step_count += 1
                 if self.after_step:

@@ -65,6 +65,7 @@ class SimulatedPool(Pool):
         self.processors[name] = processor
         settings = dataclasses.replace(
             create_worker_settings(name, self.coordinators),
+            failure_domain=worker.failure_domain or "",
             origin_directory=Path(ORIGIN) if name == ORIGIN else None,
         )
         return WorkerMachine(

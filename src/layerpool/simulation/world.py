@@ -6,7 +6,6 @@ import contextlib
 import logging
 import random
 from collections.abc import Callable, Iterator
-from typing import cast
 
 from layerpool.environment import ENVIRONMENT, Environment
 from layerpool.simulation.clock import Clock
@@ -31,7 +30,7 @@ class World(Environment):
 
     @property
     def process(self) -> Process:
-        return cast("Process", self.clock.owner or self.driver)
+        return self.clock.owner or self.driver  # type: ignore[return-value]
 
     @property
     def thread(self) -> Thread:

@@ -37,14 +37,16 @@ def resolve_selector(
         return next((stage.node for stage in first_pipeline.stages if layer in stage.layers), None)
 
     dead_hosts = {*unavailable_hosts, *(n.name for n in status.nodes if n.state == "unreachable")}
-    stages = [
-        s for pipeline in status.pipelines for s in pipeline.stages if s.node not in dead_hosts
-    ]
-    if not stages:
+    layers_by_node: dict[str, set[int]] = {}  # on any route
+    for pipeline in status.pipelines:
+        for stage in (*pipeline.stages, *pipeline.prompt_stages):
+            if stage.node not in dead_hosts:
+                layers_by_node.setdefault(stage.node, set()).update(stage.layers)
+    if not layers_by_node:
         return None
     if selector == "random":
-        return generator.choice(sorted(stage.node for stage in stages))
-    return min(stages, key=lambda stage: (-len(stage.layers), stage.start_layer, stage.node)).node
+        return generator.choice(sorted(layers_by_node))
+    return min((-len(layers), min(layers), node) for node, layers in layers_by_node.items())[2]
 
 
 def _find_transfer_end(

@@ -56,6 +56,10 @@ class HostCommands:
         worker = next(worker for worker in self._spec.workers if worker.name == host)
         if worker.memory_bytes:
             arguments += ["--memory-gb", str(worker.memory_bytes / 1e9)]
+        if worker.failure_domain:
+            arguments += [f"--failure-domain={worker.failure_domain}"]
+        if self._spec.disk_bytes:
+            arguments += ["--disk-gb", str(self._spec.disk_bytes / 1e9)]
         return [*arguments, "--threads", str(self._spec.options.thread_count)]
 
     def _list_address_arguments(self, host: str) -> list[str]:

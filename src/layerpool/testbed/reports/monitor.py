@@ -130,6 +130,7 @@ def _sample_pipeline(pipeline: PipelineStatus) -> PipelineSample:
         pending_layer_count=pipeline.pending_layer_count,
         preemption_count=pipeline.preemption_count,
         stages=[(stage.node, stage.start_layer, stage.end_layer) for stage in pipeline.stages],
+        prompt_stages=[(s.node, s.start_layer, s.end_layer) for s in pipeline.prompt_stages],
     )
 
 

@@ -79,6 +79,7 @@ class PipelineSample(msgspec.Struct, kw_only=True):
     pending_layer_count: int
     preemption_count: int
     stages: list[tuple[str, int, int]]
+    prompt_stages: list[tuple[str, int, int]] = []
 
 
 class NodeSample(msgspec.Struct, kw_only=True, omit_defaults=True):

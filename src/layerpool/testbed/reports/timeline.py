@@ -15,7 +15,7 @@ from layerpool.testbed.reports.records import StatusSample
 from layerpool.testbed.scenario import Scenario
 
 SMOOTHING_S = 5
-MAX_LABEL_COUNT = 40
+MAX_LABEL_COUNT = 50
 
 Times = NDArray[np.float64]
 
@@ -77,30 +77,42 @@ def _draw_gaps(axis: Axes, edges_s: Times, starts_s: Times, ends_s: Times) -> No
     axis.legend(loc="upper right", fontsize=8)
 
 
+def _get_routes(sample: StatusSample) -> dict[tuple[int, int], list[tuple[str, int, int]]]:
+    """Return the stages by pipeline id and route index."""
+    return {
+        (pipeline.pipeline_id, index): stages
+        for pipeline in sample.pipelines
+        for index, stages in enumerate((pipeline.stages, pipeline.prompt_stages))
+        if stages
+    }
+
+
 def _draw_ownership(
     axis: Axes, edges_s: Times, layer_count: int, samples: list[StatusSample]
 ) -> None:
-    """Pipelines are stacked. A node keeps its colour, so a moving boundary is a visible step."""
+    """Routes are stacked. A node keeps its colour, so a moving boundary is a visible step."""
     samples = [sample for sample in samples if sample.time_s > -2]
-    pipeline_ids = sorted({p.pipeline_id for sample in samples for p in sample.pipelines})
-    axis.set(ylabel="layer" if len(pipeline_ids) < 2 else "layers of each pipeline")
-    if not pipeline_ids:
+    route_keys = sorted({key for sample in samples for key in _get_routes(sample)})
+    label = "layers of each route: decodes below prompts" if len(route_keys) > 1 else "layer"
+    axis.set(ylabel=label)
+    if not route_keys:
         return
     palette = colormaps["tab20"]
     color_indexes: dict[str, int] = {}
-    image = np.ones((len(pipeline_ids) * layer_count, len(samples), 4))
-    labels: dict[str, tuple[float, float]] = {}
+    image = np.ones((len(route_keys) * layer_count, len(samples), 4))
+    labels: dict[tuple[str, int], tuple[float, float]] = {}  # by node and offset
     for column, sample in enumerate(samples):
-        for pipeline in sample.pipelines:
-            offset = pipeline_ids.index(pipeline.pipeline_id) * layer_count
-            for node, start, end in pipeline.stages:
+        for key, stages in _get_routes(sample).items():
+            offset = route_keys.index(key) * layer_count
+            for node, start, end in stages:
                 color_index = color_indexes.setdefault(node, 7 * len(color_indexes) % palette.N)
                 image[offset + start : offset + end, column] = palette(color_index)
-                labels.setdefault(node, (max(sample.time_s, 0), offset + (start + end) / 2))
+                position = max(sample.time_s, 0), offset + (start + end) / 2
+                labels.setdefault((node, offset), position)
     times_s = [*(sample.time_s for sample in samples), max(edges_s[-1], samples[-1].time_s)]
     axis.pcolormesh(times_s, np.arange(len(image) + 1), image, rasterized=True)
     if len(labels) <= MAX_LABEL_COUNT:
-        for node, position in labels.items():
+        for (node, _), position in labels.items():
             axis.annotate(
                 node, position, xytext=(3, 0), textcoords="offset points", va="center", fontsize=7
             )
