@@ -11,7 +11,7 @@ from layerpool.scheduler.sequences import MAX_DECODE_ROW_TOKENS, Sequence
 MAX_CHUNK_COST_RATIO = 14.0
 """The token cost of the largest chunk over its fixed cost."""
 MIN_CHUNK_TOKENS, MAX_CHUNK_TOKENS = 32, 512
-MAX_LATENCY_S = 4.0
+MAX_LATENCY_S = 3.5
 """Of one chunk through the whole route. It delays first tokens and the settling of cutovers."""
 TARGET_UTILIZATION = 0.7
 """Below this, smaller chunks trade the route's idle time for an earlier first token."""
@@ -21,8 +21,8 @@ PACING_LEAD_S = 0.12  # more than the leader's tick interval
 WINDOW_LATENCY_RATIO = 1.15
 MAX_PROMPT_DURATION_S = 20.0
 """A prompt that takes longer on the prompt route may slow the running streams instead."""
-MAX_RESERVE_S = 6.0
-RESERVED_PROMPTS_PER_STREAM = 0.01
+MAX_RESERVE_S = 12.0
+RESERVED_PROMPTS_PER_STREAM = 0.025
 SUSPENSION_S = 30.0
 
 
