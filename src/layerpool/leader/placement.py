@@ -10,6 +10,7 @@ from layerpool.leader.epochs import EpochManager
 from layerpool.leader.members import Member
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.interface import Decision, NodeView, PipelineView
+from layerpool.planner.memory import count_cache_capacity
 from layerpool.planner.pipeline import PipelinePlanner
 from layerpool.planner.snapshot import get_warm_backlog_limit
 from layerpool.protocol.messages import MemberStatus
@@ -74,6 +75,10 @@ class PlannerAdapter:
                 desired_cache_token_count=int(scheduler.desired_cache_token_count),
                 running_count=scheduler.demand.running_count,
                 is_rebalancing_enabled=self.is_rebalancing_enabled,
+                prompt_stages=self._epochs.prompt_stages,
+                waiting_count=scheduler.demand.waiting_count,
+                computed_token_count=scheduler.committed_token_count,
+                generated_token_count=scheduler.generated_token_count,
             ),
         )
         for name, member in healthy.items():
@@ -85,11 +90,13 @@ class PlannerAdapter:
         """Return the planner's holdings, or else the member's own, with its pinned layers."""
         holdings = member.holdings
         if holdings is None:
-            cached_layers = member.report.cached_token_counts
-            loaded_layers = sorted(member.report.loaded_layers)
-            holdings = tuple(Holding(layer, layer in cached_layers) for layer in loaded_layers)
+            cached, loaded = member.report.cached_token_counts, member.report.loaded_layers
+            holdings = tuple(
+                Holding(layer, layer in cached, has_weights=layer in loaded)
+                for layer in sorted(loaded.union(cached))
+            )
         pinned_layers = self._epochs.get_pinned_layers(member) if is_pinned else frozenset()
-        missing_layers = pinned_layers - {h.layer for h in holdings if h.has_cache}
+        missing_layers = pinned_layers - {h.layer for h in holdings if h.has_cache and h.has_weights}
         return (
             *(Holding(layer) for layer in sorted(missing_layers)),
             *(holding for holding in holdings if holding.layer not in missing_layers),
@@ -105,13 +112,10 @@ class PlannerAdapter:
         capacities = []
         for member in healthy.values():
             holdings = self.get_holdings(member, is_pinned)
-            if cache_count := sum(holding.has_cache for holding in holdings):
-                weight_bytes = sum(self._manifest.layers[h.layer].size_bytes for h in holdings)
-                token_bytes = cache_count * self._manifest.cache_bytes_per_token
-                capacities.append(
-                    max(member.report.usable_memory_bytes - weight_bytes, 0) // token_bytes
-                )
-        capacity = min(capacities, default=0)
+            if any(holding.has_cache for holding in holdings):
+                memory_bytes = member.report.usable_memory_bytes
+                capacities.append(count_cache_capacity(self._manifest, memory_bytes, holdings))
+        capacity = max(min(capacities, default=0), 0)
         self._capacities.append((now_s, capacity))
         while self._capacities[0][0] < now_s - PREEMPTION_DELAY_S:
             self._capacities.popleft()
@@ -128,17 +132,21 @@ class PlannerAdapter:
                 member.name in self._views,
                 sorted(self._get_warm_layers(member) - member.report.owned_layers),
                 sorted(holding.layer for holding in member.holdings or ()),
+                self.planner.survives_loss(member.name),
             )
             for member in members
         }
 
     def count_pending_layers(self, members: Collection[Member]) -> int:
-        return sum(
-            holding.layer
-            not in (self._get_warm_layers(m) if holding.has_cache else m.report.loaded_layers)
-            for m in members
-            for holding in m.holdings or ()
-        )
+        """Count the holdings that are incomplete; a search that may add some counts as one."""
+        count = int(self.planner.is_searching())
+        for member in members:
+            cached, loaded = self._get_warm_layers(member), member.report.loaded_layers
+            count += sum(
+                (h.has_cache and h.layer not in cached) or (h.has_weights and h.layer not in loaded)
+                for h in member.holdings or ()
+            )
+        return count
 
     def _get_warm_layers(self, member: Member) -> frozenset[int]:
         backlogs = view.cache_backlogs if (view := self._views.get(member.name)) else {}
@@ -186,4 +194,8 @@ class PlannerAdapter:
                 layer: max(expected_counts[layer] - count * member.has_valid_cache, 0)
                 for layer, count in report.cached_token_counts.items()
             },
+            received_weight_bytes={
+                t.layer: t.completed_bytes for t in report.transfers if t.kind == "weights"
+            },
+            failure_domain=report.failure_domain,
         )

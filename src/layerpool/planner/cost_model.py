@@ -1,4 +1,4 @@
-"""Predicts the token gap of any partition from a snapshot of the estimates."""
+"""Predicts the throughput of any routes from a snapshot of the estimates and the load."""
 
 from __future__ import annotations
 
@@ -6,20 +6,46 @@ import math
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import accumulate, pairwise
+from typing import NamedTuple
 
 from layerpool.planner.interface import PipelineTiming
+from layerpool.planner.parameters import PlannerParameters
 from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.plans import Stage
 
 Stages = tuple[Stage, ...]
 
-# Plans are compared at a nominal peak load, so that they do not follow the actual load.
-MICROBATCH_TOKEN_COUNT = 32  # per node and cycle, decode and prefill together
+# Node speeds are compared on this microbatch.
+MICROBATCH_TOKEN_COUNT = 32
 ATTENDED_TOKEN_COUNT = 700  # per token
-HOP_OVERHEAD_S = 0.001
-# Once its share is spent, a throttled node is descheduled until the next 100 ms period. That delays
-# its reception of a microbatch and its computation.
-DEGRADED_STALL_S = 0.12
+
+MIN_HOP_OVERHEAD_S = 0.001
+"""The scheduler starts from this latency, and measures the rest."""
+
+
+class Routes(NamedTuple):
+    decode: Stages = ()
+    prompt: Stages = ()
+
+    def get_layers(self) -> dict[str, frozenset[int]]:
+        """Return the layers that each node owns on either route."""
+        layers: dict[str, frozenset[int]] = {}
+        for stage in (*self.decode, *self.prompt):
+            layers[stage.node] = layers.get(stage.node, frozenset()).union(stage.layers)
+        return layers
+
+
+class Load(NamedTuple):
+    stream_count: float  # at least 1
+    prompt_ratio: float  # prompt tokens per generated token
+    context_tokens: float  # that a token attends to
+
+
+class Prediction(NamedTuple):
+    generated_per_s: float
+    offloaded_per_s: float  # prompt tokens on the prompt route
+    prompt_capacity_per_s: float
+    decode_share: float  # of a node's time that decodes take, per unit of its stage factor
 
 
 def predict_nominal_duration_s(cost: LayerCost) -> float:
@@ -36,10 +62,13 @@ def scale_cost(cost: LayerCost, factor: float) -> LayerCost:
 class CostModel:
     """Layer `l` on node `n` takes `cost * layer_factors[l] * node_factors[n]`."""
 
+    parameters: PlannerParameters
     cost: LayerCost
+    load: Load
     layer_factors: tuple[float, ...]
     node_factors: dict[str, float]
     hop_token_s: dict[str, float]  # time of one token's activations on the node's link
+    replication_ratio: float  # bytes of one replicated cache entry per byte of activations
     degraded_nodes: frozenset[str] = frozenset()
 
     @cached_property
@@ -47,49 +76,112 @@ class CostModel:
         return [0.0, *accumulate(self.layer_factors)]
 
     @cached_property
-    def microbatch_count(self) -> int:
-        """The nominal count: one for each node that can own a layer."""
-        return max(1, min(len(self.node_factors), len(self.layer_factors)))
+    def token_s(self) -> float:
+        return max(self.cost.token_s + self.cost.context_s * self.load.context_tokens, 1e-9)
 
-    @property
-    def peak_token_count(self) -> int:
-        return MICROBATCH_TOKEN_COUNT * self.microbatch_count
+    @cached_property
+    def prompt_token_s(self) -> float:
+        """Of one layer on the prompt route, with the token's share of the fixed cost."""
+        token_s = self.token_s + self.cost.batch_s / self.parameters.prompt_chunk_tokens
+        return token_s / self.parameters.max_utilization
 
-    def get_stage_factor(self, stage: Stage) -> float:
+    @cached_property
+    def microbatch_tokens(self) -> float:
+        """Of a typical microbatch on the decode route."""
+        return max(self.load.stream_count / (len(self.node_factors) / 2 + 1), 1.0)
+
+    def get_compute_factor(self, stage: Stage) -> float:
         layer_sum = self.factor_sums[stage.end_layer] - self.factor_sums[stage.start_layer]
         return layer_sum * self.node_factors.get(stage.node, 1.0)
 
+    def get_link_factor(self, node: str) -> float:
+        """Return the stage factor that limits a route as much as the activations on the link."""
+        token_s = self.token_s + self.cost.batch_s / self.microbatch_tokens
+        return self.hop_token_s[node] / self.parameters.link_share / token_s
+
+    def get_stage_factor(self, stage: Stage) -> float:
+        """Return the factor of the stage's computation, or of its link if that is slower."""
+        layer_count = stage.end_layer - stage.start_layer
+        if layer_count == len(self.layer_factors):
+            return self.get_compute_factor(stage)
+        link_factor = self.get_link_factor(stage.node) * (1 + layer_count * self.replication_ratio)
+        return max(self.get_compute_factor(stage), link_factor)
+
     def get_overhead_s(self, node: str) -> float:
-        """Return the latency that a stage on `node` adds, whatever its size."""
-        return HOP_OVERHEAD_S + DEGRADED_STALL_S * (node in self.degraded_nodes)
+        """Return the latency that a decode stage on `node` adds, whatever its size."""
+        is_degraded = node in self.degraded_nodes
+        return self.parameters.hop_overhead_s + self.parameters.throttle_stall_s * is_degraded
+
+    def get_blocking_s(self, node: str) -> float:
+        """Return the mean wait of a decode for the layer of a prompt that `node` is computing."""
+        chunk_s = self.prompt_token_s * self.parameters.prompt_chunk_tokens
+        return chunk_s * self.node_factors[node] / 4
+
+    def get_free_share(self, stage_factor: float, decode_share: float) -> float:
+        """Return the share of a node's time that its decode stage leaves for prompts."""
+        return 1 - self.parameters.max_utilization * min(stage_factor * decode_share, 1.0)
 
     def get_timing(self, stages: Stages) -> PipelineTiming:
-        factors = [self.get_stage_factor(stage) for stage in stages]
+        factors = [self.get_compute_factor(stage) for stage in stages]
         links = [self.hop_token_s.get(stage.node, 0.0) for stage in stages]
         hops = [max(pair) for pair in pairwise(links)]
+        degraded_count = sum(stage.node in self.degraded_nodes for stage in stages)
         return PipelineTiming(
             cost=self.cost,
             bottleneck_factor=max(factors, default=1.0),
             total_factor=sum(factors) or 1.0,
             slowest_hop_token_s=max(hops, default=0.0),
             total_hop_token_s=sum(hops),
-            hop_overhead_s=HOP_OVERHEAD_S + sum(self.get_overhead_s(s.node) for s in stages),
+            hop_overhead_s=MIN_HOP_OVERHEAD_S * (len(stages) + 1)
+            + self.parameters.throttle_stall_s * degraded_count,
         )
 
-    def predict_cycle_s(self, stages: Stages) -> float:
-        """Return the token gap at peak load and the best real-valued microbatch count.
+    def predict_routes(self, routes: Routes, prompt_factor: float | None = None) -> Prediction:
+        """The decode route carries the prompts that exceed the capacity of the prompt route.
 
-        At that count the slowest stage is just saturated: both arguments of the maximum in
-        `PipelineTiming.predict_cycle_s` are equal, which is a quadratic equation.
+        `prompt_factor` stands for a prompt route by its slowest stage over its free share.
         """
-        timing = self.get_timing(stages)
-        token_count, batch_s = self.peak_token_count, self.cost.batch_s
-        work_s = self.cost.predict_duration_s(token_count, token_count * ATTENDED_TOKEN_COUNT)
-        work_s -= batch_s
-        bottleneck_s = timing.bottleneck_factor * work_s
-        fixed_s = timing.total_factor * batch_s + timing.hop_overhead_s
-        serial_s = timing.total_factor * work_s + token_count * timing.total_hop_token_s
-        discriminant = (bottleneck_s - fixed_s) ** 2
-        discriminant += 4 * timing.bottleneck_factor * batch_s * serial_s
-        cycle_s = (bottleneck_s + fixed_s + math.sqrt(discriminant)) / 2
-        return max(cycle_s, token_count * timing.slowest_hop_token_s)
+        stream_count, batch_s = self.load.stream_count, max(self.cost.batch_s, 1e-9)
+        factors = {stage.node: self.get_stage_factor(stage) for stage in routes.decode}
+        bottleneck = max(factors.values())
+        total = sum(map(self.get_compute_factor, routes.decode))
+        wire_s = sum(map(max, pairwise(map(self.hop_token_s.__getitem__, factors))))
+        fixed_s = total * batch_s + sum(map(self.get_overhead_s, factors))
+        fixed_s += sum(self.get_blocking_s(s.node) for s in routes.prompt if s.node in factors)
+
+        def predict_cycle_s(token_count: float) -> float:
+            # At the best microbatch count, the slowest stage is just saturated: its busy time
+            # equals the latency of one microbatch, which is a quadratic equation.
+            busy_s = bottleneck * self.token_s * token_count
+            serial_s = (total * self.token_s + wire_s) * token_count
+            root_s = math.sqrt((busy_s - fixed_s) ** 2 + 4 * bottleneck * batch_s * serial_s)
+            return max((busy_s + fixed_s + root_s) / 2, fixed_s + serial_s / stream_count)
+
+        decode_s = predict_cycle_s(stream_count)
+        decode_share = min(stream_count * (batch_s + self.token_s) / decode_s, 1 / bottleneck)
+        if routes.prompt:
+            prompt_factor = max(
+                self.get_stage_factor(stage)
+                / self.get_free_share(factors.get(stage.node, 0.0), decode_share)
+                for stage in routes.prompt
+            )
+        capacity = 1 / (prompt_factor * self.prompt_token_s) if prompt_factor else 0.0
+        prompt_count = max(self.load.prompt_ratio * stream_count, 1e-6)  # per cycle
+        slope_s = (predict_cycle_s(stream_count + prompt_count) - decode_s) / prompt_count
+        carried_count = max(prompt_count - capacity * decode_s, 0.0) / (1 + capacity * slope_s)
+        cycle_s = decode_s + slope_s * carried_count
+        offloaded_per_s = (prompt_count - carried_count) / cycle_s
+        return Prediction(stream_count / cycle_s, offloaded_per_s, capacity, decode_share)
+
+    def predict_value(self, routes: Routes, prompt_factor: float | None = None) -> float:
+        """Return the generated tokens per second, with a bonus for earlier first tokens.
+
+        The bonus is negative for a prompt route that carries less than a quarter of the prompts.
+        """
+        prediction = self.predict_routes(routes, prompt_factor)
+        if not prediction.prompt_capacity_per_s:
+            return prediction.generated_per_s
+        demand_per_s = prediction.generated_per_s * max(self.load.prompt_ratio, 0.1)
+        capacity_ratio = prediction.prompt_capacity_per_s / demand_per_s
+        bonus = self.parameters.prompt_capacity_bonus * (1 - 1.25 / (1 + capacity_ratio)) * 2
+        return prediction.generated_per_s * (1 + bonus)

@@ -1,63 +1,92 @@
-"""Ranks what each node should hold: owned layers, the target's, standbys, then what it has."""
+"""The one place that enforces memory limits and the last-copy rule on what each node holds."""
 
 from __future__ import annotations
 
-from layerpool.planner.cost_model import Stages
+from collections.abc import Collection, Iterable
+
+from layerpool.planner.cost_model import Routes
 from layerpool.planner.memory import fit_holdings
-from layerpool.planner.snapshot import Snapshot, get_layers
-from layerpool.planner.standbys import Standbys, get_distance
+from layerpool.planner.snapshot import Snapshot
+from layerpool.planner.standbys import Standbys
 from layerpool.protocol.plans import Holding
-from layerpool.settings import StandbyMode
 
 Holdings = dict[str, tuple[Holding, ...]]
 
 
+def _sort_by_distance(layers: Iterable[int], anchors: Collection[int]) -> list[int]:
+    """A node can use a new layer only together with those between it and its stage."""
+    return sorted(layers, key=lambda i: (min((abs(i - a) for a in anchors), default=0), i))
+
+
+def _select_last_copies(
+    snapshot: Snapshot, owned: dict[str, set[int]], standbys: Standbys
+) -> dict[str, list[int]]:
+    """Select for each layer the existing caches that make two together with its owners'."""
+    selected: dict[str, list[int]] = {name: [] for name in snapshot.view.nodes}
+    if snapshot.standby_mode != "warm" and not snapshot.view.needs_recovery:
+        return selected
+    planned = {(node, h.layer) for node, held in standbys.items() for h in held if h.has_cache}
+    holders: list[list[str]] = [[] for _ in range(snapshot.layer_count)]
+    for node in snapshot.usable_nodes:
+        for layer in snapshot.cached_layers[node]:
+            holders[layer].append(node)
+    for layer, nodes in enumerate(holders):
+        nodes.sort(key=lambda node: (layer not in owned[node], (node, layer) not in planned))
+        for node in nodes[:2]:
+            if layer not in owned[node]:
+                selected[node].append(layer)
+    return selected
+
+
 def compose_holdings(
     snapshot: Snapshot,
-    cutover: Stages,
-    target: Stages,
+    cutover: Routes,
+    target: Routes,
     standbys: Standbys,
-    standby_mode: StandbyMode,
     keeps_surplus_cache: bool,
     releases_owned: bool,
 ) -> Holdings:
-    """Return each node's holdings in transfer order.
+    """Return each node's holdings in transfer order: owned, the target's, standbys, the rest.
 
-    `keeps_surplus_cache` keeps following the cache of copies that are no longer standbys.
-    `releases_owned` lets the layers of `view.stages` compete for memory with the target's.
+    `keeps_surplus_cache` keeps following the cache of replicas that are no longer standbys.
+    `releases_owned` lets the layers of the running plan compete for memory with the target's.
     """
     view = snapshot.view
-    next_layers, target_layers = get_layers(cutover), get_layers(target)
+    next_layers, target_layers = cutover.get_layers(), target.get_layers()
+    required = {
+        name: {
+            *next_layers.get(name, ()),
+            *view.pinned_layers.get(name, ()),
+            *(() if releases_owned else snapshot.owned_layers.get(name, ())),
+        }
+        for name in view.nodes
+    }
+    last_copies = _select_last_copies(snapshot, required, standbys)
+    # While service waits for transfers, new standbys would delay them.
+    is_halted = view.needs_recovery and view.stages and not cutover.decode
     holdings = {}
     for name, node in view.nodes.items():
-        owned = snapshot.owned_layers.get(name, range(0))
-        required = {*next_layers.get(name, ()), *view.pinned_layers.get(name, ())}
-        if not releases_owned:
-            required.update(owned)
-        expected = target_layers.get(name, range(0))
-        anchor = next_layers.get(name) or owned or expected
-        candidates = [
-            Holding(layer, is_urgent=True)
-            for layer in sorted(expected, key=lambda layer: get_distance(layer, anchor))
-        ]
+        warm, cached = snapshot.warm_layers[name], snapshot.cached_layers[name]
+        expected = target_layers.get(name, frozenset())
+        anchors = expected & warm or required[name] or expected
+        candidates = [Holding(i, is_urgent=True) for i in _sort_by_distance(expected, anchors)]
         if releases_owned:
-            candidates += [Holding(layer) for layer in owned if layer in node.loaded_layers]
-        is_retained = name in snapshot.usable_nodes or bool(required) or view.needs_recovery
-        if is_retained and standby_mode != "off":
-            warm = snapshot.warm_layers[name] if keeps_surplus_cache else frozenset()
-            surplus = sorted(node.loaded_layers, key=lambda i: (get_distance(i, anchor), i))
-            cover = snapshot.cover.get(name, frozenset()) & snapshot.warm_layers[name]
-            candidates += [Holding(layer) for layer in surplus if layer in cover]
-            # In a recovery, new standbys would delay the transfers that service waits for.
-            is_halted = view.needs_recovery and view.stages and not cutover
-            candidates += [
-                holding
-                for holding in standbys.holdings.get(name, ())
-                if holding.layer in node.loaded_layers or not is_halted
-            ]
-            candidates += [Holding(layer) for layer in surplus if layer in warm]
-            candidates += [Holding(layer, has_cache=False) for layer in surplus]
+            candidates += map(Holding, sorted(warm & snapshot.owned_layers.get(name, frozenset())))
+        if name in snapshot.usable_nodes or required[name] or view.needs_recovery:
+            planned = standbys.get(name, [])
+            cache_only = {h.layer for h in planned if not h.has_weights}
+            protected = _sort_by_distance(last_copies[name], anchors)
+            candidates += [Holding(layer, has_weights=False) for layer in protected]
+            candidates += [Holding(i) for i in protected if i in warm and i not in cache_only]
+            candidates += [h for h in planned if h.has_cache and (h.layer in warm or not is_halted)]
+            if keeps_surplus_cache:
+                surplus = _sort_by_distance(cached, anchors)
+                candidates += [Holding(layer, has_weights=layer in warm) for layer in surplus]
+            candidates += [h for h in planned if not h.has_cache and not is_halted]
+            if snapshot.standby_mode != "off" or view.needs_recovery:
+                loaded = _sort_by_distance(node.loaded_layers, anchors)
+                candidates += [Holding(layer, has_cache=False) for layer in loaded]
         holdings[name] = fit_holdings(
-            snapshot.manifest, node.memory_bytes, snapshot.token_count, required, candidates
+            snapshot.manifest, node.memory_bytes, snapshot.token_count, required[name], candidates
         )
     return holdings

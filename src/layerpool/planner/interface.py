@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.plans import Holding, Stage
@@ -18,7 +18,10 @@ class NodeView:
     is_leaving: bool  # drained, paused or promised to another pipeline
     loaded_layers: frozenset[int]  # weights in memory
     disk_layers: frozenset[int]  # weights on disk
-    cache_backlogs: dict[int, int]  # loaded layer -> cache entries that it lacks; absent: all
+    cache_backlogs: dict[int, int]  # layer -> cache entries that it lacks; absent: all
+    received_weight_bytes: dict[int, int] = field(default_factory=dict)  # of running downloads
+    disk_bytes_per_s: float = 0.0  # measured; 0 until the first read
+    failure_domain: str = ""
 
 
 @dataclass(frozen=True)
@@ -32,6 +35,9 @@ class PipelineView:
     running_count: int
     is_rebalancing_enabled: bool  # False: move only for failures, drains and memory
     prompt_stages: tuple[Stage, ...] = ()  # of the same plan as `stages`
+    waiting_count: int = 0
+    computed_token_count: int = 0  # cumulative, prompts included
+    generated_token_count: int = 0  # cumulative
 
 
 @dataclass(frozen=True)

@@ -1,45 +1,28 @@
-"""One consistent picture of a pipeline, and the searches for partitions on it."""
+"""One consistent picture of a pipeline: what each node has of each layer, and when it is ready."""
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterable, Mapping, Sequence, Set
+from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
-from statistics import median
+from statistics import median  # the first call of numpy's imports numpy.ma, which takes 50 ms
 
 import numpy as np
 
 from layerpool.models.interface import ModelManifest
-from layerpool.planner.cost_model import CostModel, Stages
+from layerpool.planner.cost_model import CostModel, Routes
 from layerpool.planner.interface import PipelineView
-from layerpool.planner.memory import get_layer_bytes
-from layerpool.planner.node_order import merge_order, search_covering_order
-from layerpool.planner.order_search import search_balanced_stages, sort_by_position
-from layerpool.planner.partition import (
-    FORBIDDEN,
-    FloatArray,
-    Partition,
-    minimize_sum,
-    optimize_partition,
-    sum_stages,
-    tabulate_times,
-)
+from layerpool.planner.memory import count_route_capacity, get_layer_bytes
+from layerpool.planner.partition import BoolArray, FloatArray
+from layerpool.settings import StandbyMode
 
 WARM_BACKLOG_FRACTION = 0.02
-WARM_BACKLOG_PER_SEQUENCE = 4  # about one second of entries
+WARM_BACKLOG_PER_SEQUENCE = 4  # about two seconds of entries
 MIN_WARM_BACKLOG = 256
+DEFAULT_LINK_BYTES_PER_S = 117e6  # until a link is measured
+DEFAULT_DISK_BYTES_PER_S = 500e6
 
-# Penalties are fractions of the cycle time, for the whole model. They are the payback test: a
-# layer is copied only if the plan gains more than the layer's share of the penalty.
-TRANSFER_PENALTY = 0.1
-TRANSFER_CONVEXITY = 24.0  # a node that must copy 1/24 of the model pays double
-MOVE_PENALTY = 0.008
-LAG_PENALTY_PER_S = 0.04  # per layer: tokens wait while a new owner pulls what its copy lacks
-DISK_TRANSFER_SHARE = 0.2  # of a weight transfer
-
-
-def get_layers(stages: Stages) -> dict[str, range]:
-    return {stage.node: stage.layers for stage in stages}
+LayerSets = dict[str, frozenset[int]]
 
 
 def get_warm_backlog_limit(cache_token_count: int, running_count: int) -> float:
@@ -51,203 +34,134 @@ def get_warm_backlog_limit(cache_token_count: int, running_count: int) -> float:
     )
 
 
-def find_warm_layers(view: PipelineView) -> dict[str, frozenset[int]]:
-    """Return the layers that each node can own without a long replay."""
-    limit = get_warm_backlog_limit(view.cache_token_count, view.running_count)
-    owned = {} if view.needs_recovery else get_layers(view.stages)
-    return {
-        name: frozenset(
-            layer
-            for layer in node.loaded_layers
-            if node.cache_backlogs.get(layer, view.cache_token_count) <= limit
-            or layer in owned.get(name, ())
-        )
-        for name, node in view.nodes.items()
-    }
-
-
 @dataclass(frozen=True)
 class Snapshot:
     manifest: ModelManifest
     view: PipelineView
     model: CostModel
-    order: list[str]  # the nodes of `view`
-    usable_nodes: list[str]  # `order` without the leaving nodes, unless the model needs them
+    standby_mode: StandbyMode
+    usable_nodes: list[str]  # sorted; without the leaving nodes, unless the model needs them
     token_count: int  # cache entries per layer to leave room for
-    holdings: Mapping[str, Set[int]]  # requested so far, perhaps still in transfer
-    cover: Mapping[str, Set[int]]  # the copies on which failovers depend
+
+    @property
+    def layer_count(self) -> int:
+        return self.manifest.layer_count
+
+    @cached_property
+    def routes(self) -> Routes:
+        return Routes(self.view.stages, self.view.prompt_stages)
+
+    @cached_property
+    def owned_layers(self) -> LayerSets:
+        return self.routes.get_layers()
 
     @cached_property
     def layer_bytes(self) -> FloatArray:
         return get_layer_bytes(self.manifest, self.token_count)
 
     @cached_property
-    def memory_bytes(self) -> dict[str, int]:
-        return {name: node.memory_bytes for name, node in self.view.nodes.items()}
+    def cached_layers(self) -> LayerSets:
+        """The layers whose cache each node has, nearly complete, with or without the weights."""
+        view = self.view
+        limit = get_warm_backlog_limit(view.cache_token_count, view.running_count)
+        owned = {} if view.needs_recovery else self.owned_layers
+        return {
+            name: frozenset(
+                layer
+                for layer in node.loaded_layers.union(node.cache_backlogs)
+                if node.cache_backlogs.get(layer, view.cache_token_count) <= limit
+                or layer in owned.get(name, ())
+            )
+            for name, node in view.nodes.items()
+        }
 
     @cached_property
-    def owned_layers(self) -> dict[str, range]:
-        return get_layers(self.view.stages)
-
-    @cached_property
-    def warm_layers(self) -> dict[str, frozenset[int]]:
-        return find_warm_layers(self.view)
-
-    @cached_property
-    def loaded_layers(self) -> dict[str, frozenset[int]]:
+    def loaded_layers(self) -> LayerSets:
         return {name: node.loaded_layers for name, node in self.view.nodes.items()}
 
     @cached_property
-    def stored_layers(self) -> dict[str, frozenset[int]]:
-        """The layers in each node's memory, or on its disk if it has none in memory."""
-        return {name: n.loaded_layers or n.disk_layers for name, n in self.view.nodes.items()}
+    def warm_layers(self) -> LayerSets:
+        """The layers that each node can own at once."""
+        return {name: held & self.loaded_layers[name] for name, held in self.cached_layers.items()}
 
     @cached_property
-    def transfer_shares(self) -> dict[str, FloatArray]:
-        """For each node and layer, the part of a full copy that remains to be transferred."""
-        shares = {}
-        for name, node in self.view.nodes.items():
-            share = np.ones(self.manifest.layer_count)
-            share[list(node.disk_layers)] = 0.5 + DISK_TRANSFER_SHARE / 2
-            share[list(self.holdings.get(name, ()))] *= 0.8
-            share[list(node.loaded_layers)] = 0.4
-            share[list(self.warm_layers[name])] = 0.0
-            shares[name] = share
-        return shares
+    def copy_counts(self) -> FloatArray:
+        """By layer: the usable nodes that have its cache."""
+        masks = [self.create_mask(self.cached_layers[name]) for name in self.usable_nodes]
+        counts: FloatArray = np.reshape(masks, (-1, self.layer_count)).sum(axis=0, dtype=float)
+        return counts
 
     @cached_property
-    def best_warm_plan(self) -> Partition | None:
-        """The best plan of the usable nodes that needs no transfer, in any order."""
-        warm = {node: self.warm_layers[node] for node in self.usable_nodes}
-        best = self.find_reachable(warm, self.usable_nodes, searches_orders=True)
-        if best is None:
-            return best
-        bottleneck = max(map(self.model.get_stage_factor, best.stages))
-        slot_counts = self.count_slots(self.token_count)
-        healthy = {n: held for n, held in warm.items() if n not in self.model.degraded_nodes}
-        if any(stage.node not in healthy for stage in best.stages):
-            healthy = warm
-        if stages := search_balanced_stages(self.model, healthy, slot_counts, bottleneck):
-            other = self.find_reachable(warm, sort_by_position(self.usable_nodes, stages, warm))
-            if other and other.score < best.score:
-                return other
-        return best
+    def last_standbys(self) -> LayerSets:
+        """The standbys without which the loss of one owner would need a replay."""
+        if self.standby_mode != "warm":
+            return dict.fromkeys(self.view.nodes, frozenset())
+        return {
+            name: frozenset(i for i in held if self.copy_counts[i] == 2).difference(
+                self.owned_layers.get(name, ())
+            )
+            for name, held in self.cached_layers.items()
+        }
 
-    def create_mask(self, layers: Iterable[int], inside: float, outside: float) -> FloatArray:
-        mask = np.full(self.manifest.layer_count, outside, dtype=float)
-        mask[list(layers)] = inside
+    @cached_property
+    def ready_s(self) -> dict[str, FloatArray]:
+        """For each node and layer, the transfer time that remains before it can own the layer."""
+        manifest, view = self.manifest, self.view
+        sizes = get_layer_bytes(manifest, 0)
+        times_s = {}
+        for name, node in view.nodes.items():
+            link_rate = self.get_link_rate(name) * self.model.parameters.link_share
+            weights_s = sizes / link_rate
+            for layer, completed_bytes in node.received_weight_bytes.items():
+                weights_s[layer] -= completed_bytes / link_rate
+            on_disk = list(node.disk_layers)
+            disk_rate = node.disk_bytes_per_s or DEFAULT_DISK_BYTES_PER_S
+            weights_s[on_disk] = sizes[on_disk] / disk_rate
+            weights_s[list(node.loaded_layers)] = 0.0
+            backlogs = np.full(self.layer_count, float(view.cache_token_count))
+            backlogs[list(node.cache_backlogs)] = list(node.cache_backlogs.values())
+            times_s[name] = weights_s + backlogs * manifest.cache_bytes_per_token / link_rate
+            times_s[name][list(self.warm_layers[name])] = 0.0
+        return times_s
+
+    @cached_property
+    def copy_duration_s(self) -> float:
+        """Of one typical layer with its cache, on a typical link."""
+        rates = sorted(map(self.get_link_rate, self.view.nodes))
+        size = get_layer_bytes(self.manifest, self.view.cache_token_count).mean()
+        return float(size / rates[len(rates) // 2] / self.model.parameters.link_share)
+
+    def get_link_rate(self, node: str) -> float:
+        return self.view.nodes[node].link_bytes_per_s or DEFAULT_LINK_BYTES_PER_S
+
+    def create_mask(self, layers: Iterable[int]) -> BoolArray:
+        mask = np.zeros(self.layer_count, np.bool_)
+        mask[list(layers)] = True
         return mask
+
+    @cached_property
+    def slot_counts(self) -> dict[str, int]:
+        return self.count_slots(self.token_count)
+
+    def count_capacity(self, routes: Routes) -> int:
+        return count_route_capacity(self.manifest, self.view, routes)
 
     def count_slots(self, token_count: int) -> dict[str, int]:
         """Return how many typical layers each node holds with `token_count` cache entries."""
-        size = float(median(get_layer_bytes(self.manifest, token_count)))
-        return {node: int(memory // max(size, 1)) for node, memory in self.memory_bytes.items()}
+        size = max(median(get_layer_bytes(self.manifest, token_count).tolist()), 1)
+        return {name: int(node.memory_bytes // size) for name, node in self.view.nodes.items()}
 
-    def exceeds_memory(self, stages: Stages, token_count: int) -> bool:
-        sizes = get_layer_bytes(self.manifest, token_count)
-        return any(
-            sizes[stage.start_layer : stage.end_layer].sum() > self.memory_bytes.get(stage.node, 0)
-            for stage in stages
+    def is_sustainable(self, routes: Routes) -> bool:
+        """Return whether `routes` uses only usable nodes and leaves room for the cache."""
+        return (
+            bool(routes.decode)
+            and routes.get_layers().keys() <= set(self.usable_nodes)
+            and self.count_capacity(routes) >= self.token_count
         )
 
-    def is_sustainable(self, stages: Stages) -> bool:
-        """Return whether `stages` uses only usable nodes and leaves room for the cache."""
-        has_usable_nodes = bool(stages) and all(s.node in self.usable_nodes for s in stages)
-        return has_usable_nodes and not self.exceeds_memory(stages, self.token_count)
 
-    def get_move_penalties(self, node: str) -> FloatArray:
-        view, owned = self.view.nodes[node], self.owned_layers.get(node, ())
-        penalties = self.create_mask(owned, 0.0, MOVE_PENALTY / self.manifest.layer_count)
-        entry_s = self.manifest.cache_bytes_per_token / (view.link_bytes_per_s or np.inf)
-        for layer in self.warm_layers[node].difference(owned):
-            penalties[layer] += LAG_PENALTY_PER_S * entry_s * view.cache_backlogs.get(layer, 0)
-        return penalties
-
-    def find_partition(
-        self,
-        order: Sequence[str],
-        get_penalties: Callable[[str], FloatArray],
-        token_count: int | None = None,
-    ) -> Partition | None:
-        sizes = get_layer_bytes(self.manifest, token_count or self.token_count)
-        return optimize_partition(self.model, order, sizes, self.memory_bytes, get_penalties)
-
-    def find_target(
-        self,
-        order: Sequence[str],
-        transfer_penalty: float,
-        max_copy_count: float | None = None,
-        keeps_cover: bool = False,
-    ) -> Partition | None:
-        """Return the plan that is best after paying for its transfers.
-
-        A node copies one layer at a time, so several copies to one node cost more than their sum.
-        With `max_copy_count`, no node copies more, and each has room for its old and new layers.
-        With `keeps_cover`, each also has room for the copies on which failovers depend.
-        """
-        penalty = transfer_penalty / self.manifest.layer_count
-
-        def get_penalties(node: str) -> FloatArray:
-            return penalty * self.transfer_shares[node] + self.get_move_penalties(node)
-
-        nodes = [node for node in order if node in self.usable_nodes]
-        budgets = []
-        if nodes and max_copy_count is not None:
-            shares = np.array([self.transfer_shares[node] for node in nodes])
-            budgets.append((shares, np.full(len(nodes), max_copy_count)))
-        if nodes and (max_copy_count is not None or keeps_cover):
-            cover = self.cover if keeps_cover else {}
-            kept = ((*self.owned_layers.get(node, ()), *cover.get(node, ())) for node in nodes)
-            is_new = np.array([self.create_mask(layers, 0, 1) for layers in kept])
-            memory_bytes = np.array([self.memory_bytes[node] for node in nodes])
-            free_bytes = np.maximum(memory_bytes - (1 - is_new) @ self.layer_bytes, 0)
-            budgets.append((is_new * self.layer_bytes, free_bytes + 1))
-        convexity = TRANSFER_CONVEXITY / transfer_penalty
-        return optimize_partition(
-            self.model,
-            nodes,
-            self.layer_bytes,
-            self.memory_bytes,
-            get_penalties,
-            convexity,
-            budgets,
-        )
-
-    def find_cheapest_warm_plan(self, get_penalties: Callable[[str], FloatArray]) -> Stages:
-        """Return the warm plan with the least penalties, however slow; empty if there is none."""
-        memory_bytes = (self.memory_bytes[node] for node in self.order)
-        sizes = get_layer_bytes(self.manifest, 1)
-        times = tabulate_times(self.model, self.order, sizes, memory_bytes)
-        penalties = [
-            get_penalties(node) + self.create_mask(self.warm_layers[node], 0.0, FORBIDDEN)
-            for node in self.order
-        ]
-        costs = sum_stages(np.array(penalties), times.shape[1] - 1)
-        times[costs >= FORBIDDEN / 2] = np.inf
-        return next((stages for stages, _ in minimize_sum(self.order, times, costs, [np.inf])), ())
-
-    def find_reachable(
-        self,
-        available_layers: Mapping[str, Set[int]],
-        order: Sequence[str],
-        get_penalties: Callable[[str], FloatArray] | None = None,
-        token_count: int | None = None,
-        searches_orders: bool = False,
-    ) -> Partition | None:
-        """Return the best plan in which each node of `order` owns only `available_layers`."""
-
-        def get_restricted_penalties(node: str) -> FloatArray:
-            penalties = (get_penalties or self.get_move_penalties)(node)
-            return penalties + self.create_mask(available_layers[node], 0.0, FORBIDDEN)
-
-        partition = self.find_partition(order, get_restricted_penalties, token_count=token_count)
-        if partition is None and searches_orders:
-            covering = search_covering_order(
-                {node: available_layers[node] for node in order},
-                self.count_slots(token_count or self.token_count),
-                self.manifest.layer_count,
-            )
-            if covering is not None:
-                order = merge_order(order, covering)
-                return self.find_partition(order, get_restricted_penalties, token_count=token_count)
-        return partition
+def is_reachable(routes: Routes, available_layers: LayerSets) -> bool:
+    return bool(routes.decode) and all(
+        layers <= available_layers.get(node, frozenset())
+        for node, layers in routes.get_layers().items()
+    )

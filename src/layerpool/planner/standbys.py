@@ -1,315 +1,191 @@
-"""Places standbys by contingency: what would the other nodes need if this one failed?
-
-The first pass gives every layer a second copy that fits into a contiguous plan. Each later pass
-tightens the limit on that plan's slowest stage, so the worst contingency improves first. A node
-that slows down needs the same copies as one that fails. The remaining memory adds depth for
-overlapping faults. See journal/standby-placement.md.
-"""
+"""Spends the memory and the link capacity that the routes leave on standbys."""
 
 from __future__ import annotations
 
-from collections.abc import Generator, Mapping
-from copy import deepcopy
-from dataclasses import dataclass, field, replace
-from typing import NamedTuple
+from collections.abc import Generator
 
 import numpy as np
 
-from layerpool.planner.cost_model import Stages
-from layerpool.planner.partition import (
-    FORBIDDEN,
-    FloatArray,
-    find_min_bottleneck,
-    minimize_sum,
-    sum_stages,
-    tabulate_times,
-)
-from layerpool.planner.snapshot import Snapshot, get_layers
+from layerpool.planner.cost_model import Routes
+from layerpool.planner.failover import FailoverModel
+from layerpool.planner.memory import get_layer_bytes
+from layerpool.planner.partition import BoolArray, FloatArray
+from layerpool.planner.snapshot import Snapshot
 from layerpool.protocol.plans import Holding
 
-STANDBYS_PER_LAYER = 1.5  # for the contingencies
-DEPTH_STANDBYS_PER_LAYER = 1.25  # in addition, for overlapping faults
-LIMIT_RATIOS = (1.6, 1.3, 1.15, 1.07)  # of the slowest stage, to the best without the failed node
-SETTLING_LIMIT_RATIOS = LIMIT_RATIOS[:1]  # soon after a fault, when the stages may move back
-REPLACEMENT_OFFSETS = (-2, 2, -3, 3, -4, 4)  # in the node order, from the failed node
-MIN_REPLACEMENT_RATIO = 1.15  # tighter limits try only the present node order
-MAX_LINK_SHARE = 0.5  # of a node's link, for the cache of its standbys at peak load
-MAX_SEND_SHARE = 0.55  # of an owner's link, up to which its layers get standbys for depth
-MAX_RETAINED_SEND_SHARE = 0.7  # the same, up to which warm standbys stay warm
-RETAINED_BACKLOG_FRACTION = 0.5  # a standby that lags by less keeps its cache
-EXISTING_COPY_COST = 0.05  # a new copy costs 1 more
-DEGRADED_COPY_COST = 5.0  # factor for a new copy on a degraded node
-BALANCE_WEIGHT = 0.02
-MAX_WARM_DEPTH = 8  # layers from the node's stage
-MAX_WEIGHTS_DEPTH = 10
-DEPTH_HYSTERESIS = 4  # layers less after the first plan, so that a small move copies nothing
+Standbys = dict[str, list[Holding]]
+"""By node, the most important first."""
+
+REPLICAS_PER_STEP = 8
+REPLICAS_PER_GAIN_UPDATE = 2
 
 
-@dataclass(frozen=True)
-class Standbys:
-    holdings: dict[str, list[Holding]] = field(default_factory=dict)  # most important first
-    cover: dict[str, frozenset[int]] = field(default_factory=dict)  # enough for any one failover
-
-
-class _DepthCandidate(NamedTuple):
-    """Sorts by priority."""
-
-    is_cold: bool
-    is_new: bool
-    distance: int
-    node_index: int
-    layer: int
-    has_cache: bool
-
-
-def get_distance(layer: int, layers: range) -> int:
-    return max(layers.start - layer, layer - layers.stop + 1, 0)
-
-
-class StandbyPlacement:
-    def __init__(
-        self, snapshot: Snapshot, target: Stages, has_cache: bool, is_settling: bool
-    ) -> None:
-        self._is_settling = is_settling
-        self._snapshot, self._target, self._has_cache = snapshot, target, has_cache
-        self._order = snapshot.usable_nodes
-        self._owned = get_layers(target)
-        self._standbys: dict[str, list[Holding]] = {node: [] for node in self._order}
-        self._budget = int(STANDBYS_PER_LAYER * snapshot.manifest.layer_count)
-        self._memory = np.array([snapshot.memory_bytes[node] for node in self._order], dtype=float)
-        self._times = tabulate_times(
-            snapshot.model, self._order, snapshot.layer_bytes, self._memory
-        )
-        self._is_missing = np.array(
-            [snapshot.create_mask(self._owned.get(node, ()), 0.0, 1.0) for node in self._order]
-        )
-        self._copy_costs = EXISTING_COPY_COST + np.array(
-            [snapshot.transfer_shares[node] for node in self._order]
-        )
-        for index, node in enumerate(self._order):
-            if node in snapshot.model.degraded_nodes:
-                costs = self._copy_costs[index]
-                costs[costs > EXISTING_COPY_COST] *= DEGRADED_COPY_COST
-        model, manifest = snapshot.model, snapshot.manifest
-        token_rate = model.peak_token_count / model.predict_cycle_s(target)
-        cache_ratio = manifest.cache_bytes_per_token / max(manifest.activation_bytes, 1)
-        hops_s = np.array([model.hop_token_s[node] for node in self._order])
-        self._link_capacities = 1 / np.maximum(token_rate * cache_ratio * hops_s, 1e-9)  # standbys
-        self._link_slots = MAX_LINK_SHARE * self._link_capacities
-
-    def place_standbys(
-        self, healthy_factors: Mapping[str, float]
-    ) -> Generator[None, None, Standbys]:
-        """Yield after each dynamic program. `healthy_factors` is for the degraded nodes."""
-        by_size = sorted(self._target, key=lambda stage: -len(stage.layers))
-        bottlenecks = {}
-        for stage in by_size:
-            index = self._order.index(stage.node)
-            bottlenecks[index] = find_min_bottleneck(self._exclude_node(index))
-            yield
-        bottlenecks = {index: value for index, value in bottlenecks.items() if value < np.inf}
-        yield from self._cover_layers(bottlenecks)
-        cover = {
-            node: frozenset((*self._owned.get(node, ()), *(holding.layer for holding in holdings)))
-            for node, holdings in self._standbys.items()
-            if self._has_cache
-        }
-        if self._snapshot.view.running_count:
-            for standbys in self._standbys.values():
-                standbys[:] = [Holding(h.layer, h.has_cache, self._has_cache) for h in standbys]
-        for ratio in SETTLING_LIMIT_RATIOS if self._is_settling else LIMIT_RATIOS:
-            for index, bottleneck in bottlenecks.items():
-                for order in self._list_orders(index, ratio):
-                    times = self._exclude_node(index)
-                    is_added = self._add_plan(times, bottleneck, ratio, order=order)
-                    yield
-                    if is_added or self._budget <= 0:
-                        break
-            if healthy_factors and ratio == LIMIT_RATIOS[1]:
-                self._prepare_restoration(healthy_factors)
-                yield
-        self._add_depth()
-        return Standbys(self._standbys, cover)
-
-    def _list_orders(self, failed_index: int, ratio: float) -> list[list[int]]:
-        """Return the node order, then those in which a node near `failed_index` moves there.
-
-        The nodes that it passes keep their layers, which helps if they have little memory.
-        """
-        indexes = list(range(len(self._order)))
-        orders = [indexes]
-        for offset in REPLACEMENT_OFFSETS if ratio >= MIN_REPLACEMENT_RATIO else ():
-            if (index := failed_index + offset) in indexes:
-                orders.append(indexes.copy())
-                orders[-1][failed_index], orders[-1][index] = index, failed_index
-        return orders
-
-    def _cover_layers(self, bottlenecks: Mapping[int, float]) -> Generator[None, None, None]:
-        """Give every node's layers a second copy, as far as memory allows.
-
-        If an even split between both neighbours leaves gaps, repeat it without the memory that
-        the later stages need. If gaps remain, fill the memory of the preceding nodes first: that
-        covers the most stages, but with unbalanced plans.
-        """
-        # Working failovers come first, so that no new copy evicts one of their layers.
-        uncovered_indexes = []
-        cold_costs = np.where(self._copy_costs > EXISTING_COPY_COST, FORBIDDEN, 0.0)
-        for index in sorted(bottlenecks):
-            times = self._exclude_node(index)
-            if not self._add_plan(times, bottlenecks[index], np.inf, cold_costs):
-                uncovered_indexes.append(index)
-            yield
-        initial = deepcopy((self._standbys, self._is_missing, self._link_slots, self._budget))
-        best, best_count = initial, -1
-        for following_cost, reserves_memory in ((0.0, False), (0.0, True), (2.0, False)):
-            self._standbys, self._is_missing, self._link_slots, self._budget = deepcopy(initial)
-            covered_count = 0
-            for index in uncovered_indexes:
-                node_costs = np.zeros((len(self._order), 1))
-                node_costs[index:] = following_cost
-                times = self._exclude_node(index)
-                reserved_bytes = self._compute_reserved_bytes(index) if reserves_memory else 0.0
-                covered_count += self._add_plan(
-                    times, bottlenecks[index], np.inf, node_costs, reserved_bytes
-                )
-                yield
-            if covered_count > best_count:
-                best = self._standbys, self._is_missing, self._link_slots, self._budget
-                best_count = covered_count
-            if covered_count == len(uncovered_indexes):
+def place_standbys(snapshot: Snapshot, routes: Routes) -> Generator[None, None, Standbys]:
+    """Give every layer a second copy, without its weights if only that fits, then further ones."""
+    if snapshot.standby_mode == "off":
+        return {}
+    placements: list[_Placement] = []
+    for has_weights in (True, False) if snapshot.standby_mode == "warm" else (True,):
+        for is_sweep in (False, True):
+            placements.append(_Placement(snapshot, routes, has_weights))
+            if is_sweep:
+                placements[-1].sweep_exposed_layers()
+            yield from placements[-1].add_replicas(max_copy_count=2)
+            if not placements[-1].count_exposed_stages():
                 break
-        self._standbys, self._is_missing, self._link_slots, self._budget = best
+        if not placements[-1].count_exposed_stages():
+            break
+    placement = min(placements, key=_Placement.count_exposed_stages)
+    placement.add_missing_weights()
+    if snapshot.standby_mode == "warm":
+        yield from placement.add_replicas(snapshot.model.parameters.max_copy_count)
+    placement.add_weight_replicas()
+    return placement.standbys
 
-    def _compute_reserved_bytes(self, index: int) -> FloatArray:
-        """Return the memory that the nodes after `index` need on their predecessors."""
-        layer_bytes = self._snapshot.layer_bytes.mean()
-        free_counts = [*np.maximum(self._get_free_bytes(), 0) // layer_bytes, 0]
-        has_one_copy = (1 - self._is_missing).sum(axis=0) == 1
-        counts = np.zeros(len(self._order) + 1)
-        for later in range(len(self._order) - 1, index, -1):
-            layer_count = has_one_copy[list(self._owned.get(self._order[later], ()))].sum()
-            remainder = max(layer_count - free_counts[later + 1] + counts[later + 1], 0)
-            counts[later - 1] = min(remainder, free_counts[later - 1])
-        reserved_bytes: FloatArray = layer_bytes * counts[:-1]
-        return reserved_bytes
 
-    def _exclude_node(self, index: int) -> FloatArray:
-        times = self._times.copy()
-        times[index, 1:] = np.inf
-        return times
+class _Placement:
+    """A node has one stage in a route, so only replicas next to its other layers are of use."""
 
-    def _prepare_restoration(self, healthy_factors: Mapping[str, float]) -> None:
-        snapshot = self._snapshot
-        factors = {**snapshot.model.node_factors, **healthy_factors}
-        model = replace(snapshot.model, node_factors=factors)
-        times = tabulate_times(model, self._order, snapshot.layer_bytes, self._memory)
-        self._add_plan(times, find_min_bottleneck(times), 1.03)
+    def __init__(self, snapshot: Snapshot, routes: Routes, has_weights: bool) -> None:
+        self.standbys: Standbys = {node: [] for node in snapshot.usable_nodes}
+        self._snapshot = snapshot
+        self._routes = routes
+        self._nodes = nodes = snapshot.usable_nodes
+        self._has_weights = has_weights
+        self._has_cache = snapshot.standby_mode == "warm"
+        owned = routes.get_layers()
+        self._is_held = np.array([snapshot.create_mask(owned.get(node, ())) for node in nodes])
+        existing = snapshot.cached_layers if self._has_cache else snapshot.loaded_layers
+        self._exists = np.array([snapshot.create_mask(existing[node]) for node in nodes])
+        self._weight_bytes = get_layer_bytes(snapshot.manifest, 0)
+        self._full_bytes = snapshot.layer_bytes
+        memory_bytes = np.array([snapshot.view.nodes[node].memory_bytes for node in nodes], float)
+        self._free_bytes = memory_bytes - self._is_held @ self._full_bytes
+        domains = [snapshot.view.nodes[node].failure_domain or f" {node}" for node in nodes]
+        self._is_same_domain = np.equal.outer(domains, domains)
+        self._failover = FailoverModel(snapshot.model, nodes, self._is_held)
+        ready_s = np.array([snapshot.ready_s[node] for node in nodes])
+        ready_shares = np.minimum(ready_s / max(snapshot.copy_duration_s, 1e-9), 1.0)
+        preference = snapshot.model.parameters.existing_replica_preference
+        self._preferences = preference ** (1 - ready_shares)
 
-    def _get_free_bytes(self) -> FloatArray:
-        free_bytes: FloatArray = self._memory - (1 - self._is_missing) @ self._snapshot.layer_bytes
-        return free_bytes
+        # Bytes per second: what each node writes of each layer, and what its link has left.
+        prediction = snapshot.model.predict_routes(routes)
+        token_rate = prediction.generated_per_s * (1 + snapshot.model.load.prompt_ratio)
+        route_rates = (token_rate - prediction.offloaded_per_s, prediction.offloaded_per_s)
+        self._write_rates = np.zeros(self._is_held.shape)
+        share = snapshot.model.parameters.replication_link_share
+        self._link_rates = np.array([share * snapshot.get_link_rate(node) for node in nodes])
+        for stages, rate in zip(routes, route_rates, strict=True):
+            for stage in stages:
+                index = nodes.index(stage.node)
+                self._write_rates[index, stage.start_layer : stage.end_layer] += rate
+                self._link_rates[index] -= rate * snapshot.manifest.activation_bytes
+        self._write_rates *= snapshot.manifest.cache_bytes_per_token
 
-    def _add_plan(
-        self,
-        times: FloatArray,
-        bottleneck: float,
-        limit_ratio: float,
-        extra_costs: FloatArray | float = 0.0,
-        reserved_bytes: FloatArray | float = 0.0,
-        order: list[int] | None = None,
-    ) -> bool:
-        """Add the cheapest copies that allow a plan within `limit_ratio * bottleneck`.
+    def count_exposed_stages(self) -> int:
+        """Count the stages whose loss would need a replay."""
+        has_one_copy = self._is_held.sum(axis=0) < 2
+        stages = self._routes.decode
+        return sum(bool(has_one_copy[s.start_layer : s.end_layer].any()) for s in stages)
 
-        Return whether there is such a plan.
+    def sweep_exposed_layers(self) -> None:
+        """From the first layer on, use up the memory of earlier nodes before that of later ones.
+
+        The failovers are unbalanced, but no memory is left behind.
         """
-        is_optional = limit_ratio < np.inf
-        if is_optional and self._budget <= 0:
-            return False
-        limit = bottleneck * limit_ratio
-        max_count = int((times <= min(limit, 1e300)).any(axis=(0, 2)).sum()) - 1
-        times = times[:, : max_count + 1]
-        sizes = sum_stages(self._is_missing * self._snapshot.layer_bytes, max_count)
-        free_bytes = self._get_free_bytes() - reserved_bytes
-        is_minor = limit_ratio < SETTLING_LIMIT_RATIOS[-1] and self._snapshot.view.stages
-        if is_optional and (self._is_settling or is_minor):
-            # Evict no warm copy for a minor gain, or while the end of a fault may need it.
-            is_new = self._copy_costs > EXISTING_COPY_COST
-            layer_bytes = self._is_missing * self._snapshot.layer_bytes
-            unused_bytes = np.maximum(free_bytes - (layer_bytes * ~is_new).sum(axis=1), 0)
-            new_sizes = sum_stages(layer_bytes * is_new, max_count)
-            times[new_sizes > unused_bytes[:, None, None] + 1] = np.inf
-        if is_optional and self._has_cache:
-            link_bytes = np.maximum(self._link_slots, 0) * self._snapshot.layer_bytes.mean()
-            free_bytes = np.minimum(free_bytes, link_bytes)
-        times[sizes > np.maximum(free_bytes, 0)[:, None, None] + 1] = np.inf
-        costs = sum_stages(self._is_missing * (self._copy_costs + extra_costs), max_count)
-        times[costs >= FORBIDDEN] = np.inf
-        costs += BALANCE_WEIGHT * (times / bottleneck) ** 2
-        order = order or list(range(len(self._order)))
-        nodes = [self._order[index] for index in order]
-        for stages, _ in minimize_sum(nodes, times[order], costs[order], [limit]):
-            copies = [
-                (get_distance(layer, self._owned.get(s.node, s.layers)), index, layer)
-                for s in stages
-                for index in [self._order.index(s.node)]
-                for layer in s.layers
-                if self._is_missing[index, layer]
-            ]
-            if not is_optional or len(copies) <= self._budget:
-                for _, index, layer in sorted(copies):
-                    self._add_copy(index, layer, self._has_cache)
-                return True
-        return False
+        for stage in self._routes.decode:
+            for is_forward in (True, False):
+                for layer in stage.layers if is_forward else reversed(stage.layers):
+                    neighbour = layer + (-1 if is_forward else 1)
+                    if self._is_held[:, layer].sum() < 2 and 0 <= neighbour < len(self._full_bytes):
+                        is_allowed = self._get_candidates()[:, layer] & self._is_held[:, neighbour]
+                        if is_allowed.any():
+                            self._add_replica(int((is_allowed * self._free_bytes).argmax()), layer)
 
-    def _add_copy(self, index: int, layer: int, has_cache: bool) -> None:
-        self._standbys[self._order[index]].append(Holding(layer, bool(has_cache)))
-        self._is_missing[index, layer] = 0
-        self._link_slots[index] -= 1
-        self._budget -= 1
-
-    def _list_depth_candidates(self) -> list[_DepthCandidate]:
-        """Return the copies that exist, and new ones unless a recent fault may end soon."""
-        snapshot, candidates, end_layer = self._snapshot, [], 0
-        margin = DEPTH_HYSTERESIS if snapshot.view.stages else 0
-        max_backlog = RETAINED_BACKLOG_FRACTION * snapshot.view.cache_token_count
-        for index, node in enumerate(self._order):
-            anchor = self._owned.get(node, range(end_layer, end_layer))
-            end_layer = anchor.stop
-            held = {*snapshot.holdings.get(node, ()), *snapshot.loaded_layers[node]}
-            if self._is_settling:  # a node that rejoined has its layers on disk
-                held |= snapshot.stored_layers[node]
-            backlogs = snapshot.view.nodes[node].cache_backlogs
-            may_copy = not self._is_settling and node not in snapshot.model.degraded_nodes
-            for layer in np.flatnonzero(self._is_missing[index]).tolist():
-                distance = get_distance(layer, anchor)
-                if layer in held or (may_copy and distance <= MAX_WEIGHTS_DEPTH - margin):
-                    is_warm = backlogs.get(layer, np.inf) <= max_backlog
-                    has_cache = is_warm or (may_copy and distance <= MAX_WARM_DEPTH - margin)
-                    candidates.append(
-                        _DepthCandidate(
-                            not is_warm, layer not in held, distance, index, layer, has_cache
-                        )
-                    )
-        return sorted(candidates)
-
-    def _add_depth(self) -> None:
-        """Fill the remaining memory next to each stage; with cache as far as the links allow."""
-        layer_bytes, free_bytes = self._snapshot.layer_bytes, self._get_free_bytes()
-        # An owner sends the cache of each of its layers to every standby of that layer.
-        owners = [self._order.index(stage.node) for stage in self._target for _ in stage.layers]
-        standby_counts = (1 - self._is_missing).sum(axis=0) - 1
-        send_counts = np.bincount(owners, standby_counts, len(self._order))
-        self._budget += int(DEPTH_STANDBYS_PER_LAYER * len(layer_bytes))
-        for is_cold, _, _, index, layer, has_cache in self._list_depth_candidates():
-            if layer_bytes[layer] > free_bytes[index]:
-                continue
-            free_bytes[index] -= layer_bytes[layer]
-            owner = owners[layer]
-            send_share = MAX_SEND_SHARE if is_cold else MAX_RETAINED_SEND_SHARE
-            send_slots = send_share * self._link_capacities[owner] - send_counts[owner]
-            fits = min(self._link_slots[index], send_slots, self._budget if is_cold else 1) >= 1
-            if self._has_cache and has_cache and fits:
-                self._add_copy(index, layer, has_cache=True)
-                send_counts[owner] += 1
+    def add_replicas(self, max_copy_count: int) -> Generator[None, None, None]:
+        """Add the replica that helps the failovers most, until none is allowed."""
+        gains = np.zeros(self._is_held.shape)
+        for count in range(self._is_held.size):
+            copy_counts = self._is_held.sum(axis=0)
+            adds_domain = ~(self._is_same_domain @ self._is_held)
+            is_in_one_domain = (self._is_same_domain @ self._is_held.astype(int)).max(axis=0)
+            is_in_one_domain = is_in_one_domain == copy_counts
+            is_allowed = self._get_candidates()
+            if max_copy_count > 2:
+                # An existing replica costs no transfer, and may be needed when a slowdown ends.
+                is_needed = copy_counts < max_copy_count + self._exists
+                is_needed |= is_in_one_domain & adds_domain
+                is_allowed &= is_needed & (self._has_link_capacity() | is_in_one_domain)
             else:
-                self._standbys[self._order[index]].append(Holding(layer, has_cache=False))
+                is_allowed &= copy_counts < max_copy_count
+            if not is_allowed.any():
+                return
+            if count % REPLICAS_PER_GAIN_UPDATE == 0:
+                gains = self._failover.compute_gains() + 1e-9
+            scores = gains * self._preferences * np.where(is_in_one_domain & adds_domain, 1e3, 1)
+            scores *= np.where(copy_counts < max_copy_count, 1, 1e-6)
+            index, layer = np.unravel_index((scores * is_allowed).argmax(), scores.shape)
+            self._add_replica(int(index), int(layer))
+            if count % REPLICAS_PER_STEP == REPLICAS_PER_STEP - 1:
+                yield
+
+    def add_missing_weights(self) -> None:
+        """Complete the cache-only replicas as far as memory allows."""
+        for index, node in enumerate(self._nodes if not self._has_weights else ()):
+            for holding in list(self.standbys[node]):
+                if self._weight_bytes[holding.layer] <= self._free_bytes[index]:
+                    self._free_bytes[index] -= self._weight_bytes[holding.layer]
+                    self.standbys[node].append(Holding(holding.layer))
+        self._has_weights = True
+
+    def add_weight_replicas(self) -> None:
+        """Fill the remaining memory with the nearest layers' weights, and room for their cache."""
+        view, layers = self._snapshot.view, np.arange(len(self._full_bytes))
+        is_idle = not view.running_count or not self._has_cache  # otherwise the disks suffice
+        for index, node in enumerate(self._nodes):
+            held = np.flatnonzero(self._is_held[index])
+            if len(held) and node not in self._snapshot.model.degraded_nodes:
+                stored_layers = view.nodes[node].disk_layers | view.nodes[node].loaded_layers
+                distances = np.abs(layers[:, None] - held).min(axis=1)
+                # A small shift of the stages then replaces no weights.
+                distances = distances / self._preferences[index]
+                for layer in np.argsort(distances, kind="stable")[len(held) : 3 * len(held)]:
+                    self._free_bytes[index] -= self._full_bytes[layer]
+                    if self._free_bytes[index] >= 0 and (is_idle or layer in stored_layers):
+                        self.standbys[node].append(Holding(int(layer), has_cache=False))
+
+    def _get_replica_bytes(self) -> FloatArray:
+        return self._full_bytes if self._has_weights else self._full_bytes - self._weight_bytes
+
+    def _get_candidates(self) -> BoolArray:
+        is_held = self._is_held
+        is_adjacent = np.zeros_like(is_held)
+        is_adjacent[:, 1:] |= is_held[:, :-1]
+        is_adjacent[:, :-1] |= is_held[:, 1:]
+        is_adjacent[~is_held.any(axis=1)] = True
+        has_memory = self._get_replica_bytes() <= self._free_bytes[:, None]
+        is_candidate: BoolArray = is_adjacent & ~is_held & has_memory
+        return is_candidate
+
+    def _has_link_capacity(self) -> BoolArray:
+        """Return whether a replica fits its node's link and the links of the layer's owners."""
+        layer_rates = self._write_rates.sum(axis=0)
+        received = (self._is_held * (layer_rates - self._write_rates)).sum(axis=1)
+        sent = self._write_rates @ (self._is_held.sum(axis=0) - 1)
+        # A replica that exists stays a little longer, so that noise in the load moves none.
+        link_rates = self._link_rates[:, None] * np.where(self._exists, 1.2, 1.0)
+        can_receive = received[:, None] + layer_rates <= link_rates
+        excess = (sent[:, None] + self._write_rates) / np.maximum(self._link_rates[:, None], 1e-9)
+        excess = np.where(self._write_rates > 0, excess, 0).max(axis=0)
+        has_capacity: BoolArray = can_receive & (excess <= np.where(self._exists, 1.2, 1.0))
+        return has_capacity
+
+    def _add_replica(self, index: int, layer: int) -> None:
+        is_urgent = bool(self._has_cache and self._is_held[:, layer].sum() < 2)
+        is_urgent &= bool(self._snapshot.view.running_count)
+        holding = Holding(layer, self._has_cache, is_urgent, self._has_weights)
+        self.standbys[self._nodes[index]].append(holding)
+        self._free_bytes[index] -= self._get_replica_bytes()[layer]
+        self._is_held[index, layer] = True
+        self._failover.add_replica(index, layer)

@@ -25,7 +25,6 @@ class NodeState(msgspec.Struct, frozen=True, array_like=True):
 
 class PlannerState(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = FORMAT_VERSION
-    order: list[str]
     layer_factors: list[float]
     measured_layers: list[int]
     scale: float
@@ -39,15 +38,12 @@ class PlannerState(msgspec.Struct, frozen=True, kw_only=True):
         estimator.sampled_duration_s = self.sampled_duration_s
 
 
-def encode_state(
-    estimator: Estimator, order: list[str], absent_nodes: dict[str, NodeState]
-) -> bytes:
+def encode_state(estimator: Estimator, absent_nodes: dict[str, NodeState]) -> bytes:
     nodes = {
         node: NodeState(e.layer_s, e.probe_layer_s, e.healthy_layer_s, e.variance, e.block_count)
         for node, e in estimator.nodes.items()
     }
     state = PlannerState(
-        order=order,
         layer_factors=estimator.layer_factors,
         measured_layers=sorted(estimator.measured_layers),
         scale=estimator.scale,

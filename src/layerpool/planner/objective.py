@@ -1,0 +1,65 @@
+"""The score of a plan: its predicted throughput, less the risk that its failovers are poor."""
+
+from __future__ import annotations
+
+import numpy as np
+
+from layerpool.planner.cost_model import Routes
+from layerpool.planner.failover import FailoverModel
+from layerpool.planner.partition import BoolArray
+from layerpool.planner.routes import Candidate
+from layerpool.planner.snapshot import Snapshot
+
+LOSS_NORM_ORDER = 4  # weights the worst failovers most, but leaves a gradient for the others
+
+
+def _predict_replicas(snapshot: Snapshot, routes: Routes) -> BoolArray:
+    """Approximate `place_standbys`: in turn, each node grows towards the side with fewer copies."""
+    layer_count, max_copy_count = snapshot.layer_count, snapshot.model.parameters.max_copy_count
+    owned = routes.get_layers()
+    held = [set(owned.get(node) or snapshot.cached_layers[node]) for node in snapshot.usable_nodes]
+    counts = [0] * layer_count + [max_copy_count]  # the last entry is beyond both ends
+    growing = []
+    for node, layers in zip(snapshot.usable_nodes, held, strict=True):
+        for layer in layers:
+            counts[layer] += 1
+        if node in owned and (spare_count := snapshot.slot_counts[node] - len(layers)) > 0:
+            growing.append((layers, [min(layers) - 1, max(layers) + 1], spare_count))
+    for limit in (2, max_copy_count):
+        active, growing = growing, []
+        while active:
+            layers, ends, spare_count = active.pop(0)
+            side = counts[ends[1]] < counts[ends[0]] or (
+                counts[ends[1]] == counts[ends[0]] and spare_count % 2 == 1
+            )
+            if counts[ends[side]] >= limit:
+                growing.append((layers, ends, spare_count))
+                continue
+            layers.add(ends[side])
+            counts[ends[side]] += 1
+            ends[side] += 1 if side else -1
+            if spare_count > 1:
+                active.append((layers, ends, spare_count - 1))
+    is_held = np.zeros((len(held), layer_count), np.bool_)
+    indexes = [i * layer_count + layer for i, layers in enumerate(held) for layer in layers]
+    is_held.put(indexes, True)
+    return is_held
+
+
+def estimate_risk(snapshot: Snapshot, routes: Routes) -> float:
+    """Return a mean over the nodes of the share of throughput that the node's loss would waste."""
+    if snapshot.standby_mode != "warm" or len(snapshot.usable_nodes) < 2:
+        return 0.0
+    is_held = _predict_replicas(snapshot, routes)
+    losses = FailoverModel(snapshot.model, snapshot.usable_nodes, is_held).compute_losses()
+    return float((losses**LOSS_NORM_ORDER).mean() ** (1 / LOSS_NORM_ORDER))
+
+
+def compute_score(snapshot: Snapshot, candidate: Candidate) -> float:
+    risk = estimate_risk(snapshot, candidate.routes)
+    return candidate.value / (1 + snapshot.model.parameters.risk_price * risk)
+
+
+def score_routes(snapshot: Snapshot, routes: Routes) -> float:
+    """Return the score of `routes` once they run."""
+    return compute_score(snapshot, Candidate(routes, snapshot.model.predict_value(routes), 0.0))

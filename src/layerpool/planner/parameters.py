@@ -1,0 +1,50 @@
+"""Every tunable value of the planner. journal/objective.md has the measurements behind them."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class PlannerParameters:
+    """Prices and gains are fractions of the pipeline's throughput."""
+
+    # The cost model.
+    hop_overhead_s: float = 0.002  # latency that a decode stage adds besides its bytes
+    throttle_stall_s: float = 0.12  # a throttled node waits for its next quota period twice
+    throttle_margin: float = 1.2  # on a throttled node's time, whose stalls its mean speed hides
+    prompt_chunk_tokens: int = 200  # of a typical microbatch on the prompt route
+    max_utilization: float = 0.92  # of the slowest stage of a route
+    link_share: float = 0.75  # of a link's measured rate that traffic can use
+    prompt_capacity_bonus: float = 0.02  # for a prompt route that carries all prompts
+
+    # The objective.
+    horizon_s: float = 90.0  # a gain that starts after this time counts half
+    first_plan_horizon_s: float = 3600.0
+    move_price: float = 0.004  # of giving all layers of a route new owners
+    copy_price_per_s: float = 2e-5  # of one second of one node's transfers
+    exposure_price: float = 0.01  # of evicting the last standby of one layer
+    risk_price: float = 0.6  # of the loss of throughput that one node's failure would cause
+    min_gain: float = 0.015  # below which the plan stays
+    noise_gain_ratio: float = 0.9  # added to `min_gain` per unit of speed noise, once settled
+    settling_s: float = 240.0  # after a change of nodes or load, noise does not raise `min_gain`
+    calibration_s: float = 35.0  # the same for the first samples of a new pool
+
+    # Replicas.
+    max_copy_count: int = 3  # of a layer's cache, owners included, unless a failure domain has all
+    replication_link_share: float = 0.6  # up to which a link carries more than two copies
+    existing_replica_preference: float = 4.0  # factor on the worth of a replica that is warm
+
+    # The load.
+    nominal_streams_per_node: int = 16  # assumed until the load is measured
+    nominal_cache_tokens_per_node: int = 20_000  # that the cache reserve holds for a peak load
+    load_average_s: float = 120.0
+    idle_copy_count: float = 2.3  # copies of the model that the cache reserve leaves room for
+    queue_tolerance: float = 0.07  # share of streams that may wait for cache before layers move
+
+    # Timeouts.
+    vacate_timeout_s: float = 8.0  # a leaving node waits this long for a balanced plan
+    vacate_tolerance: float = 0.12  # the loss at which a plan counts as balanced
+    return_timeout_s: float = 4.0  # a recovery waits this long for an owner or a stalled copy
+    search_interval_s: float = 15.0
+    search_steps_per_tick: int = 2  # each takes a few milliseconds

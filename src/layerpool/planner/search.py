@@ -1,0 +1,183 @@
+"""The search for the plan that is worth its transfers.
+
+A plan's gain is its score, less the prices of its moves and copies, over the running plan's score.
+The gain is discounted by the plan's time to ready.
+"""
+
+from __future__ import annotations
+
+import math
+import random
+from collections.abc import Generator
+from dataclasses import replace
+from typing import NamedTuple
+
+from layerpool.planner.cost_model import Routes
+from layerpool.planner.memory import sort_by_memory
+from layerpool.planner.mutations import mutate_arrangement, mutate_routes
+from layerpool.planner.objective import compute_score, score_routes
+from layerpool.planner.partition import FloatArray
+from layerpool.planner.positions import (
+    arrange_by_order,
+    arrange_by_replicas,
+    arrange_by_routes,
+)
+from layerpool.planner.routes import Arrangement, Candidate, Constraints, RouteSolver
+from layerpool.planner.snapshot import Snapshot
+
+COPY_COUNTS = (0.0, 0.55, 1.05, 2.1, 4.2, math.inf)  # limits on the layers that a node copies
+REPLAY_COPY_COUNT = 20.0  # a layer whose cache a recovery loses needlessly costs as many copies
+TEMPERATURE_RATIO = 0.002  # of the throughput, at the start of the annealing
+MUTATIONS_PER_STEP = 8
+INCUMBENT_PREFERENCE = 1.15  # on the gain of the target whose transfers are running
+
+
+class _Result(NamedTuple):
+    gain: float  # discounted; the running plan has 0
+    routes: Routes
+    arrangement: Arrangement
+    solver: RouteSolver
+
+
+def _price_lost_cache(snapshot: Snapshot) -> dict[str, FloatArray]:
+    """Only owners supply cache, so a layer without one must go to a node that has its cache."""
+    has_source = snapshot.create_mask(
+        layer
+        for node, layers in snapshot.owned_layers.items()
+        for layer in layers & snapshot.cached_layers.get(node, frozenset())
+    )
+    is_lost = snapshot.copy_counts == 0
+    times_s = {}
+    for node in snapshot.usable_nodes:
+        is_missing = ~has_source & ~snapshot.create_mask(snapshot.cached_layers[node])
+        replay_s = REPLAY_COPY_COUNT * snapshot.copy_duration_s * (not is_lost.any())
+        times_s[node] = snapshot.ready_s[node] + replay_s * is_missing
+    return times_s
+
+
+class TargetSearch:
+    """A randomized local search over the nodes' positions, at several limits on the transfers."""
+
+    def __init__(self, snapshot: Snapshot, min_gain: float, generator: random.Random) -> None:
+        self._snapshot = snapshot
+        self._min_gain = min_gain
+        self._generator = generator
+        view, parameters = snapshot.view, snapshot.model.parameters
+        self._is_first = not view.stages
+        self._is_forced = view.needs_recovery or not snapshot.is_sustainable(snapshot.routes)
+        self._horizon_s = (
+            parameters.first_plan_horizon_s if self._is_first else parameters.horizon_s
+        )
+        self._base_score = 0.0
+        if not self._is_forced:
+            self._base_score = score_routes(snapshot, snapshot.routes)
+        ready_s = {node: snapshot.ready_s[node] for node in snapshot.usable_nodes}
+        # An owner keeps its layers until the cutover, so they need memory beside the new ones.
+        retained_layers = {
+            node: layers
+            for node, layers in snapshot.owned_layers.items()
+            if node in ready_s and not view.needs_recovery
+            if snapshot.layer_bytes[list(layers)].sum() <= view.nodes[node].memory_bytes
+        }
+        self._constraints = Constraints(
+            _price_lost_cache(snapshot) if view.needs_recovery and view.stages else ready_s,
+            math.inf,
+            retained_layers,
+            snapshot.layer_bytes,
+            parameters.copy_price_per_s * parameters.horizon_s / self._horizon_s,
+            snapshot.standby_mode == "warm" and (self._is_first or not view.needs_recovery),
+        )
+
+    def find_target(self, incumbent: Routes) -> Generator[None, None, Routes]:
+        """Return the plan to aim for; the running one if none gains enough, or none if none fits.
+
+        Yields after each dynamic program.
+        """
+        snapshot = self._snapshot
+        base = arrange_by_replicas(snapshot, snapshot.cached_layers)
+        arrangement = arrange_by_routes(snapshot.routes, base)
+        results = yield from self._solve_all_limits(arrangement)
+        if self._is_forced and not results:
+            # The layers must pass through nodes whose memory is full, in several cutovers.
+            self._constraints = replace(
+                self._constraints, retained_layers={}, allows_prompt_route=False
+            )
+            results = yield from self._solve_all_limits(arrangement)
+        if self._is_forced and not results:
+            order = sort_by_memory(snapshot.view, snapshot.usable_nodes)
+            results = yield from self._solve_all_limits(arrange_by_order(order, base))
+        if not results:
+            return Routes() if self._is_forced else snapshot.routes
+        solver = results[-1].solver
+        if incumbent.decode and (candidate := solver.evaluate_routes(incumbent)):
+            gain = self._compute_gain(candidate) * INCUMBENT_PREFERENCE
+            if gain > 0:
+                results.append(_Result(gain, incumbent, arrange_by_routes(incumbent, base), solver))
+        node_count = len(snapshot.usable_nodes) * (
+            self._is_first or not snapshot.view.needs_recovery
+        )
+        mutation_count = node_count * (7 * node_count if self._is_first else 10)
+        for _ in range(node_count * (3 if self._is_first else 1)):
+            # Mostly improve the best result, but give the other limits a chance too.
+            ranked = sorted(range(len(results)), key=lambda index: -results[index].gain)
+            index = ranked[min(int(self._generator.expovariate(0.7)), len(ranked) - 1)]
+            previous = results[index]
+            mutated = mutate_arrangement(
+                snapshot, previous.routes, previous.arrangement, self._generator
+            )
+            result = self._solve(previous.solver, mutated)
+            if result and result.gain >= previous.gain:
+                results[index] = result
+            yield
+        best = max(results, key=lambda result: result.gain)
+        results.append((yield from self._refine_routes(best, mutation_count)))
+        if not self._is_forced:
+            results = [result for result in results if self._is_worthwhile(result, incumbent)]
+        return max(results, key=lambda result: result.gain).routes if results else snapshot.routes
+
+    def _solve_all_limits(self, arrangement: Arrangement) -> Generator[None, None, list[_Result]]:
+        results = []
+        for copy_count in COPY_COUNTS:
+            max_ready_s = copy_count * max(self._snapshot.copy_duration_s, 1e-9)
+            solver = RouteSolver(
+                self._snapshot, replace(self._constraints, max_ready_s=max_ready_s)
+            )
+            yield
+            if result := self._solve(solver, arrangement):
+                results.append(result)
+                yield
+        return results
+
+    def _solve(self, solver: RouteSolver, arrangement: Arrangement) -> _Result | None:
+        candidate = solver.find_routes(arrangement, self._generator.uniform(1, 1.06))
+        if candidate is None:
+            return None
+        arrangement = arrange_by_routes(candidate.routes, arrangement)
+        return _Result(self._compute_gain(candidate), candidate.routes, arrangement, solver)
+
+    def _compute_gain(self, candidate: Candidate) -> float:
+        gain = compute_score(self._snapshot, candidate) - self._base_score
+        return gain * self._horizon_s / (self._horizon_s + candidate.ready_s) if gain > 0 else gain
+
+    def _is_worthwhile(self, result: _Result, incumbent: Routes) -> bool:
+        candidate = result.solver.evaluate_routes(result.routes)
+        min_gain = self._min_gain / (3 if result.routes == incumbent else 1)
+        return candidate is not None and (
+            compute_score(self._snapshot, candidate) > (1 + min_gain) * self._base_score
+        )
+
+    def _refine_routes(self, result: _Result, step_count: int) -> Generator[None, None, _Result]:
+        """Anneal the routes themselves, since the dynamic programs do not see the risk."""
+        snapshot, best, current = self._snapshot, result, result
+        initial_temperature = TEMPERATURE_RATIO * snapshot.model.predict_value(result.routes)
+        for step in range(step_count):
+            temperature = initial_temperature * (1 - step / step_count)
+            routes = mutate_routes(snapshot, current.routes, self._generator)
+            candidate = None if routes == current.routes else result.solver.evaluate_routes(routes)
+            min_gain = current.gain - temperature * self._generator.expovariate(1)
+            if candidate and (gain := self._compute_gain(candidate)) >= min_gain:
+                current = current._replace(gain=gain, routes=routes)
+                best = max(best, current, key=lambda result: result.gain)
+            if step % MUTATIONS_PER_STEP == 0:
+                yield
+        return best
