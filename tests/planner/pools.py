@@ -66,7 +66,6 @@ class Pool:
         self.set_speed(name, speed)
 
     def set_speed(self, name, speed):
-        self.planner.remove_node(name)
         self.planner.record_probe(self.now_s, name, ProbeResult(1, scale_cost(COST, 1 / speed), 1))
         self.nodes[name].speed = speed
 

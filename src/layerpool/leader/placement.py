@@ -96,7 +96,9 @@ class PlannerAdapter:
                 for layer in sorted(loaded.union(cached))
             )
         pinned_layers = self._epochs.get_pinned_layers(member) if is_pinned else frozenset()
-        missing_layers = pinned_layers - {h.layer for h in holdings if h.has_cache and h.has_weights}
+        missing_layers = pinned_layers - {
+            h.layer for h in holdings if h.has_cache and h.has_weights
+        }
         return (
             *(Holding(layer) for layer in sorted(missing_layers)),
             *(holding for holding in holdings if holding.layer not in missing_layers),

@@ -65,9 +65,10 @@ class TargetSearch:
         view, parameters = snapshot.view, snapshot.model.parameters
         self._is_first = not view.stages
         self._is_forced = view.needs_recovery or not snapshot.is_sustainable(snapshot.routes)
-        self._horizon_s = (
-            parameters.first_plan_horizon_s if self._is_first else parameters.horizon_s
-        )
+        stored_layers = {i for n in view.nodes.values() for i in n.disk_layers | n.loaded_layers}
+        self._horizon_s = parameters.horizon_s
+        if self._is_first and len(stored_layers) < snapshot.layer_count:
+            self._horizon_s = parameters.cold_start_horizon_s  # the origin decides the time
         self._base_score = 0.0
         if not self._is_forced:
             self._base_score = score_routes(snapshot, snapshot.routes)
