@@ -2,11 +2,10 @@
 
 import pytest
 
-from benchmarks.planner_model import load_scenario
-from benchmarks.planner_simulation import create_manifest
 from layerpool.planner.cost_model import scale_cost
 from layerpool.planner.estimation import Estimator
 from layerpool.protocol.measurements import LayerCost, ProbeResult, StageSample
+from tests.planner.pools import create_manifest
 
 COST = LayerCost(1.5e-3, 9e-5, 1.5e-8)
 LAYER_S = COST.predict_duration_s(32, 22_400)
@@ -17,7 +16,7 @@ class Feed:
     """Keeps four equal nodes busy with five layers each. Layer 7 costs 1.5 times as much."""
 
     def __init__(self):
-        self.estimator = Estimator(create_manifest(load_scenario("steady")["model"]))
+        self.estimator = Estimator(create_manifest(80))
         self.now_s = 0.0
         self.busy_until_s = dict.fromkeys(NODES, 0.0)
         for node in NODES:

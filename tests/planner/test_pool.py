@@ -1,22 +1,31 @@
 """The division of a pool into pipelines."""
 
+import tomllib
 from dataclasses import replace
+from pathlib import Path
 
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from benchmarks.planner_model import load_scenario
-from benchmarks.planner_simulation import create_manifest, create_nodes
 from layerpool.planner.interface import PoolNodeView
 from layerpool.planner.pool import PIPELINE_NODE_COUNT, plan_pool
 from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.plans import PoolLayout
+from tests.planner.pools import create_manifest
 
-COMPANY = load_scenario("company")
-MANIFEST = create_manifest(COMPANY["model"])
+COMPANY_PATH = Path(__file__).parents[2] / "benchmarks/scenarios/company.toml"
+MANIFEST = create_manifest(80)
 NODES = {
-    name: PoolNodeView(name, LayerCost(1 / n.speed, 0, 0), n.memory_bytes, 1e8, frozenset(), True)
-    for name, n in create_nodes(COMPANY).items()
+    name: PoolNodeView(
+        name,
+        LayerCost(1 / entry["speed"], 0, 0),
+        entry["memory_gb"] * 10**9,
+        1e8,
+        frozenset(),
+        True,
+    )
+    for entry in tomllib.loads(COMPANY_PATH.read_text())["nodes"]
+    for name in (f"{entry['name']}-{index}" for index in range(entry["count"]))
 }
 
 
