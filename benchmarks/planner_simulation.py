@@ -13,11 +13,12 @@ from collections import Counter
 from dataclasses import dataclass, field
 from typing import Any
 
+from layerpool.planner.node_order import search_covering_order
+
 from layerpool.models.interface import LayerFile, ModelManifest
 from layerpool.planner.cost_model import CostModel, Stages, scale_cost
 from layerpool.planner.interface import Decision, NodeView, PipelineView
 from layerpool.planner.memory import get_layer_bytes
-from layerpool.planner.node_order import search_covering_order
 from layerpool.planner.partition import optimize_partition
 from layerpool.planner.pipeline import PipelinePlanner
 from layerpool.planner.snapshot import find_warm_layers
