@@ -9,6 +9,7 @@ from collections.abc import Collection
 from layerpool.leader.epochs import EpochManager
 from layerpool.leader.members import Member
 from layerpool.models.interface import ModelManifest
+from layerpool.planner.cost_model import Routes
 from layerpool.planner.interface import Decision, NodeView, PipelineView
 from layerpool.planner.memory import count_cache_capacity
 from layerpool.planner.pipeline import PipelinePlanner
@@ -124,6 +125,8 @@ class PlannerAdapter:
         self._scheduler.admission_capacity = capacity
         self._scheduler.preemption_capacity = max(count for _, count in self._capacities)
         self._scheduler.timing = self.planner.get_timing(self._epochs.stages)
+        routes = Routes(self._epochs.stages, self._epochs.prompt_stages)
+        self._scheduler.prompt_timing = self.planner.get_prompt_timing(routes)
 
     def describe_members(self, members: Collection[Member]) -> dict[str, MemberStatus]:
         speeds = self.planner.get_speeds()

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import accumulate, pairwise
 from typing import NamedTuple
@@ -135,6 +135,18 @@ class CostModel:
             hop_overhead_s=MIN_HOP_OVERHEAD_S * (len(stages) + 1)
             + self.parameters.throttle_stall_s * degraded_count,
         )
+
+    def get_prompt_timing(self, routes: Routes) -> PipelineTiming:
+        """Return the timing of the prompt route in the time that the decodes leave."""
+        decode_share = self.predict_routes(routes).decode_share
+        factors = {stage.node: self.get_stage_factor(stage) for stage in routes.decode}
+        times = [
+            self.get_compute_factor(stage)
+            / self.get_free_share(factors.get(stage.node, 0.0), decode_share)
+            for stage in routes.prompt
+        ]
+        timing = self.get_timing(routes.prompt)
+        return replace(timing, bottleneck_factor=max(times), total_factor=sum(times))
 
     def predict_routes(self, routes: Routes, prompt_factor: float | None = None) -> Prediction:
         """The decode route carries the prompts that exceed the capacity of the prompt route.

@@ -92,6 +92,11 @@ class PipelinePlanner:
     def get_timing(self, stages: Stages) -> PipelineTiming:
         return self._create_model(throttle_margin=1.0).get_timing(stages)
 
+    def get_prompt_timing(self, routes: Routes) -> PipelineTiming | None:
+        if not routes.prompt or not routes.get_layers().keys() <= self._estimator.nodes.keys():
+            return None
+        return self._create_model(throttle_margin=1.0).get_prompt_timing(routes)
+
     def get_speeds(self) -> dict[str, float]:
         factors = self._create_model(throttle_margin=1.0).node_factors
         return {node: 1 / factor for node, factor in factors.items()}
