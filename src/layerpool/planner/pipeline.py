@@ -341,6 +341,8 @@ class PipelinePlanner:
         elif is_forced:
             if target.decode and (routes := find_unblocking_step(snapshot, target)).decode:
                 return routes
+            if not event:
+                return Routes()
             # A slow node must be relieved even while another one cannot be vacated.
             warm |= {n: held for n, held in snapshot.owned_layers.items() if n not in warm}
             step = find_immediate_plan(snapshot, warm, max(snapshot.count_capacity(current), 0))
