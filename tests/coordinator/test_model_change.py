@@ -67,6 +67,9 @@ def test_model_change_keeps_keys_and_workers(tmp_path, coordinator_count):
         if coordinator_count == 1:
             pool.kill_nodes("c0")
             shutil.rmtree(second)
+            pool.start_coordinator(0, first)
+            pool.wait_for_log("c0", "serves nothing until it has the pool's model")
+            pool.kill_nodes("c0")
             pool.run_command("change-model", first, "--data-directory", tmp_path / "c0")
             pool.start_coordinator(0, first)
             check_served_model(pool, access, first)

@@ -104,7 +104,10 @@ async def prepare_pool_model(
 
 def _load_model(config: CoordinatorConfig, policy: PoolPolicy) -> Model:
     source, data_directory = policy.model_source, Path(config.data_directory)
-    model = open_or_import_model(source, data_directory, config.max_context_tokens)
+    model = open_or_import_model(source, data_directory)
+    limit = config.max_context_tokens
+    if limit is not None and limit < model.manifest.max_context_tokens:  # it may have a lower one
+        model = open_or_import_model(source, data_directory, limit)
     if not policy.model.is_same_model(identify_model(model)):
         raise LayerpoolError(f"{source} has other weights or another tokenizer on this machine")
     return model
