@@ -111,4 +111,4 @@ def test_worker_without_a_usable_disk_serves_from_memory(start_pool):
         vacate_node(pool, source)
         load.wait_for_new_request()
     assert list_owners(pool.get_status()) == [destination]
-    assert "stays in memory only" in pool.get_log_path(destination).read_text()
+    assert "layers: No such file or directory" in pool.get_log_path(destination).read_text()

@@ -7,7 +7,7 @@ import sys
 
 import pytest
 
-from layerpool.protocol.messages import WeightChunk, WeightRequest
+from layerpool.protocol.messages import TrafficClass, WeightChunk, WeightRequest
 from layerpool.security.credentials import CREDENTIALS_FILE_NAME, NodeCredentials
 from layerpool.security.enrollment import load_or_enroll
 from layerpool.security.tokens import parse_join_token
@@ -41,7 +41,7 @@ async def download_chunk(endpoint, address, retried_errors=CONNECTION_ERRORS):
         while True:
             with contextlib.suppress(*retried_errors):
                 async with endpoint.connect(address, "weights") as connection:
-                    connection.send(WeightRequest(0, 0, 1000, True))
+                    connection.send(WeightRequest(0, 0, 1000, TrafficClass.URGENT))
                     chunk, payload = await connection.receive_expected(WeightChunk)
                     if chunk.status == "ok":
                         return bytes(payload)

@@ -21,9 +21,21 @@ def test_file_is_synced_before_its_rename_and_its_directories_after(tmp_path, mo
 
     monkeypatch.setattr(os, "fsync", record_sync)
     monkeypatch.setattr(weight_files, "SYNC_CHUNK_BYTES", 100)
-    files.write_layer(0, weights, len(weights), {0})
+    writer = weight_files.WeightFileWriter(files, 0)
+    for offset in range(0, len(weights), 100):
+        writer.write_range(offset, weights[offset : offset + 100])
+    assert writer.finish()
     assert syncs == [
         *((path.stat().st_ino, size_bytes, False) for size_bytes in (100, 200, 250)),
         *((parent.stat().st_ino, parent.stat().st_size, True) for parent in path.parents[:2]),
     ]
-    assert files.read_layer(0, np.empty_like(weights))
+    assert path.read_bytes() == weights.tobytes()
+
+
+def test_only_incomplete_files_and_layers_of_other_models_are_deleted_at_the_start(tmp_path):
+    kept_names = {"a" * 64 + ".bin", "notes.bin"}
+    for name in (*kept_names, "b" * 64 + ".bin", "a" * 64 + ".writing"):
+        (tmp_path / name).touch()
+    manifest = SimpleNamespace(layers=[SimpleNamespace(digest="a" * 64)])
+    assert weight_files.WeightFiles(Host(), tmp_path, manifest).layers == {0}
+    assert {path.name for path in tmp_path.iterdir()} == kept_names

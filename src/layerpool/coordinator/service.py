@@ -108,7 +108,9 @@ class Coordinator:
         handlers: dict[str, Handler] = {
             "control": self._workers.serve_worker,
             "peer": self._serve_gateway,
-            "weights": WeightServer(lambda layer: None, origin_model).serve_weights,
+            "weights": WeightServer(
+                self._endpoint.link, lambda layer: None, origin_model
+            ).serve_weights,
         }
         self._apply_revoked_certificates()
         async with self._endpoint.listen(self._settings.listen_address, handlers):

@@ -239,6 +239,7 @@ class WorkerReport(Message, frozen=True):
     pause_reason: PauseReason = "owner"  # with `is_paused`
     is_stopped: bool = False  # its pause has timed out: it computes nothing, and only serves copies
     error: str = ""  # a persistent fault, such as a full disk or a download that keeps failing
+    disk_bytes_per_s: float = 0.0  # of reading and verifying a layer; 0 until it is measured
 
     @property
     def usable_memory_bytes(self) -> int:
@@ -358,7 +359,7 @@ class WeightRequest(Message, frozen=True):
     layer: int
     offset: int
     size_bytes: int
-    is_urgent: bool
+    traffic_class: TrafficClass
 
 
 class WeightChunk(Message, frozen=True):

@@ -10,6 +10,8 @@ from typing import Any, Literal
 from layerpool.simulation.world import World
 from layerpool.worker.host import Directory
 
+FREE_BYTES = 10**12  # only the worker's own limit applies
+
 
 @dataclass
 class FileContent:
@@ -29,6 +31,9 @@ class Disk(Directory):
 
     def list_files(self) -> list[str]:
         return list(self.files)
+
+    def get_free_bytes(self) -> int:
+        return FREE_BYTES
 
     def open_file(self, name: str, mode: Literal["rb", "wb"]) -> io.BufferedIOBase:
         if mode == "wb":

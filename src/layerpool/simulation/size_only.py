@@ -7,7 +7,6 @@ import math
 import mmap
 import random
 import zlib
-from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
@@ -23,9 +22,11 @@ from layerpool.models.interface import (
     Tokenizer,
 )
 from layerpool.models.synthetic.cost import NOISE_INTERVAL_S, SpeedProfile
+from layerpool.simulation.disk import Disk
 from layerpool.simulation.machines import SimulatedHost, WorkerMachine
 from layerpool.testbed.scenario import ModelTable
 from layerpool.transport.frames import Buffer
+from layerpool.worker.host import DigestVerifier
 
 ADDRESS_SPACE_BYTES = 2**38
 VOCABULARY_SIZE = 1000
@@ -62,6 +63,17 @@ class SizeOnlyArray(np.ndarray[Any, Any]):
 
     def __array_function__(self, function: Any, *arguments: Any) -> Any:
         return None if function is np.copyto else super().__array_function__(function, *arguments)
+
+
+class SizeOnlyVerifier(DigestVerifier):
+    def __init__(self, disk: Disk) -> None:
+        self._disk = disk
+
+    def add_chunk(self, chunk: Buffer) -> None:
+        self._disk.spend_cpu(len(chunk))
+
+    def is_valid(self) -> bool:
+        return True
 
 
 class SizeOnlyModel:
@@ -132,10 +144,8 @@ class SizeOnlyHost(SimulatedHost):
     def open_model(self, directory: Path) -> SizeOnlyModel:
         return self.model
 
-    def verify_digest(self, chunks: Iterable[Buffer], digest: str) -> bool:
-        for chunk in chunks:
-            self.machine.disk.spend_cpu(len(chunk))
-        return True
+    def create_verifier(self, digest: str) -> DigestVerifier:
+        return SizeOnlyVerifier(self.machine.disk)
 
     def map_array(self, size_bytes: int) -> tuple[mmap.mmap, ByteArray]:
         memory, zeros = _map_zeros()

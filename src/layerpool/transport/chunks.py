@@ -3,8 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
-from collections.abc import AsyncIterator
 
 from layerpool.protocol.messages import Message, TrafficClass
 from layerpool.transport.connection import Connection, MessageType
@@ -32,14 +30,12 @@ class ChunkClient:
             return await self._connection.receive_expected(expected)
 
 
-@contextlib.asynccontextmanager
-async def reserve_answer(
+async def wait_for_egress(
     link: Link, connection: Connection, traffic_class: TrafficClass, size_bytes: int
-) -> AsyncIterator[bool]:
-    """Yield whether the link has room for a chunk. If not, the caller answers that it is busy."""
+) -> bool:
+    """Return whether the link has room for a chunk. If not, the caller answers that it is busy."""
     if link.egress.is_preempted(traffic_class):
-        yield False
-    else:
-        connection.set_pacing_rate(link.get_pacing_rate(traffic_class))
-        async with link.egress.reserve_chunk(Priority(traffic_class), size_bytes) as is_granted:
-            yield is_granted
+        return False
+    connection.set_pacing_rate(link.get_pacing_rate(traffic_class))
+    async with link.egress.reserve_chunk(Priority(traffic_class), size_bytes) as is_granted:
+        return is_granted

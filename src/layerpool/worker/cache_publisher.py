@@ -20,7 +20,7 @@ from layerpool.protocol.messages import (
     Subscribe,
     TrafficClass,
 )
-from layerpool.transport.chunks import reserve_answer
+from layerpool.transport.chunks import wait_for_egress
 from layerpool.transport.connection import Connection
 from layerpool.transport.frames import ProtocolError
 from layerpool.transport.link import MAX_CHUNK_BYTES, Link, Priority
@@ -204,13 +204,10 @@ class CachePublisher:
             size_bytes = count_segment_entries(pull.segment) * entry_bytes
             if not pull.segment.is_well_formed or size_bytes > max(MAX_CHUNK_BYTES, entry_bytes):
                 raise ProtocolError(f"invalid cache pull of {size_bytes} bytes")
-            async with reserve_answer(
-                self._link, connection, pull.traffic_class, size_bytes
-            ) as is_granted:
-                if is_granted:
-                    self._send_entries(connection, [pull.segment])
-                else:
-                    connection.send(CacheUpdate(self._node.stamp, [], is_busy=True))
+            if await wait_for_egress(self._link, connection, pull.traffic_class, size_bytes):
+                self._send_entries(connection, [pull.segment])
+            else:
+                connection.send(CacheUpdate(self._node.stamp, [], is_busy=True))
             pull, _ = await connection.receive_expected(CachePull)
 
     def _send_entries(self, connection: Connection, segments: list[CacheSegment]) -> None:

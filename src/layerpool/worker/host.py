@@ -4,8 +4,9 @@ from __future__ import annotations
 
 import mmap
 import os
+import shutil
+import sys
 import weakref
-from collections.abc import Iterable
 from io import BufferedIOBase
 from pathlib import Path
 from typing import Literal, cast
@@ -21,6 +22,20 @@ from layerpool.transport.frames import Buffer
 from layerpool.worker.cache import LayerCache, map_array, populate_pages
 
 
+class DigestVerifier:
+    """Compares the BLAKE3 digest of a stream of chunks with the expected one."""
+
+    def __init__(self, digest: str) -> None:
+        self._digest = digest
+        self._hasher = blake3()
+
+    def add_chunk(self, chunk: Buffer) -> None:
+        self._hasher.update(chunk)
+
+    def is_valid(self) -> bool:
+        return self._hasher.hexdigest() == self._digest
+
+
 class Directory:
     """The files of one directory, by name. All methods block, and may raise `OSError`."""
 
@@ -31,13 +46,19 @@ class Directory:
     def list_files(self) -> list[str]:
         return [path.name for path in self.path.glob("*")]
 
+    def get_free_bytes(self) -> int:
+        return shutil.disk_usage(self.path).free
+
     def open_file(self, name: str, mode: Literal["rb", "wb"]) -> BufferedIOBase:
         """Callers use `readinto`, `write` and `seek`."""
         return cast(BufferedIOBase, (self.path / name).open(mode))
 
     def sync_file(self, file: BufferedIOBase) -> None:
+        """Also drop the data from the page cache, where it would displace the owner's files."""
         file.flush()
         os.fsync(file.fileno())
+        if sys.platform == "linux":
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     def rename_file(self, name: str, new_name: str) -> None:
         """Replace `new_name` atomically and durably."""
@@ -64,11 +85,8 @@ class Host:
     def write_state(self, path: Path, state: object) -> None:
         write_state(path, state)
 
-    def verify_digest(self, chunks: Iterable[Buffer], digest: str) -> bool:
-        hasher = blake3()
-        for chunk in chunks:
-            hasher.update(chunk)
-        return hasher.hexdigest() == digest
+    def create_verifier(self, digest: str) -> DigestVerifier:
+        return DigestVerifier(digest)
 
     def map_array(self, size_bytes: int) -> tuple[mmap.mmap, ByteArray]:
         return map_array(size_bytes)

@@ -7,7 +7,7 @@ import math
 import statistics
 
 from layerpool.environment import get_time_s
-from layerpool.protocol.messages import LINK_PROBE_LAYER, WeightChunk, WeightRequest
+from layerpool.protocol.messages import LINK_PROBE_LAYER, TrafficClass, WeightChunk, WeightRequest
 from layerpool.settings import Address
 from layerpool.transport.endpoint import Endpoint
 
@@ -28,7 +28,7 @@ async def measure_link(endpoint: Endpoint, address: Address) -> tuple[float, flo
 
         async def time_download(size_bytes: int) -> float:
             start_s = get_time_s()
-            connection.send(WeightRequest(LINK_PROBE_LAYER, 0, size_bytes, False))
+            connection.send(WeightRequest(LINK_PROBE_LAYER, 0, size_bytes, TrafficClass.PREFETCH))
             await connection.receive_expected(WeightChunk)
             return get_time_s() - start_s
 

@@ -36,9 +36,21 @@ class MemoryGuard:
             trim_heap()
 
     def has_memory_for(self, layer: int) -> bool:
-        cache = self._node.cache
-        cache_bytes = cache.resident_bytes_per_layer * self._node.holdings[layer].has_cache
-        return self._layer_sizes[layer] + cache_bytes <= self._get_free_bytes()
+        return self._get_missing_bytes(layer) <= self._get_free_bytes()
+
+    def admit_caches(self) -> bool:
+        """Add the cache of holdings without loaded weights. Returns whether it added any.
+
+        Memory is reserved in transfer order, for the weights too, and for owned layers first.
+        """
+        node, free_bytes, has_added = self._node, self._get_free_bytes(), False
+        for layer in sorted(node.holdings, key=lambda key: key not in node.owned_layers):
+            if (missing_bytes := self._get_missing_bytes(layer)) <= free_bytes:
+                free_bytes -= missing_bytes
+                if node.holdings[layer].has_cache and layer not in node.cache.layers:
+                    node.cache.add_layer(layer)
+                    has_added = True
+        return has_added
 
     def enforce_limit(self, now_s: float) -> bool:
         """Evict standbys, and later owned layers, while over the limit. Returns whether it did."""
@@ -46,8 +58,7 @@ class MemoryGuard:
         is_tight = self._get_free_bytes() < 0.02 * self.limit_bytes
         slack = 0 if is_tight else cache.used_block_count // 4
         cache.trim_memory(max(slack, MIN_TRIMMED_BLOCK_COUNT))
-        missing_layers = node.holdings.keys() - node.layers.keys() - self._loader.downloads.keys()
-        if self._get_free_bytes() < 0 or not all(map(self.has_memory_for, missing_layers)):
+        if sum(map(self._get_missing_bytes, node.holdings)) > self._get_free_bytes():
             cache.trim_memory(0)
         if self._get_free_bytes() >= 0:
             self._within_limit_s = now_s
@@ -60,10 +71,18 @@ class MemoryGuard:
         if excess_s > OWNED_EVICTION_DELAY_S:
             candidates += sorted(node.owned_layers, reverse=True)
         for layer in candidates:
-            if layer in node.layers and self._get_free_bytes() < 0:
+            if (layer in node.layers or layer in cache.layers) and self._get_free_bytes() < 0:
                 logger.warning("evicting layer %d to stay below %d bytes", layer, self.limit_bytes)
                 node.evict_layer(layer)
         return bool(candidates)
+
+    def _get_missing_bytes(self, layer: int) -> int:
+        node, cache = self._node, self._node.cache
+        has_weights = layer in node.layers or layer in self._loader.downloads
+        lacks_weights = node.needs_weights(layer) and not has_weights
+        lacks_cache = node.holdings[layer].has_cache and layer not in cache.layers
+        weight_bytes = self._layer_sizes[layer] * lacks_weights
+        return weight_bytes + cache.resident_bytes_per_layer * lacks_cache
 
     def _get_free_bytes(self) -> int:
         return self.limit_bytes - RUNTIME_ALLOWANCE_BYTES - self._get_used_bytes()

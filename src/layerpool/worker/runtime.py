@@ -33,6 +33,7 @@ from layerpool.worker.link_probe import measure_link
 from layerpool.worker.links import ActivationLink
 from layerpool.worker.memory import MemoryGuard
 from layerpool.worker.node import WorkerNode
+from layerpool.worker.weight_disk import WeightDisk
 from layerpool.worker.weight_files import WeightFiles
 from layerpool.worker.weight_loader import WeightLoader
 
@@ -68,13 +69,12 @@ class WorkerRuntime:
         self.executor = Executor(backend, manifest, self._finish_job, tasks.report_error)
         self.publisher = CachePublisher(self.node, endpoint.link)
         self._follower = CacheFollower(self.node, endpoint, tasks)
-        self._files = WeightFiles(host, settings.data_directory / "layers", manifest)
+        self.files = WeightFiles(host, settings.data_directory / "layers", manifest)
+        self._disk = WeightDisk(endpoint.name, self.files)
         self.loader = WeightLoader(
             self.node,
-            host,
             backend,
-            manifest,
-            self._files,
+            self._disk,
             endpoint,
             locate_weights,
             lambda layer: self._memory.has_memory_for(layer),
@@ -109,7 +109,8 @@ class WorkerRuntime:
 
     def set_limits(self, limits: WorkerLimits) -> None:
         self._memory.limit_bytes = limits.memory_bytes
-        self.loader.disk_limit_bytes = limits.disk_bytes
+        self._disk.limit_bytes = limits.disk_bytes
+        self.loader.is_paused = limits.is_paused
         self.executor.cpu_fraction = limits.cpu_fraction
         self._limits = limits
 
@@ -119,6 +120,8 @@ class WorkerRuntime:
         if is_for_leader:
             node.samples.clear()
         serial = assignment.serial if assignment else 0
+        weight_bytes = self.loader.client.received_bytes
+        prefetched_bytes = weight_bytes[TrafficClass.PREFETCH]
         return WorkerReport(
             stamp=node.stamp if assignment else None,
             leader_incarnation=assignment.stamp.incarnation if assignment else 0,
@@ -131,7 +134,7 @@ class WorkerRuntime:
             link_bytes_per_s=max(self._link_rates, default=0.0),
             probe=self.executor.probe_result,
             loaded_layers=frozenset(node.layers),
-            disk_layers=self._files.layers,
+            disk_layers=self.files.layers,
             owned_layers=node.owned_layers.intersection(node.layers),
             cached_token_counts={key: node.cache.count_entries(key) for key in node.cache.layers},
             transfers=self.loader.get_transfers() + self._follower.get_transfers(),
@@ -142,7 +145,8 @@ class WorkerRuntime:
                 "peak_memory_bytes": self._peak_resident_bytes,
                 "activation_bytes_sent": self._activation_bytes,
                 "cache_bytes_sent": self.publisher.sent_bytes,
-                "weight_bytes_received": self.loader.received_bytes,
+                "weight_bytes_received": sum(weight_bytes.values()) - prefetched_bytes,
+                "weight_bytes_prefetched": prefetched_bytes,
                 "rejected_frame_count": node.rejected_frame_count,
             },
             log_version=node.sequence_log.version,
@@ -153,6 +157,8 @@ class WorkerRuntime:
             compute_duration_s=get_time_s() - self._job_start_s if node.jobs else 0.0,
             freed_sequence_count=node.freed_sequence_count,
             failure_domain=self._failure_domain,
+            error=self.loader.error,
+            disk_bytes_per_s=self.files.read_bytes_per_s,
             pause_reason=self._limits.pause_reason,
         )
 
@@ -204,6 +210,7 @@ class WorkerRuntime:
 
     def _follow_layers(self, is_new_revocation: bool = False) -> None:
         """Populate new layers' pages, so that copies into them do not fault on the event loop."""
+        self._memory.admit_caches()
         cache = self.node.cache
         for layer_cache in cache.layers.values():
             if layer_cache not in self._populated_caches:
@@ -231,9 +238,9 @@ class WorkerRuntime:
         while True:
             if self._memory.enforce_limit(get_time_s()):
                 self.loader.update_layers()
-                self._follower.update_sources()
-            if self.loader.downloads:  # an administrator may copy weight files in meanwhile
-                await asyncio.to_thread(self._files.scan_directory)
+                self._follow_layers()
+            elif self._memory.admit_caches():
+                self._follow_layers()
             self._resident_bytes = self._host.get_resident_bytes()
             self._peak_resident_bytes = max(self._peak_resident_bytes, self._resident_bytes)
             self._memory.limit_runtime_memory(get_time_s(), self._resident_bytes)

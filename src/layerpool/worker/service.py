@@ -60,7 +60,9 @@ class Worker:
         self._origin_model: Model | None = None
         if settings.origin_directory:
             self._origin_model = self._host.open_model(settings.origin_directory)
-        self._weight_server = WeightServer(self._get_weights, self._origin_model)
+        self._weight_server = WeightServer(
+            self._endpoint.link, self._get_weights, self._origin_model
+        )
         self._runtime: WorkerRuntime | None = None
         self._runtime_lock = asyncio.Lock()
         self._model_digest = ""
@@ -217,6 +219,7 @@ class Worker:
             self._locate_weights,
         )
         self._runtime.set_limits(self._limits)
+        self._weight_server.files = self._runtime.files
         self._model_digest = manifest.digest
 
     def _handle_message(self, connection: Connection, message: Message) -> None:

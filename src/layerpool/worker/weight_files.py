@@ -1,18 +1,25 @@
-"""The disk cache of layer weights. Its methods block, so callers run them on a thread."""
+"""The files of layer weights. All methods block, so callers run them on a thread."""
 
 from __future__ import annotations
 
 import contextlib
 import logging
-from collections.abc import Collection
+import re
+from collections import deque
+from io import BufferedIOBase
 from pathlib import Path
 
+import numpy as np
+
+from layerpool.environment import get_time_s
 from layerpool.models.interface import ByteArray, ModelManifest
 from layerpool.worker.host import Host
 
 IO_CHUNK_BYTES = 2 * 2**20
 """A CPU quota cannot interrupt a system call; it freezes the process afterwards, for the excess."""
 SYNC_CHUNK_BYTES = 64 * 2**20  # bounds the CPU time of one fsync, for the same reason
+WRITE_RETRY_DELAY_S = 60.0
+LAYER_FILE_PATTERN = re.compile(r"[0-9a-f]{64}\.bin")
 
 logger = logging.getLogger(__name__)
 
@@ -22,75 +29,159 @@ class WeightFiles:
 
     def __init__(self, host: Host, directory: Path, manifest: ModelManifest) -> None:
         self.layers: frozenset[int] = frozenset()
-        self._host = host
-        self._directory = host.open_directory(directory)
-        self._files = manifest.layers
-        for name in self._directory.list_files():
-            if name.endswith(".writing"):
-                self._directory.delete_file(name)
+        self.free_bytes = 0  # of the file system, at the last scan
+        self.error = ""  # of the last failed operation, until a file is written
+        self.host = host
+        self.directory = host.open_directory(directory)
+        self.layer_files = manifest.layers
+        self._unusable_layers: frozenset[int] = frozenset()  # their files could not be deleted
+        self._write_retry_s = -WRITE_RETRY_DELAY_S
+        self._read_rates: deque[float] = deque(maxlen=3)
+        model_names = set(map(self.get_name, range(len(manifest.layers))))
+        for name in set(self.directory.list_files()) - model_names:
+            if name.endswith(".writing") or LAYER_FILE_PATTERN.fullmatch(name):  # of another model
+                with contextlib.suppress(OSError):
+                    self.directory.delete_file(name)
         self.scan_directory()
 
-    def scan_directory(self) -> None:
-        names = set(self._directory.list_files())
-        self.layers = frozenset(i for i in range(len(self._files)) if self._get_name(i) in names)
-
-    def is_valid(self, layer: int, weights: ByteArray) -> bool:
-        return self._host.verify_digest([weights.data], self._files[layer].digest)
-
-    def read_layer(self, layer: int, weights: ByteArray) -> bool:
-        """Fill `weights` from the disk. A file that fails its checksum is deleted."""
-        name = self._get_name(layer)
-        with contextlib.suppress(OSError), self._directory.open_file(name, "rb") as file:
-            size_bytes = sum(map(file.readinto, _split_chunks(weights)))
-            if size_bytes == len(weights) and self.is_valid(layer, weights):
-                return True
-        logger.warning(
-            "weight file of layer %d is missing or corrupt: %s", layer, self._directory.path / name
-        )
-        self._delete_layer(layer)
-        return False
-
-    def write_layer(
-        self, layer: int, weights: ByteArray, limit_bytes: int, held_layers: Collection[int]
-    ) -> None:
-        if not self.evict_layers(limit_bytes - len(weights), held_layers):
-            return
-        name = self._get_name(layer)
-        temporary_name = name.replace(".bin", ".writing")
-        try:
-            with self._directory.open_file(temporary_name, "wb") as file:
-                for offset in range(0, len(weights), SYNC_CHUNK_BYTES):
-                    file.writelines(_split_chunks(weights[offset : offset + SYNC_CHUNK_BYTES]))
-                    self._directory.sync_file(file)
-            self._directory.rename_file(temporary_name, name)
-            self.layers |= {layer}
-        except OSError as error:
-            logger.warning("layer %d stays in memory only: %s", layer, error)
-            with contextlib.suppress(OSError):
-                self._directory.delete_file(temporary_name)
-
-    def evict_layers(self, limit_bytes: int, held_layers: Collection[int]) -> bool:
-        """Delete files, farthest from `held_layers` first; return whether the rest fit."""
-
-        def get_distance(layer: int) -> int:
-            return min((abs(layer - held) for held in held_layers), default=1)
-
-        for layer in sorted(self.layers, key=get_distance, reverse=True):
-            if self.used_bytes > limit_bytes and layer not in held_layers:
-                self._delete_layer(layer)
-        return self.used_bytes <= limit_bytes
+    @property
+    def is_writable(self) -> bool:
+        return get_time_s() >= self._write_retry_s
 
     @property
-    def used_bytes(self) -> int:
-        return sum(self._files[layer].size_bytes for layer in self.layers)
+    def read_bytes_per_s(self) -> float:
+        """The lowest recent rate, since a file in the page cache is faster; 0 without a read."""
+        return min(self._read_rates.copy(), default=0.0)
 
-    def _delete_layer(self, layer: int) -> None:
+    def record_read(self, layer: int, duration_s: float) -> None:
+        if duration_s > 0:
+            self._read_rates.append(self.layer_files[layer].size_bytes / duration_s)
+
+    def record_error(self, action: str, error: OSError) -> None:
+        message = f"cannot {action} in {self.directory.path}: {error.strerror or error}"
+        if message != self.error:
+            logger.warning("%s", message)
+        self.error = message
+
+    def record_write(self, layer: int, error: OSError | None) -> None:
+        if error:
+            self.record_error(f"store the weights of layer {layer}", error)
+            self._write_retry_s = get_time_s() + WRITE_RETRY_DELAY_S
+        else:
+            self.error = ""
+            self._unusable_layers -= {layer}
+            self.scan_directory()
+
+    def scan_directory(self) -> None:
+        try:
+            names = set(self.directory.list_files())
+            layers = (i for i in range(len(self.layer_files)) if self.get_name(i) in names)
+            self.layers = frozenset(layers) - self._unusable_layers
+            self.free_bytes = self.directory.get_free_bytes()
+        except OSError as error:
+            self.record_error("list the weight files", error)
+
+    def read_range(self, layer: int, offset: int, destination: ByteArray) -> bool:
+        """Fill `destination`, without verifying it. An unreadable file is deleted."""
+        try:
+            with self.directory.open_file(self.get_name(layer), "rb") as file:
+                file.seek(offset)
+                if sum(map(file.readinto, _split_chunks(destination))) == len(destination):
+                    return True
+            self.delete_corrupt_layer(layer)
+        except OSError as error:
+            if not isinstance(error, FileNotFoundError):
+                self.record_error(f"read the weights of layer {layer}", error)
+            self.delete_layer(layer)
+        return False
+
+    def delete_corrupt_layer(self, layer: int) -> None:
+        path = self.directory.path / self.get_name(layer)
+        logger.warning("weight file of layer %d is corrupt: %s", layer, path)
+        self.delete_layer(layer)
+
+    def delete_layer(self, layer: int) -> None:
         self.layers -= {layer}
-        with contextlib.suppress(OSError):
-            self._directory.delete_file(self._get_name(layer))
+        try:
+            with contextlib.suppress(FileNotFoundError):
+                self.directory.delete_file(self.get_name(layer))
+        except OSError as error:
+            self._unusable_layers |= {layer}
+            self.record_error(f"delete the weights of layer {layer}", error)
 
-    def _get_name(self, layer: int) -> str:
-        return f"{self._files[layer].digest}.bin"
+    def get_name(self, layer: int) -> str:
+        return f"{self.layer_files[layer].digest}.bin"
+
+
+class WeightFileWriter:
+    """Writes one layer's file, in any order. After a disk error, it ignores further writes."""
+
+    def __init__(self, files: WeightFiles, layer: int) -> None:
+        self.has_failed = False
+        self._files = files
+        self._layer = layer
+        self._temporary_name = files.get_name(layer).replace(".bin", ".writing")
+        self._file: BufferedIOBase | None = None
+        self._unsynced_bytes = 0
+
+    def write_range(self, offset: int, data: ByteArray) -> None:
+        directory = self._files.directory
+        try:
+            if not self.has_failed:
+                self._file = self._file or directory.open_file(self._temporary_name, "wb")
+                self._file.seek(offset)
+                for chunk in _split_chunks(data):
+                    self._file.write(chunk)
+                self._unsynced_bytes += len(data)
+                if self._unsynced_bytes >= SYNC_CHUNK_BYTES:
+                    self._sync_file(self._file)
+        except OSError as error:
+            self._handle_error(error)
+
+    def finish(self, needs_verification: bool = True) -> bool:
+        """Give the complete file its name. Returns False, and deletes it, if it is not valid."""
+        try:
+            if self._file:
+                self._sync_file(self._file)
+                self._file.close()
+                if not needs_verification or self._verify_file():
+                    name = self._files.get_name(self._layer)
+                    self._files.directory.rename_file(self._temporary_name, name)
+                    self._file = None
+                    self._files.record_write(self._layer, None)
+                    return True
+        except OSError as error:
+            self._handle_error(error)
+        self.discard()
+        return False
+
+    def discard(self) -> None:
+        if self._file:
+            with contextlib.suppress(OSError):
+                self._file.close()
+            with contextlib.suppress(OSError):
+                self._files.directory.delete_file(self._temporary_name)
+            self._file = None
+
+    def _sync_file(self, file: BufferedIOBase) -> None:
+        self._files.directory.sync_file(file)
+        self._unsynced_bytes = 0
+
+    def _verify_file(self) -> bool:
+        """Synced data has left the page cache, so this also measures the disk."""
+        files, start_s = self._files, get_time_s()
+        verifier = files.host.create_verifier(files.layer_files[self._layer].digest)
+        buffer = np.empty(IO_CHUNK_BYTES, np.uint8).data
+        with files.directory.open_file(self._temporary_name, "rb") as file:
+            while size_bytes := file.readinto(buffer):
+                verifier.add_chunk(buffer[:size_bytes])
+        files.record_read(self._layer, get_time_s() - start_s)
+        return verifier.is_valid()
+
+    def _handle_error(self, error: OSError) -> None:
+        self.has_failed = True
+        self._files.record_write(self._layer, error)
+        self.discard()
 
 
 def _split_chunks(weights: ByteArray) -> list[memoryview]:

@@ -1,223 +1,272 @@
-"""Brings the weights of assigned layers into memory: from disk, peers or the origin."""
+"""Brings the weights of holdings into memory or onto the disk, and prefetches other layers."""
 
 from __future__ import annotations
 
 import asyncio
-import logging
+import math
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
-from typing import Literal
-
-import numpy as np
+from functools import partial
 
 from layerpool.environment import create_thread_pool, get_time_s
-from layerpool.models.interface import Backend, ByteArray, ModelManifest
-from layerpool.protocol.messages import WeightChunk, WeightRequest, WeightSources
+from layerpool.models.interface import Backend, ByteArray
+from layerpool.protocol.messages import TrafficClass, WeightSources
 from layerpool.protocol.status import Transfer
-from layerpool.settings import Address
-from layerpool.transport.connection import CONNECTION_ERRORS, Connection
 from layerpool.transport.endpoint import Endpoint
-from layerpool.transport.frames import Buffer
-from layerpool.transport.pacing import ChunkPacer
-from layerpool.transport.tasks import wait_for_event
-from layerpool.worker.host import Host
+from layerpool.transport.link import Priority
+from layerpool.transport.tasks import run_concurrently, wait_for_event
 from layerpool.worker.node import WorkerNode
-from layerpool.worker.weight_files import WeightFiles
+from layerpool.worker.weight_disk import WeightDisk
+from layerpool.worker.weight_download import Download, MemorySink, Outcome, WeightClient
 
-RETRY_DELAY_S = 0.5
-CORRUPT_SOURCE_DELAY_S = 60.0
-UNREACHABLE_SOURCE_DELAY_S = 60.0
-
-Outcome = Literal["complete", "busy", "absent", "interrupted"]
-
-logger = logging.getLogger(__name__)
-
-
-@dataclass
-class Download:
-    """Survives a change of source or of priority, so that a transfer resumes."""
-
-    weights: ByteArray
-    completed_bytes: int = 0
-    source: str = ""
+POLL_INTERVAL_S = 0.5
+RETRY_DELAY_S = 0.25
+PREEMPTION_DELAY_S = 3.0  # added before a retry may interrupt another download
+PREFETCH_RETRY_DELAY_S = 20.0
+PREFETCH_PAUSE_S = 2.0  # for all layers, after a failure
+MAX_FAILURE_DURATION_S = 30.0  # then the worker reports an error
+READ_STEP_BYTES = 16 * 2**20
+MIN_RESUMED_FILE_RATIO = 0.15  # below it, a new download is faster than reading the file afterwards
+WEIGHTS_RANK_OFFSET = 0.75  # a layer's cache goes first: without a copy of it, a crash is a replay
 
 
 class WeightLoader:
+    """The disk and the link work concurrently, each on one layer at a time, in transfer order."""
+
     def __init__(
         self,
         node: WorkerNode,
-        host: Host,
         backend: Backend,
-        manifest: ModelManifest,
-        files: WeightFiles,
+        disk: WeightDisk,
         endpoint: Endpoint,
         locate_weights: Callable[[int], Awaitable[WeightSources | None]],
         has_memory_for: Callable[[int], bool],
         on_layer_loaded: Callable[[], None],
     ) -> None:
         self.weights: dict[int, ByteArray] = {}
-        self.downloads: dict[int, Download] = {}
-        self.received_bytes = 0
-        self.disk_limit_bytes = 0
+        self.downloads: dict[int, Download] = {}  # to memory, from the disk or the network
+        self.client = WeightClient(endpoint)
+        self.is_prefetch_enabled = True
+        self.is_paused = False
         self._node = node
-        self._host = host
         self._backend = backend
-        self._manifest = manifest
-        self._files = files
-        self._endpoint = endpoint
+        self._disk = disk
+        self._files = disk.files
         self._locate_weights = locate_weights
         self._has_memory_for = has_memory_for
         self._on_layer_loaded = on_layer_loaded
-        self._changed = asyncio.Event()
-        self._copy: asyncio.Future[None] | None = None  # of the last chunk into its download
-        self._corrupt_until_s: dict[tuple[str, int], float] = {}
-        self._unreachable_until_s: dict[str, float] = {}
-        self._disk_writer = create_thread_pool("weight-writer")
+        self._thread = create_thread_pool("weight-copier")
+        self._read_event = asyncio.Event()
+        self._download_event = asyncio.Event()
+        self._retry_s: dict[int, float] = {}  # by layer
+        self._failing_since_s: dict[int, float] = {}  # by layer
+        self._prefetch_retry_s = -math.inf
+
+    @property
+    def error(self) -> str:
+        for layer, since_s in self._failing_since_s.items():
+            if get_time_s() - since_s > MAX_FAILURE_DURATION_S and self._lacks_weights(layer):
+                return f"no reachable node supplies valid weights of layer {layer}"
+        return self._files.error
 
     def get_transfers(self) -> list[Transfer]:
+        """Prefetches are omitted, since nothing waits for them."""
         return [
-            Transfer(layer, "weights", d.source, d.completed_bytes, len(d.weights))
-            for layer, d in self.downloads.items()
-            if d.completed_bytes
+            Transfer(layer, "weights", next(reversed(d.sources)), d.completed_bytes, d.size_bytes)
+            for layer, d in (self._disk.downloads | self.downloads).items()
+            if d.sources and layer in self._node.holdings
         ]
 
     def update_layers(self) -> None:
         """Release what the node no longer holds, and reconsider the transfer order."""
-        self.weights = {k: v for k, v in self.weights.items() if k in self._node.layers}
-        self.downloads = {k: v for k, v in self.downloads.items() if k in self._node.holdings}
-        self._changed.set()
+        node = self._node
+        self.weights = {k: v for k, v in self.weights.items() if k in node.layers}
+        self.downloads = {k: v for k, v in self.downloads.items() if self._lacks_weights(k)}
+        self._failing_since_s = {
+            k: s for k, s in self._failing_since_s.items() if k in node.holdings
+        }
+        self._retry_s = {
+            layer: min(time_s, get_time_s() + RETRY_DELAY_S) if layer in node.holdings else time_s
+            for layer, time_s in self._retry_s.items()
+        }
+        self._disk.set_holdings(node.holdings.values())
+        if node.assignment:
+            self.client.decode_nodes = {stage.node for stage in node.plans[-1].stages}
+            self.client.degraded_nodes = node.assignment.degraded_nodes
+        self._read_event.set()
+        self._download_event.set()
 
     async def load_layers_forever(self) -> None:
-        while True:
-            for layer in self._get_missing_layers():
-                if await self._load_layer(layer) in ("complete", "interrupted"):
-                    break
-            else:
-                if self._files.used_bytes > self.disk_limit_bytes:
-                    self._disk_writer.submit(self._files.evict_layers, self.disk_limit_bytes, ())
-                await wait_for_event(self._changed, RETRY_DELAY_S)
-
-    def _get_missing_layers(self) -> list[int]:
-        return [layer for layer in self._node.holdings if layer not in self._node.layers]
-
-    async def _load_layer(self, layer: int) -> Outcome:
-        if layer not in self._node.holdings:
-            return "interrupted"
-        if layer not in self.downloads:
-            if not self._has_memory_for(layer):
-                return "busy"
-            _, weights = self._host.map_array(self._manifest.layers[layer].size_bytes)
-            self.downloads[layer] = Download(weights)
-        download = self.downloads[layer]
-        await asyncio.to_thread(self._files.scan_directory)
-        if layer in self._files.layers:
-            download.completed_bytes = 0
-            if not await asyncio.to_thread(self._files.read_layer, layer, download.weights):
-                return "busy"
-        else:
-            outcome = await self._download_layer(layer, download)
-            if outcome != "complete":
-                if not download.completed_bytes:
-                    self.downloads.pop(layer, None)
-                return outcome
-            self._disk_writer.submit(
-                self._files.write_layer,
-                layer,
-                download.weights,
-                self.disk_limit_bytes,
-                set(self._node.holdings),
-            )
-        if self.downloads.pop(layer, None):
-            self.weights[layer] = download.weights
-            self._node.add_layer(layer, self._backend.load_layer(layer, download.weights))
-            self._on_layer_loaded()
-        return "complete"
-
-    async def _download_layer(self, layer: int, download: Download) -> Outcome:
-        """Use the origin only if no peer can supply the layer, now or later."""
-        sources = await self._locate_weights(layer)
-        if sources is None:
-            return "absent"
-        now_s = get_time_s()
-        unreachable = [p for p in sources.peers if now_s < self._unreachable_until_s.get(p[0], 0)]
-        reachable = [peer for peer in sources.peers if peer not in unreachable]
-        for group in (reachable, sources.fallbacks, unreachable):
-            outcomes = set()
-            for name, address in group:
-                if get_time_s() >= self._corrupt_until_s.get((name, layer), 0):
-                    outcome = await self._download_from(name, address, layer, download)
-                    if outcome in ("complete", "interrupted"):
-                        return outcome
-                    outcomes.add(outcome)
-            if "busy" in outcomes:
-                return "busy"
-        return "absent"
-
-    async def _download_from(
-        self, name: str, address: Address, layer: int, download: Download
-    ) -> Outcome:
-        download.source = name
-        try:
-            async with self._endpoint.connect(address, "weights") as connection:
-                outcome = await self._receive_chunks(connection, layer, download)
-        except CONNECTION_ERRORS as error:
-            logger.info("transfer of layer %d from %r failed: %r", layer, name, error)
-            self._unreachable_until_s[name] = get_time_s() + UNREACHABLE_SOURCE_DELAY_S
-            outcome = "absent"
-        await self._wait_for_copy()
-        if outcome == "complete":
-            if await asyncio.to_thread(self._files.is_valid, layer, download.weights):
-                return "complete"
-            logger.warning("layer %d from %r failed its checksum", layer, name)
-            self._corrupt_until_s[name, layer] = get_time_s() + CORRUPT_SOURCE_DELAY_S
-            download.completed_bytes = 0
-            return "absent"
-        return outcome
-
-    async def _receive_chunks(
-        self, connection: Connection, layer: int, download: Download
-    ) -> Outcome:
-        pacer, holdings = ChunkPacer(), self._node.holdings
-        first_missing = self._get_missing_layers()[:1]
-        while (offset := download.completed_bytes) < len(download.weights):
-            assignment, is_on_disk = self._node.assignment, layer in self._files.layers
-            if self.downloads.get(layer) is not download or is_on_disk or not assignment:
-                return "interrupted"
-            if holdings is not self._node.holdings:
-                holdings = self._node.holdings
-                if self._get_missing_layers()[:1] not in (first_missing, [layer]):
-                    return "interrupted"
-            is_urgent = holdings[layer].is_urgent
-            size_bytes = min(pacer.chunk_bytes, len(download.weights) - offset)
-            start_s = get_time_s()
-            connection.send(WeightRequest(layer, offset, size_bytes, is_urgent))
-            chunk, payload = await connection.receive_expected(WeightChunk)
-            if chunk.status != "ok" or len(payload) != size_bytes:
-                return "busy" if chunk.status == "busy" else "absent"
-            duration_s = get_time_s() - start_s
-            await self._store_chunk(download, offset, payload)
-            download.completed_bytes += size_bytes
-            self.received_bytes += size_bytes
-            name, pacer.typical_round_trip_s = (
-                connection.peer.name,
-                self._endpoint.link.round_trip_s,
-            )
-            await asyncio.sleep(
-                pacer.record_chunk(size_bytes, duration_s, is_urgent, name, assignment)
-            )
-        return "complete"
-
-    async def _store_chunk(self, download: Download, offset: int, payload: Buffer) -> None:
-        """Copy on a thread, while the next chunk is in transit.
-
-        The destination's page faults would block the event loop and hold the GIL.
-        """
-        await self._wait_for_copy()
-        destination = download.weights[offset : offset + len(payload)]
-        self._copy = asyncio.get_running_loop().run_in_executor(
-            None, np.copyto, destination, np.frombuffer(payload, np.uint8)
+        await run_concurrently(
+            self._read_layers_forever(), self._download_layers_forever(), self._maintain_disk()
         )
 
-    async def _wait_for_copy(self) -> None:
-        if self._copy:
-            await self._copy
+    def _lacks_weights(self, layer: int) -> bool:
+        return self._node.needs_weights(layer) and layer not in self._node.layers
+
+    def _get_priority(self, layer: int) -> Priority:
+        holding = self._node.holdings.get(layer)
+        if holding is None:
+            return Priority(TrafficClass.PREFETCH)
+        is_urgent = holding.is_urgent or layer in self._node.owned_layers
+        rank = list(self._node.holdings).index(layer) + WEIGHTS_RANK_OFFSET
+        return Priority(TrafficClass.URGENT if is_urgent else TrafficClass.REPAIR, rank)
+
+    def _sort_unloaded_layers(self) -> list[int]:
+        layers = [layer for layer in self._node.holdings if layer not in self._node.layers]
+        return sorted(layers, key=self._get_priority)
+
+    def _fits_memory(self, layer: int) -> bool:
+        return layer in self.downloads or self._has_memory_for(layer)
+
+    def _start_download(self, layer: int) -> tuple[Download, MemorySink]:
+        host, file = self._files.host, self._files.layer_files[layer]
+        sink = MemorySink(host.map_array(file.size_bytes)[1], host.create_verifier(file.digest))
+        self.downloads[layer] = Download(file.size_bytes, sink, self._thread)
+        return self.downloads[layer], sink
+
+    def _add_layer(self, layer: int, download: Download) -> None:
+        if self.downloads.get(layer) is download and isinstance(download.sink, MemorySink):
+            del self.downloads[layer]
+            self.weights[layer] = download.sink.weights
+            self._node.add_layer(layer, self._backend.load_layer(layer, download.sink.weights))
+            self._on_layer_loaded()
+
+    # From the disk.
+
+    async def _read_layers_forever(self) -> None:
+        while True:
+            for layer in filter(self._lacks_weights, self._sort_unloaded_layers()):
+                if layer in self._files.layers and self._fits_memory(layer):
+                    await self._read_layer(layer)
+                    break
+            else:
+                await wait_for_event(self._read_event, POLL_INTERVAL_S)
+
+    async def _read_layer(self, layer: int) -> None:
+        """One thread reads while another hashes."""
+        (download, sink), start_s = self._start_download(layer), get_time_s()
+        for offset in range(0, download.size_bytes, READ_STEP_BYTES):
+            destination = sink.weights[offset : offset + READ_STEP_BYTES]
+            is_read = await asyncio.to_thread(self._files.read_range, layer, offset, destination)
+            if not is_read or self.downloads.get(layer) is not download:
+                break
+            self._thread.submit(sink.record_range, offset, offset + len(destination))
+        else:
+            if await download.finish():
+                self._files.record_read(layer, get_time_s() - start_s)
+                self._add_layer(layer, download)
+            else:
+                await asyncio.to_thread(self._files.delete_corrupt_layer, layer)
+        if self.downloads.get(layer) is download:
+            del self.downloads[layer]
+            self._download_event.set()
+
+    # From the network.
+
+    def _select_download(self, current_layer: int | None = None) -> tuple[int, bool] | None:
+        """Return the layer to download, and whether it goes to the disk."""
+        now_s, assignment = get_time_s(), self._node.assignment
+
+        def is_available(layer: int) -> bool:
+            is_preempting = current_layer in self._node.holdings and layer != current_layer
+            return now_s >= self._retry_s.get(layer, -math.inf) + PREEMPTION_DELAY_S * is_preempting
+
+        for layer in self._sort_unloaded_layers():
+            if layer in self._files.layers or not is_available(layer):
+                continue
+            file = self._disk.downloads.get(layer)
+            is_resumed = file and file.completed_bytes > MIN_RESUMED_FILE_RATIO * file.size_bytes
+            if self._lacks_weights(layer) and not is_resumed:
+                if self._fits_memory(layer):
+                    return layer, False
+            elif self._disk.accepts_layer(layer):
+                return layer, True
+        if (
+            not self.is_prefetch_enabled
+            or self.is_paused
+            or now_s < self._prefetch_retry_s
+            or assignment is None
+            or assignment.is_stopped
+            or not assignment.link_bytes_per_s
+            or self._node.name in assignment.degraded_nodes
+        ):
+            return None
+        prefetch_layer = self._disk.select_prefetch_layer(is_available)
+        return None if prefetch_layer is None else (prefetch_layer, True)
+
+    async def _download_layers_forever(self) -> None:
+        while True:
+            if self._select_download():
+                await self._disk.scan_directory()
+                self._read_event.set()
+            if selection := self._select_download():
+                await self._download_layer(*selection)
+            else:
+                await wait_for_event(self._download_event, POLL_INTERVAL_S)
+
+    async def _download_layer(self, layer: int, is_for_disk: bool) -> None:
+        if is_for_disk:
+            download = self._disk.get_download(layer)
+        else:
+            self._disk.discard_download(layer)
+            download = self.downloads.get(layer) or self._start_download(layer)[0]
+
+        def is_current() -> bool:
+            return (self._disk.downloads if is_for_disk else self.downloads).get(layer) is download
+
+        task = asyncio.create_task(self._receive_layer(layer, download))
+        task.add_done_callback(lambda _: self._download_event.set())
+        try:
+            while not task.done():
+                if not is_current() or self._select_download(layer) != (layer, is_for_disk):
+                    return
+                await wait_for_event(self._download_event, POLL_INTERVAL_S)
+        finally:
+            task.cancel()
+        outcome = task.result()
+        is_complete = outcome is Outcome.COMPLETE and is_current()
+        if is_complete and await download.finish():
+            self._failing_since_s.pop(layer, None)
+            self._add_layer(layer, download)
+            self._read_event.set()
+        else:
+            if is_complete and is_current() and not download.sink.has_failed:
+                self.client.record_corruption(layer, download)
+            self._record_failure(layer, outcome)
+        if is_current() and (is_complete or download.sink.has_failed or not download.sources):
+            if is_for_disk:
+                self._disk.discard_download(layer)
+            else:
+                del self.downloads[layer]
+
+    async def _receive_layer(self, layer: int, download: Download) -> Outcome:
+        if (sources := await self._locate_weights(layer)) is None:
+            return Outcome.FAILED
+        return await self.client.download_layer(
+            sources, download, partial(self._get_priority, layer)
+        )
+
+    def _record_failure(self, layer: int, outcome: Outcome) -> None:
+        now_s = get_time_s()
+        if layer not in self._node.holdings:
+            self._retry_s[layer] = now_s + PREFETCH_RETRY_DELAY_S
+            self._prefetch_retry_s = now_s + PREFETCH_PAUSE_S
+            return
+        self._retry_s[layer] = now_s + RETRY_DELAY_S
+        if outcome is Outcome.BUSY:
+            self._failing_since_s.pop(layer, None)
+        else:
+            self._failing_since_s.setdefault(layer, now_s)
+
+    # To the disk.
+
+    async def _maintain_disk(self) -> None:
+        while True:
+            await self._disk.enforce_limits()
+            if self.downloads:  # an administrator may copy weight files in meanwhile
+                await self._disk.scan_directory()
+            layer = next(filter(self._disk.accepts_layer, self.weights), None)
+            if layer is None:
+                await asyncio.sleep(POLL_INTERVAL_S)
+            else:
+                await self._disk.store_layer(layer, lambda key: self.weights.get(key))

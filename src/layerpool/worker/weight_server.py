@@ -1,18 +1,23 @@
-"""Serves layer weights, from a worker's memory or from the origin's model."""
+"""Serves layer weights, from a worker's memory or disk, or from the origin's model."""
 
 from __future__ import annotations
 
 import asyncio
 from collections.abc import Callable
 
+import numpy as np
+
 from layerpool.environment import get_time_s
 from layerpool.models.interface import ByteArray, Model
-from layerpool.protocol.messages import LINK_PROBE_LAYER, WeightChunk, WeightRequest
+from layerpool.protocol.messages import LINK_PROBE_LAYER, TrafficClass, WeightChunk, WeightRequest
+from layerpool.transport.chunks import wait_for_egress
 from layerpool.transport.connection import Connection
 from layerpool.transport.frames import Buffer, ProtocolError
-from layerpool.transport.pacing import MAX_CHUNK_BYTES
+from layerpool.transport.link import MAX_CHUNK_BYTES, Link
+from layerpool.worker.weight_files import WeightFiles
 
-MAX_PEER_UPLOAD_COUNT = 2
+MAX_PEER_UPLOAD_COUNT = 3  # in one traffic class
+UPLOAD_TIMEOUT_S = 1.0  # an upload without a request for this long no longer counts
 ORIGIN_EXCLUSION_S = 3.0
 
 
@@ -20,15 +25,18 @@ class WeightServer:
     """A busy answer sends the caller to other peers, so that copies spread as a tree."""
 
     def __init__(
-        self, get_weights: Callable[[int], ByteArray | None], origin_model: Model | None
+        self, link: Link, get_weights: Callable[[int], ByteArray | None], origin_model: Model | None
     ) -> None:
         self.sent_bytes = 0
+        self.files: WeightFiles | None = None
+        self._link = link
         self._get_weights = get_weights
         self._origin_model = origin_model
-        self._uploads: set[Connection] = set()
-        self._origin_recipients: dict[int, tuple[str, float]] = {}  # by layer: node, last request
+        self._uploads: dict[Connection, tuple[TrafficClass, float]] = {}  # with the last request
+        self._origin_recipients: dict[int, tuple[str, TrafficClass, float]] = {}  # by layer
 
     async def serve_weights(self, connection: Connection) -> None:
+        connection.select_reno()
         try:
             while True:
                 request, _ = await connection.receive_expected(WeightRequest)
@@ -36,34 +44,56 @@ class WeightServer:
                     raise ProtocolError(f"invalid range in {request}")
                 if request.layer == LINK_PROBE_LAYER:
                     connection.send(WeightChunk("ok"), [bytes(request.size_bytes)])
-                elif self._is_busy(connection, request):
-                    connection.send(WeightChunk("busy"))
-                elif (chunk := await self._read_chunk(request)) is None:
-                    connection.send(WeightChunk("absent"))
                 else:
-                    self.sent_bytes += len(chunk)
-                    connection.send(WeightChunk("ok"), [chunk])
+                    await self._send_chunk(connection, request)
         finally:
-            self._uploads.discard(connection)
+            self._uploads.pop(connection, None)
 
-    def _is_busy(self, connection: Connection, request: WeightRequest) -> bool:
-        if self._origin_model:
-            now_s, name = get_time_s(), connection.peer.name
-            recipient, last_s = self._origin_recipients.get(request.layer, (name, now_s))
-            if recipient != name and now_s - last_s < ORIGIN_EXCLUSION_S:
-                return True
-            self._origin_recipients[request.layer] = (name, now_s)
-        elif len(self._uploads) < MAX_PEER_UPLOAD_COUNT + request.is_urgent:
-            self._uploads.add(connection)
-        return not self._origin_model and connection not in self._uploads
+    async def _send_chunk(self, connection: Connection, request: WeightRequest) -> None:
+        if not self._admit_upload(connection, request) or not await wait_for_egress(
+            self._link, connection, request.traffic_class, request.size_bytes
+        ):
+            connection.send(WeightChunk("busy"))
+        elif (chunk := await self._read_chunk(request)) is None:
+            connection.send(WeightChunk("absent"))
+        else:
+            self.sent_bytes += len(chunk)
+            connection.send(WeightChunk("ok"), [chunk])
+
+    def _admit_upload(self, connection: Connection, request: WeightRequest) -> bool:
+        now_s = get_time_s()
+        if self._origin_model:  # it sends a layer once; the recipient passes it on
+            upload = (connection.peer.name, request.traffic_class, now_s)
+            name, traffic_class, last_s = self._origin_recipients.get(request.layer, upload)
+            is_taken = name != connection.peer.name and now_s - last_s < ORIGIN_EXCLUSION_S
+            if is_taken and traffic_class <= request.traffic_class:
+                return False
+            self._origin_recipients[request.layer] = upload
+            return True
+        upload_count = sum(
+            traffic_class == request.traffic_class and now_s - last_s < UPLOAD_TIMEOUT_S
+            for traffic_class, last_s in self._uploads.values()
+        )
+        if connection not in self._uploads and upload_count >= MAX_PEER_UPLOAD_COUNT:
+            return False
+        self._uploads[connection] = (request.traffic_class, now_s)
+        return True
 
     async def _read_chunk(self, request: WeightRequest) -> Buffer | None:
-        model, offset = self._origin_model, request.offset
-        if model and 0 <= request.layer < model.manifest.layer_count:
-            if offset + request.size_bytes > model.manifest.layers[request.layer].size_bytes:
-                raise ProtocolError(f"invalid range in {request}")
-            return await asyncio.to_thread(
-                model.read_weights, request.layer, offset, request.size_bytes
-            )
-        weights = self._get_weights(request.layer)
-        return None if weights is None else weights[offset : offset + request.size_bytes].data
+        """Data from the disk is not verified; the recipient checks the whole layer."""
+        model, files = self._origin_model, self.files
+        layer, offset, size_bytes = request.layer, request.offset, request.size_bytes
+        layer_files = model.manifest.layers if model else files.layer_files if files else ()
+        if not 0 <= layer < len(layer_files):
+            return None
+        if offset + size_bytes > layer_files[layer].size_bytes:
+            raise ProtocolError(f"invalid range in {request}")
+        if model:
+            return await asyncio.to_thread(model.read_weights, layer, offset, size_bytes)
+        if (weights := self._get_weights(layer)) is not None:
+            return weights[offset : offset + size_bytes].data
+        if files and layer in files.layers:
+            chunk = np.empty(size_bytes, np.uint8)
+            if await asyncio.to_thread(files.read_range, layer, offset, chunk):
+                return chunk.data
+        return None

@@ -1,0 +1,217 @@
+"""Downloads one layer's weights from several sources at once, to memory or to a file."""
+
+from __future__ import annotations
+
+import asyncio
+import heapq
+import logging
+from collections import deque
+from collections.abc import Callable, Collection, Iterator
+from concurrent.futures import Executor
+from enum import Enum
+from typing import Protocol
+
+import numpy as np
+
+from layerpool.environment import get_time_s
+from layerpool.models.interface import ByteArray
+from layerpool.protocol.messages import TrafficClass, WeightChunk, WeightRequest, WeightSources
+from layerpool.settings import Address
+from layerpool.transport.chunks import PIPELINE_DEPTH, ChunkClient
+from layerpool.transport.connection import CONNECTION_ERRORS
+from layerpool.transport.endpoint import Endpoint
+from layerpool.transport.frames import Buffer
+from layerpool.transport.link import Priority
+from layerpool.transport.tasks import run_concurrently
+from layerpool.worker.host import DigestVerifier
+
+SOURCE_COUNTS = {TrafficClass.URGENT: 3, TrafficClass.REPAIR: 2, TrafficClass.PREFETCH: 1}
+MAX_PENDING_WRITE_COUNT = 8
+CORRUPT_SOURCE_DELAY_S = 60.0
+UNREACHABLE_SOURCE_DELAY_S = 60.0
+
+logger = logging.getLogger(__name__)
+
+
+class Outcome(Enum):
+    COMPLETE = "complete"
+    BUSY = "busy"  # a source has the layer, and may send it soon
+    FAILED = "failed"
+
+
+class Sink(Protocol):
+    """The destination of a download. Its methods block, and run on one thread."""
+
+    has_failed: bool
+
+    def write_range(self, offset: int, data: ByteArray) -> None: ...
+
+    def finish(self) -> bool:
+        """Return whether the data matches its digest."""
+
+    def discard(self) -> None: ...
+
+
+class MemorySink:
+    """Hashes the contiguous prefix as it grows, so that the end of a download needs no pass."""
+
+    def __init__(self, weights: ByteArray, verifier: DigestVerifier) -> None:
+        self.weights = weights
+        self.has_failed = False
+        self._verifier = verifier
+        self._verified_bytes = 0
+        self._range_ends: dict[int, int] = {}  # by start, of the written ranges beyond the prefix
+
+    def write_range(self, offset: int, data: ByteArray) -> None:
+        np.copyto(self.weights[offset : offset + len(data)], data)
+        self.record_range(offset, offset + len(data))
+
+    def record_range(self, start: int, end: int) -> None:
+        self._range_ends[start] = end
+        while prefix_end := self._range_ends.pop(self._verified_bytes, 0):
+            self._verifier.add_chunk(self.weights[self._verified_bytes : prefix_end].data)
+            self._verified_bytes = prefix_end
+
+    def finish(self) -> bool:
+        return self._verifier.is_valid()
+
+    def discard(self) -> None:
+        pass
+
+
+class Download:
+    """Survives a change of sources or of priority, so that a transfer resumes."""
+
+    def __init__(self, size_bytes: int, sink: Sink, thread: Executor) -> None:
+        self.size_bytes = size_bytes
+        self.sink = sink
+        self.completed_bytes = 0
+        self.sources: dict[str, None] = {}  # that have sent a chunk, in order
+        self._thread = thread
+        self._unrequested_ranges = [(0, size_bytes)]  # a heap
+        self._writes: deque[asyncio.Future[None]] = deque()
+
+    @property
+    def has_unrequested_range(self) -> bool:
+        return bool(self._unrequested_ranges) and not self.sink.has_failed
+
+    def take_range(self, max_bytes: int) -> tuple[int, int]:
+        start, end = heapq.heappop(self._unrequested_ranges)
+        if end - start > max_bytes:
+            self.return_range(start + max_bytes, end)
+        return start, min(end, start + max_bytes)
+
+    def return_range(self, start: int, end: int) -> None:
+        heapq.heappush(self._unrequested_ranges, (start, end))
+
+    def store_chunk(self, source: str, offset: int, payload: Buffer) -> None:
+        """Write on the thread, since page faults would block the event loop and hold the GIL."""
+        self.completed_bytes += len(payload)
+        self.sources[source] = None
+        data, loop = np.frombuffer(payload, np.uint8), asyncio.get_running_loop()
+        self._writes.append(loop.run_in_executor(self._thread, self.sink.write_range, offset, data))
+
+    async def wait_for_writes(self) -> None:
+        while self._writes and (
+            self._writes[0].done() or len(self._writes) > MAX_PENDING_WRITE_COUNT
+        ):
+            await asyncio.shield(self._writes.popleft())
+
+    async def finish(self) -> bool:
+        return await asyncio.get_running_loop().run_in_executor(self._thread, self.sink.finish)
+
+
+class WeightClient:
+    """Faster sources get more of the chunks, because each asks for more when it has answered."""
+
+    def __init__(self, endpoint: Endpoint) -> None:
+        self.received_bytes = dict.fromkeys(TrafficClass, 0)
+        self.decode_nodes: Collection[str] = ()  # a queue on their links delays every token
+        self.degraded_nodes: Collection[str] = ()
+        self._endpoint = endpoint
+        self._corrupt_until_s: dict[tuple[str, int], float] = {}
+        self._unreachable_until_s: dict[str, float] = {}
+        self._single_source_layers: set[int] = set()
+
+    def record_corruption(self, layer: int, download: Download) -> None:
+        """With several sources, the next download uses one, to identify the corrupt source."""
+        names = list(download.sources)
+        logger.warning("layer %d from %s failed its checksum", layer, ", ".join(map(repr, names)))
+        self._single_source_layers.add(layer)
+        if len(names) == 1:
+            self._corrupt_until_s[names[0], layer] = get_time_s() + CORRUPT_SOURCE_DELAY_S
+
+    async def download_layer(
+        self, sources: WeightSources, download: Download, get_priority: Callable[[], Priority]
+    ) -> Outcome:
+        """Use the origin only for a holding, and only if no peer can supply it, now or later."""
+        now_s, layer, traffic_class = get_time_s(), sources.layer, get_priority().traffic_class
+        peers = sorted(sources.peers, key=lambda peer: peer[0] in self.decode_nodes)
+        unreachable = [peer for peer in peers if now_s < self._unreachable_until_s.get(peer[0], 0)]
+        source_count = 1 if layer in self._single_source_layers else SOURCE_COUNTS[traffic_class]
+        groups = [([peer for peer in peers if peer not in unreachable], source_count)]
+        if traffic_class is not TrafficClass.PREFETCH:
+            groups += [(sources.fallbacks, 1), (unreachable, 1)]
+        outcomes: set[Outcome] = set()
+
+        async def try_sources(candidates: Iterator[tuple[str, Address]]) -> None:
+            while download.has_unrequested_range and (candidate := next(candidates, None)):
+                name = candidate[0]
+                if name != self._endpoint.name and now_s >= self._corrupt_until_s.get(
+                    (name, layer), 0
+                ):
+                    outcomes.add(await self._use_source(*candidate, layer, download, get_priority))
+
+        for group, count in groups:
+            candidates = iter(group)
+            await run_concurrently(*(try_sources(candidates) for _ in range(count)))
+            if download.completed_bytes == download.size_bytes:
+                return Outcome.COMPLETE
+            if outcomes - {Outcome.FAILED}:
+                return Outcome.BUSY
+        return Outcome.FAILED
+
+    async def _use_source(
+        self,
+        name: str,
+        address: Address,
+        layer: int,
+        download: Download,
+        get_priority: Callable[[], Priority],
+    ) -> Outcome:
+        """COMPLETE means that no range was left to request."""
+        link, outcome = self._endpoint.link, Outcome.COMPLETE
+
+        async def request_chunks(client: ChunkClient) -> None:
+            nonlocal outcome
+            while outcome is Outcome.COMPLETE and download.has_unrequested_range:
+                traffic_class, rank = get_priority()
+                priority = Priority(traffic_class, rank + (name in self.decode_nodes) / 8)
+                size_bytes = link.get_chunk_bytes(traffic_class, name in self.degraded_nodes)
+                async with link.ingress.reserve_chunk(priority, size_bytes) as is_granted:
+                    if not is_granted or not download.has_unrequested_range:
+                        continue
+                    start, end = download.take_range(size_bytes)
+                    request = WeightRequest(layer, start, end - start, traffic_class)
+                    try:
+                        chunk, payload = await client.request_chunk(request, WeightChunk)
+                    except BaseException:
+                        download.return_range(start, end)
+                        raise
+                if chunk.status == "ok" and len(payload) == end - start:
+                    download.store_chunk(name, start, payload)
+                    self.received_bytes[traffic_class] += len(payload)
+                    await download.wait_for_writes()
+                else:
+                    download.return_range(start, end)
+                    outcome = Outcome.BUSY if chunk.status == "busy" else Outcome.FAILED
+
+        try:
+            async with self._endpoint.connect(address, "weights") as connection:
+                client = ChunkClient(connection)
+                await run_concurrently(*(request_chunks(client) for _ in range(PIPELINE_DEPTH)))
+        except CONNECTION_ERRORS as error:
+            logger.info("transfer of layer %d from %r failed: %r", layer, name, error)
+            self._unreachable_until_s[name] = get_time_s() + UNREACHABLE_SOURCE_DELAY_S
+            return Outcome.FAILED
+        return outcome
