@@ -70,7 +70,17 @@ def test_override_replaces_the_cap_but_not_the_schedule_or_memory_pressure():
     window = ScheduleWindow("00:00", "24:00", memory_gb=8, paused=True)
     assert get_limits(overrides=overrides).memory_bytes == 48 * GB
     assert get_limits(overrides=overrides, ceiling_bytes=20 * GB).memory_bytes == 20 * GB
-    assert get_limits([window], overrides) == WorkerLimits(8 * GB, 100 * GB, is_paused=True)
+    assert get_limits([window], overrides) == WorkerLimits(
+        8 * GB, 100 * GB, is_paused=True, pause_reason="schedule"
+    )
+
+
+def test_owners_pause_stops_sooner_than_the_lead_of_a_scheduled_one():
+    schedule = [ScheduleWindow("00:02", "06:00", paused=True)]
+    limits = get_limits(schedule)
+    assert (limits.pause_reason, limits.pause_timeout_s) == ("schedule", 300)
+    limits = get_limits(schedule, Overrides(is_paused=True))
+    assert (limits.pause_reason, limits.pause_timeout_s) == ("owner", 20)
 
 
 def simulate_ceilings(lendable_samples):

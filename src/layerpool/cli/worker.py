@@ -8,6 +8,7 @@ import typer
 from layerpool.desktop.config import BYTES_PER_GB, WorkerConfig, load_worker_config
 from layerpool.desktop.overrides import read_overrides, update_overrides
 from layerpool.errors import LayerpoolError
+from layerpool.settings import DEFAULT_PAUSE_TIMEOUT_S
 
 ConfigOption = Annotated[
     Path | None,
@@ -85,6 +86,9 @@ def run_worker(
     shutdown_timeout_s: Annotated[
         float | None, typer.Option(help="Longest drain after SIGTERM or SIGINT.", show_default="20")
     ] = None,
+    failure_domain: Annotated[
+        str | None, typer.Option(help="A name shared by desktops that can fail together.")
+    ] = None,
     origin: Annotated[
         Path | None, typer.Option(help="Only serve the weights in this model directory.")
     ] = None,
@@ -115,7 +119,10 @@ def pause_worker(
 ) -> None:
     """Move this desktop's layers to other nodes, until `layerpool resume`."""
     update_overrides(_find_data_directory(config_path, data_directory), is_paused=True)
-    typer.echo("Paused until `layerpool resume`, also across restarts.")
+    typer.echo(
+        "Paused until `layerpool resume`, also across restarts. The worker hands its layers over, "
+        f"and stops computing within {DEFAULT_PAUSE_TIMEOUT_S:g} s, even if no node takes them."
+    )
 
 
 def resume_worker(

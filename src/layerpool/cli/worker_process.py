@@ -62,6 +62,7 @@ async def _serve_worker(config: WorkerConfig) -> None:
         advertised_host=config.advertise_host,
         thread_count=config.threads,
         origin_directory=None if config.origin is None else Path(config.origin),
+        failure_domain=config.failure_domain,
     )
     logger.info(
         "worker %s of pool %s uses %s", settings.name, credentials.pool_id, config.data_directory

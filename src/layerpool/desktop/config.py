@@ -68,6 +68,7 @@ class WorkerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     shutdown_timeout_s: Annotated[float, msgspec.Meta(ge=0, le=86400)] = 20.0
     drain_lead_s: Annotated[float, msgspec.Meta(ge=0, le=86400)] = 300.0
     origin: str | None = None
+    failure_domain: Annotated[str, msgspec.Meta(max_length=128)] = ""
     schedule: tuple[ScheduleWindow, ...] = ()
 
 

@@ -18,7 +18,7 @@ from layerpool.desktop.memory_pressure import MemoryCeiling, measure_lendable_by
 from layerpool.desktop.overrides import Overrides, read_overrides
 from layerpool.desktop.schedule import ScheduleWindow
 from layerpool.errors import LayerpoolError
-from layerpool.settings import WorkerLimits
+from layerpool.settings import DEFAULT_PAUSE_TIMEOUT_S, WorkerLimits
 
 logger = logging.getLogger(__name__)
 
@@ -38,16 +38,26 @@ def compute_limits(
     memory_bytes = caps.memory_bytes if overrides.memory_bytes is None else overrides.memory_bytes
     disk_bytes = caps.disk_bytes if overrides.disk_bytes is None else overrides.disk_bytes
     cpu_fraction = overrides.cpu_fraction or caps.cpu_fraction
-    is_paused = caps.is_paused or overrides.is_paused
+    is_paused_by_owner = caps.is_paused or overrides.is_paused
+    pause_timeouts_s = [DEFAULT_PAUSE_TIMEOUT_S] if is_paused_by_owner else []
     for window in schedule:
         if window.is_active(local_time, drain_lead_s):
-            is_paused |= window.paused
+            if window.paused:
+                lead_s = 0.0 if window.is_active(local_time) else drain_lead_s
+                pause_timeouts_s.append(max(lead_s, DEFAULT_PAUSE_TIMEOUT_S))
             if window.memory_gb is not None:
                 memory_bytes = min(memory_bytes, round(window.memory_gb * BYTES_PER_GB))
             if window.cpu_fraction is not None and window.is_active(local_time):
                 cpu_fraction = min(cpu_fraction, window.cpu_fraction)
     memory_bytes = min(memory_bytes, memory_ceiling_bytes)
-    return WorkerLimits(memory_bytes, disk_bytes, cpu_fraction, is_paused)
+    return WorkerLimits(
+        memory_bytes,
+        disk_bytes,
+        cpu_fraction,
+        is_paused=bool(pause_timeouts_s),
+        pause_reason="schedule" if pause_timeouts_s and not is_paused_by_owner else "owner",
+        pause_timeout_s=min(pause_timeouts_s, default=DEFAULT_PAUSE_TIMEOUT_S),
+    )
 
 
 def format_limits(limits: WorkerLimits) -> str:

@@ -84,7 +84,11 @@ async def drain_worker(
 ) -> None:
     """Pause `worker`, without saving the pause, and wait for its layers to move to other nodes."""
     logger.info("draining for at most %g s; a second signal exits immediately", timeout_s)
-    worker.set_limits(dataclasses.replace(limits, is_paused=True))
+    if not limits.is_paused:
+        limits = dataclasses.replace(
+            limits, is_paused=True, pause_reason="shutdown", pause_timeout_s=timeout_s
+        )
+    worker.set_limits(limits)
     start_s = time.monotonic()
     while worker.owns_layers:
         if shutdown.is_forced or time.monotonic() - start_s >= timeout_s:
