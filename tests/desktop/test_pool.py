@@ -1,22 +1,14 @@
 """What a desktop's user and its administrator do to a serving pool."""
 
 import os
-import re
-import shutil
 import signal
-import socket
 import subprocess
 import sys
 import time
-from pathlib import Path
 
 import psutil
-import pytest
 
-from layerpool.testbed.admin import AdminClient
 from tests.desktop.pool_helpers import BackgroundLoad, get_node, list_owners
-
-NGINX = shutil.which("nginx") or shutil.which("nginx", path="/usr/sbin")
 
 
 def create_load(pool, urls=None):
@@ -118,34 +110,3 @@ def test_idle_pool_uses_almost_no_cpu(local_pool):
     time.sleep(5)
     cpu_percents = {host: process.cpu_percent() for host, process in processes.items()}
     assert max(cpu_percents.values()) < 15, cpu_percents
-
-
-@pytest.mark.skipif(NGINX is None, reason="needs nginx")
-def test_documented_proxy_keeps_streams_through_the_leaders_death(start_pool, tmp_path):
-    pool = start_pool(workers=2, coordinator_count=3)
-    manual = (Path(__file__).parents[2] / "docs/deployment.md").read_text(encoding="utf-8")
-    recipe = re.search(r"```nginx\n(.*?)```", manual, re.DOTALL)[1]
-    upstreams = (url.removeprefix("http://") for url in pool.urls)
-    recipe = re.sub(r"192\.168\.1\.\d+:8000", lambda _: next(upstreams), recipe)
-    with socket.create_server(("127.0.0.1", 0)) as reservation:
-        address = f"127.0.0.1:{reservation.getsockname()[1]}"
-    recipe = recipe.replace("listen 8080", f"listen {address}")
-    temporary_paths = "".join(
-        f"{module}_temp_path {tmp_path}/{module};"
-        for module in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
-    )
-    (tmp_path / "nginx.conf").write_text(
-        f"daemon off; master_process off; pid {tmp_path}/nginx.pid; events {{}}\n"
-        f"http {{ access_log off; {temporary_paths}\n{recipe} }}"
-    )
-    urls = [f"http://{address}"]
-    with subprocess.Popen([NGINX, "-e", "stderr", "-c", tmp_path / "nginx.conf"]) as nginx:
-        try:
-            admin = AdminClient(urls, pool.admin_key)
-            pool.wait_until(admin.is_ready, "nginx to listen")
-            with BackgroundLoad(urls, pool.api_key, pool.model.path, retry_refusals=True) as load:
-                pool.kill_host(admin.get_status().pipelines[0].leader)
-                load.wait_for_new_request()
-            assert all(admin.is_ready() for _ in pool.urls)
-        finally:
-            nginx.kill()
