@@ -75,6 +75,20 @@ def test_model_change_keeps_keys_and_workers(tmp_path, coordinator_count):
             check_served_model(pool, access, first)
 
 
+def test_worker_follows_a_raised_context_limit(tmp_path):
+    with CommandPool(tmp_path) as pool:
+        model_path = create_model(pool, "model", 2)
+        pool.start_coordinator(0, model_path, "--max-context-tokens", 32)
+        pool.wait_for_log("c0", "Serving at")
+        access = pool.read_access()
+        pool.start_worker("desk", "--join", access["worker_token"])
+        check_served_model(pool, access, model_path)
+        pool.kill_nodes("c0")
+        pool.start_coordinator(0, model_path)
+        pool.wait_for_log("desk", "with a context of 8192 tokens")
+        check_served_model(pool, access, model_path)
+
+
 def test_policy_refuses_another_tokenizer_and_names_the_revision():
     policy = PoolPolicy("model", "digest", [])
     policy.check_model(ModelIdentity("model", "digest", "any"))  # release 0.1.0 recorded none

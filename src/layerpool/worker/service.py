@@ -66,6 +66,7 @@ class Worker:
         self._runtime: WorkerRuntime | None = None
         self._runtime_lock = asyncio.Lock()
         self._model_digest = ""
+        self._max_context_tokens = 0
         self._known_answer = ""
         self._port = 0
         self._addresses = dict.fromkeys(settings.coordinator_addresses)
@@ -193,9 +194,16 @@ class Worker:
 
     def _check_model(self, manifest: ModelManifest) -> None:
         """Keep the model while a coordinator serves it: another one may have a stale policy."""
-        is_changed = manifest.digest != self._model_digest
+        self._max_context_tokens = self._max_context_tokens or manifest.max_context_tokens
+        is_changed = (
+            manifest.digest != self._model_digest
+            or manifest.max_context_tokens != self._max_context_tokens
+        )
         if is_changed and not self._origin_model and not self._registered_incarnations:
-            raise ModelChangedError(f"the pool's model is now {manifest.name!r}; loading it")
+            raise ModelChangedError(
+                f"the pool's model is now {manifest.name!r}, with a context of "
+                f"{manifest.max_context_tokens} tokens; loading it"
+            )
 
     async def _start_model(self, manifest: ModelManifest) -> None:
         if self._origin_model:
