@@ -2,7 +2,7 @@
 
 Example: python benchmarks/llama_gguf.py HuggingFaceTB/SmolLM2-1.7B-Instruct smollm2.gguf
 
-Needs `pip install gguf`. conda-forge's llama.cpp package contains no converter.
+conda-forge's llama.cpp package contains no converter.
 """
 
 import argparse
@@ -82,14 +82,15 @@ def main():
     parser.add_argument("checkpoint_name")
     parser.add_argument("output_path", type=Path)
     arguments = parser.parse_args()
-    config_path, tokenizer_path, weights_path = (
+    config_path, tokenizer_path, template_path, weights_path = (
         Path(hf_hub_download(arguments.checkpoint_name, name))
-        for name in ("config.json", "tokenizer.json", "model.safetensors")
+        for name in ("config.json", "tokenizer.json", "tokenizer_config.json", "model.safetensors")
     )
     config = json.loads(config_path.read_bytes())
     writer = gguf.GGUFWriter(arguments.output_path, "llama")
     add_config(writer, config)
     add_tokenizer(writer, json.loads(tokenizer_path.read_bytes()))
+    writer.add_chat_template(json.loads(template_path.read_bytes())["chat_template"])
     add_tensors(writer, weights_path, config)
     writer.write_header_to_file()
     writer.write_kv_data_to_file()

@@ -4,7 +4,8 @@ import time
 import numpy as np
 import pytest
 
-from layerpool.models.directory import ModelError, open_model
+from layerpool.models.directory import open_model
+from layerpool.models.files import ModelError
 from layerpool.models.interface import BatchLayout
 from layerpool.models.registry import create_backend
 from layerpool.models.synthetic import SyntheticConfig, create_model

@@ -22,9 +22,32 @@ class InputType(StrEnum):
     BF16 = "BF16"
 
 
+class Quantization(StrEnum):
+    INT8 = "int8"
+    INT4 = "int4"
+
+
+SOURCE_HELP = (
+    "A checkpoint directory, a .gguf file, or Hugging Face's NAME or NAME/FILE.gguf, "
+    "optionally with @REVISION."
+)
+# Off by default because it changes the model's output; see journal/quantization.md.
+QuantizeOption = Annotated[
+    Quantization | None,
+    typer.Option(
+        "--quantize",
+        case_sensitive=False,
+        help="Round the weights to 8 or 4 bits: smaller and faster, but less accurate.",
+    ),
+]
+
+
 def register_commands(app: typer.Typer) -> None:
-    model_app = typer.Typer(help="Create, import and extract models.", no_args_is_help=True)
+    model_app = typer.Typer(
+        help="Create, inspect, import and extract models.", no_args_is_help=True
+    )
     model_app.command("create")(create_synthetic_model)
+    model_app.command("inspect")(inspect_model)
     model_app.command("import")(import_model)
     model_app.command("extract")(extract_layers)
     app.add_typer(model_app, name="model")
@@ -81,9 +104,25 @@ def create_synthetic_model(
     _print_summary(create_model(directory, config.divide_byte_sizes(scale), name, weights))
 
 
+def inspect_model(
+    source: Annotated[str, typer.Argument(help=f"{SOURCE_HELP} Or a model directory.")],
+    quantization: QuantizeOption = None,
+) -> None:
+    """Show the disk and the memory that a model needs, without downloading its weights."""
+    from layerpool.models.llama.inspection import describe_model
+
+    for label, text in describe_model(source, quantization.value if quantization else None).items():
+        typer.echo(f"{label + ':':30}{text}")
+
+
 def import_model(
-    source: Annotated[str, typer.Argument(help="A Hugging Face name or a checkpoint directory.")],
+    source: Annotated[str, typer.Argument(help=SOURCE_HELP)],
     directory: OutputPath,
+    quantization: QuantizeOption = None,
+    tokenizer: Annotated[
+        str | None,
+        typer.Option(help="Take the tokenizer and the chat template from this name or directory."),
+    ] = None,
     # BF16 is off by default because of its logit error; see journal/exact-kernels.md.
     input_type: Annotated[
         InputType,
@@ -94,10 +133,13 @@ def import_model(
         ),
     ] = InputType.F32,
 ) -> None:
-    """Split a Llama-architecture checkpoint into a model directory."""
+    """Convert a Llama, Mistral, Qwen2 or Qwen3 checkpoint to a model directory."""
     from layerpool.models.llama import import_checkpoint
 
-    _print_summary(import_checkpoint(source, directory, input_type.value))
+    manifest = import_checkpoint(
+        source, directory, input_type.value, quantization.value if quantization else None, tokenizer
+    )
+    _print_summary(manifest)
 
 
 def extract_layers(
@@ -124,7 +166,7 @@ def run_reference(model_path: ModelPath) -> None:
     optionally seed, temperature, top_p, top_k and ignore_eos. After the end of the input, writes
     a JSON line with token_ids for each.
     """
-    from layerpool.models.directory import read_manifest
+    from layerpool.models.files import read_manifest
     from layerpool.models.reference import generate_reference
 
     read_manifest(model_path)  # fail before blocking on standard input

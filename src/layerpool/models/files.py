@@ -21,6 +21,7 @@ LAYERS_DIRECTORY_NAME = "layers"
 TOKENIZER_FILE_NAME = "tokenizer.json"
 TOKENIZER_CONFIG_FILE_NAME = "tokenizer_config.json"
 CHAT_TEMPLATE_FILE_NAME = "chat_template.jinja"
+_TOKENIZER_FILE_NAMES = (TOKENIZER_FILE_NAME, TOKENIZER_CONFIG_FILE_NAME, CHAT_TEMPLATE_FILE_NAME)
 CHUNK_BYTES = 1 << 18
 
 Chunk = bytes | memoryview
@@ -102,13 +103,18 @@ def write_layer_blob(layers_directory: Path, chunks: Iterable[Chunk]) -> LayerFi
 
 
 def compute_tokenizer_digest(directory: Path) -> str:
-    """Return the digest of the tokenizer and the chat template, independent of their formatting."""
+    paths = [directory / file_name for file_name in _TOKENIZER_FILE_NAMES]
+    with report_file_errors(f"cannot read the tokenizer of {directory}"):
+        return hash_tokenizer_files({p.name: p.read_bytes() for p in paths if p.exists()})
+
+
+def hash_tokenizer_files(files: dict[str, bytes]) -> str:
+    """Return the digest of a tokenizer and its chat template, independent of their formatting."""
     parts: list[object] = []
-    for file_name in (TOKENIZER_FILE_NAME, TOKENIZER_CONFIG_FILE_NAME, CHAT_TEMPLATE_FILE_NAME):
-        path = directory / file_name
+    for file_name in _TOKENIZER_FILE_NAMES:
         try:
-            text = path.read_text("utf-8-sig") if path.exists() else None
-            parts.append(json.loads(text) if text and path.suffix == ".json" else text)
-        except (OSError, ValueError) as error:
-            raise ModelError(f"cannot read {path}: {error}") from error
+            text = files.get(file_name, b"").decode("utf-8-sig").replace("\r\n", "\n")
+            parts.append(json.loads(text) if text and file_name.endswith(".json") else text)
+        except ValueError as error:
+            raise ModelError(f"invalid {file_name}: {error}") from error
     return compute_model_digest(*parts)

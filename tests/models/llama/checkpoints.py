@@ -24,11 +24,16 @@ DEFAULT_SETTINGS = {
     "tie_word_embeddings": False,
     "eos_token_id": 2,
 }
+QUANTIZABLE_SETTINGS = DEFAULT_SETTINGS | {"hidden_size": 64, "intermediate_size": 544}
 TOKENIZER = {
     "version": "1.0",
     "added_tokens": [],
     "model": {"type": "BPE", "vocab": {"a": 0, "b": 1, "c": 2}, "merges": []},
 }
+
+
+def select_architecture(name):
+    return {"architectures": [f"{name}ForCausalLM"], "model_type": name.lower()}
 
 
 def generate_tensors(settings):
@@ -53,9 +58,18 @@ def generate_tensors(settings):
             "mlp.down_proj": (hidden_size, intermediate_size),
         }.items():
             shapes[f"model.layers.{index}.{name}"] = shape
+    shapes = {f"{name}.weight": shape for name, shape in shapes.items()}
+    for index in range(settings["num_hidden_layers"]):
+        prefix = f"model.layers.{index}.self_attn"
+        if settings["model_type"] == "qwen2":
+            for name, size in (("q", query_size), ("k", key_size), ("v", key_size)):
+                shapes[f"{prefix}.{name}_proj.bias"] = (size,)
+        if settings["model_type"] == "qwen3":
+            for name in "qk":
+                shapes[f"{prefix}.{name}_norm.weight"] = (settings["head_dim"],)
     generator = np.random.default_rng(0)
     return {
-        f"{name}.weight": np.float32(
+        name: np.float32(
             generator.integers(-128, 128, shape) / 512 if len(shape) == 2
             else generator.integers(64, 192, shape) / 128
         )
@@ -64,15 +78,18 @@ def generate_tensors(settings):
 
 
 def write_safetensors(path, tensors, dtype):
+    """`dtype` is that of all tensors, or a function of a tensor's name."""
     header, data = {}, b""
     for name, tensor in tensors.items():
+        tensor_type = dtype(name) if callable(dtype) else dtype
         encoded = {
             "BF16": (tensor.view(np.uint32) >> 16).astype(np.uint16),
             "F16": tensor.astype(np.float16),
             "F32": tensor,
-        }[dtype].tobytes()
+            "F64": tensor.astype(np.float64),
+        }[tensor_type].tobytes()
         offsets = [len(data), len(data) + len(encoded)]
-        header[name] = {"dtype": dtype, "shape": tensor.shape, "data_offsets": offsets}
+        header[name] = {"dtype": tensor_type, "shape": tensor.shape, "data_offsets": offsets}
         data += encoded
     header_bytes = json.dumps(header).encode()
     path.write_bytes(len(header_bytes).to_bytes(8, "little") + header_bytes + data)

@@ -9,9 +9,11 @@ from layerpool.models.llama import create_backend, import_checkpoint
 from layerpool.models.llama.kernels import INSTRUCTION_SET_VARIABLE, list_instruction_sets
 from tests.models.llama.checkpoints import (
     DEFAULT_SETTINGS,
+    QUANTIZABLE_SETTINGS,
     assert_identical,
     generate_tensors,
     run_sequences,
+    select_architecture,
     write_checkpoint,
 )
 
@@ -36,6 +38,13 @@ VARIANTS = {
         },
         "BF16",
     ),
+    "qwen2-float32": (select_architecture("Qwen2"), "F32"),
+    "qwen3-mixed": (select_architecture("Qwen3"), lambda name: "F32" if "k_" in name else "BF16"),
+    "int8": (
+        QUANTIZABLE_SETTINGS | select_architecture("Qwen2") | {"quantization": "int8"},
+        "BF16",
+    ),
+    "int4": (QUANTIZABLE_SETTINGS | {"quantization": "int4"}, "F16"),
 }
 SEQUENCES = [np.random.default_rng(size).integers(0, 301, size) for size in (1, 16, 33, 65, 100)]
 
@@ -47,7 +56,9 @@ def variant(request, tmp_path_factory):
     tensors = generate_tensors(settings)
     directory = tmp_path_factory.mktemp(request.param)
     source = write_checkpoint(directory / "checkpoint", settings, tensors, dtype)
-    manifest = import_checkpoint(source, directory / "model", settings.get("input_type", "F32"))
+    manifest = import_checkpoint(
+        source, directory / "model", settings.get("input_type", "F32"), settings.get("quantization")
+    )
     return directory / "model", manifest, settings, tensors
 
 
@@ -66,10 +77,10 @@ def compute_float64_logits(settings, tensors, token_ids):
     rotations = np.exp(1j * np.outer(np.arange(length), compute_frequencies(settings)))[:, None]
 
     def project(values, name):
-        return values @ tensors[f"{name}.weight"].T
+        return values @ tensors[f"{name}.weight"].T + tensors.get(f"{name}.bias", 0)
 
     def normalize(values, name):
-        mean_squares = (values**2).mean(axis=1, keepdims=True)
+        mean_squares = (values**2).mean(axis=-1, keepdims=True)
         return values / np.sqrt(mean_squares + 1e-5) * tensors[f"{name}.weight"]
 
     def rotate(heads):
@@ -84,6 +95,9 @@ def compute_float64_logits(settings, tensors, token_ids):
             project(normalized, f"{prefix}.self_attn.{name}_proj").reshape(length, -1, head_size)
             for name in "qkv"
         )
+        if settings["model_type"] == "qwen3":
+            queries = normalize(queries, f"{prefix}.self_attn.q_norm")
+            keys = normalize(keys, f"{prefix}.self_attn.k_norm")
         scores = np.einsum("qhd,khd->hqk", rotate(queries), rotate(keys).repeat(group_size, 1))
         weights = np.tril(np.exp(scores / np.sqrt(head_size)))
         weights /= weights.sum(axis=2, keepdims=True)
@@ -102,6 +116,11 @@ def test_logits_match_float64_forward_pass(variant):
     for sequence, logits in zip(SEQUENCES, run_sequences(model_path, SEQUENCES)[0], strict=True):
         expected = compute_float64_logits(settings, tensors, sequence)
         assert expected.std() > 0.5
+        if quantization := settings.get("quantization"):
+            # Each of 14 random matrices adds an independent error: 0.8% at 8 bits, 7% at 4 bits.
+            max_relative_error = {"int8": 0.04, "int4": 0.35}[quantization]
+            assert (logits - expected).std() < max_relative_error * expected.std()
+            continue
         tolerance = 0.05 if "input_type" in settings else 0.005  # the cache is float16
         np.testing.assert_allclose(logits, expected, atol=tolerance)
 
@@ -128,4 +147,6 @@ def test_probe_layer_repeats_panels_of_small_buffer(variant, monkeypatch):
     layout = BatchLayout(np.array([5]), np.array([3]), np.zeros((1, 1), np.int32))
     activations = np.zeros((3, manifest.activation_bytes), np.uint8)
     cache = np.zeros((BLOCK_TOKEN_COUNT, manifest.cache_bytes_per_token), np.uint8)
-    np.testing.assert_array_equal(layer.forward(activations, layout, cache), activations)
+    np.testing.assert_allclose(
+        layer.forward(activations, layout, cache).view(np.float32), 0, atol=1e-30
+    )

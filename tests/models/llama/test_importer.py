@@ -6,10 +6,16 @@ import msgspec
 import numpy as np
 import pytest
 
-from layerpool.models.directory import ModelError, open_model
+from layerpool.models.directory import open_model
+from layerpool.models.files import ModelError
 from layerpool.models.llama import create_backend, import_checkpoint
-from layerpool.models.llama.config import create_config, parse_settings
-from tests.models.llama.checkpoints import DEFAULT_SETTINGS, generate_tensors, write_checkpoint
+from layerpool.models.llama.settings import create_config, parse_settings
+from tests.models.llama.checkpoints import (
+    DEFAULT_SETTINGS,
+    generate_tensors,
+    select_architecture,
+    write_checkpoint,
+)
 
 TENSORS = generate_tensors(DEFAULT_SETTINGS)
 
@@ -103,13 +109,37 @@ def test_generation_block_renders_its_body(tmp_path, checkpoint_path):
     assert tokenizer.encode_chat([{"role": "assistant", "content": "b"}]) == [1, 0]
 
 
+@pytest.mark.parametrize(
+    ("overrides", "expected_token_count"),
+    [
+        (select_architecture("Mistral") | {"sliding_window": 128}, 128),
+        (select_architecture("Mistral") | {"sliding_window": None}, 512),
+        (select_architecture("Mistral") | {"max_position_embeddings": 32768}, 4096),
+        (select_architecture("Qwen2") | {"sliding_window": 128}, 512),
+        (select_architecture("Qwen2") | {"sliding_window": 128, "use_sliding_window": True}, 128),
+    ],
+)
+def test_sliding_window_limits_the_context(overrides, expected_token_count):
+    assert parse_settings(DEFAULT_SETTINGS | overrides).max_context_tokens == expected_token_count
+
+
+def test_end_tokens_and_stop_strings_of_every_file_are_imported(tmp_path, checkpoint_path):
+    expected_digest = import_checkpoint(str(checkpoint_path), tmp_path / "before").digest
+    (checkpoint_path / "tokenizer_config.json").write_text('{"eos_token": "a"}')
+    (checkpoint_path / "special_tokens_map.json").write_text('{"eos_token": {"content": "b"}}')
+    (checkpoint_path / "generation_config.json").write_text('{"stop_strings": "cc"}')
+    assert import_checkpoint(str(checkpoint_path), tmp_path / "model").digest == expected_digest
+    config = json.loads((tmp_path / "model" / "tokenizer_config.json").read_text())
+    assert (config["end_tokens"], config["stop_strings"]) == (["a", "b"], ["cc"])
+
+
 def test_original_context_length_has_the_priorities_of_transformers():
     key = "original_max_position_embeddings"
 
     def compute_frequencies(top_level_settings, rope_settings):
         rope = {"rope_type": "llama3", "factor": 8, "low_freq_factor": 1, "high_freq_factor": 4}
         document = DEFAULT_SETTINGS | top_level_settings | {"rope_scaling": rope | rope_settings}
-        return create_config(parse_settings(document), "BF16").rope_frequencies
+        return create_config(parse_settings(document)).rope_frequencies
 
     expected = compute_frequencies({}, {key: 64})
     assert compute_frequencies({}, {key: 256}) != expected
@@ -121,11 +151,11 @@ def test_original_context_length_has_the_priorities_of_transformers():
 @pytest.mark.parametrize(
     ("overrides", "message"),
     [
-        ({"architectures": ["Qwen2ForCausalLM"], "model_type": "qwen2"}, "Qwen2ForCausalLM"),
+        (select_architecture("Qwen3Moe"), "Qwen3MoeForCausalLM"),
         ({"architectures": ["LlamaForSequenceClassification"]}, "SequenceClassification"),
         ({"hidden_act": "gelu"}, "hidden_act='gelu'"),
         ({"attention_bias": True}, "attention_bias"),
-        ({"sliding_window": 128}, "sliding_window"),
+        (select_architecture("Qwen2"), r"q_proj\.bias is missing"),
         ({"quantization_config": {"bits": 4}}, "quantization_config"),
         ({"rope_scaling": {"rope_type": "yarn", "factor": 2}}, "yarn"),
         ({"rope_scaling": {"type": "dynamic", "factor": 2}}, "dynamic"),
@@ -145,9 +175,9 @@ def test_unsupported_setting_is_refused_by_name(tmp_path, checkpoint_path, overr
     assert_refused(checkpoint_path, tmp_path, message)
 
 
-def test_float32_checkpoint_is_refused(tmp_path):
-    source = write_checkpoint(tmp_path / "checkpoint", DEFAULT_SETTINGS, TENSORS, "F32")
-    assert_refused(source, tmp_path, "unsupported dtype F32")
+def test_float64_checkpoint_is_refused(tmp_path):
+    source = write_checkpoint(tmp_path / "checkpoint", DEFAULT_SETTINGS, TENSORS, "F64")
+    assert_refused(source, tmp_path, "unsupported dtype F64")
 
 
 @pytest.mark.parametrize("file_name", ["config.json", "tokenizer.json", "model.safetensors"])
@@ -170,5 +200,5 @@ def test_backend_refuses_wrong_blob_size_and_format_version(tmp_path, checkpoint
     with pytest.raises(ModelError, match="layer 0 has 4096 bytes"):
         create_backend(manifest, 1).load_layer(0, np.zeros(4096, np.uint8))
     config = manifest.config | {"format_version": 99}
-    with pytest.raises(ModelError, match="format_version 99; expected 1"):
+    with pytest.raises(ModelError, match="format_version 99; expected 1 or 2"):
         create_backend(msgspec.structs.replace(manifest, config=config), 1)

@@ -8,7 +8,10 @@ import pytest
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout
 from layerpool.models.llama import kernels as kernels_module
 from layerpool.models.llama.kernels import KernelError, Kernels, list_instruction_sets
-from layerpool.models.llama.matrices import MatrixFormat, PackedMatrix, decode_weights, pack_panels
+from layerpool.models.llama.matrices import MatrixFormat, PackedMatrix, pack_panels
+from layerpool.models.llama.weights import decode_rows
+
+FLOAT_FORMATS = [MatrixFormat.BF16, MatrixFormat.BF16_PAIRS, MatrixFormat.F16, MatrixFormat.F32]
 
 
 @pytest.fixture(params=list_instruction_sets())
@@ -29,26 +32,25 @@ def store_tokens(kernels, keys, values, frequencies, start_position=0):
 
 
 def create_matrix(weights, matrix_format):
-    if matrix_format is MatrixFormat.FLOAT16:
-        words = weights.astype(np.float16).view(np.uint16)
+    if matrix_format.weight_type == "BF16":
+        values = (weights.view(np.uint32) >> 16).astype(np.uint16)
     else:
-        words = (weights.view(np.uint32) >> 16).astype(np.uint16)
-    return PackedMatrix(pack_panels(words, matrix_format), len(words), matrix_format)
+        values = weights.astype(np.float16 if matrix_format is MatrixFormat.F16 else np.float32)
+    panels = pack_panels(values.view(np.uint8), weights.shape[1], matrix_format)
+    return PackedMatrix(panels, *weights.shape, matrix_format)
 
 
 def test_multiplication_decodes_every_finite_weight(kernels):
-    for weight_type, matrix_format in (
-        ("BF16", MatrixFormat.BFLOAT16),
-        ("F16", MatrixFormat.FLOAT16),
-    ):
-        weights = decode_weights(np.arange(1 << 16, dtype=np.uint16), weight_type)
+    for matrix_format in (MatrixFormat.BF16, MatrixFormat.F16):
+        rows = np.arange(1 << 16, dtype=np.uint16).view(np.uint8)[None]
+        weights = decode_rows(rows, matrix_format.weight_type)
         weights = weights[np.isfinite(weights)].reshape(-1, 16)
         matrix = create_matrix(weights, matrix_format)
         actual = kernels.multiply_matrix(np.eye(16, dtype=np.float32), matrix)
         np.testing.assert_array_equal(actual, weights.T)
 
 
-@pytest.mark.parametrize("matrix_format", MatrixFormat)
+@pytest.mark.parametrize("matrix_format", FLOAT_FORMATS)
 def test_multiplication_is_exact_on_integers_for_each_row_count(kernels, matrix_format):
     generator = np.random.default_rng(0)
     weights = generator.integers(-9, 9, (70, 1040)).astype(np.float32)
@@ -60,7 +62,7 @@ def test_multiplication_is_exact_on_integers_for_each_row_count(kernels, matrix_
         np.testing.assert_array_equal(actual, addend + inputs @ weights.T)
 
 
-@pytest.mark.parametrize("matrix_format", MatrixFormat)
+@pytest.mark.parametrize("matrix_format", FLOAT_FORMATS)
 def test_multiplication_matches_portable_code_down_to_subnormal_values(kernels, matrix_format):
     generator = np.random.default_rng(0)
     scales = np.geomspace(1, 1e-44, 200)[:, None]

@@ -10,8 +10,10 @@ from layerpool.models.llama.kernels import INSTRUCTION_SET_VARIABLE, list_instru
 from layerpool.models.reference import generate_reference, verify_streams
 from tests.models.llama.checkpoints import assert_identical, run_sequences
 
-# A change of this digest means that the arithmetic changed: increase config.FORMAT_VERSION.
+# A change of this digest means that the arithmetic changed: add one of config.FORMAT_VERSIONS.
 KNOWN_ANSWER = "35c37717e4e24463836adcfff44f44f65663fdb70b084ce8e5e041efe2632de0"
+# Pools and requests of 0.1.0 store this digest.
+MODEL_DIGEST = "3b2ea40b508e388ff4ba8cee1b3c5f2fa321db9ec2053f6776f466835fb58e68"
 
 
 @pytest.fixture(scope="module")
@@ -26,7 +28,7 @@ def test_manifest_describes_checkpoint(model):
     manifest = model.manifest
     assert (manifest.layer_count, manifest.end_token_ids) == (30, (2,))
     assert (manifest.activation_bytes, manifest.cache_bytes_per_token) == (2304, 768)
-    assert manifest.known_answer == KNOWN_ANSWER
+    assert (manifest.known_answer, manifest.digest) == (KNOWN_ANSWER, MODEL_DIGEST)
 
 
 def test_chat_answer_is_correct_and_ends_with_end_token(model):

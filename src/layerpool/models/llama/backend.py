@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-import math
+from collections.abc import Iterator
 
 import msgspec
 import numpy as np
@@ -16,11 +16,12 @@ from layerpool.models.interface import (
     ModelManifest,
     SamplingParameters,
 )
-from layerpool.models.llama.blobs import list_decoder_sections, list_sections, split_blob
-from layerpool.models.llama.config import FORMAT_VERSION, LlamaConfig, WeightType
+from layerpool.models.llama.blobs import Section, list_decoder_sections, list_sections, split_blob
+from layerpool.models.llama.config import FORMAT_VERSIONS, LlamaConfig
 from layerpool.models.llama.kernels import Kernels
 from layerpool.models.llama.layer import LlamaLayer
-from layerpool.models.llama.matrices import WordArray
+from layerpool.models.llama.matrices import pack_panels
+from layerpool.models.llama.weights import QUANTIZED_TYPES, list_field_sizes
 
 PROBE_WEIGHT_BYTES = 48 << 20
 """Larger than most last-level caches, so that a probe is memory-bound where a real layer is."""
@@ -38,36 +39,43 @@ class LlamaBackend:
 
     def create_probe_layer(self) -> LlamaLayer:
         """Return a layer whose matrices share one buffer, and repeat its panels if necessary."""
-        sections = list_decoder_sections(self.config, 0)
+        sections = list_decoder_sections(self.config, self.config.layer_count // 2)
         size_bytes = min(PROBE_WEIGHT_BYTES, max(section.data_bytes for section in sections))
-        row_sizes = [math.prod(section.stored_shape[1:]) for section in sections]
+        size_bytes = max(size_bytes, *(section.stored_shape[1] for section in sections))
         # Untouched zero pages would all map to one physical page, which is always in the cache.
-        words = np.full(max(size_bytes // 2, *row_sizes), 0x2000, np.uint16)
+        buffer = np.full(size_bytes // 2, 0x2000, np.uint16).view(np.uint8)
         views = {}
-        for section, row_size in zip(sections, row_sizes, strict=True):
-            row_count = min(section.stored_shape[0], len(words) // row_size)
-            views[section] = words[: row_count * row_size].reshape(-1, *section.stored_shape[1:])
+        for section in sections:
+            row_count, row_bytes = section.stored_shape
+            row_count = min(row_count, len(buffer) // row_bytes)
+            views[section] = buffer[: row_count * row_bytes].reshape(row_count, row_bytes)
         return LlamaLayer(self.config, self.kernels, views)
 
     def compute_known_answer(self) -> str:
-        """Run a small one-layer model with this model's weight type, head size and RoPE."""
-        config = msgspec.structs.replace(
-            self.config,
-            layer_count=1,
-            vocabulary_size=100,
-            hidden_size=48,
-            intermediate_size=528,
-            query_head_count=4,
-            key_head_count=2,
-        )
-        sections = {
-            section: _generate_weights(section.name, section.stored_shape, config.weight_type)
-            for section in list_sections(config, 0)
-        }
+        """Run a small one-layer model with this model's head size and RoPE, in each weight type."""
+        hasher = blake3()
+        for weight_type in sorted({self.config.weight_type, *self.config.tensor_types.values()}):
+            is_quantized = weight_type in QUANTIZED_TYPES
+            config = msgspec.structs.replace(
+                self.config,
+                weight_type=weight_type,
+                tensor_types={},
+                layer_count=1,
+                vocabulary_size=100,
+                hidden_size=64 if is_quantized else 48,
+                intermediate_size=544 if is_quantized else 528,
+                query_head_count=4,
+                key_head_count=2,
+            )
+            for result in self._run_small_model(config):
+                hasher.update(result)
+        return hasher.hexdigest()
+
+    def _run_small_model(self, config: LlamaConfig) -> Iterator[bytes]:
+        sections = {section: _generate_section(section) for section in list_sections(config, 0)}
         layer = LlamaLayer(config, self.kernels, sections)
         block_tables = np.array([[2, 0], [1, 3]], np.int32)
         cache = np.zeros((4 * BLOCK_TOKEN_COUNT, config.cache_bytes_per_token), np.uint8)
-        hasher = blake3()
         for start_positions, token_counts in (([0, 0], [37, 4]), ([37, 4], [1, 1])):
             layout = BatchLayout(
                 np.array(start_positions, np.int64), np.array(token_counts, np.int64), block_tables
@@ -75,27 +83,39 @@ class LlamaBackend:
             indexes = list(range(sum(token_counts)))
             output = layer.forward(layer.embed(np.array(indexes, np.int64)), layout, cache)
             parameters = [SamplingParameters(index, 0.8, 0.9, 40) for index in indexes]
-            hasher.update(output.tobytes() + layer.compute_logits(output).tobytes())
-            hasher.update(msgspec.json.encode(layer.sample(output, parameters, indexes)))
-        return hasher.update(cache.tobytes()).hexdigest()
+            yield output.tobytes() + layer.compute_logits(output).tobytes()
+            yield msgspec.json.encode(layer.sample(output, parameters, indexes))
+        yield cache.tobytes()
 
     def get_statistics(self) -> dict[str, float]:
         return {}
 
 
-def _generate_weights(seed: str, shape: tuple[int, ...], weight_type: WeightType) -> WordArray:
-    """Return pseudorandom weights of either sign, with magnitudes in [0.125, 1)."""
-    words = np.frombuffer(blake3(seed.encode()).digest(2 * math.prod(shape)), "<u2").reshape(shape)
-    minimum, binade_size = (0x3E00, 0x80) if weight_type == "BF16" else (0x3000, 0x400)
-    return np.asarray((words & 0x8000) | (minimum + words % (3 * binade_size)), np.uint16)
+def _generate_section(section: Section) -> ByteArray:
+    """Return pseudorandom weights of either sign and of magnitudes around 1 or below."""
+    random_bytes = blake3(section.name.encode()).digest(section.data_bytes)
+    data = np.frombuffer(random_bytes, np.uint8).reshape(section.stored_shape)
+    if section.weight_type not in QUANTIZED_TYPES:
+        # In float32, the upper half of each value is a bfloat16.
+        minimum, binade_size = (0x3000, 0x400) if section.weight_type == "F16" else (0x3E00, 0x80)
+        words = data.view("<u2")
+        words = (words & 0x8000) | (minimum + words % (3 * binade_size))
+        return np.asarray(words, np.uint16).view(np.uint8)
+    field_sizes = np.array(list_field_sizes(section.weight_type, section.row_size))
+    rows = data.reshape(-1, field_sizes.sum()).copy()
+    exponent_bytes = {"Q8_0": 0x1C, "Q4_0": 0x2C, "Q4_K": 0x0C}  # of the float16 scales
+    rows[:, field_sizes.cumsum()[field_sizes == 2] - 1] = exponent_bytes[section.weight_type]
+    if section.matrix_format is None:
+        return rows
+    return pack_panels(rows, section.row_size, section.matrix_format)
 
 
 def create_backend(manifest: ModelManifest, thread_count: int) -> LlamaBackend:
     version = manifest.config.get("format_version")
-    if version != FORMAT_VERSION:
+    if version not in FORMAT_VERSIONS:
         raise ModelError(
-            f"model {manifest.name} has llama format_version {version}; expected {FORMAT_VERSION}. "
-            "Import the checkpoint again."
+            f"model {manifest.name} has llama format_version {version}; "
+            f"expected {' or '.join(map(str, FORMAT_VERSIONS))}. Import the checkpoint again."
         )
     try:
         config = msgspec.convert(manifest.config, LlamaConfig)

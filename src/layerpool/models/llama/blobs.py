@@ -1,4 +1,4 @@
-"""The sections of a layer's blob. Each holds 16-bit weights and starts on a page boundary."""
+"""The sections of a layer's blob. Each starts on a page boundary."""
 
 from __future__ import annotations
 
@@ -8,68 +8,95 @@ from dataclasses import dataclass
 from layerpool.models.files import ModelError
 from layerpool.models.interface import ByteArray
 from layerpool.models.llama.config import LlamaConfig
-from layerpool.models.llama.matrices import PANEL_COLUMN_COUNT, WordArray, count_panels
+from layerpool.models.llama.matrices import (
+    PANEL_COLUMN_COUNT,
+    MatrixFormat,
+    PackedMatrix,
+    count_panels,
+    get_matrix_format,
+)
+from layerpool.models.llama.weights import WeightType, get_row_bytes
 
 SECTION_ALIGNMENT_BYTES = 4096
 EMBEDDING_TENSOR_NAME = "model.embed_tokens.weight"
 HEAD_TENSOR_NAME = "lm_head.weight"
 
+Shapes = dict[str, tuple[int, ...]]  # by tensor name
+
 
 @dataclass(frozen=True, eq=False)
 class Section:
-    """The rows of one or more checkpoint tensors, concatenated."""
+    """The rows of one or more checkpoint tensors, concatenated. A vector is one row.
+
+    Tensors of different weight types form consecutive sections of the same name.
+    """
 
     name: str
-    tensor_shapes: dict[str, tuple[int, ...]]
-    is_packed: bool = False
+    tensor_shapes: Shapes
+    weight_type: WeightType
+    matrix_format: MatrixFormat | None  # None for a vector or a table, whose rows are not packed
 
     @property
-    def logical_shape(self) -> tuple[int, ...]:
-        shapes = list(self.tensor_shapes.values())
-        return (sum(shape[0] for shape in shapes), *shapes[0][1:])
+    def row_count(self) -> int:
+        return sum(math.prod(shape[:-1]) for shape in self.tensor_shapes.values())
 
     @property
-    def stored_shape(self) -> tuple[int, ...]:
-        if not self.is_packed:
-            return self.logical_shape
-        column_count, depth = self.logical_shape
-        return count_panels(column_count), depth, PANEL_COLUMN_COUNT
+    def row_size(self) -> int:
+        return next(iter(self.tensor_shapes.values()))[-1]
+
+    @property
+    def stored_shape(self) -> tuple[int, int]:
+        """The number of rows or panels, and the bytes of each."""
+        row_bytes = get_row_bytes(self.weight_type, self.row_size)
+        if self.matrix_format is None:
+            return self.row_count, row_bytes
+        return count_panels(self.row_count), PANEL_COLUMN_COUNT * row_bytes
 
     @property
     def data_bytes(self) -> int:
-        return 2 * math.prod(self.stored_shape)
+        return math.prod(self.stored_shape)
 
     @property
     def padding_bytes(self) -> int:
         return -self.data_bytes % SECTION_ALIGNMENT_BYTES
+
+    def wrap_panels(self, panels: ByteArray) -> PackedMatrix:
+        assert self.matrix_format is not None
+        return PackedMatrix(panels, self.row_count, self.row_size, self.matrix_format)
 
 
 def list_decoder_sections(config: LlamaConfig, layer_index: int) -> list[Section]:
     hidden_size, intermediate_size = config.hidden_size, config.intermediate_size
     query_size = config.query_head_count * config.head_size
     key_size = config.key_head_count * config.head_size
-    shapes_by_section: dict[str, dict[str, tuple[int, ...]]] = {
-        "attention_norm": {"input_layernorm": (hidden_size,)},
+    shapes_by_section: dict[str, Shapes] = {
+        "attention_norm": {"input_layernorm.weight": (hidden_size,)},
         "query_key_value": {
-            "self_attn.q_proj": (query_size, hidden_size),
-            "self_attn.k_proj": (key_size, hidden_size),
-            "self_attn.v_proj": (key_size, hidden_size),
+            "self_attn.q_proj.weight": (query_size, hidden_size),
+            "self_attn.k_proj.weight": (key_size, hidden_size),
+            "self_attn.v_proj.weight": (key_size, hidden_size),
         },
-        "attention_output": {"self_attn.o_proj": (hidden_size, query_size)},
-        "mlp_norm": {"post_attention_layernorm": (hidden_size,)},
+        "attention_output": {"self_attn.o_proj.weight": (hidden_size, query_size)},
+        "mlp_norm": {"post_attention_layernorm.weight": (hidden_size,)},
         "gate_up": {
-            "mlp.gate_proj": (intermediate_size, hidden_size),
-            "mlp.up_proj": (intermediate_size, hidden_size),
+            "mlp.gate_proj.weight": (intermediate_size, hidden_size),
+            "mlp.up_proj.weight": (intermediate_size, hidden_size),
         },
-        "down": {"mlp.down_proj": (hidden_size, intermediate_size)},
+        "down": {"mlp.down_proj.weight": (hidden_size, intermediate_size)},
     }
+    if config.has_projection_bias:
+        shapes_by_section["query_bias"] = {"self_attn.q_proj.bias": (query_size,)}
+        shapes_by_section["key_bias"] = {"self_attn.k_proj.bias": (key_size,)}
+        shapes_by_section["value_bias"] = {"self_attn.v_proj.bias": (key_size,)}
+    if config.has_head_norm:
+        shapes_by_section["query_norm"] = {"self_attn.q_norm.weight": (config.head_size,)}
+        shapes_by_section["key_norm"] = {"self_attn.k_norm.weight": (config.head_size,)}
     return [
-        Section(
-            name,
-            {f"model.layers.{layer_index}.{key}.weight": shape for key, shape in shapes.items()},
-            is_packed=not name.endswith("_norm"),
-        )
+        section
         for name, shapes in shapes_by_section.items()
+        for section in _create_sections(
+            config, name, {f"model.layers.{layer_index}.{key}": shapes[key] for key in shapes}
+        )
     ]
 
 
@@ -77,21 +104,37 @@ def list_sections(config: LlamaConfig, layer_index: int) -> list[Section]:
     sections = list_decoder_sections(config, layer_index)
     table_shape = (config.vocabulary_size, config.hidden_size)
     if layer_index == 0:
-        sections.append(Section("embedding", {EMBEDDING_TENSOR_NAME: table_shape}))
+        sections += _create_sections(config, "embedding", {EMBEDDING_TENSOR_NAME: table_shape})
     if layer_index == config.layer_count - 1:
-        sections.append(Section("final_norm", {"model.norm.weight": (config.hidden_size,)}))
-        sections.append(Section("head", {HEAD_TENSOR_NAME: table_shape}, is_packed=True))
+        norm_shape = (config.hidden_size,)
+        sections += _create_sections(config, "final_norm", {"model.norm.weight": norm_shape})
+        sections += _create_sections(config, "head", {HEAD_TENSOR_NAME: table_shape})
     return sections
 
 
-def split_blob(config: LlamaConfig, layer_index: int, blob: ByteArray) -> dict[Section, WordArray]:
-    """Return a view of each section."""
+def _create_sections(config: LlamaConfig, name: str, shapes: Shapes) -> list[Section]:
+    sections: list[Section] = []
+    for tensor_name, shape in shapes.items():
+        weight_type = config.get_tensor_type(tensor_name, shape)
+        if not sections or sections[-1].weight_type != weight_type:
+            is_matrix = len(shape) == 2 and tensor_name != EMBEDDING_TENSOR_NAME
+            matrix_format = get_matrix_format(weight_type, config.input_type) if is_matrix else None
+            sections.append(Section(name, {}, weight_type, matrix_format))
+        sections[-1].tensor_shapes[tensor_name] = shape
+    return sections
+
+
+def get_blob_bytes(config: LlamaConfig, layer_index: int) -> int:
     sections = list_sections(config, layer_index)
-    expected_bytes = sum(section.data_bytes + section.padding_bytes for section in sections)
-    if blob.nbytes != expected_bytes:
+    return sum(section.data_bytes + section.padding_bytes for section in sections)
+
+
+def split_blob(config: LlamaConfig, layer_index: int, blob: ByteArray) -> dict[Section, ByteArray]:
+    """Return a view of each section."""
+    if blob.nbytes != (expected_bytes := get_blob_bytes(config, layer_index)):
         raise ModelError(f"layer {layer_index} has {blob.nbytes} bytes; expected {expected_bytes}")
     views = {}
-    for section in sections:
-        views[section] = blob[: section.data_bytes].view("<u2").reshape(section.stored_shape)
+    for section in list_sections(config, layer_index):
+        views[section] = blob[: section.data_bytes].reshape(section.stored_shape)
         blob = blob[section.data_bytes + section.padding_bytes :]
     return views

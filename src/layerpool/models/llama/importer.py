@@ -1,182 +1,210 @@
-"""Converts a checkpoint to a model directory, a few rows of one tensor at a time."""
+"""Writes a model directory from a checkpoint."""
 
 from __future__ import annotations
 
+import contextlib
+import logging
+import os
 import shutil
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import msgspec
-import numpy as np
 
 from layerpool.models.files import (
     CHAT_TEMPLATE_FILE_NAME,
     LAYERS_DIRECTORY_NAME,
     MANIFEST_FILE_NAME,
-    TOKENIZER_CONFIG_FILE_NAME,
-    TOKENIZER_FILE_NAME,
     ModelError,
     compute_model_digest,
+    compute_tokenizer_digest,
+    get_layer_path,
+    hash_layer_blob,
+    hash_tokenizer_files,
+    read_manifest,
+    report_file_errors,
     write_layer_blob,
     write_manifest,
 )
-from layerpool.models.interface import ModelManifest
+from layerpool.models.interface import LayerFile, ModelManifest
 from layerpool.models.llama.backend import LlamaBackend
-from layerpool.models.llama.blobs import EMBEDDING_TENSOR_NAME, HEAD_TENSOR_NAME, list_sections
-from layerpool.models.llama.checkpoint import Checkpoint, Tensor
-from layerpool.models.llama.config import (
-    DEFAULT_END_TOKEN_ID,
-    CheckpointSettings,
-    InputType,
-    LlamaConfig,
-    WeightType,
-    create_config,
-    parse_settings,
-)
-from layerpool.models.llama.kernels import Kernels
-from layerpool.models.llama.matrices import PANEL_COLUMN_COUNT, get_matrix_format, pack_panels
+from layerpool.models.llama.blobs import get_blob_bytes
+from layerpool.models.llama.checkpoint import Checkpoint
+from layerpool.models.llama.config import InputType, LlamaConfig
+from layerpool.models.llama.conversion import LayerConverter, Quantization, select_config
+from layerpool.models.llama.disk_space import check_disk_space, format_size
+from layerpool.models.llama.kernels import MAX_THREAD_COUNT, Kernels
+from layerpool.models.llama.repository import locate_gguf_files, open_repository
+from layerpool.models.llama.safetensors_checkpoint import SafetensorsCheckpoint
+from layerpool.models.llama.tokenizer_files import read_tokenizer_files
 
-CHUNK_ROW_COUNT = 8 * PANEL_COLUMN_COUNT
-SPECIAL_TOKENS_FILE_NAME = "special_tokens_map.json"
+LOGGED_PROGRESS_STEP_COUNT = 10
+
+logger = logging.getLogger(__name__)
 
 
-def import_checkpoint(source: str, directory: Path, input_type: InputType = "F32") -> ModelManifest:
-    """Write a model directory from a Hugging Face name or a local checkpoint directory.
+def open_checkpoint(source: str, output_directory: Path) -> Checkpoint:
+    """Open a directory, a .gguf file, NAME[@REVISION] or NAME/FILE.gguf[@REVISION].
+
+    A GGUF file is downloaded at once, if `output_directory` has space for as many bytes again.
+    """
+    if gguf_files := locate_gguf_files(source):
+        from layerpool.models.llama.gguf_checkpoint import GgufCheckpoint
+
+        repository, file_names = gguf_files
+        download_bytes = repository.count_download_bytes(file_names)
+        check_disk_space(download_bytes, output_directory, download_bytes)
+        return GgufCheckpoint(repository, file_names)
+    return SafetensorsCheckpoint(open_repository(source))
+
+
+def import_checkpoint(
+    source: str,
+    directory: Path,
+    input_type: InputType = "F32",
+    quantization: Quantization | None = None,
+    tokenizer_source: str | None = None,
+) -> ModelManifest:
+    """Write a model directory from the checkpoint that `open_checkpoint` finds at `source`.
 
     `input_type="BF16"` rounds the inputs of matrix multiplications to bfloat16, which is faster on
     processors with AVX-512 BF16. It is off by default because it increases the logit error, and
     gains nothing on other processors. Use it when most workers have that extension and throughput
     matters more than agreement with float32. See journal/exact-kernels.md.
+
+    `quantization` saves memory and time in proportion to the bits. It is off by default because it
+    changes the model's output. See journal/quantization.md.
     """
-    from rich.console import Console
-    from rich.progress import track
+    from layerpool.models.parallel import get_core_count  # a worker needs none of these imports
 
-    if (directory / MANIFEST_FILE_NAME).exists():
-        raise ModelError(f"{directory} already holds a model; choose another directory")
-    kernels = Kernels(thread_count=1)
-    checkpoint = Checkpoint(source)
-    settings = parse_settings(checkpoint.read_document("config.json", is_required=True))
-    # Everything except the tensors is validated before the weights are downloaded.
-    config = create_config(settings, "BF16")
-    end_token_ids = _read_end_token_ids(checkpoint, settings)
-    checkpoint.require_file(TOKENIZER_FILE_NAME)
+    with report_file_errors(f"cannot import {source} into {directory}"):
+        if (directory / MANIFEST_FILE_NAME).exists():
+            raise ModelError(f"{directory} already holds a model; choose another directory")
+        kernels = Kernels(min(get_core_count(), MAX_THREAD_COUNT) if quantization else 1)
+        checkpoint = open_checkpoint(source, directory)
+        config = select_config(checkpoint, input_type, quantization)
+        if tokenizer_source is None:
+            tokenizer_files = checkpoint.read_tokenizer_files()
+        else:
+            tokenizer_files = read_tokenizer_files(open_repository(tokenizer_source))
 
-    tensors = checkpoint.list_tensors()
-    if settings.tie_word_embeddings and EMBEDDING_TENSOR_NAME in tensors:
-        tensors.setdefault(HEAD_TENSOR_NAME, tensors[EMBEDDING_TENSOR_NAME])
-    weight_type = _validate_tensors(config, tensors)
-    if input_type not in ("F32", "BF16") or (input_type, weight_type) == ("BF16", "F16"):
-        raise ModelError(f"unsupported input_type {input_type!r} for {weight_type} weights")
-    config = msgspec.structs.replace(config, weight_type=weight_type, input_type=input_type)
-
-    console = Console(stderr=True)
-    layer_indexes = track(
-        range(config.layer_count), "Importing", console=console, disable=not console.is_terminal
-    )
-    try:
-        _copy_tokenizer(checkpoint, directory)
-        layers = tuple(
-            write_layer_blob(directory / LAYERS_DIRECTORY_NAME, _read_blob(config, index, tensors))
-            for index in layer_indexes
+        layers_directory = directory / LAYERS_DIRECTORY_NAME
+        for path in layers_directory.glob("*.partial"):
+            path.unlink()
+        # The layers of a killed import are replaced, so they need no further space.
+        existing_bytes = sum(path.stat().st_size for path in layers_directory.glob("*.bin"))
+        check_disk_space(
+            checkpoint.repository.count_download_bytes(checkpoint.weight_file_names),
+            directory,
+            count_model_bytes(config) - existing_bytes,
         )
-        manifest = ModelManifest(
-            name=checkpoint.name,
-            backend="llama",
-            digest=compute_model_digest("llama", config, layers, end_token_ids),
-            layers=layers,
-            activation_bytes=config.activation_bytes,
-            cache_bytes_per_token=config.cache_bytes_per_token,
-            max_context_tokens=settings.max_position_embeddings,
-            vocabulary_size=config.vocabulary_size,
-            end_token_ids=end_token_ids,
-            known_answer=LlamaBackend(config, kernels).compute_known_answer(),
-            config=msgspec.json.decode(msgspec.json.encode(config)),
-        )
+        _write_tokenizer_files(directory, tokenizer_files)
+        for file_name in checkpoint.weight_file_names:
+            if size_bytes := checkpoint.repository.count_download_bytes([file_name]):
+                logger.info("downloading %s (%s)", file_name, format_size(size_bytes))
+                checkpoint.repository.fetch_file(file_name)
+        layers = _write_layers(checkpoint, config, layers_directory, kernels)
+        manifest = _create_manifest(checkpoint, config, layers, kernels)
         write_manifest(directory, manifest)
-    except OSError as error:
-        raise ModelError(f"cannot import {source} into {directory}: {error}") from error
     return manifest
 
 
-def _read_end_token_ids(checkpoint: Checkpoint, settings: CheckpointSettings) -> tuple[int, ...]:
-    generation_value = checkpoint.read_document("generation_config.json").get("eos_token_id")
-    config_value = settings.eos_token_id
-    if config_value is msgspec.UNSET:
-        config_value = DEFAULT_END_TOKEN_ID if generation_value is None else None
-    token_ids = set()
-    for value in (config_value, generation_value):
-        for token_id in value if isinstance(value, list) else [] if value is None else [value]:
-            if not isinstance(token_id, int) or not 0 <= token_id < settings.vocab_size:
-                raise ModelError(f"eos_token_id={value!r} is outside 0..{settings.vocab_size - 1}")
-            token_ids.add(token_id)
-    return tuple(sorted(token_ids))
+def is_import_current(source: str, directory: Path) -> bool:
+    """Return whether importing `source` with the default options would reproduce `directory`."""
+    manifest, kernels = read_manifest(directory), Kernels(1)
+    checkpoint = open_checkpoint(source, directory)
+    config = select_config(checkpoint, "F32", None)
+    converter = LayerConverter(checkpoint, config, kernels)
+    expected = _create_manifest(checkpoint, config, manifest.layers, kernels)
+    return (
+        (expected.digest, expected.max_context_tokens)
+        == (manifest.digest, manifest.max_context_tokens)
+        and hash_tokenizer_files(checkpoint.read_tokenizer_files())
+        == compute_tokenizer_digest(directory)
+        and all(
+            hash_layer_blob(converter.convert_layer(index)) == layer
+            for index, layer in enumerate(manifest.layers)
+        )
+    )
 
 
-def _validate_tensors(config: LlamaConfig, tensors: dict[str, Tensor]) -> WeightType:
-    """Check names, shapes and dtypes, and return the common dtype."""
-    expected_shapes = {
-        name: shape
-        for layer_index in range(config.layer_count)
-        for section in list_sections(config, layer_index)
-        for name, shape in section.tensor_shapes.items()
-    }
-    for name in tensors:
-        # Older checkpoints store the RoPE frequencies, which follow from config.json.
-        if name not in expected_shapes and not name.endswith(".rotary_emb.inv_freq"):
-            raise ModelError(f"unsupported tensor {name}")
-    for name, shape in expected_shapes.items():
-        if name not in tensors:
-            raise ModelError(f"tensor {name} is missing")
-        if tensors[name].shape != shape:
-            raise ModelError(f"tensor {name} has shape {tensors[name].shape}; expected {shape}")
-    weight_type: WeightType = "F16" if tensors[EMBEDDING_TENSOR_NAME].dtype == "F16" else "BF16"
-    for name in expected_shapes:
-        if tensors[name].dtype != weight_type:
-            raise ModelError(
-                f"unsupported dtype {tensors[name].dtype} of tensor {name}; "
-                "expected all tensors in BF16 or all in F16"
-            )
-    return weight_type
+def count_model_bytes(config: LlamaConfig) -> int:
+    return sum(get_blob_bytes(config, index) for index in range(config.layer_count))
 
 
-def _copy_tokenizer(checkpoint: Checkpoint, directory: Path) -> None:
+def _create_manifest(
+    checkpoint: Checkpoint, config: LlamaConfig, layers: tuple[LayerFile, ...], kernels: Kernels
+) -> ModelManifest:
+    return ModelManifest(
+        name=checkpoint.name,
+        backend="llama",
+        digest=compute_model_digest("llama", config, layers, checkpoint.end_token_ids),
+        layers=layers,
+        activation_bytes=config.activation_bytes,
+        cache_bytes_per_token=config.cache_bytes_per_token,
+        max_context_tokens=checkpoint.max_context_tokens,
+        vocabulary_size=config.vocabulary_size,
+        end_token_ids=checkpoint.end_token_ids,
+        known_answer=LlamaBackend(config, kernels).compute_known_answer(),
+        config=msgspec.json.decode(msgspec.json.encode(config)),
+        revision=checkpoint.repository.revision,
+    )
+
+
+def _write_tokenizer_files(directory: Path, files: dict[str, bytes]) -> None:
     from layerpool.models.tokenizer import ModelTokenizer
 
+    hash_tokenizer_files(files)  # raises ModelError for a file that is not text
     directory.mkdir(parents=True, exist_ok=True)
-    shutil.copyfile(checkpoint.require_file(TOKENIZER_FILE_NAME), directory / TOKENIZER_FILE_NAME)
+    if CHAT_TEMPLATE_FILE_NAME not in files:
+        (directory / CHAT_TEMPLATE_FILE_NAME).unlink(missing_ok=True)  # of an interrupted import
+    for file_name, content in files.items():
+        (directory / file_name).write_bytes(content)
+        _sync_file(directory / file_name)
     ModelTokenizer(directory)  # raises ModelError for an invalid file
-    tokenizer_config = checkpoint.read_document(TOKENIZER_CONFIG_FILE_NAME)
-    # As in transformers, the legacy file has priority, but `added_tokens_decoder` supersedes it.
-    if "added_tokens_decoder" not in tokenizer_config:
-        special_tokens = checkpoint.read_document(SPECIAL_TOKENS_FILE_NAME)
-        tokenizer_config |= {k: v for k, v in special_tokens.items() if k.endswith("_token")}
-    (directory / TOKENIZER_CONFIG_FILE_NAME).write_bytes(msgspec.json.encode(tokenizer_config))
-
-    template = tokenizer_config.get("chat_template")
-    if path := checkpoint.find_file(CHAT_TEMPLATE_FILE_NAME):
-        shutil.copyfile(path, directory / CHAT_TEMPLATE_FILE_NAME)
-    elif template:
-        try:
-            if isinstance(template, list):
-                template = {item["name"]: item["template"] for item in template}["default"]
-            (directory / CHAT_TEMPLATE_FILE_NAME).write_text(template, "utf-8")
-        except (KeyError, TypeError) as error:
-            raise ModelError(
-                f"chat_template in {TOKENIZER_CONFIG_FILE_NAME} is neither a string nor a list "
-                "with a template named 'default'"
-            ) from error
 
 
-def _read_blob(
-    config: LlamaConfig, layer_index: int, tensors: dict[str, Tensor]
-) -> Iterator[bytes]:
-    matrix_format = get_matrix_format(config)
-    for section in list_sections(config, layer_index):
-        for start_row in range(0, section.logical_shape[0], CHUNK_ROW_COUNT):
-            parts = []
-            for name, shape in section.tensor_shapes.items():
-                parts.append(tensors[name].read_rows(start_row, start_row + CHUNK_ROW_COUNT))
-                start_row -= shape[0]
-            rows = np.concatenate(parts)
-            yield (pack_panels(rows, matrix_format) if section.is_packed else rows).tobytes()
-        yield bytes(section.padding_bytes)
+def _write_layers(
+    checkpoint: Checkpoint, config: LlamaConfig, layers_directory: Path, kernels: Kernels
+) -> tuple[LayerFile, ...]:
+    """A failure removes the directory, unless it existed, and so leaves no full disk behind."""
+    converter, layers = LayerConverter(checkpoint, config, kernels), []
+    with contextlib.ExitStack() as cleanup, _report_progress(count_model_bytes(config)) as advance:
+        if not layers_directory.exists():
+            cleanup.callback(shutil.rmtree, layers_directory, ignore_errors=True)
+        for index in range(config.layer_count):
+            chunks = map(advance, converter.convert_layer(index))
+            layers.append(write_layer_blob(layers_directory, chunks))
+            _sync_file(get_layer_path(layers_directory, layers[-1]))
+        cleanup.pop_all()
+    return tuple(layers)
+
+
+def _sync_file(path: Path) -> None:
+    """The manifest must not reach the disk before the files that it declares complete."""
+    with path.open("rb+") as file:
+        os.fsync(file.fileno())
+
+
+@contextlib.contextmanager
+def _report_progress(total_bytes: int) -> Iterator[Callable[[bytes], bytes]]:
+    """Yield a function that counts a chunk and returns it. Without a terminal, it logs."""
+    from rich.console import Console
+    from rich.progress import DownloadColumn, Progress
+
+    console = Console(stderr=True)
+    columns = (*Progress.get_default_columns(), DownloadColumn())
+    step_bytes = max(total_bytes // LOGGED_PROGRESS_STEP_COUNT, 1 << 24)
+    written_bytes = 0
+
+    def count_chunk(chunk: bytes) -> bytes:
+        nonlocal written_bytes
+        written_bytes += len(chunk)
+        progress.update(task, completed=written_bytes)
+        if not console.is_terminal and written_bytes % step_bytes < len(chunk):
+            logger.info("converted %s of %s", format_size(written_bytes), format_size(total_bytes))
+        return chunk
+
+    with Progress(*columns, console=console, disable=not console.is_terminal) as progress:
+        task = progress.add_task("Converting", total=total_bytes)
+        yield count_chunk

@@ -16,10 +16,11 @@ from numpy.typing import DTypeLike, NDArray
 from layerpool.errors import LayerpoolError
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout, ByteArray
 from layerpool.models.llama.config import MAX_HEAD_SIZE
-from layerpool.models.llama.matrices import PANEL_COLUMN_COUNT, FloatArray, PackedMatrix
+from layerpool.models.llama.matrices import PackedMatrix
+from layerpool.models.llama.weights import BLOCK_SIZE, FloatArray
 
 INSTRUCTION_SET_VARIABLE = "LAYERPOOL_INSTRUCTION_SET"
-INSTRUCTION_SETS = ("avx512_bf16", "avx512", "avx2", "portable")  # fastest first
+INSTRUCTION_SETS = ("avx512_bf16", "avx512", "avx2_vnni", "avx2", "neon", "portable")
 MAX_THREAD_COUNT = 1024
 
 _STATUS_OUT_OF_MEMORY = 1
@@ -38,7 +39,17 @@ def load_library() -> ctypes.CDLL:
             "the llama backend's kernel library was not built; "
             "install GCC or Clang and reinstall layerpool, or install a binary wheel"
         )
-    library = ctypes.CDLL(specification.origin)
+    try:
+        library = ctypes.CDLL(specification.origin)
+        _declare_functions(library)
+    except (OSError, AttributeError) as error:
+        raise KernelError(
+            f"cannot load the llama backend's kernel library; reinstall layerpool: {error}"
+        ) from error
+    return library
+
+
+def _declare_functions(library: ctypes.CDLL) -> None:
     pointer, integer = ctypes.c_void_p, ctypes.c_int64
     library.supports_instruction_set.argtypes = [ctypes.c_char_p]
     library.create_context.argtypes = [ctypes.c_char_p, integer]
@@ -49,7 +60,7 @@ def load_library() -> ctypes.CDLL:
     library.normalize_rows.argtypes = [pointer] * 4 + [integer] * 2 + [ctypes.c_float]
     library.gate_rows.argtypes = [pointer] * 3 + [integer] * 2
     library.attend_tokens.argtypes = [pointer] * 8 + [integer] * 6
-    return library
+    library.fit_blocks.argtypes = [pointer] * 3 + [integer]
 
 
 def list_instruction_sets() -> list[str]:
@@ -98,13 +109,12 @@ class Kernels:
         self, inputs: FloatArray, matrix: PackedMatrix, addend: FloatArray | None = None
     ) -> FloatArray:
         """Return `addend + inputs @ matrix`."""
-        row_count, depth = inputs.shape
-        _require_vector_multiple("depth", depth)
+        row_count, depth = len(inputs), matrix.depth
         output = np.empty((row_count, matrix.column_count), np.float32)
         self._call_kernel(
             self._library.multiply_matrix,
             _get_address(inputs, np.float32, row_count, depth),
-            _get_address(matrix.panels, np.uint16, len(matrix.panels), depth, PANEL_COLUMN_COUNT),
+            matrix.panels.ctypes.data,
             None if addend is None else _get_address(addend, np.float32, *output.shape),
             output.ctypes.data,
             *output.shape,
@@ -138,6 +148,17 @@ class Kernels:
             _get_address(inputs, np.float32, row_count, 2 * column_count),
             output.ctypes.data,
             *output.shape,
+        )
+        return output
+
+    def fit_blocks(self, blocks: FloatArray) -> FloatArray:
+        """Return each row's `scale` and `offset` for weights of `scale * level - offset`."""
+        output = np.empty((len(blocks), 2), np.float32)
+        self._call_kernel(
+            self._library.fit_blocks,
+            _get_address(blocks, np.float32, len(blocks), BLOCK_SIZE),
+            output.ctypes.data,
+            len(blocks),
         )
         return output
 

@@ -6,18 +6,23 @@
 #include <math.h>
 #include <string.h>
 
-#ifdef __clang__
-#pragma clang attribute push(__attribute__((target("avx2,fma,f16c"))), apply_to = function)
+#ifdef HAS_VNNI
+BEGIN_TARGET("avx2,fma,f16c,avxvnni")
+#define INSTRUCTION_SET avx2_vnni_instruction_set
+#define QUANTIZED_TILE_ROW_COUNT 6
+#define add_unsigned_products _mm256_dpbusd_avx_epi32
 #else
-#pragma GCC target("avx2,fma,f16c")
+BEGIN_TARGET("avx2,fma,f16c")
+#define INSTRUCTION_SET avx2_instruction_set
+#define QUANTIZED_TILE_ROW_COUNT 4
 #endif
 
-#define INSTRUCTION_SET avx2_instruction_set
 #define LANE_COUNT 8
 #define TILE_ROW_COUNT 6
 typedef __m256 Vector;
+typedef __m256i IntegerVector;
 
-#define load_vector _mm256_loadu_ps
+#define load_vector(address) _mm256_loadu_ps((const float *)(address))
 #define store_vector _mm256_storeu_ps
 #define broadcast_value _mm256_set1_ps
 #define add_vectors _mm256_add_ps
@@ -56,9 +61,16 @@ INLINE Vector sum_each_vector(Vector vectors[LANE_COUNT]) {
     return _mm256_permutevar8x32_ps(vectors[0], _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7));
 }
 
+INLINE Vector load_unsigned_bytes(const uint8_t *address) {
+    return _mm256_cvtepi32_ps(_mm256_cvtepu8_epi32(_mm_loadl_epi64((const void *)address)));
+}
+
+#define INTRINSIC(name) _mm256_##name
+#define BITWISE(name) _mm256_##name##_si256
+#define apply_signs _mm256_sign_epi8
+#include "x86_integers.h"
+
 #include "primitives.h"
 
-#ifdef __clang__
-#pragma clang attribute pop
-#endif
+END_TARGET
 #endif

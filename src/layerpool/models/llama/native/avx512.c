@@ -7,26 +7,22 @@
 #include <string.h>
 
 #ifdef HAS_PAIR_INSTRUCTION
+BEGIN_TARGET("avx512bf16,avx512vnni,avx512bw,fma,f16c")
 #define INSTRUCTION_SET avx512_bf16_instruction_set
-#ifdef __clang__
-#pragma clang attribute push(__attribute__((target("avx512bf16,fma,f16c"))), apply_to = function)
-#else
-#pragma GCC target("avx512bf16,fma,f16c")
-#endif
+#define QUANTIZED_TILE_ROW_COUNT 12
+#define add_unsigned_products _mm512_dpbusd_epi32
 #define multiply_add_pairs(left, right, addend) \
     _mm512_dpbf16_ps(addend, (__m512bh)(left), (__m512bh)(right))
 #else
+BEGIN_TARGET("avx512f,avx512bw,fma,f16c")
 #define INSTRUCTION_SET avx512_instruction_set
-#ifdef __clang__
-#pragma clang attribute push(__attribute__((target("avx512f,fma,f16c"))), apply_to = function)
-#else
-#pragma GCC target("avx512f,fma,f16c")
-#endif
+#define QUANTIZED_TILE_ROW_COUNT 8
 #endif
 
 #define LANE_COUNT 16
 #define TILE_ROW_COUNT 12
 typedef __m512 Vector;
+typedef __m512i IntegerVector;
 
 #define load_vector _mm512_loadu_ps
 #define store_vector _mm512_storeu_ps
@@ -69,9 +65,20 @@ INLINE Vector sum_each_vector(Vector vectors[LANE_COUNT]) {
     return _mm512_permutexvar_ps(order, vectors[0]);
 }
 
+INLINE Vector load_unsigned_bytes(const uint8_t *address) {
+    return _mm512_cvtepi32_ps(_mm512_cvtepu8_epi32(_mm_loadu_si128((const void *)address)));
+}
+
+INLINE IntegerVector apply_signs(IntegerVector inputs, IntegerVector weights) {
+    IntegerVector negated = _mm512_sub_epi8(_mm512_setzero_si512(), inputs);
+    return _mm512_mask_mov_epi8(inputs, _mm512_movepi8_mask(weights), negated);
+}
+
+#define INTRINSIC(name) _mm512_##name
+#define BITWISE(name) _mm512_##name##_si512
+#include "x86_integers.h"
+
 #include "primitives.h"
 
-#ifdef __clang__
-#pragma clang attribute pop
-#endif
+END_TARGET
 #endif

@@ -11,6 +11,15 @@
 #define REDUCTION_LANE_COUNT 16  /* partial sums of a reduction, on every instruction set */
 #define MAX_HEAD_SIZE 256        /* as in config.py */
 #define KEY_GROUP_SIZE 16        /* cache entries that attention converts to float32 at once */
+#define QUANTIZATION_BLOCK_SIZE 32 /* as in quantization.py */
+#define SCALE_GROUP_SIZE 256       /* as in quantization.py */
+#define BLOCK_HEADER_BYTES (2 * PANEL_COLUMN_COUNT)
+#define GROUP_HEADER_BYTES (4 * PANEL_COLUMN_COUNT)
+#define ROUNDING_OFFSET 0x1.8p23f /* adding it rounds to an integer, ties to even */
+
+#if defined(__x86_64__) && __has_include(<avxvnniintrin.h>)
+#define CAN_COMPILE_AVX_VNNI
+#endif
 
 /* These affect speed only. */
 #define DEPTH_BLOCK_SIZE 512
@@ -19,11 +28,14 @@
 #define MULTIPLY_SCRATCH_SIZE (MAX_TASK_PANEL_COUNT * MAX_TASK_ROW_COUNT * PANEL_COLUMN_COUNT)
 
 /* As MatrixFormat in matrices.py. */
-typedef enum { FORMAT_BFLOAT16, FORMAT_FLOAT16, FORMAT_BFLOAT16_PAIRS } MatrixFormat;
+typedef enum {
+    FORMAT_BFLOAT16, FORMAT_FLOAT16, FORMAT_BFLOAT16_PAIRS, FORMAT_FLOAT32,
+    FORMAT_Q8_0, FORMAT_Q4_0, FORMAT_Q4_K,
+} MatrixFormat;
 
 typedef struct {
     const float *input;      /* [row, depth] */
-    const uint16_t *panels;  /* [stored panel, depth, PANEL_COLUMN_COUNT] */
+    const uint8_t *panels;   /* [stored panel, bytes of a panel] */
     const float *addend;     /* [row, column], or NULL */
     float *output;           /* [row, column] */
     float *packed_input;     /* [depth block][tile][depth index][row of the tile] */
@@ -59,12 +71,18 @@ typedef struct {
 } AttentionJob;
 
 typedef struct {
-    int64_t tile_row_count;
-    TaskFunction pack_input, multiply_panels, normalize_rows, gate_rows, store_token, attend_tokens;
+    int64_t tile_row_count, quantized_tile_row_count;
+    TaskFunction pack_input, multiply_panels, normalize_rows, gate_rows, store_token, attend_tokens,
+        fit_blocks;
 } InstructionSet;
 
-extern const InstructionSet portable_instruction_set, avx2_instruction_set, avx512_instruction_set,
-    avx512_bf16_instruction_set;
+extern const InstructionSet portable_instruction_set, neon_instruction_set, avx2_instruction_set,
+    avx2_vnni_instruction_set, avx512_instruction_set, avx512_bf16_instruction_set;
+
+/* Returns NULL if this machine does not support it. */
+const InstructionSet *find_instruction_set(const char *name);
+
+static inline bool is_quantized(MatrixFormat format) { return format >= FORMAT_Q8_0; }
 
 static inline int64_t get_minimum(int64_t left, int64_t right) {
     return left < right ? left : right;
@@ -88,7 +106,18 @@ static inline float decode_float32(uint32_t bits) { return (FloatBits){.bits = b
 static inline uint32_t encode_float32(float value) { return (FloatBits){.value = value}.bits; }
 
 #define INLINE static inline __attribute__((always_inline))
-#define UNROLL _Pragma("GCC unroll 16")
+#define UNROLL _Pragma("GCC unroll 17")
+
+/* The functions between these two may use the instructions that features names. */
+#define PRAGMA(...) _Pragma(#__VA_ARGS__)
+#ifdef __clang__
+#define BEGIN_TARGET(features) \
+    PRAGMA(clang attribute push(__attribute__((target(features))), apply_to = function))
+#define END_TARGET PRAGMA(clang attribute pop)
+#else
+#define BEGIN_TARGET(features) PRAGMA(GCC target(features))
+#define END_TARGET
+#endif
 
 /* One step of sum_each_vector on x86-64: folds 2 * count vectors into count vectors. */
 #define FOLD_PAIRS(count, shuffle, low_mask, high_mask)                                         \

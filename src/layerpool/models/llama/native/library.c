@@ -3,15 +3,15 @@
  * kernels.py validates shapes and serializes the calls on one context.
  */
 #include <stdlib.h>
-#include <string.h>
-
-#ifdef __x86_64__
-#include <cpuid.h>
-#endif
 
 #include "jobs.h"
 
+#ifdef _WIN32
+#define EXPORT __declspec(dllexport)
+#else
 #define EXPORT __attribute__((visibility("default")))
+#endif
+#define WORKSPACE_ALIGNMENT_BYTES 4096
 #define TASK_ELEMENT_COUNT 16384 /* of normalization and SiLU */
 #define TASK_TOKEN_COUNT 16      /* of attention */
 #define TASK_QUERY_COUNT 16      /* of attention, unless one key-value head has more */
@@ -26,26 +26,14 @@ typedef struct {
     size_t workspace_bytes;
 } Context;
 
-static const InstructionSet *find_instruction_set(const char *name) {
-#ifdef __x86_64__
-    bool has_avx2 = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma");
-    bool has_avx512 = has_avx2 && __builtin_cpu_supports("avx512f");
-    unsigned eax, ebx, ecx, edx;
-    bool has_bf16 = has_avx512 && __get_cpuid_count(7, 1, &eax, &ebx, &ecx, &edx) && eax >> 5 & 1;
-    if (!strcmp(name, "avx512_bf16") && has_bf16) return &avx512_bf16_instruction_set;
-    if (!strcmp(name, "avx512") && has_avx512) return &avx512_instruction_set;
-    if (!strcmp(name, "avx2") && has_avx2) return &avx2_instruction_set;
-#endif
-    return strcmp(name, "portable") ? NULL : &portable_instruction_set;
-}
-
 static void *reserve_workspace(Context *context, size_t size_bytes) {
     if (size_bytes > context->workspace_bytes) {
         free(context->workspace);
-        context->workspace = aligned_alloc(4096, divide_rounding_up(size_bytes, 4096) * 4096);
+        context->workspace = malloc(size_bytes + WORKSPACE_ALIGNMENT_BYTES);
         context->workspace_bytes = context->workspace ? size_bytes : 0;
     }
-    return context->workspace;
+    if (!context->workspace) return NULL;
+    return (char *)context->workspace + -(uintptr_t)context->workspace % WORKSPACE_ALIGNMENT_BYTES;
 }
 
 EXPORT int supports_instruction_set(const char *name) { return find_instruction_set(name) != NULL; }
@@ -67,7 +55,7 @@ EXPORT void destroy_context(Context *context) {
     free(context);
 }
 
-EXPORT Status multiply_matrix(Context *context, const float *input, const uint16_t *panels,
+EXPORT Status multiply_matrix(Context *context, const float *input, const uint8_t *panels,
                               const float *addend, float *output, int64_t row_count,
                               int64_t column_count, int64_t depth, int64_t stored_panel_count,
                               int64_t format) {
@@ -75,7 +63,9 @@ EXPORT Status multiply_matrix(Context *context, const float *input, const uint16
     int64_t scratch_size = context->thread_count * MULTIPLY_SCRATCH_SIZE;
     float *scratch = reserve_workspace(context, (scratch_size + row_count * depth) * sizeof(float));
     if (!scratch) return STATUS_OUT_OF_MEMORY;
-    int64_t tile_row_count = context->instruction_set->tile_row_count;
+    int64_t tile_row_count = is_quantized(format)
+                                 ? context->instruction_set->quantized_tile_row_count
+                                 : context->instruction_set->tile_row_count;
     MultiplyJob job = {
         .input = input, .panels = panels, .addend = addend, .output = output,
         .packed_input = scratch + scratch_size, .scratch = scratch,
@@ -113,6 +103,11 @@ EXPORT Status gate_rows(Context *context, const float *input, float *output, int
                         int64_t column_count) {
     return run_row_job(context, context->instruction_set->gate_rows,
                        (RowJob){input, NULL, output, row_count, column_count, 0, 0});
+}
+
+EXPORT Status fit_blocks(Context *context, const float *input, float *output, int64_t block_count) {
+    return run_row_job(context, context->instruction_set->fit_blocks,
+                       (RowJob){input, NULL, output, block_count, QUANTIZATION_BLOCK_SIZE, 0, 0});
 }
 
 static bool has_valid_blocks(const AttentionJob *job, int64_t token, int64_t block_count) {

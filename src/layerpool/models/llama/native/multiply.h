@@ -1,6 +1,7 @@
 /* Matrix multiplication. Included by primitives.h.
  *
  * Each output is one chain of float32 fused multiply-adds, in ascending depth index from zero.
+ * quantized.h has the order for quantized weights.
  *
  * FORMAT_BFLOAT16_PAIRS rounds the inputs to bfloat16, and takes the depth indexes in the order of
  * VDPBF16PS: 1, 0, 3, 2 and so on. That instruction equals two FMAs except that it flushes
@@ -9,6 +10,34 @@
 
 #define HALF_PANEL (PANEL_COLUMN_COUNT / 2)
 #define CACHE_LINE_BYTES 64
+
+typedef struct {
+    const float *input;
+    const uint8_t *weights;
+    float *sums; /* [row, PANEL_COLUMN_COUNT] */
+    int64_t depth;
+    uintptr_t prefetch_address, prefetch_step;
+} Tile;
+
+INLINE int64_t get_block_bytes(MatrixFormat format) {
+    int64_t weight_count = QUANTIZATION_BLOCK_SIZE * PANEL_COLUMN_COUNT;
+    return BLOCK_HEADER_BYTES + (format == FORMAT_Q8_0 ? weight_count : weight_count / 2);
+}
+
+/* Returns the size of the first depth inputs of a panel. */
+INLINE int64_t get_panel_bytes(MatrixFormat format, int64_t depth) {
+    if (!is_quantized(format)) return depth * PANEL_COLUMN_COUNT * (format == FORMAT_FLOAT32 ? 4 : 2);
+    int64_t group_count = format == FORMAT_Q4_K ? divide_rounding_up(depth, SCALE_GROUP_SIZE) : 0;
+    return depth / QUANTIZATION_BLOCK_SIZE * get_block_bytes(format) + group_count * GROUP_HEADER_BYTES;
+}
+
+/* Returns the number of prefetches in one pass over depth inputs: at least one per cache line. */
+INLINE int64_t count_prefetches(MatrixFormat format, int64_t depth) {
+    if (format == FORMAT_Q4_K) return depth / QUANTIZATION_BLOCK_SIZE * 10;
+    return get_panel_bytes(format, depth) / CACHE_LINE_BYTES;
+}
+
+#include "quantized.h"
 
 /* Tiles divide the rows evenly: 16 rows are 8 + 8, because 12 + 4 would stall on FMA latency. */
 INLINE int64_t get_tile_start(const MultiplyJob *job, int64_t tile) {
@@ -45,21 +74,17 @@ static void pack_input(const void *argument, int64_t task_index, int thread_inde
     float *packed = job->packed_input + start * job->row_count + first_row * depth;
     for (int64_t row = 0; row < row_count; row++) {
         const float *input = job->input + (first_row + row) * job->depth + start;
-        if (job->format == FORMAT_BFLOAT16_PAIRS)
+        if (is_quantized(job->format))
+            for (int64_t block = 0; block < depth / QUANTIZATION_BLOCK_SIZE; block++)
+                quantize_input_block(input + block * QUANTIZATION_BLOCK_SIZE, job->format,
+                                     (InputBlock *)packed + block * row_count + row);
+        else if (job->format == FORMAT_BFLOAT16_PAIRS)
             pack_row_as_pairs(input, depth, row_count, packed + row);
         else
             for (int64_t index = 0; index < depth; index++)
                 packed[index * row_count + row] = input[index];
     }
 }
-
-typedef struct {
-    const float *input;
-    const uint16_t *weights;
-    float *sums; /* [row, PANEL_COLUMN_COUNT] */
-    int64_t depth;
-    uintptr_t prefetch_address, prefetch_step;
-} Tile;
 
 /* row_count and format are compile-time constants, so that the sums stay in registers. */
 INLINE void accumulate_tile(const Tile *tile, const int row_count, const MatrixFormat format) {
@@ -72,7 +97,8 @@ INLINE void accumulate_tile(const Tile *tile, const int row_count, const MatrixF
             high_sums[row] = load_vector(sums + row * PANEL_COLUMN_COUNT + HALF_PANEL);
         }
         const float *input = tile->input;
-        const uint16_t *weights = tile->weights + (format == FORMAT_FLOAT16 ? column : 2 * column);
+        const uint16_t *weights =
+            (const uint16_t *)tile->weights + (format == FORMAT_FLOAT16 ? column : 2 * column);
 #define ACCUMULATE(operation, low_weights, high_weights)                \
     do {                                                                \
         Vector low = low_weights, high = high_weights;                  \
@@ -83,12 +109,15 @@ INLINE void accumulate_tile(const Tile *tile, const int row_count, const MatrixF
         }                                                               \
     } while (0)
         for (int64_t index = 0; index < tile->depth; index += 2) {
-            const uint16_t *second = weights + PANEL_COLUMN_COUNT;
-            UNROLL for (int line = 0; line < 2; line++) {
+            const uint16_t *second = weights + get_panel_bytes(format, 1) / 2;
+            UNROLL for (int line = 0; line < count_prefetches(format, 2); line++) {
                 __builtin_prefetch((const void *)prefetch_address, 0, 2);
                 prefetch_address += tile->prefetch_step;
             }
-            if (format == FORMAT_FLOAT16) {
+            if (format == FORMAT_FLOAT32) {
+                ACCUMULATE(multiply_add, load_vector(weights), load_vector(weights + 2 * HALF_PANEL));
+                ACCUMULATE(multiply_add, load_vector(second), load_vector(second + 2 * HALF_PANEL));
+            } else if (format == FORMAT_FLOAT16) {
                 ACCUMULATE(multiply_add, load_float16(weights), load_float16(weights + HALF_PANEL));
                 ACCUMULATE(multiply_add, load_float16(second), load_float16(second + HALF_PANEL));
             } else if (format == FORMAT_BFLOAT16) {
@@ -102,7 +131,7 @@ INLINE void accumulate_tile(const Tile *tile, const int row_count, const MatrixF
                 ACCUMULATE(multiply_add, load_even_bfloat16(weights), load_even_bfloat16(second));
 #endif
             }
-            weights += 2 * PANEL_COLUMN_COUNT;
+            weights += get_panel_bytes(format, 2) / 2;
         }
         UNROLL for (int row = 0; row < row_count; row++) {
             store_vector(sums + row * PANEL_COLUMN_COUNT, low_sums[row]);
@@ -111,24 +140,41 @@ INLINE void accumulate_tile(const Tile *tile, const int row_count, const MatrixF
     }
 }
 
+#define SWITCH_ROW_COUNT(CASE)                          \
+    switch (row_count) {                                \
+        CASE(1) CASE(2) CASE(3) CASE(4) CASE(5) CASE(6) \
+        CASE(7) CASE(8) CASE(9) CASE(10) CASE(11) CASE(12) \
+    }
+
 static __attribute__((noinline)) void dispatch_tile(Tile tile, int64_t row_count,
                                                     MatrixFormat format) {
 #define TILE_CASE(count)                                                                    \
     case count:                                                                             \
         if (count > TILE_ROW_COUNT) break;                                                  \
         if (format == FORMAT_FLOAT16) accumulate_tile(&tile, count, FORMAT_FLOAT16);        \
+        else if (format == FORMAT_FLOAT32) accumulate_tile(&tile, count, FORMAT_FLOAT32);   \
         else if (format == FORMAT_BFLOAT16) accumulate_tile(&tile, count, FORMAT_BFLOAT16); \
         else accumulate_tile(&tile, count, FORMAT_BFLOAT16_PAIRS);                          \
         break;
-    switch (row_count) {
-        TILE_CASE(1) TILE_CASE(2) TILE_CASE(3) TILE_CASE(4) TILE_CASE(5) TILE_CASE(6)
-        TILE_CASE(7) TILE_CASE(8) TILE_CASE(9) TILE_CASE(10) TILE_CASE(11) TILE_CASE(12)
-    }
+    SWITCH_ROW_COUNT(TILE_CASE)
+}
+
+static __attribute__((noinline)) void dispatch_quantized_tile(Tile tile, int64_t row_count,
+                                                              MatrixFormat format) {
+#define QUANTIZED_TILE_CASE(count)                                                            \
+    case count:                                                                               \
+        if (count > QUANTIZED_TILE_ROW_COUNT) break;                                          \
+        if (format == FORMAT_Q8_0) accumulate_quantized_tile(&tile, count, FORMAT_Q8_0);      \
+        else if (format == FORMAT_Q4_0) accumulate_quantized_tile(&tile, count, FORMAT_Q4_0); \
+        else accumulate_quantized_tile(&tile, count, FORMAT_Q4_K);                            \
+        break;
+    SWITCH_ROW_COUNT(QUANTIZED_TILE_CASE)
 }
 
 /* Only a probe layer stores fewer panels than it multiplies. */
-INLINE const uint16_t *get_weights(const MultiplyJob *job, int64_t panel, int64_t start) {
-    return job->panels + (panel % job->stored_panel_count * job->depth + start) * PANEL_COLUMN_COUNT;
+INLINE const uint8_t *get_weights(const MultiplyJob *job, int64_t panel, int64_t start) {
+    return job->panels + panel % job->stored_panel_count * get_panel_bytes(job->format, job->depth) +
+           get_panel_bytes(job->format, start);
 }
 
 /* One task computes task_panel_count panels for one block of rows. */
@@ -146,13 +192,14 @@ static void multiply_panels(const void *argument, int64_t task_index, int thread
 
     /* The passes over one weight block each prefetch a share of the next block. */
     int64_t tile_pass_count = HALF_PANEL / LANE_COUNT;
-    int64_t prefetch_step =
-        divide_rounding_up(CACHE_LINE_BYTES, (end_tile - first_tile) * tile_pass_count);
+    int64_t prefetch_step = divide_rounding_up(
+        get_panel_bytes(job->format, DEPTH_BLOCK_SIZE),
+        count_prefetches(job->format, DEPTH_BLOCK_SIZE) * (end_tile - first_tile) * tile_pass_count);
     for (int64_t start = 0; start < job->depth; start += DEPTH_BLOCK_SIZE) {
         int64_t depth = get_minimum(DEPTH_BLOCK_SIZE, job->depth - start);
         for (int64_t panel = 0; panel < panel_count; panel++) {
-            const uint16_t *weights = get_weights(job, first_panel + panel, start);
-            const uint16_t *next_weights =
+            const uint8_t *weights = get_weights(job, first_panel + panel, start);
+            const uint8_t *next_weights =
                 panel + 1 < panel_count      ? get_weights(job, first_panel + panel + 1, start)
                 : start + depth < job->depth ? get_weights(job, first_panel, start + depth)
                                              : get_weights(job, first_panel + panel_count, 0);
@@ -161,8 +208,10 @@ static void multiply_panels(const void *argument, int64_t task_index, int thread
                 int64_t row = get_tile_start(job, index);
                 tile.input = job->packed_input + start * job->row_count + row * depth;
                 tile.sums = sums + (panel * row_count + row - first_row) * PANEL_COLUMN_COUNT;
-                dispatch_tile(tile, get_tile_start(job, index + 1) - row, job->format);
-                tile.prefetch_address += prefetch_step * tile_pass_count * depth;
+                (is_quantized(job->format) ? dispatch_quantized_tile : dispatch_tile)(
+                    tile, get_tile_start(job, index + 1) - row, job->format);
+                tile.prefetch_address +=
+                    prefetch_step * tile_pass_count * count_prefetches(job->format, depth);
             }
         }
     }

@@ -1,6 +1,7 @@
 /* The vector operations of primitives.h in standard C. fmaf is correctly rounded by definition. */
 #include <float.h>
 #include <math.h>
+#include <string.h>
 
 #include "jobs.h"
 
@@ -12,9 +13,13 @@
 #define INSTRUCTION_SET portable_instruction_set
 #define LANE_COUNT 4
 #define TILE_ROW_COUNT 6
+#define QUANTIZED_TILE_ROW_COUNT 2
 typedef struct {
     float lanes[LANE_COUNT];
 } Vector;
+typedef struct {
+    int32_t lanes[LANE_COUNT];
+} IntegerVector;
 
 INLINE float decode_float16(uint32_t bits) {
     uint32_t sign = (bits & 0x8000) << 16, magnitude = bits & 0x7FFF;
@@ -32,12 +37,14 @@ INLINE uint16_t encode_float16(float value) {
     return sign | (magnitude - ((127 - 15) << 23) + 0xFFF + (magnitude >> 13 & 1)) >> 13;
 }
 
-#define RETURN_LANES(expression)                                                  \
-    Vector result;                                                                \
+#define RETURN_LANES(expression) RETURN_LANES_AS(Vector, expression)
+#define RETURN_INTEGER_LANES(expression) RETURN_LANES_AS(IntegerVector, expression)
+#define RETURN_LANES_AS(type, expression)                                          \
+    type result;                                                                   \
     for (int lane = 0; lane < LANE_COUNT; lane++) result.lanes[lane] = expression; \
     return result
 
-INLINE Vector load_vector(const float *address) { RETURN_LANES(address[lane]); }
+INLINE Vector load_vector(const void *address) { RETURN_LANES(((const float *)address)[lane]); }
 
 INLINE void store_vector(float *address, Vector vector) {
     for (int lane = 0; lane < LANE_COUNT; lane++) address[lane] = vector.lanes[lane];
@@ -89,5 +96,42 @@ INLINE void store_float16(uint16_t *address, Vector vector) {
 INLINE float sum_lanes(Vector vector);
 
 INLINE Vector sum_each_vector(Vector vectors[LANE_COUNT]) { RETURN_LANES(sum_lanes(vectors[lane])); }
+
+#define BYTE_WEIGHT_BIAS 0
+#define add_nibble_products add_byte_products
+#define finish_nibble_products(sums) (sums)
+
+INLINE IntegerVector broadcast_integer(int32_t value) { RETURN_INTEGER_LANES(value); }
+
+INLINE IntegerVector add_integers(IntegerVector left, IntegerVector right) {
+    RETURN_INTEGER_LANES(left.lanes[lane] + right.lanes[lane]);
+}
+
+INLINE IntegerVector load_integers(const uint8_t *address) {
+    IntegerVector result;
+    memcpy(&result, address, sizeof(result));
+    return result;
+}
+
+INLINE IntegerVector get_low_nibbles(IntegerVector weights) {
+    RETURN_INTEGER_LANES(weights.lanes[lane] & 0x0F0F0F0F);
+}
+
+INLINE IntegerVector get_high_nibbles(IntegerVector weights) {
+    RETURN_INTEGER_LANES((uint32_t)weights.lanes[lane] >> 4 & 0x0F0F0F0F);
+}
+
+/* Adds the products of each lane's four signed bytes. */
+INLINE IntegerVector add_byte_products(IntegerVector sums, IntegerVector weights,
+                                       IntegerVector inputs) {
+    const signed char *left = (const signed char *)&weights, *right = (const signed char *)&inputs;
+    for (int index = 0; index < 4 * LANE_COUNT; index++)
+        sums.lanes[index / 4] += left[index] * right[index];
+    return sums;
+}
+
+INLINE Vector convert_integers(IntegerVector vector) { RETURN_LANES((float)vector.lanes[lane]); }
+
+INLINE Vector load_unsigned_bytes(const uint8_t *address) { RETURN_LANES(address[lane]); }
 
 #include "primitives.h"

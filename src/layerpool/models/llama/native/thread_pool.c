@@ -1,11 +1,11 @@
 #include "thread_pool.h"
 
 #include <fenv.h>
-#include <pthread.h>
 #include <stdatomic.h>
 #include <stdbool.h>
 #include <stdlib.h>
-#include <time.h>
+
+#include "operating_system.h"
 
 /* Covers the Python code between two kernels. Afterwards a thread blocks and uses no CPU. */
 #define SPIN_TIMEOUT_NS 200000
@@ -20,40 +20,36 @@ struct ThreadPool {
     _Atomic int64_t unfinished_count;
     _Atomic int next_thread_index;
     _Atomic bool is_stopping;
-    pthread_mutex_t mutex;
-    pthread_cond_t job_started;
-    pthread_cond_t job_finished;
+    Mutex mutex;
+    Condition job_started;
+    Condition job_finished;
     int started_thread_count;
-    pthread_t threads[];
+    Thread threads[];
 };
-
-static int64_t get_time_ns(void) {
-    struct timespec now;
-    clock_gettime(CLOCK_MONOTONIC, &now);
-    return (int64_t)now.tv_sec * 1000000000 + now.tv_nsec;
-}
 
 static bool has_work(ThreadPool *pool) { return pool->unclaimed_count > 0 || pool->is_stopping; }
 
 static bool is_finished(ThreadPool *pool) { return pool->unfinished_count == 0; }
 
-static void wait_until(ThreadPool *pool, bool (*predicate)(ThreadPool *), pthread_cond_t *event) {
+static void wait_until(ThreadPool *pool, bool (*predicate)(ThreadPool *), Condition *event) {
     int64_t deadline_ns = get_time_ns() + SPIN_TIMEOUT_NS;
     do {
         if (predicate(pool)) return;
 #ifdef __x86_64__
         __builtin_ia32_pause();
+#elif defined(__aarch64__)
+        __asm__ volatile("yield");
 #endif
     } while (get_time_ns() < deadline_ns);
-    pthread_mutex_lock(&pool->mutex);
-    while (!predicate(pool)) pthread_cond_wait(event, &pool->mutex);
-    pthread_mutex_unlock(&pool->mutex);
+    lock_mutex(&pool->mutex);
+    while (!predicate(pool)) wait_for_condition(event, &pool->mutex);
+    unlock_mutex(&pool->mutex);
 }
 
-static void notify_waiters(ThreadPool *pool, pthread_cond_t *event) {
-    pthread_mutex_lock(&pool->mutex);
-    pthread_mutex_unlock(&pool->mutex);
-    pthread_cond_broadcast(event);
+static void notify_waiters(ThreadPool *pool, Condition *event) {
+    lock_mutex(&pool->mutex);
+    unlock_mutex(&pool->mutex);
+    broadcast_condition(event);
 }
 
 static void run_unclaimed_tasks(ThreadPool *pool, int thread_index) {
@@ -65,7 +61,7 @@ static void run_unclaimed_tasks(ThreadPool *pool, int thread_index) {
     }
 }
 
-static void *run_thread(void *argument) {
+static ThreadResult run_thread(void *argument) {
     ThreadPool *pool = argument;
     int thread_index = ++pool->next_thread_index;
     fesetenv(FE_DFL_ENV);
@@ -73,17 +69,17 @@ static void *run_thread(void *argument) {
         wait_until(pool, has_work, &pool->job_started);
         run_unclaimed_tasks(pool, thread_index);
     }
-    return NULL;
+    return 0;
 }
 
 ThreadPool *create_thread_pool(int thread_count) {
-    ThreadPool *pool = calloc(1, sizeof(ThreadPool) + thread_count * sizeof(pthread_t));
+    ThreadPool *pool = calloc(1, sizeof(ThreadPool) + thread_count * sizeof(Thread));
     if (!pool) return NULL;
-    pthread_mutex_init(&pool->mutex, NULL);
-    pthread_cond_init(&pool->job_started, NULL);
-    pthread_cond_init(&pool->job_finished, NULL);
+    create_mutex(&pool->mutex);
+    create_condition(&pool->job_started);
+    create_condition(&pool->job_finished);
     for (; pool->started_thread_count < thread_count - 1; pool->started_thread_count++) {
-        if (pthread_create(&pool->threads[pool->started_thread_count], NULL, run_thread, pool)) {
+        if (!start_thread(&pool->threads[pool->started_thread_count], run_thread, pool)) {
             destroy_thread_pool(pool);
             return NULL;
         }
@@ -95,10 +91,10 @@ void destroy_thread_pool(ThreadPool *pool) {
     pool->is_stopping = true;
     notify_waiters(pool, &pool->job_started);
     for (int index = 0; index < pool->started_thread_count; index++)
-        pthread_join(pool->threads[index], NULL);
-    pthread_cond_destroy(&pool->job_started);
-    pthread_cond_destroy(&pool->job_finished);
-    pthread_mutex_destroy(&pool->mutex);
+        join_thread(pool->threads[index]);
+    destroy_condition(&pool->job_started);
+    destroy_condition(&pool->job_finished);
+    destroy_mutex(&pool->mutex);
     free(pool);
 }
 

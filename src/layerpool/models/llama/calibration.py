@@ -1,0 +1,124 @@
+"""Rescales each layer's channels before quantization, without changing the layer's function.
+
+An input channel with large activations amplifies the rounding errors of its weights. Its weights
+are multiplied by the square root of its relative magnitude, and whatever produces the channel is
+divided by it. Pseudorandom tokens reveal those channels as well as text does; see
+journal/quantization.md. The exact kernels compute the magnitudes, so every machine agrees on them.
+"""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+
+import numpy as np
+from blake3 import blake3
+
+from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout, ByteArray
+from layerpool.models.llama.blobs import Section
+from layerpool.models.llama.config import LlamaConfig
+from layerpool.models.llama.kernels import Kernels
+from layerpool.models.llama.layer import LlamaLayer
+from layerpool.models.llama.weights import FloatArray
+
+SEQUENCE_COUNT = 2
+SEQUENCE_LENGTH = 128
+COMMON_TOKEN_COUNT = 20_000
+RELATIVE_MAGNITUDE_RANGE = (1 / 16, 64)
+
+
+@dataclass(frozen=True)
+class Rescaling:
+    """Multiplies a tensor's columns, and divides its rows. A vector has only columns."""
+
+    column_factors: FloatArray
+    row_divisors: FloatArray | None = None
+
+    def apply_to_rows(self, weights: FloatArray, start_row: int) -> FloatArray:
+        weights = weights * self.column_factors
+        if self.row_divisors is not None:
+            weights /= self.row_divisors[start_row : start_row + len(weights), None]
+        return weights
+
+
+def list_calibration_tokens(vocabulary_size: int) -> list[int]:
+    """A vocabulary lists its control tokens first, and then its most common ones."""
+    first_id = vocabulary_size // 64
+    id_count = min(COMMON_TOKEN_COUNT, vocabulary_size - first_id)
+    words = blake3(b"calibration").digest(4 * SEQUENCE_COUNT * SEQUENCE_LENGTH)
+    return [first_id + int(word) % id_count for word in np.frombuffer(words, "<u4")]
+
+
+class _RecordingLayer(LlamaLayer):
+    input_mean_squares: dict[str, FloatArray]
+
+    def project_rows(
+        self, inputs: FloatArray, section_name: str, addend: FloatArray | None = None
+    ) -> FloatArray:
+        # The first token of a sequence has activations far larger than all others.
+        rows = np.delete(inputs, slice(None, None, SEQUENCE_LENGTH), axis=0)
+        self.input_mean_squares[section_name] = _sum_rows(rows * rows) / np.float32(len(rows))
+        return super().project_rows(inputs, section_name, addend)
+
+
+class Calibrator:
+    """Passes the embeddings of the calibration tokens through the layers, in ascending order."""
+
+    def __init__(self, config: LlamaConfig, kernels: Kernels, embeddings: FloatArray) -> None:
+        self._config, self._kernels = config, kernels
+        self._activations = embeddings.view(np.uint8)
+
+    def calibrate_layer(
+        self, layer_index: int, sections: dict[Section, ByteArray]
+    ) -> dict[str, Rescaling]:
+        """Run the next layer's original `sections`, and return the rescalings by tensor name."""
+        config = self._config
+        mean_squares = self._measure_inputs(sections)
+        # The query heads of a group read the same values, so they share their factors.
+        heads = mean_squares["attention_output"].reshape(
+            config.key_head_count, -1, config.head_size
+        )
+        value_factors = _compute_factors(_sum_rows(heads.swapaxes(0, 1)))
+        output_factors = np.broadcast_to(value_factors[:, None], heads.shape).ravel()
+        attention_factors = _compute_factors(mean_squares["query_key_value"])
+        mlp_factors = _compute_factors(mean_squares["gate_up"])
+        down_factors = _compute_factors(mean_squares["down"])
+        rescalings = {
+            "input_layernorm.weight": Rescaling(np.reciprocal(attention_factors)),
+            "self_attn.q_proj.weight": Rescaling(attention_factors),
+            "self_attn.k_proj.weight": Rescaling(attention_factors),
+            "self_attn.v_proj.weight": Rescaling(attention_factors, value_factors.ravel()),
+            "self_attn.v_proj.bias": Rescaling(np.reciprocal(value_factors).ravel()),
+            "self_attn.o_proj.weight": Rescaling(output_factors),
+            "post_attention_layernorm.weight": Rescaling(np.reciprocal(mlp_factors)),
+            "mlp.gate_proj.weight": Rescaling(mlp_factors),
+            "mlp.up_proj.weight": Rescaling(mlp_factors, down_factors),
+            "mlp.down_proj.weight": Rescaling(down_factors),
+        }
+        return {f"model.layers.{layer_index}.{key}": rescalings[key] for key in rescalings}
+
+    def _measure_inputs(self, sections: dict[Section, ByteArray]) -> dict[str, FloatArray]:
+        token_count = SEQUENCE_COUNT * SEQUENCE_LENGTH
+        layout = BatchLayout(
+            np.zeros(SEQUENCE_COUNT, np.int64),
+            np.full(SEQUENCE_COUNT, SEQUENCE_LENGTH, np.int64),
+            np.arange(token_count // BLOCK_TOKEN_COUNT, dtype=np.int32).reshape(SEQUENCE_COUNT, -1),
+        )
+        cache = np.zeros((token_count, self._config.cache_bytes_per_token), np.uint8)
+        layer = _RecordingLayer(self._config, self._kernels, sections)
+        layer.input_mean_squares = {}
+        self._activations = layer.forward(self._activations, layout, cache)
+        return layer.input_mean_squares
+
+
+def _sum_rows(rows: FloatArray) -> FloatArray:
+    """Add in ascending order, which `numpy.sum` does not promise."""
+    total: FloatArray = sum(rows[1:], start=rows[0])
+    return total
+
+
+def _compute_factors(mean_squares: FloatArray) -> FloatArray:
+    median = np.sort(mean_squares, axis=None)[mean_squares.size // 2]
+    if not median > 0:
+        return np.ones_like(mean_squares)
+    factors: FloatArray = np.sqrt(np.sqrt(mean_squares / median).clip(*RELATIVE_MAGNITUDE_RANGE))
+    return factors

@@ -1,0 +1,73 @@
+"""Reports what a model needs, without downloading its weights."""
+
+from __future__ import annotations
+
+from collections import Counter
+from pathlib import Path
+
+from layerpool.models.files import MANIFEST_FILE_NAME, read_manifest
+from layerpool.models.interface import MIN_CONTEXT_TOKENS
+from layerpool.models.llama.blobs import get_blob_bytes, list_sections
+from layerpool.models.llama.conversion import Quantization, select_config
+from layerpool.models.llama.disk_space import format_size
+from layerpool.models.llama.importer import open_checkpoint
+from layerpool.models.llama.repository import locate_gguf_files
+
+
+def describe_model(source: str, quantization: Quantization | None) -> dict[str, str]:
+    """Return the lines of `layerpool model inspect` for a checkpoint or a model directory."""
+    if (Path(source) / MANIFEST_FILE_NAME).exists():
+        manifest = read_manifest(Path(source))
+        sizes = [layer.size_bytes for layer in manifest.layers]
+        return (
+            _describe_name(manifest.name, manifest.revision)
+            | {"Digest": manifest.digest}
+            | _describe_memory(sizes, manifest.cache_bytes_per_token, manifest.max_context_tokens)
+        )
+    if gguf_files := locate_gguf_files(source):
+        repository, file_names = gguf_files
+        if download_bytes := repository.count_download_bytes(file_names):
+            return _describe_name(source, repository.revision) | {
+                "Download": format_size(download_bytes),
+                "Weights": "about as large; a GGUF file's metadata is read after the download",
+            }
+    checkpoint = open_checkpoint(source, Path())
+    config = select_config(checkpoint, "F32", quantization)
+    sizes = [get_blob_bytes(config, index) for index in range(config.layer_count)]
+    type_counts: Counter[str] = Counter()
+    for index in range(config.layer_count):
+        for section in list_sections(config, index):
+            type_counts[section.weight_type] += section.row_count * section.row_size
+    shares = [(name, count / type_counts.total()) for name, count in type_counts.most_common()]
+    download_bytes = checkpoint.repository.count_download_bytes(checkpoint.weight_file_names)
+    return (
+        _describe_name(checkpoint.name, checkpoint.repository.revision)
+        | {
+            "Weight types": ", ".join(f"{n} {share:.0%}" for n, share in shares if share >= 0.005),
+            "Download": format_size(download_bytes) if download_bytes else "none",
+            "Disk for the import": format_size(download_bytes + sum(sizes)),
+        }
+        | _describe_memory(sizes, config.cache_bytes_per_token, checkpoint.max_context_tokens)
+    )
+
+
+def _describe_name(name: str, revision: str) -> dict[str, str]:
+    return {"Model": name} | ({"Revision": revision} if revision else {})
+
+
+def _describe_memory(
+    layer_sizes: list[int], cache_bytes_per_token: int, max_context_tokens: int
+) -> dict[str, str]:
+    token_bytes = cache_bytes_per_token * len(layer_sizes)
+    min_token_count = min(MIN_CONTEXT_TOKENS, max_context_tokens)
+    min_bytes = sum(layer_sizes) + min_token_count * token_bytes
+    full_bytes = sum(layer_sizes) + max_context_tokens * token_bytes
+    node_bytes = max(layer_sizes) + min_token_count * cache_bytes_per_token
+    return {
+        "Weights": f"{format_size(sum(layer_sizes))} in {len(layer_sizes)} layers",
+        "Cache": f"{format_size(1000 * token_bytes)} for 1,000 tokens",
+        "Pool memory, minimum": f"{format_size(min_bytes)} at {min_token_count:,} tokens",
+        "Pool memory, full context": f"{format_size(full_bytes)} at {max_context_tokens:,} tokens",
+        "The same with standbys": format_size(2 * full_bytes),
+        "Largest layer with its cache": format_size(node_bytes),
+    }

@@ -1,0 +1,33 @@
+/* The integer operations of quantized.h on x86-64. INTRINSIC adds the prefix of the vector width,
+ * and BITWISE the suffix too. A lane holds four weights or four inputs. */
+
+#define broadcast_integer INTRINSIC(set1_epi32)
+#define add_integers INTRINSIC(add_epi32)
+#define convert_integers INTRINSIC(cvtepi32_ps)
+#define load_integers(address) BITWISE(loadu)((const void *)(address))
+#define get_low_nibbles(weights) BITWISE(and)(weights, INTRINSIC(set1_epi8)(15))
+#define get_high_nibbles(weights) get_low_nibbles(INTRINSIC(srli_epi32)(weights, 4))
+
+#ifdef add_unsigned_products /* VPDPBUSD */
+#define BYTE_WEIGHT_BIAS 128
+#define add_byte_products(sums, weights, inputs) \
+    add_unsigned_products(sums, BITWISE(xor)(weights, INTRINSIC(set1_epi8)(-128)), inputs)
+#define add_nibble_products add_unsigned_products
+#define finish_nibble_products(sums) (sums)
+#else
+#define BYTE_WEIGHT_BIAS 0
+#define add_adjacent_halves(vector) INTRINSIC(madd_epi16)(vector, INTRINSIC(set1_epi16)(1))
+
+/* VPMADDUBSW saturates at 32,767, and 2 * 128 * 127 is less. */
+INLINE IntegerVector add_byte_products(IntegerVector sums, IntegerVector weights,
+                                       IntegerVector inputs) {
+    IntegerVector pairs =
+        INTRINSIC(maddubs_epi16)(INTRINSIC(abs_epi8)(weights), apply_signs(inputs, weights));
+    return add_integers(sums, add_adjacent_halves(pairs));
+}
+
+/* A block's sums stay in 16 bits: 16 * 15 * 127 < 32,767. */
+#define add_nibble_products(sums, weights, inputs) \
+    INTRINSIC(add_epi16)(sums, INTRINSIC(maddubs_epi16)(weights, inputs))
+#define finish_nibble_products add_adjacent_halves
+#endif

@@ -1,0 +1,63 @@
+"""Collects a Hugging Face checkpoint's tokenizer, special tokens and chat template."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import msgspec
+
+from layerpool.models.files import (
+    CHAT_TEMPLATE_FILE_NAME,
+    TOKENIZER_CONFIG_FILE_NAME,
+    TOKENIZER_FILE_NAME,
+    ModelError,
+)
+from layerpool.models.llama.repository import Repository
+
+GENERATION_FILE_NAME = "generation_config.json"
+SPECIAL_TOKENS_FILE_NAME = "special_tokens_map.json"
+
+
+def read_tokenizer_files(repository: Repository) -> dict[str, bytes]:
+    files = {TOKENIZER_FILE_NAME: repository.read_file(TOKENIZER_FILE_NAME)}
+    original_config = repository.read_document(TOKENIZER_CONFIG_FILE_NAME)
+    special_tokens = repository.read_document(SPECIAL_TOKENS_FILE_NAME)
+    config = dict(original_config)
+    # As in transformers, the legacy file has priority, but `added_tokens_decoder` supersedes it.
+    if "added_tokens_decoder" not in config:
+        config |= {key: value for key, value in special_tokens.items() if key.endswith("_token")}
+    # A key that adds nothing is omitted, so that the digest equals that of an import by 0.1.0.
+    end_tokens = _find_end_tokens(original_config) | _find_end_tokens(special_tokens)
+    if end_tokens - _find_end_tokens(config):
+        config["end_tokens"] = sorted(end_tokens)
+    if stop_strings := _read_stop_strings(repository):
+        config["stop_strings"] = stop_strings
+    files[TOKENIZER_CONFIG_FILE_NAME] = msgspec.json.encode(config)
+
+    if repository.has_file(CHAT_TEMPLATE_FILE_NAME):
+        files[CHAT_TEMPLATE_FILE_NAME] = repository.read_file(CHAT_TEMPLATE_FILE_NAME)
+    elif template := config.get("chat_template"):
+        try:
+            if isinstance(template, list):
+                template = {item["name"]: item["template"] for item in template}["default"]
+            files[CHAT_TEMPLATE_FILE_NAME] = str.encode(template)
+        except (KeyError, TypeError) as error:
+            raise ModelError(
+                f"chat_template in {TOKENIZER_CONFIG_FILE_NAME} is neither a string nor a list "
+                "with a template named 'default'"
+            ) from error
+    return files
+
+
+def _find_end_tokens(document: dict[str, Any]) -> set[str]:
+    values = (document.get(key) for key in ("eos_token", "eot_token"))
+    tokens = (value.get("content") if isinstance(value, dict) else value for value in values)
+    return {token for token in tokens if isinstance(token, str)}
+
+
+def _read_stop_strings(repository: Repository) -> list[str]:
+    value = repository.read_document(GENERATION_FILE_NAME).get("stop_strings") or []
+    try:
+        return msgspec.convert([value] if isinstance(value, str) else value, list[str])
+    except msgspec.ValidationError as error:
+        raise ModelError(f"invalid stop_strings in {GENERATION_FILE_NAME}: {error}") from error

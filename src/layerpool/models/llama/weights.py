@@ -1,0 +1,109 @@
+"""The encodings of a row of weights.
+
+A quantized row consists of blocks of 32 weights:
+
+| Type | Block | Weight |
+| --- | --- | --- |
+| Q8_0 | float16 scale, 32 signed bytes | scale * level |
+| Q4_0 | float16 scale, 16 bytes of levels | scale * (level - 8) |
+| Q4_K | scale byte, offset byte, 16 bytes of levels | scale * level - offset |
+
+Byte `i` of 4-bit levels holds weight `i` in its low half and weight `i + 16` in its high half.
+Q8_0 and Q4_0 are as in GGUF. In Q4_K, each group of up to 8 blocks starts with the float16 units
+of its scales and offsets. Unlike GGUF's, these have 8 bits, and the last group can be shorter.
+"""
+
+from __future__ import annotations
+
+from typing import Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from layerpool.models.interface import ByteArray
+
+BLOCK_SIZE = 32
+GROUP_BLOCK_COUNT = 8
+_GROUP_HEADER_BYTES = 4
+
+WeightType = Literal["BF16", "F16", "F32", "Q8_0", "Q4_0", "Q4_K"]
+FloatArray = NDArray[np.float32]
+
+QUANTIZED_TYPES: tuple[WeightType, ...] = ("Q8_0", "Q4_0", "Q4_K")
+_BLOCK_FIELD_SIZES = {"Q8_0": [2] + [4] * 8, "Q4_0": [2] + [4] * 4, "Q4_K": [1, 1] + [4] * 4}
+_BLOCK_BYTES = {name: sum(sizes) for name, sizes in _BLOCK_FIELD_SIZES.items()}
+_GROUP_BYTES = _GROUP_HEADER_BYTES + GROUP_BLOCK_COUNT * _BLOCK_BYTES["Q4_K"]
+
+
+def get_row_bytes(weight_type: WeightType, weight_count: int) -> int:
+    if weight_type not in QUANTIZED_TYPES:
+        return weight_count * (4 if weight_type == "F32" else 2)
+    block_count = weight_count // BLOCK_SIZE
+    group_count = -(-block_count // GROUP_BLOCK_COUNT) if weight_type == "Q4_K" else 0
+    return block_count * _BLOCK_BYTES[weight_type] + group_count * _GROUP_HEADER_BYTES
+
+
+def list_field_sizes(weight_type: WeightType, weight_count: int) -> list[int]:
+    """Return the byte size of each field of a row. The fields of two bytes are 16-bit floats."""
+    if weight_type not in QUANTIZED_TYPES:
+        return [get_row_bytes(weight_type, 1)] * weight_count
+    sizes = []
+    for block_index in range(weight_count // BLOCK_SIZE):
+        if weight_type == "Q4_K" and block_index % GROUP_BLOCK_COUNT == 0:
+            sizes += [2, 2]
+        sizes += _BLOCK_FIELD_SIZES[weight_type]
+    return sizes
+
+
+def decode_rows(rows: ByteArray, weight_type: WeightType) -> FloatArray:
+    """Convert `[row, byte]` to `[row, weight]`."""
+    if weight_type == "BF16":
+        bits: NDArray[np.uint32] = np.left_shift(rows.view("<u2"), 16, dtype=np.uint32)
+        return bits.view(np.float32)
+    if weight_type not in QUANTIZED_TYPES:
+        return rows.view("<f4" if weight_type == "F32" else "<f2").astype(np.float32)
+    if weight_type == "Q4_K":
+        return _decode_q4_k(rows)
+    blocks = rows.reshape(len(rows), -1, _BLOCK_BYTES[weight_type])
+    levels = blocks[..., 2:].view(np.int8)
+    if weight_type == "Q4_0":
+        levels = _split_nibbles(blocks[..., 2:]).view(np.int8) - np.int8(8)
+    weights: FloatArray = np.multiply(blocks[..., :2].view("<f2"), levels, dtype=np.float32)
+    return weights.reshape(len(rows), -1)
+
+
+def encode_q8_0(scales: NDArray[np.float16], levels: NDArray[np.int8]) -> ByteArray:
+    """Encode `scales[row, block, 1]` and `levels[row, block, weight]`."""
+    return np.dstack([scales.view(np.uint8), levels.view(np.uint8)]).reshape(len(levels), -1)
+
+
+def encode_q4_k(units: NDArray[np.float16], multiples: ByteArray, levels: ByteArray) -> ByteArray:
+    """Encode `units[row, group, 2]`, `multiples[row, block, 2]` and `levels[row, block, weight]`.
+
+    The last axis of `units` and `multiples` holds the scale and the offset.
+    """
+    row_count, block_count, _ = levels.shape
+    blocks = np.dstack([multiples, levels[..., :16] | levels[..., 16:] << 4])
+    blocks = np.pad(blocks, ((0, 0), (0, -block_count % GROUP_BLOCK_COUNT), (0, 0)))
+    groups = np.dstack([units.view(np.uint8), blocks.reshape(*units.shape[:2], -1)])
+    return groups.reshape(row_count, -1)[:, : get_row_bytes("Q4_K", block_count * BLOCK_SIZE)]
+
+
+def scale_multiples(units: NDArray[np.float16], multiples: ByteArray) -> FloatArray:
+    """Return the scale and the offset of each Q4_K block, as `[row, block, 2]`."""
+    block_units = units.repeat(GROUP_BLOCK_COUNT, axis=1)[:, : multiples.shape[1]]
+    return block_units.astype(np.float32) * multiples.astype(np.float32)
+
+
+def _decode_q4_k(rows: ByteArray) -> FloatArray:
+    padding_bytes = -rows.shape[1] % _GROUP_BYTES
+    groups = np.pad(rows, ((0, 0), (0, padding_bytes))).reshape(len(rows), -1, _GROUP_BYTES)
+    blocks = groups[..., _GROUP_HEADER_BYTES:].reshape(len(rows), -1, _BLOCK_BYTES["Q4_K"])
+    blocks = blocks[:, : blocks.shape[1] - padding_bytes // _BLOCK_BYTES["Q4_K"]]
+    parameters = scale_multiples(groups[..., :_GROUP_HEADER_BYTES].view("<f2"), blocks[..., :2])
+    weights = parameters[..., :1] * _split_nibbles(blocks[..., 2:]) - parameters[..., 1:]
+    return np.asarray(weights, np.float32).reshape(len(rows), -1)
+
+
+def _split_nibbles(packed: ByteArray) -> ByteArray:
+    return np.concatenate([packed & 15, packed >> 4], axis=-1)

@@ -1,0 +1,101 @@
+"""What `--model` serves after its checkpoint has changed, and after it has not."""
+
+import json
+import os
+import shutil
+
+import pytest
+
+from layerpool.coordinator import model_source
+from layerpool.coordinator.model_source import SOURCE_STAMP_FILE_NAME, open_or_import_model
+from layerpool.models.files import ModelError
+from layerpool.models.llama import import_checkpoint, importer
+from tests.models.llama.checkpoints import (
+    DEFAULT_SETTINGS,
+    TOKENIZER,
+    generate_tensors,
+    write_checkpoint,
+    write_safetensors,
+)
+
+TENSORS = generate_tensors(DEFAULT_SETTINGS)
+
+
+@pytest.fixture
+def checkpoint_path(tmp_path):
+    write_checkpoint(tmp_path / "checkpoint", DEFAULT_SETTINGS, TENSORS)
+    return tmp_path / "checkpoint"
+
+
+def open_checkpoint(checkpoint_path, **options):
+    return open_or_import_model(str(checkpoint_path), checkpoint_path.parent / "data", **options)
+
+
+def get_identity(model):
+    return model.manifest.digest, model.tokenizer_digest, model.manifest.max_context_tokens
+
+
+def replace_weights(checkpoint_path):
+    """Change the last layer only, and keep the file's size and modification time."""
+    path, name = checkpoint_path / "model.safetensors", "model.norm.weight"
+    status = path.stat()
+    write_safetensors(path, TENSORS | {name: -TENSORS[name]}, "BF16")
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+CHANGES = {
+    "config.json": json.dumps(DEFAULT_SETTINGS | {"max_position_embeddings": 256}),
+    "generation_config.json": '{"eos_token_id": 7}',
+    "tokenizer.json": json.dumps(TOKENIZER).replace('"c"', '"d"'),
+    "tokenizer_config.json": '{"eos_token": "a"}',
+    "chat_template.jinja": "b",
+}
+
+
+@pytest.mark.parametrize("has_stamp", [True, False])  # 0.1.0 wrote none
+@pytest.mark.parametrize("file_name", [*CHANGES, "model.safetensors"])
+def test_changed_checkpoint_is_imported_again(
+    tmp_path, checkpoint_path, caplog, file_name, has_stamp
+):
+    model = open_checkpoint(checkpoint_path)
+    old_identity = get_identity(model)
+    if not has_stamp:
+        (model.path / SOURCE_STAMP_FILE_NAME).unlink()
+    if file_name in CHANGES:
+        (checkpoint_path / file_name).write_text(CHANGES[file_name])
+    else:
+        replace_weights(checkpoint_path)
+    import_checkpoint(str(checkpoint_path), tmp_path / "expected")
+    expected = get_identity(open_checkpoint(tmp_path / "expected"))
+    assert get_identity(open_checkpoint(checkpoint_path)) == expected != old_identity
+    [previous_path] = set(model.path.parent.iterdir()) - {model.path}
+    assert f"--model {previous_path}" in caplog.text
+    assert get_identity(open_checkpoint(previous_path)) == old_identity
+
+
+def test_unchanged_content_is_compared_once_and_not_imported(checkpoint_path, monkeypatch):
+    expected = get_identity(open_checkpoint(checkpoint_path))
+    monkeypatch.delattr(model_source, "_import_checkpoint")
+    text = json.dumps(TOKENIZER, indent=1, sort_keys=True)
+    (checkpoint_path / "tokenizer.json").write_text(text, "utf-8-sig", newline="\r\n")
+    assert get_identity(open_checkpoint(checkpoint_path)) == expected
+    monkeypatch.setattr(importer, "is_import_current", None)
+    assert get_identity(open_checkpoint(checkpoint_path)) == expected
+
+
+def test_damaged_checkpoint_is_refused_and_its_import_is_kept(checkpoint_path, caplog):
+    expected = get_identity(open_checkpoint(checkpoint_path))
+    os.truncate(checkpoint_path / "model.safetensors", 9000)
+    with pytest.raises(ModelError, match="not a valid safetensors file"):
+        open_checkpoint(checkpoint_path)
+    shutil.rmtree(checkpoint_path)
+    assert get_identity(open_checkpoint(checkpoint_path)) == expected
+    assert f"checkpoint {checkpoint_path} is missing" in caplog.text
+
+
+def test_context_limit_changes_no_digest(checkpoint_path):
+    digest, tokenizer_digest, _ = get_identity(open_checkpoint(checkpoint_path))
+    model = open_checkpoint(checkpoint_path, max_context_tokens=100)
+    assert get_identity(model) == (digest, tokenizer_digest, 100)
+    with pytest.raises(ModelError, match="max_context_tokens=513 exceeds the 512"):
+        open_checkpoint(checkpoint_path, max_context_tokens=513)

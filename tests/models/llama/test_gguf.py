@@ -1,0 +1,195 @@
+"""Imports of GGUF files, against imports of the same weights from safetensors."""
+
+import json
+
+import gguf
+import numpy as np
+import pytest
+
+from layerpool.models.directory import open_model
+from layerpool.models.files import ModelError
+from layerpool.models.llama import create_backend, import_checkpoint
+from layerpool.models.llama.gguf_tokenizer import build_tokenizer_files
+from layerpool.models.llama.kernels import INSTRUCTION_SET_VARIABLE, list_instruction_sets
+from layerpool.models.tokenizer import ModelTokenizer
+from tests.models.llama.checkpoints import (
+    DEFAULT_SETTINGS,
+    assert_identical,
+    generate_tensors,
+    run_sequences,
+    select_architecture,
+    write_checkpoint,
+)
+
+SETTINGS = DEFAULT_SETTINGS | {"hidden_size": 256, "intermediate_size": 256, "rope_theta": 512.0}
+SETTINGS |= {"num_attention_heads": 4, "head_dim": 64, "rms_norm_eps": 2.0**-17}
+TOKENS = ["a", "b", "<end>", "ab"] + [f"<unused{index}>" for index in range(297)]
+SEQUENCES = [np.arange(40) * 37 % 301, np.arange(3)]
+
+
+def encode_tensor(tensor, type_name):
+    """The gguf package cannot round to K types, so those get random levels and small units."""
+    quantization_type = gguf.GGMLQuantizationType[type_name]
+    if not type_name.endswith("_K"):
+        return gguf.quantize(tensor, quantization_type)
+    shape = (len(tensor), gguf.GGML_QUANT_SIZES[quantization_type][1])
+    blocks = np.random.default_rng(int(abs(tensor).sum())).integers(0, 256, shape, np.uint8)
+    if type_name == "Q4_K":
+        blocks[:, :4] = np.float16([2e-4, 1.5e-3]).view(np.uint8)
+    else:
+        blocks[:, -2:] = np.float16([4e-5]).view(np.uint8)
+    return blocks
+
+
+def write_gguf(path, settings, select_type, metadata=None, extra_tensors=None, **writer_options):
+    """Return the values of the file's tensors, in the names and the row order of transformers."""
+    architecture = settings["model_type"]
+    writer = gguf.GGUFWriter(path, architecture, **writer_options)
+    writer.add_block_count(settings["num_hidden_layers"])
+    writer.add_context_length(settings["max_position_embeddings"])
+    writer.add_embedding_length(settings["hidden_size"])
+    writer.add_feed_forward_length(settings["intermediate_size"])
+    writer.add_head_count(settings["num_attention_heads"])
+    writer.add_head_count_kv(settings["num_key_value_heads"])
+    writer.add_rope_freq_base(settings["rope_theta"])
+    writer.add_layer_norm_rms_eps(settings["rms_norm_eps"])
+    writer.add_eos_token_id(2)
+    writer.add_tokenizer_model("gpt2")
+    writer.add_tokenizer_pre("qwen2")
+    writer.add_token_list(TOKENS)
+    writer.add_token_types([3 if token == "<end>" else 1 for token in TOKENS])
+    writer.add_token_merges(["a b"])
+    writer.add_chat_template("{{ messages[0].content }}{{ eos_token }}")
+    for key, value in (metadata or {}).items():
+        writer.add_key_value(key, value, gguf.GGUFValueType.get_type(value))
+    names = gguf.get_tensor_name_map(gguf.MODEL_ARCH.QWEN3, settings["num_hidden_layers"])
+    values = {}
+    for name, tensor in generate_tensors(settings).items():
+        type_name = select_type(name) if tensor.ndim == 2 else "F32"
+        quantization_type = gguf.GGMLQuantizationType[type_name]
+        data = encode_tensor(tensor, type_name)
+        values[name] = gguf.dequantize(data, quantization_type)
+        if architecture == "llama" and name.endswith(("q_proj.weight", "k_proj.weight")):
+            halves = data.reshape(-1, 2, settings["head_dim"] // 2, data.shape[1])
+            data = halves.swapaxes(1, 2).reshape(data.shape)
+        stored_name = names.get_name(name, try_suffixes=(".weight", ".bias"))
+        writer.add_tensor(stored_name, data, raw_dtype=quantization_type)
+    for name, tensor in (extra_tensors or {}).items():
+        writer.add_tensor(name, tensor)
+    writer.write_header_to_file()
+    writer.write_kv_data_to_file()
+    writer.write_tensors_to_file()
+    writer.close()
+    return values
+
+
+def import_both(tmp_path, settings, select_type):
+    values = write_gguf(tmp_path / "tiny.gguf", settings, select_type)
+    source = write_checkpoint(tmp_path / "checkpoint", settings, values, "F32")
+    import_checkpoint(source, tmp_path / "expected")
+    return import_checkpoint(str(tmp_path / "tiny.gguf"), tmp_path / "actual")
+
+
+@pytest.mark.parametrize("architecture", ["Llama", "Qwen2", "Qwen3"])
+def test_unquantized_file_gives_the_bits_of_its_checkpoint(tmp_path, architecture):
+    settings = SETTINGS | select_architecture(architecture)
+    settings["tie_word_embeddings"] = architecture == "Qwen2"
+    manifest = import_both(tmp_path, settings, lambda name: "F16")
+    assert (manifest.name, manifest.end_token_ids) == ("tiny", (2,))
+    actual, expected = (run_sequences(tmp_path / n, SEQUENCES) for n in ("actual", "expected"))
+    assert_identical(actual, expected)
+    tokenizer = open_model(tmp_path / "actual").tokenizer
+    assert tokenizer.encode_chat([{"role": "user", "content": "aba"}]) == [3, 0, 2]
+
+
+def select_q4_k_m_type(name):
+    return "Q6_K" if any(part in name for part in ("v_proj", "1.mlp.down", "lm_head")) else "Q4_K"
+
+
+@pytest.mark.parametrize("file_type", ["Q8_0", "Q4_0", "Q4_K_M"])
+def test_quantized_file_is_accurate_and_invariant(tmp_path, monkeypatch, file_type):
+    select_type = select_q4_k_m_type if file_type == "Q4_K_M" else lambda name: file_type
+    manifest = import_both(tmp_path, SETTINGS, select_type)
+    assert manifest.config["weight_type"] == file_type[:4]
+    actual = run_sequences(tmp_path / "actual", SEQUENCES)
+    expected_logits = run_sequences(tmp_path / "expected", SEQUENCES)[0][0]
+    assert (actual[0][0] - expected_logits).std() < 0.08 * expected_logits.std()  # 8-bit inputs
+    for instruction_set in list_instruction_sets():
+        monkeypatch.setenv(INSTRUCTION_SET_VARIABLE, instruction_set)
+        assert_identical(run_sequences(tmp_path / "actual", SEQUENCES, 3, 7), actual)
+        assert create_backend(manifest, 2).compute_known_answer() == manifest.known_answer
+
+
+@pytest.mark.parametrize("type_name", ["Q8_0", "Q4_0", "Q4_K"])
+def test_weights_are_imported_without_rounding(tmp_path, type_name):
+    values = write_gguf(tmp_path / "tiny.gguf", SETTINGS, lambda name: type_name)
+    manifest = import_checkpoint(str(tmp_path / "tiny.gguf"), tmp_path / "model")
+    blob = open_model(tmp_path / "model").map_weights(0)
+    actual = create_backend(manifest, 1).load_layer(0, blob).embed(np.arange(301))
+    np.testing.assert_array_equal(actual.view(np.float32), values["model.embed_tokens.weight"])
+
+
+def test_split_file_gives_the_same_model(tmp_path):
+    write_gguf(tmp_path / "tiny.gguf", SETTINGS, lambda name: "Q8_0")
+    expected = import_checkpoint(str(tmp_path / "tiny.gguf"), tmp_path / "expected")
+    write_gguf(tmp_path / "tiny.gguf", SETTINGS, lambda name: "Q8_0", split_max_tensors=11)
+    source = str(tmp_path / "tiny-00001-of-00002.gguf")
+    assert import_checkpoint(source, tmp_path / "actual") == expected
+    (tmp_path / "tiny-00002-of-00002.gguf").unlink()
+    with pytest.raises(ModelError, match=r"has no tiny-00002-of-00002\.gguf"):
+        import_checkpoint(source, tmp_path / "incomplete")
+
+
+def test_rope_frequencies_are_divided_by_their_tensor(tmp_path):
+    divisors = np.float32([1] * 16 + [8] * 16)
+    path = tmp_path / "tiny.gguf"
+    write_gguf(path, SETTINGS, lambda name: "F16", extra_tensors={"rope_freqs.weight": divisors})
+    actual = import_checkpoint(str(path), tmp_path / "model").config["rope_frequencies"]
+    np.testing.assert_allclose(actual, 512.0 ** -np.arange(0, 1, 1 / 32) / divisors, rtol=1e-7)
+
+
+@pytest.mark.parametrize(
+    ("metadata", "message"),
+    [
+        ({"general.architecture": "gemma3"}, "architecture 'gemma3'"),
+        ({"llama.expert_count": 8}, "expert_count=8"),
+        ({"llama.rope.scaling.type": "yarn", "llama.rope.scaling.factor": 4.0}, "yarn"),
+        ({"llama.attention.key_length": 64, "llama.rope.dimension_count": 32}, "partial rotation"),
+        ({"tokenizer.ggml.pre": "falcon"}, "falcon.*--tokenizer"),
+    ],
+)
+def test_unsupported_metadata_is_refused_by_name(tmp_path, metadata, message):
+    write_gguf(tmp_path / "tiny.gguf", SETTINGS, lambda name: "Q8_0", metadata)
+    with pytest.raises(ModelError, match=message):
+        import_checkpoint(str(tmp_path / "tiny.gguf"), tmp_path / "model")
+
+
+def test_tokenizer_can_come_from_another_checkpoint(tmp_path):
+    path = tmp_path / "tiny.gguf"
+    values = write_gguf(path, SETTINGS, lambda name: "Q8_0", {"tokenizer.ggml.pre": "falcon"})
+    source = write_checkpoint(tmp_path / "checkpoint", SETTINGS, values)
+    import_checkpoint(str(path), tmp_path / "model", tokenizer_source=source)
+    assert open_model(tmp_path / "model").tokenizer.encode("abc") == [0, 1, 2]
+
+
+@pytest.mark.parametrize("size_bytes", [0, 3, 100, 5000, -1000])
+def test_truncated_file_is_refused(tmp_path, size_bytes):
+    path = tmp_path / "tiny.gguf"
+    write_gguf(path, SETTINGS, lambda name: "Q8_0")
+    path.write_bytes(path.read_bytes()[:size_bytes])
+    with pytest.raises(ModelError, match=r"tiny\.gguf is truncated or not a GGUF file"):
+        import_checkpoint(str(path), tmp_path / "model")
+
+
+def test_sentencepiece_vocabulary_merges_by_score_and_falls_back_to_bytes(tmp_path):
+    pieces = {"▁": -9, "a": -9, "b": -9, "▁a": -3, "ab": -1, "▁ab": -2, "ba": -4}
+    tokens = ["<unk>", "<s>", "</s>", *(f"<0x{value:02X}>" for value in range(256)), *pieces]
+    values = {"model": "llama", "tokens": tokens, "bos_token_id": 1, "eos_token_id": 2}
+    values["scores"] = [0] * 259 + list(pieces.values())
+    values["token_type"] = [2, 3, 3] + [6] * 256 + [1] * len(pieces)
+    files = build_tokenizer_files({f"tokenizer.ggml.{k}": v for k, v in values.items()})
+    for file_name, content in files.items():
+        (tmp_path / file_name).write_bytes(content)
+    actual = [tokens[token_id] for token_id in ModelTokenizer(tmp_path).encode("ab bab é")]
+    assert actual == ["<s>", "▁ab", "▁", "b", "ab", "▁", "<0xC3>", "<0xA9>"]
+    assert json.loads(files["tokenizer_config.json"]) == {"bos_token": "<s>", "eos_token": "</s>"}
