@@ -18,6 +18,7 @@ from layerpool.models.interface import (
     ModelManifest,
     SamplingParameters,
 )
+from layerpool.models.sampling import Logits
 from layerpool.models.synthetic.config import SyntheticConfig, parse_config
 from layerpool.models.synthetic.cost import PROFILE_VARIABLE, CpuBudget, ProfileReader
 from layerpool.models.synthetic.kernel import KernelLayer
@@ -101,6 +102,9 @@ class _BudgetedLayer:
         time_factor = self._cost_factor * self._backend.profile.get_time_factor()
         self._backend.budget.spend_time(cost_ms / 1000 * time_factor, start_cpu_s)
         return outputs
+
+    def compute_logits(self, activations: ByteArray) -> Logits:
+        return self._kernel.compute_logits(activations)
 
     def sample(
         self, activations: ByteArray, parameters: list[SamplingParameters], token_indexes: list[int]
