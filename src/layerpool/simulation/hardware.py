@@ -14,6 +14,7 @@ class Hardware:
     delay_spread: float = 0.0  # each connection multiplies both by 1 +- `delay_spread`
     queue_delay_s: float = 0.0  # longest wait behind other flows at a saturated link
     payload_ratio: float = 1.0  # of a link's rate
+    burst_s: float = 0.0  # an idle link passes the bytes of this time at once, as a token bucket
     flow_bytes_per_s: float = math.inf  # limit of one connection
     frame_cpu_s: float = 0.0  # event loop time for one frame, at each end
     byte_cpu_s: float = 0.0  # the same for one byte
@@ -31,6 +32,7 @@ ONE_MACHINE = Hardware(
     jitter_s=0.0003,
     queue_delay_s=0.005,
     payload_ratio=0.95,
+    burst_s=0.002,
     frame_cpu_s=0.0003,
     byte_cpu_s=2e-9,
     disk_byte_cpu_s=0.5e-9,

@@ -16,12 +16,14 @@ PACKET_BYTES = 1500
 class Link:
     """Flows get equal rates, as under TCP; what a limited flow leaves goes to the others."""
 
-    def __init__(self, bytes_per_s: float) -> None:
+    def __init__(self, bytes_per_s: float, burst_s: float = 0.0) -> None:
         self.bytes_per_s = bytes_per_s
         self.share_bytes_per_s = bytes_per_s  # the highest rate of one flow
         self.is_saturated = False
         self.transmitted_bytes = 0
         self.flows: dict[Flow, None] = {}
+        self.saturated_s = -math.inf  # the last time that its token bucket was empty
+        self._burst_s = burst_s
 
     def set_rate(self, bytes_per_s: float) -> None:
         self.bytes_per_s = bytes_per_s
@@ -39,6 +41,11 @@ class Link:
             free_bytes_per_s -= limit
             count -= 1
         self.share_bytes_per_s, self.is_saturated = share_bytes_per_s, count > 0
+
+    def get_burst_bytes(self, now_s: float) -> float:
+        if self.is_saturated:
+            return 0.0
+        return min(now_s - self.saturated_s, self._burst_s) * self.bytes_per_s
 
     def get_queue_delay_s(self, max_delay_s: float) -> float:
         """Return the wait of a packet behind the flows that saturate this link."""
@@ -66,6 +73,7 @@ class Flow:
         self._on_transmitted = on_transmitted
         self._segments: deque[tuple[int, Any]] = deque()
         self._waiting_bytes = 0  # of all segments but the first
+        self._burst_bytes = 0.0  # of the first segment, which take no time
         self._bytes_per_s = math.inf
         self._finish_s = 0.0  # of the first segment, at `_bytes_per_s`
         self._timer: Handle | None = None
@@ -86,6 +94,11 @@ class Flow:
             self._on_transmitted(size_bytes, content)
         else:
             self._segments.append((size_bytes, content))
+            if self.limit_bytes_per_s >= min(uplink.bytes_per_s, downlink.bytes_per_s):
+                now_s = self._clock.now_s
+                self._burst_bytes = min(
+                    uplink.get_burst_bytes(now_s), downlink.get_burst_bytes(now_s)
+                )
             uplink.flows[self] = downlink.flows[self] = None
             self._update_links()
 
@@ -106,7 +119,8 @@ class Flow:
         rate = min(self.limit_bytes_per_s, uplink.share_bytes_per_s, downlink.share_bytes_per_s)
         now_s = self._clock.now_s
         if self._timer is None:
-            remaining_bytes: float = self._segments[0][0]
+            remaining_bytes = max(self._segments[0][0] - self._burst_bytes, 0.0)
+            self._burst_bytes = 0.0
         elif rate == self._bytes_per_s:
             return
         else:
@@ -123,7 +137,10 @@ class Flow:
             flow.update_rate()
 
     def _leave_links(self) -> None:
-        del self.links[0].flows[self], self.links[1].flows[self]
+        for link in self.links:
+            del link.flows[self]
+            if link.is_saturated:
+                link.saturated_s = self._clock.now_s
         self._update_links()
 
     def _finish_segment(self) -> None:

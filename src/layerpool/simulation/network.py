@@ -53,8 +53,10 @@ class Network:
         return self._generators[pair]
 
     def set_link_rate(self, host: str, bytes_per_s: float) -> None:
-        bytes_per_s *= self.hardware.payload_ratio
-        for link in self.links.setdefault(host, (Link(bytes_per_s), Link(bytes_per_s))):
+        bytes_per_s, burst_s = bytes_per_s * self.hardware.payload_ratio, self.hardware.burst_s
+        for link in self.links.setdefault(
+            host, (Link(bytes_per_s, burst_s), Link(bytes_per_s, burst_s))
+        ):
             link.set_rate(bytes_per_s)
 
     def block_pairs(self, pairs: Iterable[HostPair]) -> None:
