@@ -15,33 +15,47 @@ from layerpool.simulation.world import World
 
 @pytest.fixture
 def world():
-    return World(0, Hardware(), has_payload_bytes=False)
+    return World(0, Hardware(window_s=0.1), has_payload_bytes=False)
 
 
 def run_flows(world, segments):
     """`segments` has links, a rate limit and a size for each flow. Return their end times."""
     ends_s = [None] * len(segments)
 
-    def record_end(size_bytes, index):
-        ends_s[index] = world.clock.now_s
+    def record_end(size_bytes, index, queue_delay_s):
+        ends_s[index] = world.clock.now_s + queue_delay_s
 
     for index, (links, limit, size_bytes) in enumerate(segments):
-        Flow(world.driver, links, limit, record_end).add_segment(size_bytes, index)
+        flow = Flow(world.driver, links, world.hardware, record_end)
+        flow.set_pacing_rate(limit)
+        flow.add_segment(size_bytes, index)
     world.clock.run_until(100)
     return ends_s
 
 
 def test_flows_share_the_link_of_their_sender_or_receiver(world):
-    shared = Link(1e6)
-    outgoing = [((shared, Link(1e6)), math.inf, size) for size in (1_000_000, 3_000_000)]
+    shared = Link(1e6, world.hardware)
+    outgoing = [
+        ((shared, Link(1e6, world.hardware)), math.inf, size) for size in (1_000_000, 3_000_000)
+    ]
     assert run_flows(world, outgoing) == pytest.approx([2, 4])
     assert shared.transmitted_bytes == 4_000_000
 
 
 def test_paced_flow_keeps_its_rate_and_leaves_the_rest(world):
-    shared = Link(1e6)
-    incoming = [((Link(1e7), shared), 2e5, 1_000_000), ((Link(1e7), shared), math.inf, 1_600_000)]
+    shared = Link(1e6, world.hardware)
+    incoming = [
+        ((Link(1e7, world.hardware), shared), 2e5, 1_000_000),
+        ((Link(1e7, world.hardware), shared), math.inf, 1_600_000),
+    ]
     assert run_flows(world, incoming) == pytest.approx([5, 2])
+
+
+def test_short_frames_queue_in_order_ahead_of_paced_packets(world):
+    shared = Link(1e6, world.hardware)
+    frames = [(5e5, 1_000_000), (math.inf, 20_000), (math.inf, 30_000)]
+    outgoing = [((shared, Link(1e7, world.hardware)), *frame) for frame in frames]
+    assert run_flows(world, outgoing) == pytest.approx([2, 0.02, 0.05])
 
 
 def test_quota_stalls_the_threads_and_the_event_loop(world):

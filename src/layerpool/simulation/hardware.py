@@ -9,11 +9,12 @@ from dataclasses import dataclass
 @dataclass(frozen=True, kw_only=True)
 class Hardware:
     scale: int = 1  # as `bench --scale`
-    delay_s: float = 0.0  # one way, between two hosts
+    delay_s: float = 0.0  # one way, between two processes
     jitter_s: float = 0.0  # mean of an exponential addition to each frame's delay
     delay_spread: float = 0.0  # each connection multiplies both by 1 +- `delay_spread`
     queue_delay_s: float = 0.0  # longest wait behind other flows at a saturated link
     payload_ratio: float = 1.0  # of a link's rate
+    window_s: float = 0.0  # longest queue that a frame joins at once, without sharing the rate
     burst_s: float = 0.0  # an idle link passes the bytes of this time at once, as a token bucket
     flow_bytes_per_s: float = math.inf  # limit of one connection
     frame_cpu_s: float = 0.0  # event loop time for one frame, at each end
@@ -28,30 +29,32 @@ class Hardware:
 
 ONE_MACHINE = Hardware(
     scale=16,
-    delay_s=0.0001,
-    jitter_s=0.0003,
+    delay_s=0.0004,
+    jitter_s=0.0005,
     queue_delay_s=0.005,
-    payload_ratio=0.95,
+    window_s=0.03,
     burst_s=0.002,
-    frame_cpu_s=0.0003,
+    payload_ratio=0.95,
+    frame_cpu_s=0.00055,
     byte_cpu_s=2e-9,
     disk_byte_cpu_s=0.5e-9,
-    interference_ratio=0.15,
+    interference_ratio=0.2,
     steal_ratio=0.005,
     start_delay_s=1.0,
 )
 SEPARATE_MACHINES = Hardware(
-    delay_s=0.0013,
-    jitter_s=0.0008,
+    delay_s=0.0017,
+    jitter_s=0.0015,
     delay_spread=0.2,
     queue_delay_s=0.005,
+    window_s=0.01,
     payload_ratio=0.98,
-    flow_bytes_per_s=100e6,
-    frame_cpu_s=0.0004,
-    byte_cpu_s=2e-9,
+    flow_bytes_per_s=77e6,
+    frame_cpu_s=0.00055,
+    byte_cpu_s=2.5e-9,
     disk_byte_cpu_s=0.7e-9,
-    interference_ratio=0.15,
-    steal_ratio=0.03,
+    interference_ratio=0.2,
+    steal_ratio=0.04,
     store_delay_s=0.005,
     start_delay_s=1.0,
 )

@@ -1,4 +1,8 @@
-"""One direction of a host's link, and the flows that share it."""
+"""One direction of a host's link, and the flows that share it.
+
+A short frame on a link with spare capacity enters its queue at once, as a TCP sender's window
+allows. Anything else is transmitted at a rate: its pacing rate, or an equal share of the link.
+"""
 
 from __future__ import annotations
 
@@ -8,72 +12,78 @@ from collections.abc import Callable
 from typing import Any
 
 from layerpool.simulation.clock import Handle
+from layerpool.simulation.hardware import Hardware
 from layerpool.simulation.process import Process
 
 PACKET_BYTES = 1500
 
 
 class Link:
-    """Flows get equal rates, as under TCP; what a limited flow leaves goes to the others."""
-
-    def __init__(self, bytes_per_s: float, burst_s: float = 0.0) -> None:
+    def __init__(self, bytes_per_s: float, hardware: Hardware) -> None:
         self.bytes_per_s = bytes_per_s
         self.share_bytes_per_s = bytes_per_s  # the highest rate of one flow
-        self.is_saturated = False
+        self.free_bytes_per_s = bytes_per_s  # that the flows leave; 0 if they saturate the link
         self.transmitted_bytes = 0
         self.flows: dict[Flow, None] = {}
-        self.saturated_s = -math.inf  # the last time that its token bucket was empty
-        self._burst_s = burst_s
+        self.queued_bytes = 0.0  # at `_updated_s`; negative for the credit of a token bucket
+        self._updated_s = 0.0
+        self._hardware = hardware
 
-    def set_rate(self, bytes_per_s: float) -> None:
+    def set_rate(self, now_s: float, bytes_per_s: float) -> None:
         self.bytes_per_s = bytes_per_s
-        self.update_share()
+        self.update_share(now_s)
         for flow in self.flows:
             flow.update_rate()
 
-    def update_share(self) -> None:
+    def drain_queue(self, now_s: float) -> float:
+        """Return `queued_bytes` as of `now_s`."""
+        queued_bytes = self.queued_bytes - (now_s - self._updated_s) * self.free_bytes_per_s
+        min_bytes = -self._hardware.burst_s * self.bytes_per_s
+        self.queued_bytes = queued_bytes = queued_bytes if queued_bytes > min_bytes else min_bytes
+        self._updated_s = now_s
+        return queued_bytes
+
+    def update_share(self, now_s: float) -> None:
+        self.drain_queue(now_s)
         free_bytes_per_s, count = self.bytes_per_s, len(self.flows)
-        share_bytes_per_s = free_bytes_per_s
         for limit in sorted([flow.limit_bytes_per_s for flow in self.flows]):
-            share_bytes_per_s = free_bytes_per_s / count
-            if limit >= share_bytes_per_s:
-                break
+            if limit * count >= free_bytes_per_s:
+                self.share_bytes_per_s, self.free_bytes_per_s = free_bytes_per_s / count, 0.0
+                return
             free_bytes_per_s -= limit
             count -= 1
-        self.share_bytes_per_s, self.is_saturated = share_bytes_per_s, count > 0
+        self.share_bytes_per_s, self.free_bytes_per_s = self.bytes_per_s, free_bytes_per_s
 
-    def get_burst_bytes(self, now_s: float) -> float:
-        if self.is_saturated:
-            return 0.0
-        return min(now_s - self.saturated_s, self._burst_s) * self.bytes_per_s
-
-    def get_queue_delay_s(self, max_delay_s: float) -> float:
+    def get_saturation_delay_s(self) -> float:
         """Return the wait of a packet behind the flows that saturate this link."""
-        if not self.is_saturated:
-            return 0.0
         share = self.share_bytes_per_s
         size_bytes = sum(f.get_backlog_bytes() for f in self.flows if f.limit_bytes_per_s >= share)
-        return min(size_bytes / self.bytes_per_s, max_delay_s)
+        return min(size_bytes / self.bytes_per_s, self._hardware.queue_delay_s)
 
 
 class Flow:
-    """Transmits segments in order, through the sender's link and the receiver's."""
+    """Transmits segments in order, through the sender's link and the receiver's.
+
+    `on_transmitted` gets a segment's size, its content and the time that it will spend in queues.
+    """
 
     def __init__(
         self,
         driver: Process,
         links: tuple[Link, Link],
-        limit_bytes_per_s: float,
-        on_transmitted: Callable[[int, Any], None],
+        hardware: Hardware,
+        on_transmitted: Callable[[int, Any, float], None],
     ) -> None:
         self.links = links
-        self.limit_bytes_per_s = limit_bytes_per_s
+        self.limit_bytes_per_s = hardware.flow_bytes_per_s
+        self._is_paced = False
+        self._hardware = hardware
         self._driver = driver
         self._clock = driver.clock
         self._on_transmitted = on_transmitted
         self._segments: deque[tuple[int, Any]] = deque()
         self._waiting_bytes = 0  # of all segments but the first
-        self._burst_bytes = 0.0  # of the first segment, which take no time
+        self._preceding_bytes = 0.0  # that the links had queued when the first segment came
         self._bytes_per_s = math.inf
         self._finish_s = 0.0  # of the first segment, at `_bytes_per_s`
         self._timer: Handle | None = None
@@ -81,29 +91,46 @@ class Flow:
     def get_backlog_bytes(self) -> float:
         if not self._segments:
             return 0.0
-        return self._waiting_bytes + (self._finish_s - self._clock.now_s) * self._bytes_per_s
+        first_bytes = (self._finish_s - self._clock.now_s) * self._bytes_per_s
+        return self._waiting_bytes + min(first_bytes, self._segments[0][0])
 
     def add_segment(self, size_bytes: int, content: Any) -> None:
-        uplink, downlink = self.links
         if self._segments:
             self._segments.append((size_bytes, content))
             self._waiting_bytes += size_bytes
-        elif size_bytes <= PACKET_BYTES:
-            uplink.transmitted_bytes += size_bytes
-            downlink.transmitted_bytes += size_bytes
-            self._on_transmitted(size_bytes, content)
-        else:
-            self._segments.append((size_bytes, content))
-            if self.limit_bytes_per_s >= min(uplink.bytes_per_s, downlink.bytes_per_s):
-                now_s = self._clock.now_s
-                self._burst_bytes = min(
-                    uplink.get_burst_bytes(now_s), downlink.get_burst_bytes(now_s)
-                )
-            uplink.flows[self] = downlink.flows[self] = None
-            self._update_links()
+            return
+        if not self._is_paced or size_bytes <= PACKET_BYTES:
+            if self._queue_burst(size_bytes, content):
+                return
+            for link in self.links:
+                self._preceding_bytes = max(self._preceding_bytes, link.queued_bytes)
+                link.queued_bytes = 0.0
+        self._segments.append((size_bytes, content))
+        self.links[0].flows[self] = self.links[1].flows[self] = None
+        self._update_links()
 
-    def set_limit(self, bytes_per_s: float) -> None:
-        self.limit_bytes_per_s = bytes_per_s
+    def _queue_burst(self, size_bytes: int, content: Any) -> bool:
+        (uplink, downlink), now_s = self.links, self._clock.now_s
+        delay_s = max(
+            (uplink.drain_queue(now_s) + size_bytes) / uplink.bytes_per_s,
+            (downlink.drain_queue(now_s) + size_bytes) / downlink.bytes_per_s,
+            size_bytes / self._hardware.flow_bytes_per_s,
+        )
+        is_saturated = not (uplink.free_bytes_per_s and downlink.free_bytes_per_s)
+        if size_bytes > PACKET_BYTES and (is_saturated or delay_s > self._hardware.window_s):
+            return False
+        for link in self.links:
+            link.transmitted_bytes += size_bytes
+            if link.free_bytes_per_s:
+                link.queued_bytes += size_bytes
+            else:
+                delay_s += link.get_saturation_delay_s()
+        self._on_transmitted(size_bytes, content, delay_s)
+        return True
+
+    def set_pacing_rate(self, bytes_per_s: float) -> None:
+        self.limit_bytes_per_s = min(bytes_per_s, self._hardware.flow_bytes_per_s)
+        self._is_paced = bytes_per_s < self.links[0].bytes_per_s
         if self._segments:
             self._update_links()
 
@@ -117,40 +144,44 @@ class Flow:
     def update_rate(self) -> None:
         uplink, downlink = self.links
         rate = min(self.limit_bytes_per_s, uplink.share_bytes_per_s, downlink.share_bytes_per_s)
-        now_s = self._clock.now_s
         if self._timer is None:
-            remaining_bytes = max(self._segments[0][0] - self._burst_bytes, 0.0)
-            self._burst_bytes = 0.0
+            remaining_bytes = self._segments[0][0] + self._preceding_bytes
+            self._preceding_bytes = 0.0
         elif rate == self._bytes_per_s:
             return
         else:
             self._timer.cancel()
-            remaining_bytes = (self._finish_s - now_s) * self._bytes_per_s
-        self._bytes_per_s, self._finish_s = rate, now_s + remaining_bytes / rate
+            remaining_bytes = (self._finish_s - self._clock.now_s) * self._bytes_per_s
+        self._bytes_per_s, self._finish_s = rate, self._clock.now_s + remaining_bytes / rate
         self._timer = self._driver.call_at(self._finish_s, self._finish_segment)
 
     def _update_links(self) -> None:
-        uplink, downlink = self.links
-        uplink.update_share()
-        downlink.update_share()
-        for flow in uplink.flows | downlink.flows:
-            flow.update_rate()
+        changed_links = []
+        for link in self.links:
+            share_bytes_per_s = link.share_bytes_per_s
+            link.update_share(self._clock.now_s)
+            if link.share_bytes_per_s != share_bytes_per_s:
+                changed_links.append(link)
+        for link in changed_links:
+            for flow in link.flows:
+                flow.update_rate()
+        if self._segments:
+            self.update_rate()
 
     def _leave_links(self) -> None:
-        for link in self.links:
-            del link.flows[self]
-            if link.is_saturated:
-                link.saturated_s = self._clock.now_s
+        del self.links[0].flows[self], self.links[1].flows[self]
         self._update_links()
 
     def _finish_segment(self) -> None:
         size_bytes, content = self._segments.popleft()
-        self._timer = None
-        for link in self.links:
-            link.transmitted_bytes += size_bytes
+        self._timer, delay_s = None, 0.0
         if self._segments:
             self._waiting_bytes -= self._segments[0][0]
             self.update_rate()
         else:
             self._leave_links()
-        self._on_transmitted(size_bytes, content)
+        for link in self.links:
+            link.transmitted_bytes += size_bytes
+            if not link.free_bytes_per_s and not self._segments:
+                delay_s += link.get_saturation_delay_s()
+        self._on_transmitted(size_bytes, content, delay_s)

@@ -53,11 +53,11 @@ class Network:
         return self._generators[pair]
 
     def set_link_rate(self, host: str, bytes_per_s: float) -> None:
-        bytes_per_s, burst_s = bytes_per_s * self.hardware.payload_ratio, self.hardware.burst_s
-        for link in self.links.setdefault(
-            host, (Link(bytes_per_s, burst_s), Link(bytes_per_s, burst_s))
-        ):
-            link.set_rate(bytes_per_s)
+        bytes_per_s *= self.hardware.payload_ratio
+        if host not in self.links:
+            self.links[host] = Link(bytes_per_s, self.hardware), Link(bytes_per_s, self.hardware)
+        for link in self.links[host]:
+            link.set_rate(self.clock.now_s, bytes_per_s)
 
     def block_pairs(self, pairs: Iterable[HostPair]) -> None:
         self.blocked_pairs.update(pairs)
@@ -117,7 +117,7 @@ class Pipe:
         self.is_broken = False
         self.is_paused = False  # by the receiver
         links = network.links[source.name][0], network.links[destination.name][1]
-        self.flow = Flow(network.driver, links, hardware.flow_bytes_per_s, self._propagate_segment)
+        self.flow = Flow(network.driver, links, hardware, self._propagate_segment)
         self._network = network
         self._destination = destination
         self._on_sent = on_sent
@@ -127,15 +127,12 @@ class Pipe:
         self._segments: deque[Segment] = deque()
         self._arrived_count = 0
 
-    def _propagate_segment(self, size_bytes: int, segment: Segment) -> None:
+    def _propagate_segment(self, size_bytes: int, segment: Segment, queue_delay_s: float) -> None:
         network, hardware, sample = self._network, self._hardware, self._generator.random()
         delay_s = (hardware.delay_s - hardware.jitter_s * math.log(1 - sample)) * self._delay_factor
-        delay_s += hardware.frame_cpu_s + size_bytes * hardware.byte_cpu_s
+        delay_s += queue_delay_s + size_bytes * hardware.byte_cpu_s
         if sample < network.spike_probability:
             delay_s += MAX_DELAY_SPIKE_S * self._generator.random() ** 2
-        for link in self.flow.links:
-            if link.is_saturated and self.flow not in link.flows:
-                delay_s += link.get_queue_delay_s(hardware.queue_delay_s)
         self._arrival_s = max(self._arrival_s, network.clock.now_s + delay_s)
         self._segments.append(segment)
         self._destination.call_at(self._arrival_s, self.deliver_segments, 1)
@@ -179,7 +176,7 @@ class Transport(asyncio.Transport):
 
     def setsockopt(self, level: int, option: int, value: Any) -> None:
         if (level, option) == (socket.SOL_SOCKET, SO_MAX_PACING_RATE):
-            self.pipe.flow.set_limit(min(max(value, 1), self._hardware.flow_bytes_per_s))
+            self.pipe.flow.set_pacing_rate(max(value, 1))
         elif (level, option) == (socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT):
             self._socket_buffer_bytes = value
 
