@@ -202,5 +202,6 @@ class PlannerAdapter:
             received_weight_bytes={
                 t.layer: t.completed_bytes for t in report.transfers if t.kind == "weights"
             },
+            disk_bytes_per_s=report.disk_bytes_per_s,
             failure_domain=report.failure_domain,
         )

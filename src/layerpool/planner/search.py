@@ -28,7 +28,8 @@ from layerpool.planner.snapshot import Snapshot
 COPY_COUNTS = (0.0, 0.55, 1.05, 2.1, 4.2, math.inf)  # limits on the layers that a node copies
 REPLAY_COPY_COUNT = 20.0  # a layer whose cache a recovery loses needlessly costs as many copies
 TEMPERATURE_RATIO = 0.002  # of the throughput, at the start of the annealing
-MUTATIONS_PER_STEP = 8
+MIN_VALUE_RATIO = 0.95  # of a mutation, to the plan that it changes
+MUTATIONS_PER_STEP = 12
 INCUMBENT_PREFERENCE = 1.15  # on the gain of the target whose transfers are running
 
 
@@ -117,7 +118,7 @@ class TargetSearch:
         node_count = len(snapshot.usable_nodes) * (
             self._is_first or not snapshot.view.needs_recovery
         )
-        mutation_count = node_count * (7 * node_count if self._is_first else 10)
+        mutation_count = node_count * (18 * node_count if self._is_first else 10)
         for _ in range(node_count * (3 if self._is_first else 1)):
             # Mostly improve the best result, but give the other limits a chance too.
             ranked = sorted(range(len(results)), key=lambda index: -results[index].gain)
@@ -170,14 +171,19 @@ class TargetSearch:
     def _refine_routes(self, result: _Result, step_count: int) -> Generator[None, None, _Result]:
         """Anneal the routes themselves, since the dynamic programs do not see the risk."""
         snapshot, best, current = self._snapshot, result, result
-        initial_temperature = TEMPERATURE_RATIO * snapshot.model.predict_value(result.routes)
+        start = result.solver.evaluate_routes(result.routes)
+        value = start.value if start else 0.0
+        initial_temperature = TEMPERATURE_RATIO * value
         for step in range(step_count):
             temperature = initial_temperature * (1 - step / step_count)
             routes = mutate_routes(snapshot, current.routes, self._generator)
             candidate = None if routes == current.routes else result.solver.evaluate_routes(routes)
             min_gain = current.gain - temperature * self._generator.expovariate(1)
+            if candidate and candidate.value < MIN_VALUE_RATIO * value:
+                candidate = None  # its risk, which takes longer to estimate, cannot outweigh that
             if candidate and (gain := self._compute_gain(candidate)) >= min_gain:
                 current = current._replace(gain=gain, routes=routes)
+                value = candidate.value
                 best = max(best, current, key=lambda result: result.gain)
             if step % MUTATIONS_PER_STEP == 0:
                 yield
