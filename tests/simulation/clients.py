@@ -24,7 +24,8 @@ class Client:
         self.may_be_unknown = False  # a restoration of the store has discarded the request
         self._pool = pool
         self._random = generator
-        self._key = SimpleNamespace(id=f"key-{generator.randrange(3)}")
+        key_id = f"key-{generator.randrange(3)}"
+        self._key = SimpleNamespace(id=key_id, cache_scope=key_id, priority="interactive")
         prompt_length = generator.randint(1, generator.choice([10, 35, MAX_PROMPT_TOKEN_COUNT]))
         prompt = [generator.randrange(VOCABULARY_SIZE) for _ in range(prompt_length)]
         seed, layer_count = generator.getrandbits(32), pool.model.manifest.layer_count

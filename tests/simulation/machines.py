@@ -1,5 +1,6 @@
 """The machines of the seeded fault tests: exact layers, and the gateway without HTTP."""
 
+import contextlib
 import dataclasses
 from types import SimpleNamespace
 
@@ -108,7 +109,12 @@ class CoordinatorMachine(machines.CoordinatorMachine):
 
     def _start_gateway(self, service, store):
         recorder, requests = NullRecorder(), RequestStore(store)
-        api_keys = SimpleNamespace(add_usage=recorder.add_usage, is_revoked=lambda key_id: False)
+        api_keys = SimpleNamespace(
+            add_usage=recorder.add_usage,
+            add_running=recorder.add_running,
+            is_revoked=lambda key_id: False,
+            reserve_request=contextlib.nullcontext,
+        )
         stall_timeout_s = self.settings.pool.stall_timeout_s
         self.registry = GenerationRegistry(
             service, requests, self.model, api_keys, recorder, stall_timeout_s, RETENTION_S
