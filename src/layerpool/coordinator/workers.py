@@ -24,7 +24,7 @@ from layerpool.settings import Address
 from layerpool.transport.connection import Connection, PeerRefusedError
 
 SESSION_TIMEOUT_S = 2.0
-MAX_WEIGHT_SOURCE_COUNT = 6
+MAX_WEIGHT_SOURCE_COUNT = 10
 
 logger = logging.getLogger(__name__)
 
@@ -74,7 +74,11 @@ class WorkerRegistry:
         for name, session in self.sessions.items():
             if session.is_responsive and session.registration.is_origin:
                 origins.append((name, session.registration.address))
-            elif session.is_responsive and session.report and layer in session.report.loaded_layers:
+            elif (
+                session.is_responsive
+                and (report := session.report)
+                and (layer in report.loaded_layers or layer in report.disk_layers)
+            ):
                 peers.append((name, session.registration.address))
         get_random().shuffle(peers)
         get_random().shuffle(origins)
