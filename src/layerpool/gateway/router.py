@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 from layerpool.environment import get_time_s
 from layerpool.errors import PoolOverloadedError, PoolUnavailableError
-from layerpool.models.interface import ModelManifest
+from layerpool.models.interface import ModelManifest, TokenLogprobs
 from layerpool.protocol.messages import (
     CoordinatorReport,
     Detach,
@@ -62,6 +62,8 @@ class RoutedStream:
         self.request = request
         self.token_ids = token_ids
         self.pipeline_id = pipeline_id
+        self.cached_token_count = 0
+        self.logprobs: dict[int, TokenLogprobs] = {}
         self.is_finished = False
         self.error: str | None = None
         self._router = router
@@ -163,7 +165,13 @@ class Router:
         for run in message.runs:
             for stream in list(self._streams.get(run.request_id, ())):
                 offset = len(stream.token_ids) - run.first_token_index
-                if 0 <= offset < len(run.token_ids):
+                if 0 <= offset < len(run.token_ids) and (
+                    run.logprobs or not stream.request.has_logprobs
+                ):
+                    stream.cached_token_count = stream.cached_token_count or run.cached_token_count
+                    if run.logprobs:
+                        first_index = len(stream.token_ids)
+                        stream.logprobs.update(enumerate(run.logprobs[offset:], first_index))
                     self._waiting_counts[stream.request.api_key_id] -= not stream.token_ids
                     stream.token_ids += run.token_ids[offset:]
                     if stream.request.is_finished(stream.token_ids, self._manifest.end_token_ids):
