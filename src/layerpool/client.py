@@ -225,7 +225,7 @@ class ChunkStream:
 
     async def _read_chunks(self, path: str, body: bytes) -> AsyncGenerator[Chunk]:
         response = await self._submit_request(path, body)
-        last_index = -1
+        last_indexes = [-1]  # by choice
         has_usage = False
         failed_s: float | None = None  # of the first failure since the last received data
         while True:
@@ -243,7 +243,10 @@ class ChunkStream:
                         if "error" in chunk:
                             raise StreamError(chunk["error"]["message"])
                         if chunk["choices"]:
-                            last_index = chunk["choices"][0]["token_index"]
+                            if len(last_indexes) < chunk.get("choice_count", 1):
+                                last_indexes *= chunk["choice_count"]
+                            choice = chunk["choices"][0]
+                            last_indexes[choice["index"]] = choice["token_index"]
                         else:
                             has_usage = True
                         yield chunk
@@ -257,7 +260,7 @@ class ChunkStream:
                 failed_s = time.monotonic()
             else:
                 await self._wait_before_retry(failed_s)
-            response = await self._resume_stream(last_index, failed_s)
+            response = await self._resume_stream(last_indexes, failed_s)
 
     async def _read_data(self, response: aiohttp.ClientResponse) -> bytes:
         try:
@@ -287,11 +290,13 @@ class ChunkStream:
                 raise refusal
         raise RefusedError(503, f"no coordinator is reachable ({'; '.join(errors.values())})")
 
-    async def _resume_stream(self, last_index: int, failed_s: float) -> aiohttp.ClientResponse:
+    async def _resume_stream(
+        self, last_indexes: list[int], failed_s: float
+    ) -> aiohttp.ClientResponse:
         client = self._client
         assert self.current_url is not None
         client._record_failure(self.current_url)
-        path = f"/v1/streams/{self.request_id}?starting_after={last_index}"
+        path = f"/v1/streams/{self.request_id}?starting_after={','.join(map(str, last_indexes))}"
         round_index = 0
         while True:
             for url in client._rank_urls():
