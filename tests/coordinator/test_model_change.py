@@ -51,7 +51,7 @@ def test_model_change_keeps_keys_and_workers(tmp_path, coordinator_count):
         long_body = BODY | {"max_tokens": 8000}
         with pool.open_request("/v1/completions", access["api_key"], long_body) as response:
             pool.run_command("change-model", second, "--data-directory", tmp_path / "c0")
-            assert len([*read_events(response)]) < 8000
+            assert [*read_events(response)][-1]["error"]["code"] == "model_changed"
             path = f"/v1/streams/{response.headers['X-Request-Id']}"
         for index in range(coordinator_count):
             check_served_model(pool, access, second, index)

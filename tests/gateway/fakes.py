@@ -36,15 +36,24 @@ class ByteDetokenizer:
     def decode_next(self, token_id):
         return "" if token_id == END_TOKEN_ID else self._decoder.decode(bytes([token_id]))
 
+    def decode_pending(self):
+        return self._decoder.getstate()[0].decode(errors="replace")
+
 
 class ByteTokenizer:
+    end_token_ids = ()
+
+    def __init__(self):
+        self.stop_strings = []
+        self.special_token_ids = {}
+
     def encode(self, text):
         return list(text.encode())
 
-    def encode_chat(self, messages):
+    def encode_chat(self, messages, tools=None, variables=None):
         return self.encode("".join(f"{m['role']}: {m['content']}\n" for m in messages))
 
-    def create_detokenizer(self):
+    def create_detokenizer(self, prompt_token_ids=()):
         return ByteDetokenizer()
 
 
@@ -82,6 +91,7 @@ class FakeStream:
         self.pipeline_id = pipeline_id
         self.is_finished = False
         self.is_closed = False
+        self.cached_token_count = 0
         self.error = None
         self._changed = asyncio.Event()
 

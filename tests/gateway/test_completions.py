@@ -34,7 +34,8 @@ async def test_stream_has_one_chunk_per_token(gateway, post):
     assert [choice["finish_reason"] for choice in choices] == [None] * 7 + ["length"]
     assert [choice.get("prompt_token_ids") for choice in choices] == [[97, 98]] + [None] * 7
     assert all(chunk["usage"] is None for chunk in chunks)
-    assert usage["usage"] == {"prompt_tokens": 2, "completion_tokens": 8, "total_tokens": 10}
+    counts = {"prompt_tokens": 2, "completion_tokens": 8, "total_tokens": 10}
+    assert usage["usage"] == counts | {"prompt_tokens_details": {"cached_tokens": 0}}
     assert (usage["choices"], end) == ([], "[DONE]")
 
 
@@ -88,7 +89,8 @@ async def test_neutral_and_null_parameters_are_accepted(post):
         ({}, "prompt"),
         ({"prompt": ""}, "prompt"),
         ({"prompt": []}, "prompt"),
-        ({"prompt": ["a", "b"]}, "prompt"),
+        ({"prompt": ["a", 1]}, "prompt"),
+        ({"prompt": ["a"] * 65, "n": 2}, "prompt"),
         ({"prompt": [1, "b"]}, "prompt"),
         ({"prompt": [True]}, "prompt"),
         ({"prompt": [257]}, "prompt"),
@@ -99,21 +101,29 @@ async def test_neutral_and_null_parameters_are_accepted(post):
         ({"prompt": "a", "max_tokens": 0}, "max_tokens"),
         ({"prompt": "a", "max_tokens": "5"}, "max_tokens"),
         ({"prompt": "a", "temperature": -1}, "temperature"),
-        ({"prompt": "a", "top_p": 0}, "top_p"),
+        ({"prompt": "a", "top_p": -0.1}, "top_p"),
         ({"prompt": "a", "seed": 2**63}, "seed"),
         ({"prompt": "a", "stop": ["x"] * 17}, "stop"),
-        ({"prompt": "a", "n": 2}, "n"),
-        ({"prompt": "a", "logprobs": 0}, "logprobs"),
-        ({"prompt": "a", "frequency_penalty": 0.5}, "frequency_penalty"),
+        ({"prompt": "a", "n": 129}, "n"),
+        ({"prompt": "a", "logprobs": 21}, "logprobs"),
+        ({"prompt": "a", "frequency_penalty": 2.5}, "frequency_penalty"),
+        ({"prompt": "a", "logit_bias": {"a": 1}}, "logit_bias"),
+        ({"prompt": "a", "logit_bias": {"257": 1}}, "logit_bias"),
+        ({"prompt": "a", "stop_token_ids": [257]}, "stop_token_ids"),
+        ({"prompt": "a", "echo": True}, "echo"),
         ({"prompt": "a", "temprature": 1}, "temprature"),
         ({"messages": []}, "messages"),
-        ({"messages": [{"role": "tool", "content": "x"}]}, "messages[0].role"),
+        ({"messages": [{"role": "tool", "content": "x"}]}, "messages[0].tool_call_id"),
+        ({"messages": [{"role": "user", "content": None}]}, "messages[0].content"),
+        ({"messages": [{"role": "function", "content": "x"}]}, "messages[0].role"),
+        ({"messages": MESSAGES, "top_logprobs": 2}, "top_logprobs"),
+        ({"messages": MESSAGES, "tool_choice": "required"}, "tool_choice"),
         (
             {"messages": [{"role": "user", "content": [{"type": "image_url"}]}]},
             "messages[0].content[0].type",
         ),
         ({"messages": MESSAGES, "tools": [{"type": "function"}]}, "tools"),
-        ({"messages": MESSAGES, "response_format": {"type": "json_object"}}, "response_format"),
+        ({"messages": MESSAGES, "response_format": {"type": "json_schema"}}, "response_format"),
     ],
 )
 async def test_bad_request_names_the_parameter(gateway, post, body, parameter):

@@ -40,7 +40,7 @@ async def test_foreground_response(start_client):
     with pytest.raises(openai.BadRequestError, match="only background"):
         await responses.cancel(response.id)
     with pytest.raises(openai.BadRequestError, match="previous_response_id"):
-        await responses.create(model="fake", input="x", previous_response_id=response.id)
+        await responses.create(model="fake", input="x", previous_response_id="resp_1")
 
 
 async def test_every_cursor_continues_exactly(start_client, session):

@@ -60,6 +60,6 @@ async def test_sqlite_at_its_size_limit(store, api_key, start_gateway, monkeypat
     writer = asyncio.create_task(requests.write_forever())
     checkpoint = Checkpoint(token_ids=[1] * 700_000, pipeline_id=0)
     assert await requests.save("cmpl-00", checkpoint=checkpoint)
-    assert await requests.load_checkpoint("cmpl-00") is None
+    assert (await requests.load_checkpoint("cmpl-00")).token_ids == []
     assert await store.get(get_write_index_key("cmpl-00"))
     writer.cancel()

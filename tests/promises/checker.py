@@ -92,8 +92,10 @@ def compute_expected_output(body, chunks, model):
     detokenizer, text = model.tokenizer.create_detokenizer(), ""
     for token_count, chunk in enumerate(chunks, 1):
         if not body["ignore_eos"] and chunk.token_id in model.manifest.end_token_ids:
-            return token_count, "stop", text
+            return token_count, "stop", text + detokenizer.decode_pending()
         text += detokenizer.decode_next(chunk.token_id)
+        if token_count == body["max_tokens"]:
+            text += detokenizer.decode_pending()
         if offsets := [text.index(stop) for stop in body.get("stop", []) if stop in text]:
             return token_count, "stop", text[: min(offsets)]
     return body["max_tokens"], "length", text

@@ -1,6 +1,7 @@
 """The `chat` command."""
 
 import asyncio
+import contextlib
 import sys
 from typing import Annotated, Any
 
@@ -21,7 +22,7 @@ def run_chat(
         str | None, typer.Argument(help="Answer this message and exit.", show_default=False)
     ] = None,
     system: Annotated[str | None, typer.Option(help="The system prompt.")] = None,
-    max_tokens: Annotated[int, typer.Option(help="The limit for each answer.")] = 512,
+    max_tokens: Annotated[int, typer.Option(min=1, help="The limit for each answer.")] = 512,
     temperature: float = 0.7,
     seed: int | None = None,
     urls: UrlOption = None,
@@ -31,11 +32,12 @@ def run_chat(
     """Hold a conversation with the pool's model. Each input line is one message."""
     pool = find_pool(urls, key, cluster, is_admin=False)
     messages = [{"role": "system", "content": system}] if system else []
-    options = {"max_tokens": max_tokens, "temperature": temperature, "seed": seed}
+    options = {"temperature": temperature, "seed": seed}
 
     def send_message(text: str) -> None:
         question = {"role": "user", "content": text}
-        answer = asyncio.run(_print_answer(pool, options | {"messages": [*messages, question]}))
+        body = options | {"messages": [*messages, question]}
+        answer = asyncio.run(_print_answer(pool, body, max_tokens))
         messages.extend([question, {"role": "assistant", "content": answer}])
 
     if message is not None:
@@ -63,14 +65,20 @@ def _read_message() -> str | None:
         return None
 
 
-async def _print_answer(pool: PoolAccess, body: dict[str, Any]) -> str:
+async def _print_answer(pool: PoolAccess, body: dict[str, Any], max_tokens: int) -> str:
+    """Applies `max_tokens` here: the pool would refuse it once the context has less room."""
     from layerpool.client import AsyncClient
 
     texts = []
-    async with AsyncClient(pool.urls, pool.key) as client:
-        async for chunk in client.stream_chat(body):
+    async with (
+        AsyncClient(pool.urls, pool.key) as client,
+        contextlib.aclosing(client.stream_chat(body)) as chunks,
+    ):
+        async for chunk in chunks:
             texts.append(chunk["choices"][0]["delta"]["content"])
             typer.echo(texts[-1], nl=False)
+            if len(texts) == max_tokens:
+                break
     typer.echo()
     return "".join(texts)
 

@@ -21,7 +21,9 @@ from layerpool.coordinator.workers import WorkerRegistry
 from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.errors import LayerpoolError
 from layerpool.leader.pipeline import TICK_INTERVAL_S, PipelineController
-from layerpool.models.interface import ModelManifest
+from layerpool.leader.sampling import create_sampler
+from layerpool.models.grammar import GrammarError
+from layerpool.models.interface import Model
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.messages import Detach, Message, RequestFailure, Submit, TokenRun, Tokens
 from layerpool.protocol.plans import Plan
@@ -44,7 +46,7 @@ class PipelineLeader:
     def __init__(
         self,
         identity: Stamp,
-        manifest: ModelManifest,
+        model: Model,
         settings: PoolSettings,
         store: Store,
         stored_entries: dict[str, Entry],
@@ -57,6 +59,9 @@ class PipelineLeader:
         self.pipeline_id = identity.pipeline_id
         self.revision = revision
         self.lease_id = lease.lease_id
+        self._model = model
+        self._task_set = tasks
+        self._is_closed = False
         self._store = store
         self._lease = lease
         self._workers = workers
@@ -67,7 +72,7 @@ class PipelineLeader:
         entry = stored_entries.get(self._plan_key)
         plan = msgspec.json.decode(entry.value, type=Plan) if entry else None
         self.controller = PipelineController(
-            identity, manifest, settings, plan, self, start_deadline_s
+            identity, model.manifest, settings, plan, self, start_deadline_s
         )
         if entry := stored_entries.get(self._planner_key):
             try:
@@ -80,6 +85,7 @@ class PipelineLeader:
         ]
 
     def close(self) -> None:
+        self._is_closed = True
         for task in self._tasks:
             task.cancel()
 
@@ -92,11 +98,25 @@ class PipelineLeader:
             controller.placement.is_rebalancing_enabled = state.is_rebalancing_enabled
 
     def handle_gateway_message(self, gateway: Gateway, message: Submit | Detach) -> None:
-        if isinstance(message, Submit):
-            self._subscribers.setdefault(message.request.request_id, set()).add(gateway)
+        if isinstance(message, Detach):
+            self._unsubscribe(gateway, message.request_id, is_gateway_lost=False)
+            return
+        self._subscribers.setdefault(message.request.request_id, set()).add(gateway)
+        if message.request.sampling_options is None:
             self.controller.attach_request(get_time_s(), message.request, message.known_token_ids)
         else:
-            self._unsubscribe(gateway, message.request_id, is_gateway_lost=False)
+            self._task_set.start_task(self._attach_with_sampler(gateway, message))
+
+    async def _attach_with_sampler(self, gateway: Gateway, message: Submit) -> None:
+        request, known_token_ids = message.request, message.known_token_ids
+        try:
+            sampler = await asyncio.to_thread(create_sampler, self._model, request, known_token_ids)
+        except GrammarError as error:
+            gateway(RequestFailure(request.request_id, f"the schema cannot be enforced: {error}"))
+            return
+        if not self._is_closed and gateway in self._subscribers.get(request.request_id, ()):
+            self.controller.sampling.samplers[request.request_id] = sampler
+            self.controller.attach_request(get_time_s(), request, known_token_ids)
 
     def remove_gateway(self, gateway: Gateway) -> None:
         for request_id in list(self._subscribers):

@@ -48,6 +48,8 @@ FILE_DESCRIPTOR_LIMIT = 65536
 
 logger = logging.getLogger(__name__)
 
+MODEL_CHANGE_DELAY_S = 1.0  # in which open streams send their `model_changed` error
+
 ReadyCallback = Callable[[AccessFile, Path], None]
 
 
@@ -114,6 +116,7 @@ async def _serve_model(
         node.member.is_voting if node.member else None,
     )
     api_keys = ApiKeys(node.store)
+    model_changed = asyncio.Event()
     gateway = serve_gateway(
         coordinator,
         node.store,
@@ -122,11 +125,14 @@ async def _serve_model(
         Address(config.host, config.http_port),
         create_https_settings(config, office_context, node.state.authority),
         pool_settings.stall_timeout_s,
+        model_changed=model_changed,
         get_worker_token=lambda: _format_token(node, "worker"),
     )
     access_file = _maintain_access_file(config, node, api_keys, report_ready)
     async with run_in_background(coordinator.run(), gateway, access_file):
         await wait_for_model_change(node.policies, model)
+        model_changed.set()
+        await asyncio.sleep(MODEL_CHANGE_DELAY_S)
 
 
 async def _wait_until_listening(address: Address) -> None:

@@ -349,7 +349,7 @@ class Coordinator:
         endpoint, epoch = self._endpoint, self._max_epochs.get(pipeline_id, 0)
         self._leaders[pipeline_id] = leader = PipelineLeader(
             Stamp(endpoint.pool_id, pipeline_id, epoch, endpoint.name, endpoint.incarnation),
-            self._model.manifest,
+            self._model,
             self._settings.pool,
             self._store,
             entries,

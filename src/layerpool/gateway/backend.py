@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Sequence
 from typing import Protocol
 
+from layerpool.models.interface import TokenLogprobs
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.protocol.status import PoolStatus
 
@@ -15,6 +16,14 @@ class TokenStream(Protocol):
     @property
     def token_ids(self) -> list[int]:
         """Append-only output from index 0, including a final end token."""
+
+    @property
+    def logprobs(self) -> dict[int, TokenLogprobs]:
+        """By token index, for each new token of a request with logprobs. The reader pops them."""
+
+    @property
+    def cached_token_count(self) -> int:
+        """The prompt tokens that were not computed. It arrives with the first token."""
 
     @property
     def is_finished(self) -> bool: ...

@@ -2,124 +2,234 @@
 
 from __future__ import annotations
 
-from collections.abc import AsyncGenerator
-from typing import Any
+import asyncio
+import contextlib
+from collections.abc import AsyncGenerator, AsyncIterator
+from itertools import accumulate
 
 from aiohttp import web
 from msgspec.json import encode as encode_json
 
 from layerpool.gateway.authentication import API_KEY
+from layerpool.gateway.bodies import read_json_object, reserve_body
+from layerpool.gateway.delayed_response import send_json_when_ready
 from layerpool.gateway.event_stream import EventStreams
-from layerpool.gateway.generation import Generation
-from layerpool.gateway.http import (
-    ApiError,
-    ParameterError,
-    create_json_response,
-    read_json_object,
-)
+from layerpool.gateway.generation import Generation, OutputToken
+from layerpool.gateway.http import ApiError, ParameterError
+from layerpool.gateway.logprobs import create_completion_logprobs
 from layerpool.gateway.parameters import (
     ChatBody,
     CompletionBody,
     GenerationBody,
     parse_body,
-    parse_cursor,
+    parse_cursors,
 )
 from layerpool.gateway.registry import GenerationRegistry
 from layerpool.gateway.request_store import Api, RequestRecord
 from layerpool.gateway.text import FinishReason
+from layerpool.gateway.tool_calls import AnswerParser, CallDelta, ToolCall
+from layerpool.models.interface import JsonObject
 
 
-def _create_envelope(record: RequestRecord, is_chunk: bool) -> dict[str, Any]:
+def _create_envelope(record: RequestRecord, is_chunk: bool) -> JsonObject:
+    """`record` is the first choice's."""
     chat_object = "chat.completion.chunk" if is_chunk else "chat.completion"
-    return {
+    envelope = {
         "id": record.request.request_id,
         "object": chat_object if record.api == "chat" else "text_completion",
         "created": record.created_unix_s,
         "model": record.model_name,
         "seed": record.request.sampling.seed,
     }
+    if is_chunk and record.choice_count > 1:
+        envelope["choice_count"] = record.choice_count
+    return envelope
 
 
-def _create_usage(record: RequestRecord, token_count: int) -> dict[str, int]:
-    prompt_token_count = len(record.request.prompt_token_ids)
+def _create_usage(choices: list[Generation], token_count: int) -> JsonObject:
+    prompt_choices = [choice for choice in choices if choice.record.is_first_of_prompt]
+    prompt_token_count = sum(len(item.record.request.prompt_token_ids) for item in prompt_choices)
+    cached_token_count = sum(choice.cached_token_count for choice in prompt_choices)
     return {
         "prompt_tokens": prompt_token_count,
         "completion_tokens": token_count,
         "total_tokens": prompt_token_count + token_count,
+        "prompt_tokens_details": {"cached_tokens": cached_token_count},
     }
 
 
-def _add_prompt_token_ids(record: RequestRecord, body: dict[str, Any]) -> None:
-    if record.returns_token_ids:
-        parent = body if record.api == "chat" else body["choices"][0]
-        parent["prompt_token_ids"] = record.request.prompt_token_ids
+def _add_prompt_token_ids(record: RequestRecord, body: JsonObject, choice: JsonObject) -> None:
+    (body if record.api == "chat" else choice)["prompt_token_ids"] = record.request.prompt_token_ids
+
+
+def _describe_call(call: ToolCall, arguments: str) -> JsonObject:
+    function = {"name": call.name, "arguments": arguments}
+    return {"id": call.id, "type": "function", "function": function}
+
+
+def _get_finish_reason(reason: FinishReason | None, parser: AnswerParser) -> str | None:
+    return "tool_calls" if reason == "stop" and parser.ends_with_call else reason
+
+
+def _create_logprobs(
+    generation: Generation, token_indexes: range, text_offsets: list[int]
+) -> JsonObject:
+    entries = list(map(generation.describe_logprobs, token_indexes))
+    if generation.record.api == "chat":
+        return {"content": entries}
+    return create_completion_logprobs(entries, text_offsets)
 
 
 class _ChunkEncoder:
-    """Encodes a stream's chunks. The object tree is built once and updated for each token."""
+    """Encodes one choice's chunks. The object tree is built once and updated for each token."""
 
-    def __init__(self, record: RequestRecord) -> None:
-        self._record = record
-        self._choice: dict[str, Any] = {"index": 0, "logprobs": None}
-        self._chunk = _create_envelope(record, is_chunk=True) | {"choices": [self._choice]}
-        if record.includes_usage:
-            self._chunk["usage"] = None
+    def __init__(self, generation: Generation, envelope: JsonObject, cursor: int) -> None:
+        self.token_count = 0
+        self._generation = generation
+        self._record = record = generation.record
+        self._cursor = cursor
+        self._has_logprobs = record.request.has_logprobs
+        self._parser = AnswerParser(generation.request_id, record.call_heads)
+        self._text_offset = 0
+        self._choice: JsonObject = {"index": record.choice_index, "logprobs": None}
+        self._chunk = envelope | {"choices": [self._choice]}
 
-    def encode_token(
+    def encode_tokens(self, tokens: list[OutputToken]) -> bytes:
+        """Takes every token from index 0, and returns the chunks of those after the cursor."""
+        self.token_count += len(tokens)
+        return b"".join([self._encode_token(*token) for token in tokens])
+
+    def _encode_token(
         self, index: int, token_id: int, text: str, finish_reason: FinishReason | None
     ) -> bytes:
         chunk, choice = self._chunk, self._choice
+        content, call_deltas = self._parser.parse_next(text, finish_reason is not None)
+        self._text_offset += len(text)
+        if index <= self._cursor:
+            return b""
         if self._record.api == "chat":
-            choice["delta"] = {"content": text} if index else {"role": "assistant", "content": text}
+            choice["delta"] = {"content": content}
+            if index == 0:
+                choice["delta"]["role"] = "assistant"
+            if call_deltas:
+                choice["delta"]["tool_calls"] = list(map(self._describe_delta, call_deltas))
         else:
             choice["text"] = text
-        choice["finish_reason"] = finish_reason
+        choice["finish_reason"] = _get_finish_reason(finish_reason, self._parser)
         choice["token_index"] = index
+        if self._has_logprobs:
+            offsets = [self._text_offset - len(text)]
+            choice["logprobs"] = _create_logprobs(
+                self._generation, range(index, index + 1), offsets
+            )
         if self._record.returns_token_ids:
             choice["token_ids"] = (token_id,)
             if index == 0:
-                chunk = chunk | {"choices": [choice.copy()]}
-                _add_prompt_token_ids(self._record, chunk)
+                choice = choice.copy()
+                chunk = chunk | {"choices": [choice]}
+                _add_prompt_token_ids(self._record, chunk, choice)
         return b"data: %b\n\n" % encode_json(chunk)
 
-    def encode_end(self, token_count: int) -> bytes:
-        if not self._record.includes_usage:
-            return b"data: [DONE]\n\n"
-        chunk = self._chunk | {"choices": [], "usage": _create_usage(self._record, token_count)}
-        return b"data: %b\n\ndata: [DONE]\n\n" % encode_json(chunk)
+    def _describe_delta(self, delta: CallDelta) -> JsonObject:
+        fields = {"function": {"arguments": delta.arguments}}
+        if delta.is_first:
+            fields = _describe_call(self._parser.calls[delta.call_index], delta.arguments)
+        return {"index": delta.call_index, **fields}
 
 
-async def _generate_events(generation: Generation, cursor: int) -> AsyncGenerator[bytes]:
-    encoder = _ChunkEncoder(generation.record)
-    last_index = -1
+async def _read_choices(choices: list[Generation]) -> AsyncGenerator[tuple[int, list[OutputToken]]]:
+    """Yield (choice index, tokens) in the order of arrival."""
+    if len(choices) == 1:
+        async for tokens in choices[0].read_tokens():
+            yield 0, tokens
+        return
+
+    async def read_next(reader: AsyncIterator[list[OutputToken]]) -> list[OutputToken] | ApiError:
+        try:
+            return await anext(reader, [])
+        except ApiError as error:
+            return error
+
+    readers = [choice.read_tokens() for choice in choices]
+    tasks = {index: asyncio.create_task(read_next(item)) for index, item in enumerate(readers)}
     try:
-        async for batch in generation.read_tokens():
-            last_index = batch[-1][0]
-            if last_index > cursor:
-                yield b"".join([encoder.encode_token(*item) for item in batch if item[0] > cursor])
-        if cursor > last_index:
+        while tasks:
+            await asyncio.wait(tasks.values(), return_when=asyncio.FIRST_COMPLETED)
+            for index in [index for index, task in tasks.items() if task.done()]:
+                if isinstance(result := tasks.pop(index).result(), ApiError):
+                    raise result
+                if result:
+                    tasks[index] = asyncio.create_task(read_next(readers[index]))
+                    yield index, result
+    finally:
+        for task in tasks.values():
+            task.cancel()
+
+
+async def generate_chunks(choices: list[Generation], cursors: list[int]) -> AsyncGenerator[bytes]:
+    record = choices[0].record
+    envelope = _create_envelope(record, is_chunk=True)
+    if record.includes_usage:
+        envelope["usage"] = None
+    encoders = [_ChunkEncoder(item, envelope, cursors[index]) for index, item in enumerate(choices)]
+    try:
+        async with contextlib.aclosing(_read_choices(choices)) as batches:
+            async for choice_index, tokens in batches:
+                if data := encoders[choice_index].encode_tokens(tokens):
+                    yield data
+        last_index = max(encoder.token_count for encoder in encoders) - 1
+        if (cursor := max(cursors)) > last_index:
             raise ParameterError("starting_after", f"is {cursor}; the last index is {last_index}")
     except ApiError as error:
         yield b"data: %b\n\n" % encode_json({"error": error.to_json()})
+        return
+    if record.includes_usage:
+        usage = _create_usage(choices, sum(encoder.token_count for encoder in encoders))
+        chunk = envelope | {"choices": [], "usage": usage}
+        yield b"data: %b\n\ndata: [DONE]\n\n" % encode_json(chunk)
     else:
-        yield encoder.encode_end(last_index + 1)
+        yield b"data: [DONE]\n\n"
 
 
-async def _collect_completion(generation: Generation) -> dict[str, Any]:
+def _generate_events(generation: Generation, cursor: int) -> AsyncGenerator[bytes]:
+    return generate_chunks([generation], [cursor])
+
+
+async def _collect_completion(choices: list[Generation]) -> JsonObject:
+    outputs: list[list[OutputToken]] = [[] for _ in choices]
+    async with contextlib.aclosing(_read_choices(choices)) as batches:
+        async for choice_index, tokens in batches:
+            outputs[choice_index] += tokens
+    body = _create_envelope(choices[0].record, is_chunk=False)
+    body["choices"] = []
+    for generation, tokens in zip(choices, outputs, strict=True):
+        body["choices"].append(choice := _create_choice(generation, tokens))
+        if generation.record.returns_token_ids:
+            choice["token_ids"] = [token[1] for token in tokens]
+            _add_prompt_token_ids(generation.record, body, choice)
+    return body | {"usage": _create_usage(choices, sum(map(len, outputs)))}
+
+
+def _create_choice(generation: Generation, tokens: list[OutputToken]) -> JsonObject:
     record = generation.record
-    tokens = [token async for batch in generation.read_tokens() for token in batch]
-    text = "".join(token[2] for token in tokens)
-    choice: dict[str, Any] = {"index": 0, "logprobs": None, "finish_reason": tokens[-1][3]}
-    if record.api == "chat":
-        choice["message"] = {"role": "assistant", "content": text}
+    parser = AnswerParser(generation.request_id, record.call_heads)
+    content, _ = parser.parse_next("".join(token[2] for token in tokens), is_last=True)
+    choice: JsonObject = {
+        "index": record.choice_index,
+        "logprobs": None,
+        "finish_reason": _get_finish_reason(tokens[-1][3], parser),
+    }
+    if record.api != "chat":
+        choice["text"] = content
+    elif parser.calls:
+        calls = [_describe_call(call, call.arguments) for call in parser.calls]
+        choice["message"] = {"role": "assistant", "content": content or None, "tool_calls": calls}
     else:
-        choice["text"] = text
-    if record.returns_token_ids:
-        choice["token_ids"] = [token[1] for token in tokens]
-    body = _create_envelope(record, is_chunk=False)
-    body |= {"choices": [choice], "usage": _create_usage(record, len(tokens))}
-    _add_prompt_token_ids(record, body)
-    return body
+        choice["message"] = {"role": "assistant", "content": content}
+    if record.request.has_logprobs:
+        offsets = list(accumulate((len(token[2]) for token in tokens[:-1]), initial=0))
+        choice["logprobs"] = _create_logprobs(generation, range(len(tokens)), offsets)
+    return choice
 
 
 class CompletionsApi:
@@ -146,29 +256,34 @@ class CompletionsApi:
     async def _handle_generation(
         self, request: web.Request, api: Api, body_type: type[GenerationBody]
     ) -> web.StreamResponse:
-        body = parse_body(await read_json_object(request), body_type, self._model_name)
-        generation = await self._registry.admit_request(api, body, request[API_KEY])
-        if body.stream:
-            return await self._send_stream(request, generation, cursor=-1)
-        with self._registry.attach_reader(generation):
-            response = create_json_response(await _collect_completion(generation))
-        response.headers["X-Request-Id"] = generation.request_id
-        return response
+        async with reserve_body(request):
+            body = parse_body(await read_json_object(request), body_type, self._model_name)
+            first_choice = await self._registry.admit_request(api, body, request[API_KEY])
+        is_streamed = body.stream
+        del body
+        async with self._registry.attach_choices(first_choice, request[API_KEY]) as choices:
+            if is_streamed:
+                return await self._send_stream(request, choices, [-1] * len(choices))
+            completion = _collect_completion(choices)
+            return await send_json_when_ready(request, first_choice.request_id, completion)
 
     async def _resume_stream(self, request: web.Request) -> web.StreamResponse:
-        cursor = parse_cursor(request.query.get("starting_after"))
-        generation = await self._registry.find_generation(
+        first_choice = await self._registry.find_generation(
             request.match_info["id"], request[API_KEY], ("completion", "chat")
         )
-        max_tokens = generation.record.request.max_tokens
-        if cursor >= max_tokens:
-            raise ParameterError("starting_after", f"is {cursor}, but max_tokens is {max_tokens}")
-        generation.exclude_from_usage(cursor + 1)
-        return await self._send_stream(request, generation, cursor)
+        choice_count = first_choice.record.choice_count
+        cursors = parse_cursors(request.query.get("starting_after"), choice_count)
+        async with self._registry.attach_choices(first_choice, request[API_KEY]) as choices:
+            max_tokens = max(choice.record.request.max_tokens for choice in choices)
+            if max(cursors) >= max_tokens:
+                problem = f"is {max(cursors)}, but max_tokens is {max_tokens}"
+                raise ParameterError("starting_after", problem)
+            for choice, cursor in zip(choices, cursors, strict=True):
+                choice.record_delivery(cursor + 1)
+            return await self._send_stream(request, choices, cursors)
 
     async def _send_stream(
-        self, request: web.Request, generation: Generation, cursor: int
+        self, request: web.Request, choices: list[Generation], cursors: list[int]
     ) -> web.StreamResponse:
-        with self._registry.attach_reader(generation):
-            events = _generate_events(generation, cursor)
-            return await self._event_streams.send(request, generation.request_id, events)
+        events = generate_chunks(choices, cursors)
+        return await self._event_streams.send(request, choices[0].request_id, events)

@@ -11,6 +11,7 @@ import asyncio
 import contextlib
 
 from layerpool.environment import get_time_s
+from layerpool.gateway.recent_tokens import RECENT_TOKENS_PREFIX
 from layerpool.gateway.request_store import (
     CANCELLATION_PREFIX,
     CHECKPOINT_PREFIX,
@@ -60,6 +61,9 @@ async def expire_requests_forever(store: Store, retention_s: float) -> None:
 
 
 async def _delete_requests(store: Store, min_revision: int) -> None:
+    for key, entry in (await store.get_prefix(RECENT_TOKENS_PREFIX)).items():
+        if entry.revision < min_revision:  # its gateway process has ended
+            await store.commit(deletes=[key])
     for shard in range(256):
         prefix = f"{WRITE_INDEX_PREFIX}{shard:02x}/"
         entries = await store.get_prefix(prefix)

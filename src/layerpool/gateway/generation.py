@@ -6,14 +6,18 @@ import asyncio
 import math
 from collections.abc import AsyncIterator
 
+import msgspec
+
 from layerpool.environment import get_time_s
 from layerpool.gateway.api_keys import ApiKeys
 from layerpool.gateway.backend import PoolBackend, TokenStream
 from layerpool.gateway.http import ApiError
+from layerpool.gateway.logprobs import create_logprob_entry
 from layerpool.gateway.metrics import Metrics
+from layerpool.gateway.recent_tokens import MAX_RUN_TOKEN_COUNT, RecentRun
 from layerpool.gateway.request_store import Checkpoint, Outcome, RequestRecord
 from layerpool.gateway.text import FinishReason, OutputDecoder
-from layerpool.models.interface import Model
+from layerpool.models.interface import JsonObject, Model, TokenLogprobs
 
 MAX_BATCH_TOKEN_COUNT = 128  # tokens that a reader decodes before it yields to the event loop
 
@@ -44,11 +48,12 @@ class Generation:
         self._model = model
         self._api_keys = api_keys
         self._metrics = metrics
-        self._end_token_ids = () if record.request.ignore_eos else model.manifest.end_token_ids
         self._created_s = self.progress_s
         self._stream: TokenStream | None = None
         self._token_ids: list[int] = []  # valid while there is no stream
         self._pipeline_id: int | None = record.pipeline_id
+        self._cached_token_count = 0
+        self._logprobs: list[TokenLogprobs] = []  # lags behind the stream until `_get_logprobs`
         self._is_stopped = False  # by a stop string
         self._observed_count = 0
         self._accounted_count = 0
@@ -60,7 +65,7 @@ class Generation:
     @property
     def is_complete(self) -> bool:
         return self._is_stopped or self.record.request.is_finished(
-            self.token_ids, self._end_token_ids
+            self.token_ids, self._model.manifest.end_token_ids
         )
 
     @property
@@ -71,34 +76,71 @@ class Generation:
     def pipeline_id(self) -> int | None:
         return self._pipeline_id if self._stream is None else self._stream.pipeline_id
 
+    @property
+    def cached_token_count(self) -> int:
+        return self._cached_token_count or (self._stream.cached_token_count if self._stream else 0)
+
     def create_checkpoint(self) -> Checkpoint:
-        return Checkpoint(token_ids=self.token_ids, pipeline_id=self.pipeline_id)
+        return Checkpoint(
+            token_ids=self.token_ids,
+            pipeline_id=self.pipeline_id,
+            cached_token_count=self.cached_token_count,
+            logprobs=self._get_logprobs(),
+        )
+
+    def create_recent_run(self) -> RecentRun | None:
+        """Return the tokens since the checkpoint, unless log probabilities make them large."""
+        start = self.saved_token_count
+        token_ids = self.token_ids[start : start + MAX_RUN_TOKEN_COUNT]
+        if not token_ids or self.record.request.has_logprobs:
+            return None
+        return RecentRun(start, token_ids, self.pipeline_id, self.cached_token_count)
+
+    def propose_outcome(self) -> Outcome:
+        return Outcome(
+            is_cancelled=not self.is_complete,
+            token_ids=list(self.token_ids),
+            cached_token_count=self.cached_token_count,
+            logprobs=list(self._get_logprobs()),
+        )
+
+    def describe_logprobs(self, token_index: int) -> JsonObject:
+        token_id, logprobs = self.token_ids[token_index], self._get_logprobs()[token_index]
+        return create_logprob_entry(self._model.tokenizer, token_id, logprobs)
 
     def restore(self, checkpoint: Checkpoint) -> None:
         """Adopt a stored checkpoint if it is ahead and no computation is running."""
         if self._stream is None and len(checkpoint.token_ids) > len(self._token_ids):
             self._token_ids, self._pipeline_id = checkpoint.token_ids, checkpoint.pipeline_id
-            self.saved_pipeline_id = checkpoint.pipeline_id
-            self.saved_token_count = self._observed_count = len(self._token_ids)
-            self.exclude_from_usage(len(self._token_ids))
+            self._cached_token_count = checkpoint.cached_token_count
+            self._logprobs = list(checkpoint.logprobs)
+            self._observed_count = len(self._token_ids)
+            self.record_delivery(len(self._token_ids))
 
-    def exclude_from_usage(self, token_count: int) -> None:
-        """Mark the first tokens as accounted for by another gateway."""
+    def record_delivery(self, token_count: int) -> None:
+        """Note that another gateway has sent the first tokens, and counted them as usage."""
         self._accounted_count = max(self._accounted_count, token_count)
 
     def start_computation(self) -> None:
         """Start the computation, unless it is running or unnecessary."""
         if self._stream is None and self.error is None and not self.is_complete:
             self.progress_s = get_time_s()
+            request = self.record.request
+            if self._accounted_count > 0:
+                request = msgspec.structs.replace(request, is_resumed=True)
             self._stream = self._backend.open_stream(
-                self.record.request, list(self._token_ids), self._pipeline_id
+                request, list(self._token_ids), self._pipeline_id
             )
+            self._api_keys.add_running(request.api_key_id, 1)
 
     def stop(self) -> None:
         """Stop the computation. The tokens stay, and `start` continues from them."""
         if self._stream is not None:
             self._observe_tokens()
+            self._get_logprobs()
+            self._cached_token_count = self.cached_token_count
             stream, self._stream = self._stream, None
+            self._api_keys.add_running(self.record.request.api_key_id, -1)
             self._token_ids, self._pipeline_id = list(stream.token_ids), stream.pipeline_id
             stream.close()
             if self.is_complete:
@@ -116,6 +158,7 @@ class Generation:
             return
         self.stop()
         self.outcome, self._token_ids, self.error = outcome, outcome.token_ids, None
+        self._cached_token_count, self._logprobs = outcome.cached_token_count, outcome.logprobs
         self.saved_token_count = len(outcome.token_ids)
         if outcome.is_cancelled:
             self.fail(ApiError(400, "cancelled", f"{self.request_id} was cancelled"))
@@ -133,11 +176,13 @@ class Generation:
                 self.fail(ApiError(503, "generation_failed", stream.error or "the stream ended"))
 
     def create_decoder(self) -> OutputDecoder:
+        record = self.record
         return OutputDecoder(
-            self._model.tokenizer.create_detokenizer(),
-            self.record.request.max_tokens,
-            self._end_token_ids,
-            self.record.stop_strings,
+            self._model.tokenizer.create_detokenizer(record.text_context_token_ids),
+            record.request.max_tokens,
+            record.request.get_final_token_ids(self._model.manifest.end_token_ids),
+            record.stop_strings,
+            record.stop_special_token_ids,
         )
 
     async def read_tokens(self, is_waiting: bool = True) -> AsyncIterator[list[OutputToken]]:
@@ -174,6 +219,12 @@ class Generation:
         await self._stream.wait_for_tokens(known_count)
         self.poll()
 
+    def _get_logprobs(self) -> list[TokenLogprobs]:
+        if self._stream is not None and self.record.request.has_logprobs:
+            for index in range(len(self._logprobs), len(self._stream.token_ids)):
+                self._logprobs.append(self._stream.logprobs.pop(index))
+        return self._logprobs
+
     def _observe_tokens(self) -> None:
         token_count = len(self.token_ids)
         if token_count <= self._observed_count:
@@ -187,5 +238,13 @@ class Generation:
             self._api_keys.add_usage(
                 self.record.request.api_key_id, "completion_token_count", new_count
             )
+            if self._accounted_count == 0:
+                self._record_prefix_lookup()
             self._accounted_count = token_count
         self._observed_count, self.progress_s = token_count, now_s
+
+    def _record_prefix_lookup(self) -> None:
+        request, cached_count = self.record.request, self.cached_token_count
+        self._metrics.record_prefix_lookup(len(request.prompt_token_ids), cached_count)
+        if cached_count and self.record.is_first_of_prompt:
+            self._api_keys.add_usage(request.api_key_id, "cached_token_count", cached_count)

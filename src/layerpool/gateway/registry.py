@@ -6,27 +6,30 @@ import asyncio
 import contextlib
 import re
 from collections import OrderedDict
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
 
 from layerpool.environment import get_random, get_time_s, get_unix_time_s
 from layerpool.errors import PoolOverloadedError, PoolUnavailableError
+from layerpool.gateway.admission import Admission, create_records
 from layerpool.gateway.api_keys import ApiKey, ApiKeys
 from layerpool.gateway.backend import PoolBackend
 from layerpool.gateway.expiry import get_mark_interval_s
 from layerpool.gateway.generation import Generation
 from layerpool.gateway.http import ApiError
 from layerpool.gateway.metrics import Metrics
-from layerpool.gateway.parameters import GenerationBody, ResponseBody, encode_prompt
+from layerpool.gateway.parameters import GenerationBody
+from layerpool.gateway.recent_tokens import RecentRun
 from layerpool.gateway.request_store import (
     Api,
-    Outcome,
     RequestNotFoundError,
     RequestRecord,
     RequestStore,
+    get_choice_id,
 )
-from layerpool.models.interface import Model
-from layerpool.protocol.requests import GenerationRequest
+from layerpool.models.interface import JsonObject, Model
 from layerpool.store.interface import StoreUnavailableError
 
 CHECKPOINT_TOKEN_COUNT = 128
@@ -38,7 +41,7 @@ IDLE_CACHE_TIME_S = 300.0
 IDLE_CACHE_TOKEN_COUNT = 1_000_000
 
 _ID_PREFIXES: dict[Api, str] = {"completion": "cmpl-", "chat": "chatcmpl-", "response": "resp_"}
-_ID_PATTERN = re.compile(f"({'|'.join(_ID_PREFIXES.values())})[0-9a-f]{{32}}")
+_ID_PATTERN = re.compile(f"({'|'.join(_ID_PREFIXES.values())})[0-9a-f]{{32}}(-[0-9a-f]{{2}})?")
 
 
 class GenerationRegistry:
@@ -66,55 +69,49 @@ class GenerationRegistry:
         self._stall_timeout_s = stall_timeout_s
         self._idle_cache_time_s = min(IDLE_CACHE_TIME_S, retention_s)
         self._renewal_interval_s = get_mark_interval_s(retention_s)
-        self._unsaved_key_ids: list[str] = []  # one per request that `admit` is saving
+        self._unsaved_key_ids: list[str] = []  # one for each choice that is being saved
         self._active: dict[str, Generation] = {}
         self._idle: OrderedDict[str, tuple[Generation, float, int]] = OrderedDict()
         self._idle_token_count = 0
+        self._model_change_error: ApiError | None = None
         self._tokenizer_threads = ThreadPoolExecutor(2, thread_name_prefix="tokenizer")
 
-    async def admit_request(self, api: Api, body: GenerationBody, key: ApiKey) -> Generation:
-        """Validate a request, reserve a pipeline and make the request durable, in that order."""
-        manifest = self._model.manifest
-        prompt_token_ids, max_tokens = await asyncio.get_running_loop().run_in_executor(
-            self._tokenizer_threads, lambda: encode_prompt(body, self._model.tokenizer, manifest)
-        )
-        request = GenerationRequest(
+    async def admit_request(
+        self,
+        api: Api,
+        body: GenerationBody,
+        key: ApiKey,
+        history: list[JsonObject] | None = None,
+        echoed_fields: JsonObject | None = None,
+    ) -> Generation:
+        """Validate a request, reserve pipelines and make the request durable, in that order.
+
+        Returns the generation of its first choice.
+        """
+        admission = Admission(
+            api=api,
+            body=body,
+            key=key,
             request_id=_ID_PREFIXES[api] + get_random().randbytes(16).hex(),
-            api_key_id=key.id,
-            prompt_token_ids=prompt_token_ids,
-            max_tokens=max_tokens,
-            ignore_eos=body.ignore_eos,
-            sampling=body.create_sampling_parameters(),
+            default_seed=get_random().getrandbits(48),
+            created_unix_s=int(get_unix_time_s()),
+            history=history or [],
+            echoed_fields=echoed_fields or {},
         )
-        try:
-            record = RequestRecord(
-                api=api,
-                request=request,
-                model_name=manifest.name,
-                model_digest=manifest.digest,
-                pipeline_id=self._backend.select_pipeline(key.id, self._unsaved_key_ids),
-                created_unix_s=int(get_unix_time_s()),
-                stop_strings=body.get_stop_strings(),
-                includes_usage=bool(body.stream_options.include_usage),
-                returns_token_ids=body.return_token_ids,
-                is_background=isinstance(body, ResponseBody) and body.background,
-                metadata=body.metadata,
-            )
-            self._unsaved_key_ids.append(key.id)
+        records = await asyncio.get_running_loop().run_in_executor(
+            self._tokenizer_threads, create_records, admission, self._model
+        )
+        self._check_model()
+        async with self._api_keys.reserve_request(key):
             try:
-                await self._save_now(record)
-            finally:
-                self._unsaved_key_ids.remove(key.id)
-        except (PoolUnavailableError, PoolOverloadedError, StoreUnavailableError):
-            self._metrics.record_rejection()
-            raise
-        self._metrics.record_prompt(len(prompt_token_ids))
-        self._api_keys.add_usage(key.id, "request_count", 1)
-        self._api_keys.add_usage(key.id, "prompt_token_count", len(prompt_token_ids))
-        generation = self._activate_generation(record)
-        generation.saved_s = get_time_s()
-        generation.start_computation()
-        return generation
+                records = await self._reserve_and_save(records, key)
+            except (PoolUnavailableError, PoolOverloadedError, StoreUnavailableError):
+                self._metrics.record_rejection()
+                raise
+            self._check_model()
+            self._api_keys.add_usage(key.id, "request_count", 1)
+            generations = list(map(self._start_generation, records))
+        return generations[0]
 
     async def find_generation(
         self, request_id: str, key: ApiKey, apis: tuple[Api, ...], is_streamed: bool = True
@@ -143,6 +140,7 @@ class GenerationRegistry:
                 outcome = await self._requests.load_outcome(request_id)
             if not (is_local or outcome or checkpoint):
                 checkpoint = await self._requests.load_checkpoint(request_id)
+        self._check_model()
         generation = self._activate_generation(record)
         if outcome is not None:
             generation.apply_outcome(outcome)
@@ -159,9 +157,7 @@ class GenerationRegistry:
         An outcome that any gateway has stored earlier takes precedence.
         """
         if generation.outcome is None:
-            proposal = Outcome(
-                is_cancelled=not generation.is_complete, token_ids=list(generation.token_ids)
-            )
+            proposal = generation.propose_outcome()
             outcome = await self._requests.propose_outcome(generation.request_id, proposal)
             generation.apply_outcome(outcome)
 
@@ -180,7 +176,7 @@ class GenerationRegistry:
 
     @contextlib.contextmanager
     def attach_reader(self, generation: Generation) -> Iterator[None]:
-        """Enter without an `await` after `admit` or `find`, or the generation may become idle."""
+        """Enter without an `await` after its admission or lookup, or it may become idle."""
         generation.reader_count += 1
         try:
             yield
@@ -189,14 +185,41 @@ class GenerationRegistry:
             if generation.reader_count == 0 and not generation.record.is_background:
                 generation.stop()
 
+    @contextlib.asynccontextmanager
+    async def attach_choices(
+        self, first_choice: Generation, key: ApiKey
+    ) -> AsyncIterator[list[Generation]]:
+        """Attach a reader to every choice of a request, as `attach_reader` does to one."""
+        record, choices = first_choice.record, [first_choice]
+        if record.choice_index:
+            raise RequestNotFoundError(first_choice.request_id)
+        with contextlib.ExitStack() as readers:
+            readers.enter_context(self.attach_reader(first_choice))
+            for index in range(1, record.choice_count):
+                choice_id = get_choice_id(first_choice.request_id, index)
+                choices.append(await self.find_generation(choice_id, key, (record.api,)))
+                readers.enter_context(self.attach_reader(choices[-1]))
+            yield choices
+
     async def supervise_forever(self) -> None:
-        while True:
-            await asyncio.sleep(SUPERVISION_INTERVAL_S)
-            for index, generation in enumerate(list(self._active.values()), 1):
-                self._supervise_generation(generation)
-                if index % SUPERVISION_BATCH_SIZE == 0:
-                    await asyncio.sleep(0)
-            self._evict_idle_generations()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._requests.recent_tokens.save_forever(self._collect_recent_runs))
+            while True:
+                await asyncio.sleep(SUPERVISION_INTERVAL_S)
+                for index, generation in enumerate(list(self._active.values()), 1):
+                    self._supervise_generation(generation)
+                    if index % SUPERVISION_BATCH_SIZE == 0:
+                        await asyncio.sleep(0)
+                self._evict_idle_generations()
+
+    async def follow_model_change(self, model_changed: asyncio.Event) -> None:
+        """Once the event is set, end every unfinished request and refuse all others."""
+        await model_changed.wait()
+        message = f"the pool no longer serves {self._model.manifest.name!r}; send the request again"
+        self._model_change_error = ApiError(410, "model_changed", message)
+        for generation in self._active.values():
+            if not generation.is_complete and generation.outcome is None:
+                generation.fail(self._model_change_error)
 
     async def follow_cancellations_forever(self) -> None:
         """Stop background responses that were cancelled through another gateway."""
@@ -216,9 +239,48 @@ class GenerationRegistry:
             generation.stop()
         self._tokenizer_threads.shutdown(wait=False, cancel_futures=True)
 
+    def _check_model(self) -> None:
+        if (error := self._model_change_error) is not None:
+            raise ApiError(error.status, error.code, str(error))
+
+    async def _reserve_and_save(
+        self, records: list[RequestRecord], key: ApiKey
+    ) -> list[RequestRecord]:
+        """Return `records` with pipelines. The choices of one prompt share one, for its cache."""
+        assigned: list[RequestRecord] = []
+        try:
+            for record in records:
+                pipeline_id = self._backend.select_pipeline(key.id, self._unsaved_key_ids)
+                if not record.is_first_of_prompt:
+                    pipeline_id = assigned[-1].pipeline_id
+                assigned.append(msgspec.structs.replace(record, pipeline_id=pipeline_id))
+                self._unsaved_key_ids.append(key.id)
+            await asyncio.gather(*map(self._save_now, assigned))
+        finally:
+            for _ in assigned:
+                self._unsaved_key_ids.remove(key.id)
+        return assigned
+
+    def _start_generation(self, record: RequestRecord) -> Generation:
+        if record.is_first_of_prompt:
+            token_count = len(record.request.prompt_token_ids)
+            self._metrics.record_prompt(token_count)
+            self._api_keys.add_usage(record.request.api_key_id, "prompt_token_count", token_count)
+        generation = self._activate_generation(record)
+        generation.saved_s = get_time_s()
+        generation.start_computation()
+        return generation
+
+    def _collect_recent_runs(self) -> dict[str, RecentRun]:
+        return {
+            request_id: run
+            for request_id, generation in self._active.items()
+            if (run := generation.create_recent_run())
+        }
+
     async def _save_now(self, record: RequestRecord) -> None:
         if not await self._requests.save(record.request.request_id, record=record, is_urgent=True):
-            raise StoreUnavailableError("the request cannot be saved: the store is unavailable")
+            raise StoreUnavailableError(f"the request cannot be saved: {self._requests.last_error}")
 
     def _get_cached_generation(self, request_id: str) -> Generation | None:
         if request_id in self._idle:

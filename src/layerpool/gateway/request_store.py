@@ -12,6 +12,8 @@ from typing import Literal, TypeVar
 import msgspec
 
 from layerpool.gateway.http import ApiError, ParameterError
+from layerpool.gateway.recent_tokens import RecentTokens
+from layerpool.models.interface import TokenLogprobs
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.store.interface import Store, StoreUnavailableError
 from layerpool.store.validation import MAX_OPERATION_COUNT, CommitTooLargeError
@@ -19,6 +21,7 @@ from layerpool.store.validation import MAX_OPERATION_COUNT, CommitTooLargeError
 logger = logging.getLogger(__name__)
 
 FORMAT_VERSION = 1
+RECORD_FORMAT_VERSION = 2  # version 1 lacks the fields with defaults
 INDEX_VALUE = b"%d" % FORMAT_VERSION
 REQUEST_PREFIX = "requests/"
 CHECKPOINT_PREFIX = "checkpoints/"
@@ -42,10 +45,17 @@ class RequestNotFoundError(ApiError):
         super().__init__(404, "request_not_found", message)
 
 
-class RequestRecord(msgspec.Struct, frozen=True, kw_only=True):
-    """Everything from which any gateway can reproduce a response byte for byte."""
+class ResponseDetails(msgspec.Struct, frozen=True, kw_only=True):
+    """JSON documents that only the Responses API stores."""
 
-    format_version: int = FORMAT_VERSION
+    echoed_fields: bytes
+    messages: bytes | None  # for `previous_response_id`; None with `store: false`
+
+
+class RequestRecord(msgspec.Struct, frozen=True, kw_only=True):
+    """Everything from which any gateway can reproduce one choice byte for byte."""
+
+    format_version: int = RECORD_FORMAT_VERSION
     api: Api
     request: GenerationRequest
     model_name: str
@@ -57,6 +67,22 @@ class RequestRecord(msgspec.Struct, frozen=True, kw_only=True):
     returns_token_ids: bool
     is_background: bool
     metadata: dict[str, str]
+    stop_special_token_ids: dict[str, int] = {}  # by content: those inside `stop_strings`
+    call_heads: dict[str, str] = {}  # by the text that starts a tool call: the tool's name
+    choice_index: int = 0
+    choice_count: int = 1
+    choices_per_prompt: int = 1
+    response_details: ResponseDetails | None = None
+
+    @property
+    def is_first_of_prompt(self) -> bool:
+        """Usage counts a prompt once for all of its choices."""
+        return self.choice_index % self.choices_per_prompt == 0
+
+    @property
+    def text_context_token_ids(self) -> list[int]:
+        """Version 1 decoded the output without its prompt, and a resume must continue that text."""
+        return self.request.prompt_token_ids if self.format_version > 1 else []
 
 
 class Checkpoint(msgspec.Struct, frozen=True, kw_only=True):
@@ -65,6 +91,8 @@ class Checkpoint(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = FORMAT_VERSION
     token_ids: list[int]
     pipeline_id: int | None
+    cached_token_count: int = 0
+    logprobs: list[TokenLogprobs] = []  # one for each token, if the request has logprobs
 
 
 class Outcome(msgspec.Struct, frozen=True, kw_only=True):
@@ -73,6 +101,8 @@ class Outcome(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = FORMAT_VERSION
     is_cancelled: bool
     token_ids: list[int]
+    cached_token_count: int = 0
+    logprobs: list[TokenLogprobs] = []
 
 
 class _Versioned(msgspec.Struct):
@@ -86,9 +116,18 @@ class _Write:
     is_saved: asyncio.Future[bool]
 
 
+def get_choice_id(request_id: str, choice_index: int) -> str:
+    """Each choice is stored and computed as a request of its own."""
+    return f"{request_id}-{choice_index:02x}" if choice_index else request_id
+
+
 def get_write_index_key(request_id: str) -> str:
     """Return the key whose revision dates a request's last write. It has 256 shards."""
     return f"{WRITE_INDEX_PREFIX}{request_id[-2:]}/{request_id}"
+
+
+def _decode_version(value: bytes) -> int:
+    return msgspec.msgpack.decode(value, type=_Versioned).format_version
 
 
 def _create_size_error(parameter: str, error: CommitTooLargeError) -> ParameterError:
@@ -97,6 +136,8 @@ def _create_size_error(parameter: str, error: CommitTooLargeError) -> ParameterE
 
 class RequestStore:
     def __init__(self, store: Store) -> None:
+        self.recent_tokens = RecentTokens(store)
+        self.last_error = "the store is unavailable"  # of the last write that failed
         self._store = store
         self._urgent_writes: deque[_Write] = deque()
         self._background_writes: deque[_Write] = deque()
@@ -141,18 +182,34 @@ class RequestStore:
         return outcome
 
     async def load_record(self, request_id: str) -> RequestRecord | None:
-        return await self._load_value(REQUEST_PREFIX, request_id, RequestRecord)
+        return await self._load_value(
+            REQUEST_PREFIX, request_id, RequestRecord, RECORD_FORMAT_VERSION
+        )
 
     async def load_outcome(self, request_id: str) -> Outcome | None:
-        return await self._load_value(OUTCOME_PREFIX, request_id, Outcome)
+        return await self._load_value(OUTCOME_PREFIX, request_id, Outcome, FORMAT_VERSION)
 
-    async def load_checkpoint(self, request_id: str) -> Checkpoint | None:
-        entry = await self._store.get(CHECKPOINT_PREFIX + request_id)
-        if entry is None:
-            return None
-        if msgspec.msgpack.decode(entry.value, type=_Versioned).format_version != FORMAT_VERSION:
-            return None
-        return msgspec.msgpack.decode(entry.value, type=Checkpoint)
+    async def load_checkpoint(self, request_id: str) -> Checkpoint:
+        """Return the longest prefix of the output that the store has."""
+        entry, runs = await asyncio.gather(
+            self._store.get(CHECKPOINT_PREFIX + request_id),
+            self.recent_tokens.load_runs(request_id),
+        )
+        checkpoint = Checkpoint(token_ids=[], pipeline_id=None)
+        if entry is not None and _decode_version(entry.value) == FORMAT_VERSION:
+            checkpoint = msgspec.msgpack.decode(entry.value, type=Checkpoint)
+        for run in sorted(runs, key=lambda run: run.first_token_index):
+            if (
+                0
+                <= (offset := len(checkpoint.token_ids) - run.first_token_index)
+                < len(run.token_ids)
+            ):
+                checkpoint = Checkpoint(
+                    token_ids=checkpoint.token_ids + run.token_ids[offset:],
+                    pipeline_id=run.pipeline_id,
+                    cached_token_count=run.cached_token_count,
+                )
+        return checkpoint
 
     async def load_cancelled_ids(self) -> set[str]:
         entries = await self._store.get_prefix(CANCELLATION_PREFIX)
@@ -168,13 +225,14 @@ class RequestStore:
             else:
                 self._has_writes.clear()
 
-    async def _load_value(self, prefix: str, request_id: str, value_type: type[T]) -> T | None:
+    async def _load_value(
+        self, prefix: str, request_id: str, value_type: type[T], max_version: int
+    ) -> T | None:
         entry = await self._store.get(prefix + request_id)
         if entry is None:
             return None
-        version = msgspec.msgpack.decode(entry.value, type=_Versioned).format_version
-        if version != FORMAT_VERSION:
-            message = f"{request_id} has format version {version}; expected {FORMAT_VERSION}"
+        if (version := _decode_version(entry.value)) > max_version:
+            message = f"{request_id} has format version {version}; expected at most {max_version}"
             raise ApiError(503, "version_mismatch", message)
         return msgspec.msgpack.decode(entry.value, type=value_type)
 
@@ -201,7 +259,7 @@ class RequestStore:
                 self._handle_oversized_write(batch[0], error)
                 return
             logger.warning("cannot save %d requests or checkpoints: %s", len(batch), error)
-            is_saved = False
+            is_saved, self.last_error = False, str(error)
             # The queued requests are refused now instead of after one timeout per batch.
             batch.extend(self._urgent_writes)
             self._urgent_writes.clear()

@@ -1,155 +1,79 @@
-"""The Responses API for text.
-
-Sequence numbers follow from token indexes: four opening events, one delta per token, four closing
-events. Any gateway can therefore continue after any event.
-"""
+"""The routes of the Responses API."""
 
 from __future__ import annotations
 
 from collections.abc import AsyncGenerator
-from typing import Any
 
+import msgspec
 from aiohttp import web
 from msgspec.json import encode as encode_json
 
 from layerpool.gateway.authentication import API_KEY
+from layerpool.gateway.bodies import read_json_object, reserve_body
+from layerpool.gateway.conversation import create_assistant_message
+from layerpool.gateway.delayed_response import send_json_when_ready
 from layerpool.gateway.event_stream import EventStreams
 from layerpool.gateway.generation import Generation
-from layerpool.gateway.http import ApiError, create_json_response, read_json_object
-from layerpool.gateway.parameters import ResponseBody, parse_body, parse_cursor
+from layerpool.gateway.http import ApiError, ParameterError
+from layerpool.gateway.parameters import ResponseBody, parse_body, parse_cursors
 from layerpool.gateway.registry import GenerationRegistry
-from layerpool.gateway.request_store import RequestRecord
+from layerpool.gateway.request_store import RequestNotFoundError
+from layerpool.gateway.response_events import FIRST_DELTA_NUMBER, Event, ResponseBuilder
+from layerpool.models.interface import JsonObject
 
-FIRST_DELTA_NUMBER = 4
-
-_STATUS_BY_FINISH_REASON = {"stop": "completed", "length": "incomplete"}
-
-Event = tuple[str, dict[str, Any]]
+_ECHOED_PARAMETERS = ("parallel_tool_calls", "previous_response_id", "text", "tool_choice", "tools")
 
 
-def _get_item_id(record: RequestRecord) -> str:
-    return record.request.request_id.replace("resp_", "msg_")
+async def _read_output(generation: Generation, is_waiting: bool) -> ResponseBuilder:
+    builder = ResponseBuilder(generation)
+    async for tokens in generation.read_tokens(is_waiting):
+        for token in tokens:
+            builder.add_token(token)
+    return builder
 
 
-def _create_part(text: str) -> dict[str, Any]:
-    return {"type": "output_text", "text": text, "annotations": [], "logprobs": []}
-
-
-def _create_item(record: RequestRecord, status: str, parts: list[Any]) -> dict[str, Any]:
-    return {
-        "id": _get_item_id(record),
-        "type": "message",
-        "role": "assistant",
-        "status": "incomplete" if status == "cancelled" else status,
-        "content": parts,
-    }
-
-
-def _create_response(record: RequestRecord, status: str, texts: list[str]) -> dict[str, Any]:
-    """`texts` has one entry per token."""
-    request = record.request
-    usage = {
-        "input_tokens": len(request.prompt_token_ids),
-        "input_tokens_details": {"cached_tokens": 0, "cache_write_tokens": 0},
-        "output_tokens": len(texts),
-        "output_tokens_details": {"reasoning_tokens": 0},
-        "total_tokens": len(request.prompt_token_ids) + len(texts),
-    }
-    return {
-        "id": request.request_id,
-        "object": "response",
-        "created_at": record.created_unix_s,
-        "model": record.model_name,
-        "status": status,
-        "background": record.is_background,
-        "error": None,
-        "incomplete_details": {"reason": "max_output_tokens"} if status == "incomplete" else None,
-        "output": [_create_item(record, status, [_create_part("".join(texts))])] if texts else [],
-        "usage": None if status == "in_progress" else usage,
-        "max_output_tokens": request.max_tokens,
-        "seed": request.sampling.seed,
-        "temperature": request.sampling.temperature,
-        "top_p": request.sampling.top_p,
-        "metadata": record.metadata,
-        "parallel_tool_calls": False,
-        "tool_choice": "none",
-        "tools": [],
-    }
-
-
-async def _collect_response(generation: Generation, is_waiting: bool) -> dict[str, Any]:
-    outcome = generation.outcome  # an outcome that arrives during the read may not match `tokens`
-    tokens = [token async for batch in generation.read_tokens(is_waiting) for token in batch]
-    status = "in_progress"
-    if outcome and outcome.is_cancelled:
-        status = "cancelled"
-    elif (outcome or is_waiting) and tokens[-1][3] is not None:
-        status = _STATUS_BY_FINISH_REASON[tokens[-1][3]]
-    body = _create_response(generation.record, status, [token[2] for token in tokens])
+async def _collect_response(generation: Generation, is_waiting: bool) -> JsonObject:
+    outcome = generation.outcome  # an outcome that arrives during the read may not match its tokens
+    builder = await _read_output(generation, is_waiting)
+    status = builder.status if outcome or is_waiting else "in_progress"
+    body = builder.create_response("cancelled" if outcome and outcome.is_cancelled else status)
     if generation.record.returns_token_ids:
-        body["token_ids"] = [token[1] for token in tokens]
+        body["token_ids"] = builder.token_ids
     return body
 
 
-def _encode_events(events: list[Event], first_number: int, cursor: int) -> bytes:
-    return b"".join(
-        b"event: %b\ndata: %b\n\n"
-        % (name.encode(), encode_json({"type": name, "sequence_number": number, **fields}))
-        for number, (name, fields) in enumerate(events, first_number)
-        if number > cursor
-    )
+def _encode_event(event: Event, number: int) -> bytes:
+    name, fields = event
+    data = encode_json({"type": name, "sequence_number": number, **fields})
+    return b"event: %b\ndata: %b\n\n" % (name.encode(), data)
 
 
 async def _generate_events(
     registry: GenerationRegistry, generation: Generation, cursor: int
 ) -> AsyncGenerator[bytes]:
-    record = generation.record
-    position = {"item_id": _get_item_id(record), "output_index": 0, "content_index": 0}
-    response = _create_response(record, "in_progress", [])
-    item = _create_item(record, "in_progress", [])
-    opening_events: list[Event] = [
-        ("response.created", {"response": response}),
-        ("response.in_progress", {"response": response}),
-        ("response.output_item.added", {"output_index": 0, "item": item}),
-        ("response.content_part.added", position | {"part": _create_part("")}),
-    ]
-    yield _encode_events(opening_events, 0, cursor)
+    builder = ResponseBuilder(generation)
+    event_count = 0
 
-    texts: list[str] = []
-    status = "in_progress"
+    def encode_events(events: list[Event]) -> bytes:
+        nonlocal event_count
+        numbered_events = enumerate(events, event_count)
+        event_count += len(events)
+        return b"".join(_encode_event(event, n) for n, event in numbered_events if n > cursor)
+
+    yield encode_events(builder.create_opening_events())
     try:
-        async for batch in generation.read_tokens():
-            deltas: list[Event] = []
-            for index, token_id, text, finish_reason in batch:
-                texts.append(text)
-                fields = position | {"delta": text, "logprobs": [], "token_index": index}
-                if record.returns_token_ids:
-                    fields["token_ids"] = [token_id]
-                deltas.append(("response.output_text.delta", fields))
-                if finish_reason is not None:
-                    status = _STATUS_BY_FINISH_REASON[finish_reason]
-            if data := _encode_events(deltas, FIRST_DELTA_NUMBER + batch[0][0], cursor):
+        async for tokens in generation.read_tokens():
+            if data := b"".join([encode_events(builder.add_token(token)) for token in tokens]):
                 yield data
-        if record.is_background:
+        if generation.record.is_background:
             await registry.confirm_completion(generation)
     except ApiError as error:
         # The event repeats the last sequence number, so that a resume after it skips no token.
         # The openai SDKs raise an exception only for the nested `error` object.
-        number = max(FIRST_DELTA_NUMBER + len(texts) - 1, cursor)
         details = error.to_json() | {"type": "error", "error": error.to_json()}
-        yield _encode_events([("error", details)], number, cursor=-1)
+        yield _encode_event(("error", details), max(event_count - 1, cursor))
         return
-
-    response = _create_response(record, status, texts)
-    item = response["output"][0]
-    part = item["content"][0]
-    closing_events: list[Event] = [
-        ("response.output_text.done", position | {"text": part["text"], "logprobs": []}),
-        ("response.content_part.done", position | {"part": part}),
-        ("response.output_item.done", {"output_index": 0, "item": item}),
-        (f"response.{status}", {"response": response}),
-    ]
-    yield _encode_events(closing_events, FIRST_DELTA_NUMBER + len(texts), cursor)
+    yield encode_events(builder.create_closing_events())
 
 
 class ResponsesApi:
@@ -168,22 +92,54 @@ class ResponsesApi:
         ]
 
     async def _start_response(self, request: web.Request) -> web.StreamResponse:
-        body = parse_body(await read_json_object(request), ResponseBody, self._model_name)
-        generation = await self._registry.admit_request("response", body, request[API_KEY])
-        if body.stream:
+        async with reserve_body(request):
+            generation, is_streamed = await self._admit_response(request)
+        if is_streamed:
             return await self._send_stream(request, generation, cursor=-1)
-        return await self._send_object(generation, is_waiting=not body.background)
+        return await self._send_object(request, generation, not generation.record.is_background)
+
+    async def _admit_response(self, request: web.Request) -> tuple[Generation, bool]:
+        fields = await read_json_object(request)
+        body = parse_body(fields, ResponseBody, self._model_name)
+        echoed_fields = {k: fields[k] for k in _ECHOED_PARAMETERS if fields.get(k) is not None}
+        history = []
+        if body.previous_response_id is not None:
+            history = await self._load_history(request, body.previous_response_id)
+        generation = await self._registry.admit_request(
+            "response", body, request[API_KEY], history, echoed_fields
+        )
+        return generation, body.stream
+
+    async def _load_history(self, request: web.Request, response_id: str) -> list[JsonObject]:
+        """Return the conversation of a response, including its answer."""
+        name, code = "previous_response_id", "previous_response_not_found"
+        try:
+            generation = await self._registry.find_generation(
+                response_id, request[API_KEY], ("response",), is_streamed=False
+            )
+        except RequestNotFoundError as error:
+            raise ParameterError(name, str(error), code) from None
+        record = generation.record
+        if record.response_details is None or record.response_details.messages is None:
+            raise ParameterError(name, f"the conversation of {response_id} was not stored", code)
+        if record.is_background and not (generation.outcome or generation.is_complete):
+            raise ParameterError(name, f"{response_id} is still in progress")
+        with self._registry.attach_reader(generation):
+            builder = await _read_output(generation, is_waiting=not record.is_background)
+        messages = msgspec.json.decode(record.response_details.messages, type=list[JsonObject])
+        return [*messages, create_assistant_message(builder.text, builder.parser.calls)]
 
     async def _retrieve_response(self, request: web.Request) -> web.StreamResponse:
-        cursor = parse_cursor(request.query.get("starting_after"))
+        [cursor] = parse_cursors(request.query.get("starting_after"))
         is_streamed = request.query.get("stream", "").lower() == "true"
         generation = await self._find_generation(request, is_streamed)
+        if is_streamed:
+            generation.record_delivery(cursor + 1 - FIRST_DELTA_NUMBER)
         if generation.record.is_background:
             generation.start_computation()  # the gateway that ran it may have failed
         if is_streamed:
-            generation.exclude_from_usage(cursor + 1 - FIRST_DELTA_NUMBER)
             return await self._send_stream(request, generation, cursor)
-        return await self._send_object(generation, is_waiting=not generation.record.is_background)
+        return await self._send_object(request, generation, not generation.record.is_background)
 
     async def _cancel_response(self, request: web.Request) -> web.StreamResponse:
         generation = await self._find_generation(request, is_streamed=False)
@@ -191,20 +147,21 @@ class ResponsesApi:
             raise ApiError(400, "not_background", "only background responses can be cancelled")
         with self._registry.attach_reader(generation):
             await self._registry.decide_outcome(generation)
-            return await self._send_object(generation, is_waiting=False)
+            return await self._send_object(request, generation, is_waiting=False)
 
     async def _find_generation(self, request: web.Request, is_streamed: bool) -> Generation:
         return await self._registry.find_generation(
             request.match_info["id"], request[API_KEY], ("response",), is_streamed
         )
 
-    async def _send_object(self, generation: Generation, is_waiting: bool) -> web.Response:
+    async def _send_object(
+        self, request: web.Request, generation: Generation, is_waiting: bool
+    ) -> web.StreamResponse:
         with self._registry.attach_reader(generation):
             if generation.record.is_background and generation.is_complete:
                 await self._registry.decide_outcome(generation)
-            response = create_json_response(await _collect_response(generation, is_waiting))
-        response.headers["X-Request-Id"] = generation.request_id
-        return response
+            body = _collect_response(generation, is_waiting)
+            return await send_json_when_ready(request, generation.request_id, body)
 
     async def _send_stream(
         self, request: web.Request, generation: Generation, cursor: int

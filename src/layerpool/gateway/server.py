@@ -54,6 +54,7 @@ async def serve_gateway(
     stall_timeout_s: float,
     *,
     retention_s: float = DEFAULT_RETENTION_S,
+    model_changed: asyncio.Event | None = None,
     get_worker_token: Callable[[], str | None] = lambda: None,
 ) -> None:
     """Serve until cancelled."""
@@ -105,6 +106,7 @@ async def serve_gateway(
                 tasks.create_task(requests.write_forever())
                 tasks.create_task(expire_requests_forever(store, retention_s))
                 tasks.create_task(registry.supervise_forever())
+                tasks.create_task(registry.follow_model_change(model_changed or asyncio.Event()))
                 tasks.create_task(registry.follow_cancellations_forever())
                 tasks.create_task(event_streams.keep_alive_forever())
                 tasks.create_task(api_keys.synchronize_forever())

@@ -2,11 +2,16 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterable, Mapping
 from typing import Literal
 
 from layerpool.models.interface import Detokenizer
 
 FinishReason = Literal["stop", "length"]
+
+# Decoded text has no surrogates, so they can stand for the special tokens in stop strings.
+_SURROGATES = range(0xD800, 0xE000)
+_SURROGATE_REMOVAL = dict.fromkeys(_SURROGATES)
 
 
 class OutputDecoder:
@@ -22,40 +27,74 @@ class OutputDecoder:
         max_tokens: int,
         end_token_ids: tuple[int, ...],
         stop_strings: list[str],
+        stop_special_token_ids: Mapping[str, int] = {},
     ) -> None:
+        """`stop_special_token_ids` has, by content, the special tokens inside `stop_strings`."""
         self._detokenizer = detokenizer
         self._max_tokens = max_tokens
         self._end_token_ids = end_token_ids
-        self._stop_strings = stop_strings
+        self._placeholders: dict[int, str] = {}
+        token_stops = stop_strings
+        contents = sorted(stop_special_token_ids, key=len, reverse=True)
+        for content, placeholder in zip(contents, map(chr, _SURROGATES), strict=False):
+            self._placeholders[stop_special_token_ids[content]] = placeholder
+            token_stops = [stop.replace(content, placeholder) for stop in token_stops]
+        self._stop_strings = {*stop_strings, *token_stops}
         self._held_text = ""
+        self._pending_placeholders: list[tuple[int, str]] = []  # by offset in the pending text
         self.token_count = 0
         self.finish_reason: FinishReason | None = None
 
     def decode_next(self, token_id: int) -> str:
         self.token_count += 1
+        text = ""
         if token_id in self._end_token_ids:
             self.finish_reason = "stop"
-            return self._held_text
-        text = self._detokenizer.decode_next(token_id)
-        if self.token_count >= self._max_tokens:
-            self.finish_reason = "length"
-        return self._apply_stop_strings(self._held_text + text) if self._stop_strings else text
+        else:
+            text = self._detokenizer.decode_next(token_id)
+            if self.token_count >= self._max_tokens:
+                self.finish_reason = "length"
+        if not self._stop_strings:
+            return text + self._detokenizer.decode_pending() if self.finish_reason else text
+        pending_text = self._detokenizer.decode_pending()
+        if not self._placeholders:
+            return self._apply_stop_strings(text, pending_text)
+        text, pending_text = self._insert_placeholders(token_id, text, pending_text)
+        return self._apply_stop_strings(text, pending_text).translate(_SURROGATE_REMOVAL)
 
-    def _apply_stop_strings(self, text: str) -> str:
-        matches = [offset for stop in self._stop_strings if (offset := text.find(stop)) >= 0]
-        if matches:
+    def _insert_placeholders(self, token_id: int, text: str, pending_text: str) -> tuple[str, str]:
+        if token_id in self._placeholders:
+            self._pending_placeholders.append((len(pending_text), self._placeholders[token_id]))
+        for offset, placeholder in reversed(self._pending_placeholders):
+            if text:
+                text = text[:offset] + placeholder + text[offset:]
+            else:
+                pending_text = pending_text[:offset] + placeholder + pending_text[offset:]
+        if text:
+            self._pending_placeholders.clear()
+        return text, pending_text
+
+    def _apply_stop_strings(self, new_text: str, pending_text: str) -> str:
+        text = self._held_text + new_text
+        final_text = text + pending_text  # if the output ends at this token
+        offsets = [offset for stop in self._stop_strings if (offset := final_text.find(stop)) >= 0]
+        if offsets:
             self.finish_reason = "stop"
-            return text[: min(matches)]
+            return final_text[: min(offsets)]
         if self.finish_reason is not None:
-            return text
-        held_offset = min(_find_partial_match(text, stop) for stop in self._stop_strings)
+            return final_text
+        held_offset = find_partial_match(text, self._stop_strings)
         self._held_text = text[held_offset:]
         return text[:held_offset]
 
 
-def _find_partial_match(text: str, stop: str) -> int:
-    """Return the offset of the longest suffix of `text` that is a prefix of `stop`."""
-    offset = text.find(stop[0], max(len(text) - len(stop), 0))
-    while offset >= 0 and not stop.startswith(text[offset:]):
-        offset = text.find(stop[0], offset + 1)
-    return len(text) if offset < 0 else offset
+def find_partial_match(text: str, patterns: Iterable[str]) -> int:
+    """Return the offset of the longest suffix of `text` that is a prefix of a pattern."""
+    min_offset = len(text)
+    for pattern in patterns:
+        offset = text.find(pattern[0], max(len(text) - len(pattern), 0))
+        while offset >= 0 and not pattern.startswith(text[offset:]):
+            offset = text.find(pattern[0], offset + 1)
+        if offset >= 0:
+            min_offset = min(min_offset, offset)
+    return min_offset

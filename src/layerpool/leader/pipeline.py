@@ -12,6 +12,7 @@ from layerpool.leader.assignments import AssignmentSender
 from layerpool.leader.epochs import MAX_LIVE_PLAN_COUNT, EpochManager
 from layerpool.leader.members import Member, MemberTable
 from layerpool.leader.placement import PREEMPTION_DELAY_S, PlannerAdapter
+from layerpool.leader.sampling import SamplerTable
 from layerpool.leader.sequence_log import SequenceLogWriter
 from layerpool.leader.stalls import StallDetector
 from layerpool.models.interface import ModelManifest
@@ -91,6 +92,7 @@ class PipelineController:
         """Epochs start above `identity.epoch`. Members have until `start_deadline_s` to report."""
         self.phase = Phase.STARTING
         self.scheduler = Scheduler(manifest)
+        self.sampling = SamplerTable()
         self.members = MemberTable(settings.failure_timeout_s)
         self.epochs = EpochManager(identity, stored_plan)
         self.placement = PlannerAdapter(manifest, settings, self.scheduler, self.epochs)
@@ -176,11 +178,19 @@ class PipelineController:
     def attach_request(
         self, now_s: float, request: GenerationRequest, known_token_ids: list[int]
     ) -> None:
-        """Publish all tokens past `known_token_ids`, now and as they are committed."""
+        """Publish all tokens past `known_token_ids`, now and as they are committed.
+
+        A request with `sampling_options` needs its entry in `sampling.samplers` first.
+        """
         request_id, known_count = request.request_id, len(known_token_ids)
         if self.phase is Phase.STARTING:
             self._early_requests.setdefault(request_id, []).append((request, known_token_ids))
             return
+        if request.has_logprobs:
+            if (usable_count := self.sampling.follow_logprobs(request_id, known_count)) is None:
+                self.scheduler.discard_request(request_id)
+                self._finished_outputs.pop(request_id, None)
+            known_token_ids = known_token_ids[:usable_count]
         sequence = self.scheduler.sequences.get(request_id)
         output = sequence.output_token_ids if sequence else []
         output = self._finished_outputs.get(request_id, (0.0, output))[1]
@@ -189,11 +199,12 @@ class PipelineController:
         if not request.is_finished(output, self._manifest.end_token_ids):
             self.scheduler.attach_request(now_s, request, known_token_ids)
         if first_index < len(output):
-            self._port.publish_tokens([TokenRun(request_id, first_index, output[first_index:])])
+            self._publish_tokens([TokenRun(request_id, first_index, output[first_index:])])
         self._advance_microbatches(now_s)
 
     def detach_request(self, now_s: float, request_id: str, is_gateway_lost: bool = False) -> None:
         self._early_requests.pop(request_id, None)
+        self.sampling.remove_request(request_id)
         self.scheduler.detach_request(now_s, request_id, is_gateway_lost)
 
     # Messages from workers.
@@ -267,6 +278,8 @@ class PipelineController:
             self.scheduler.record_result(
                 now_s, message.microbatch_id, message.end_layer, message.token_ids, route
             )
+            if message.logprobs and (batch := self.scheduler.in_flight.get(message.microbatch_id)):
+                self.sampling.record_logprobs(batch, message.logprobs)
         elif isinstance(message, PrefixReport):
             self.scheduler.handovers.record_lengths(now_s, message.stage, message.lengths)
         elif self.phase is Phase.FENCING:
@@ -292,7 +305,7 @@ class PipelineController:
             self._continue_start(now_s)
             return
         for failure in self.scheduler.expire_sequences(now_s, self._is_capacity_settled()):
-            self._port.publish_failure(failure)
+            self._fail_request(failure)
         for request_id, (finished_s, _) in list(self._finished_outputs.items()):
             if now_s - finished_s < FINISHED_RETENTION_S:
                 break
@@ -501,6 +514,9 @@ class PipelineController:
         if self.phase is Phase.RUNNING:
             self._advance_handovers(now_s)
         while self.phase is Phase.RUNNING and (batch := self.scheduler.create_microbatch(now_s)):
+            if self.sampling.samplers:
+                for failure in self.sampling.apply_samplers(batch):
+                    self._fail_request(failure)
             stage = epochs.find_stage(self.epochs.live_plans, batch.microbatch_id, 0, batch.route)
             assert stage is not None
             stamp = self._create_stamp()
@@ -509,7 +525,17 @@ class PipelineController:
             )
             self._port.send_to_worker(stage.node, microbatch)
         if runs:
-            self._port.publish_tokens(runs)
+            self._publish_tokens(runs)
+
+    def _publish_tokens(self, runs: list[TokenRun]) -> None:
+        if self.sampling.samplers:
+            runs = list(map(self.sampling.add_logprobs, runs))
+        self._port.publish_tokens(runs)
+
+    def _fail_request(self, failure: RequestFailure) -> None:
+        self.scheduler.discard_request(failure.request_id)
+        self.sampling.remove_request(failure.request_id)
+        self._port.publish_failure(failure)
 
     def _advance_handovers(self, now_s: float) -> None:
         stages = self.epochs.stages

@@ -1,0 +1,115 @@
+"""The messages of the chat API and the input items of the Responses API, in a template's form."""
+
+from __future__ import annotations
+
+import contextlib
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta
+
+from layerpool.gateway.http import ParameterError
+from layerpool.gateway.tool_calls import ToolCall
+from layerpool.models.interface import JsonObject
+
+MAX_MESSAGE_COUNT = 4096
+
+
+class ContentPart(msgspec.Struct):
+    type: Literal["text", "input_text", "output_text"]
+    text: str
+
+
+class FunctionCall(msgspec.Struct):
+    name: str
+    arguments: str
+
+
+class MessageToolCall(msgspec.Struct):
+    id: str
+    function: FunctionCall
+
+
+class Message(msgspec.Struct):
+    role: Literal["system", "developer", "user", "assistant", "tool"]
+    content: str | list[ContentPart] | None = None
+    name: Annotated[str, Meta(max_length=256)] | None = None
+    tool_calls: list[MessageToolCall] | None = None
+    tool_call_id: str | None = None
+    function_call: None = None
+
+
+class InputItem(msgspec.Struct):
+    type: Literal["message", "function_call", "function_call_output"] = "message"
+    role: Literal["system", "developer", "user", "assistant"] | None = None
+    content: str | list[ContentPart] | None = None
+    name: Annotated[str, Meta(max_length=256)] | None = None
+    call_id: str | None = None
+    arguments: str | None = None
+    output: str | list[ContentPart] | None = None
+
+
+Messages = Annotated[list[Message], Meta(min_length=1, max_length=MAX_MESSAGE_COUNT)]
+InputItems = Annotated[list[InputItem], Meta(min_length=1, max_length=MAX_MESSAGE_COUNT)]
+
+
+def convert_messages(messages: list[Message]) -> list[JsonObject]:
+    return [_convert_message(item, f"messages[{index}]") for index, item in enumerate(messages)]
+
+
+def convert_input_items(items: list[InputItem]) -> list[JsonObject]:
+    messages: list[JsonObject] = []
+    for index, item in enumerate(items):
+        path = f"input[{index}]"
+        if item.type == "message":
+            role = _require_field(item, "role", path)
+            messages.append(_convert_message(Message(role, item.content, item.name), path))
+        elif item.type == "function_call_output":
+            call_id, output = (_require_field(item, key, path) for key in ("call_id", "output"))
+            messages.append(_convert_message(Message("tool", output, tool_call_id=call_id), path))
+        else:
+            if not messages or messages[-1]["role"] != "assistant":
+                messages.append({"role": "assistant", "content": ""})
+            fields = (_require_field(item, key, path) for key in ("call_id", "name", "arguments"))
+            messages[-1].setdefault("tool_calls", []).append(_create_call(*fields))
+    return messages
+
+
+def create_assistant_message(content: str, calls: list[ToolCall]) -> JsonObject:
+    message: JsonObject = {"role": "assistant", "content": content}
+    if calls:
+        message["tool_calls"] = [_create_call(call.id, call.name, call.arguments) for call in calls]
+    return message
+
+
+def _convert_message(message: Message, path: str) -> JsonObject:
+    content = message.content
+    if message.role != "assistant":
+        _require_field(message, "content", path)
+    if isinstance(content, list):
+        content = "\n".join(part.text for part in content)
+    role = "system" if message.role == "developer" else message.role
+    fields: JsonObject = {"role": role, "content": content or ""}
+    if message.name:
+        fields["name"] = message.name
+    if message.tool_calls:
+        fields["tool_calls"] = [
+            _create_call(call.id, call.function.name, call.function.arguments)
+            for call in message.tool_calls
+        ]
+    if role == "tool":
+        fields["tool_call_id"] = _require_field(message, "tool_call_id", path)
+    return fields
+
+
+def _create_call(call_id: str, name: str, arguments: Any) -> JsonObject:
+    """Templates expect decoded arguments. Those of a call that was cut short stay text."""
+    with contextlib.suppress(msgspec.DecodeError, RecursionError):
+        arguments = msgspec.json.decode(arguments or "{}")
+    return {"id": call_id, "type": "function", "function": {"name": name, "arguments": arguments}}
+
+
+def _require_field(item: msgspec.Struct, name: str, path: str) -> Any:
+    if (value := getattr(item, name)) is None:
+        raise ParameterError(f"{path}.{name}", "is required")
+    return value

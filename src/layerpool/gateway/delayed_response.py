@@ -1,0 +1,64 @@
+"""Sends a JSON body that may take longer than the client's timeout.
+
+The openai SDKs abandon a silent request after their timeout and send it again, so an answer that
+takes longer would never arrive. Whitespace before the body restarts that timeout. It also fixes
+the status at 200, so it starts as late as possible, and only for these clients.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+from collections.abc import Coroutine
+from typing import Any
+
+from aiohttp import web
+from msgspec.json import encode as encode_json
+
+from layerpool.gateway.http import ApiError, create_json_response
+
+MAX_SILENCE_S = 240.0  # Node's fetch waits 300 s for the headers
+MIN_SILENCE_S = 0.05
+MAX_WHITESPACE_INTERVAL_S = 15.0
+
+_SDK_HEADER = "X-Stainless-Lang"
+_TIMEOUT_HEADERS = ("X-Stainless-Read-Timeout", "X-Stainless-Timeout")
+
+
+async def send_json_when_ready(
+    request: web.Request, request_id: str, body: Coroutine[Any, Any, object]
+) -> web.StreamResponse:
+    headers = {"X-Request-Id": request_id}
+    silence_s = _get_max_silence_s(request)
+    task = asyncio.create_task(body)
+    try:
+        await asyncio.wait([task], timeout=silence_s)
+        if task.done():
+            complete_response = create_json_response(task.result())
+            complete_response.headers.update(headers)
+            return complete_response
+        assert silence_s is not None
+        response = web.StreamResponse(headers=headers | {"X-Accel-Buffering": "no"})
+        response.content_type = "application/json"
+        with contextlib.suppress(ConnectionError):
+            await response.prepare(request)
+            while not task.done():
+                await response.write(b" ")
+                await asyncio.wait([task], timeout=min(silence_s, MAX_WHITESPACE_INTERVAL_S))
+            try:
+                await response.write(encode_json(task.result()))
+            except ApiError as error:
+                # A complete body would be taken for an answer; a cut one raises an exception.
+                await response.write(encode_json({"error": error.to_json()}))
+                if request.transport is not None:
+                    request.transport.close()
+        return response
+    finally:
+        task.cancel()
+
+
+def _get_max_silence_s(request: web.Request) -> float | None:
+    for name in _TIMEOUT_HEADERS:
+        with contextlib.suppress(KeyError, ValueError):
+            return max(MIN_SILENCE_S, min(MAX_SILENCE_S, float(request.headers[name]) / 2))
+    return MAX_SILENCE_S if _SDK_HEADER in request.headers else None
