@@ -115,7 +115,7 @@ class FakeStream:
 
 
 class FakeBackend:
-    """Generates seeded letters, or `script` followed by the end token."""
+    """Generates seeded letters, or `script` (text or token ids) followed by the end token."""
 
     def __init__(self):
         self.streams = []
@@ -123,6 +123,7 @@ class FakeBackend:
         self.token_limit = 10**9  # streams pause at this length
         self.failure = None  # streams that reach `token_limit` fail with this message
         self.tokens_per_step = 1
+        self.cached_token_count = 0
         self.refusal = None
         self.drained_nodes = set()
         self.is_rebalancing_enabled = True
@@ -144,7 +145,8 @@ class FakeBackend:
         elif self.script is None:
             stream.append(get_expected_token(stream.request.sampling.seed, index))
         else:
-            token_ids = [*self.script.encode(), END_TOKEN_ID]
+            script = self.script.encode() if isinstance(self.script, str) else self.script
+            token_ids = [*script, END_TOKEN_ID]
             stream.append(token_ids[index % len(token_ids)])
 
     def select_pipeline(self, api_key_id, unsaved_key_ids=()):
@@ -154,6 +156,7 @@ class FakeBackend:
 
     def open_stream(self, request, known_token_ids, pipeline_id):
         self.streams.append(FakeStream(request, known_token_ids, pipeline_id))
+        self.streams[-1].cached_token_count = self.cached_token_count
         return self.streams[-1]
 
     def is_isolated(self):
