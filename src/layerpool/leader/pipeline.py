@@ -275,6 +275,8 @@ class PipelineController:
         if verdict is not Verdict.ACCEPT:
             return
         if isinstance(message, MicrobatchResult):
+            if message.is_split:
+                self.scheduler.split_microbatch(message.microbatch_id)
             self.scheduler.record_result(
                 now_s, message.microbatch_id, message.end_layer, message.token_ids, route
             )
@@ -521,7 +523,14 @@ class PipelineController:
             assert stage is not None
             stamp = self._create_stamp()
             microbatch = Microbatch(
-                stamp, batch.microbatch_id, 0, batch.rows, batch.token_ids, route=batch.route
+                stamp,
+                batch.microbatch_id,
+                0,
+                batch.rows,
+                batch.token_ids,
+                route=batch.route,
+                decode_row_count=batch.decode_row_count,
+                expected_gap_s=batch.budget.predicted_gap_s,
             )
             self._port.send_to_worker(stage.node, microbatch)
         if runs:

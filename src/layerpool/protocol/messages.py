@@ -273,6 +273,7 @@ class MicrobatchResult(Message, frozen=True):
     token_ids: list[int]  # of the rows that sample, in order
     route: Route = Route.DECODE
     logprobs: Sequence[TokenLogprobs] = ()  # of the rows that request them, in order
+    is_split: bool = False
 
 
 # Along the pipeline.
@@ -291,12 +292,21 @@ class Microbatch(Message, frozen=True):
     """The payload holds the activations, except before layer 0."""
 
     stamp: Stamp
-    microbatch_id: int
+    microbatch_id: int  # even; a split gives the deferred rows the next one
     next_layer: int
     rows: list[Row]
     token_ids: list[int]  # only before layer 0
     is_relayed: bool = False  # the sender handed `next_layer` over and computed nothing
     route: Route = Route.DECODE
+    decode_row_count: int = 0  # running streams wait for these first rows; others can be deferred
+    expected_gap_s: float = 0.0
+    is_split: bool = False  # it has only the decode rows, or only the others
+    is_deferred: bool = False
+
+    @property
+    def is_background(self) -> bool:
+        """Whether it yields to the microbatches that running streams wait for."""
+        return self.is_deferred or self.route is Route.PROMPT
 
 
 # Between a follower of a layer's cache and one of its owners.

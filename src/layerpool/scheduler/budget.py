@@ -25,6 +25,8 @@ Few streams leave capacity to spare, so a first token matters more then.
 """
 PREFILL_DECAY_CYCLE_COUNT = 100
 """Only a rise of the gap idles stages, so it falls slowly while prompts are waiting."""
+MAX_PREFILL_GAP_RATIO = 16
+"""Prefill then has 94% of the time, so a longer gap would only slow the running streams."""
 MIN_GAP_RATIO, MAX_GAP_RATIO = 0.05, 3.0
 GAP_RATIO_ADAPTATION_S = 1.5
 LATENCY_GAIN = 2.5
@@ -176,7 +178,8 @@ class BudgetPolicy:
                 compute_prefill_duration_s(timing, demand, backlog_s, decode_gap_s),
             )
             if running_count:  # however long it is, one prompt at most doubles the gap
-                limit_s = min(limit_s, (1 + demand.waiting_count) * decode_gap_s)
+                ratio = min(1 + demand.waiting_count, MAX_PREFILL_GAP_RATIO)
+                limit_s = min(limit_s, ratio * decode_gap_s)
             self._prefill_s = min(self._prefill_s, limit_s - decode_gap_s)
             prefill_count = find_prefill_count(decode_gap_s + self._prefill_s)
             if self._prefill_s > 0:  # less than one token per microbatch would round to none

@@ -24,6 +24,8 @@ from layerpool.scheduler.waiting import WaitingQueue
 DETACHED_GRACE_S = 5.0
 ADOPTED_GRACE_S = 20.0
 PREFILL_PAUSE_S = 1.0
+MAX_READY_DELAY_S = 0.25
+"""A stream that has waited this long for a microbatch gets one beyond the budget's count."""
 MAX_MICROBATCH_BYTES = 8 * 2**20
 MAX_PREFILL_TOKEN_COUNT = 2048
 # Demand is recounted in a pass over all sequences; this keeps that to a few percent of a core.
@@ -43,6 +45,8 @@ class IssuedMicrobatch:
     rows: list[Row] = field(default_factory=list)
     sequences: list[Sequence] = field(default_factory=list)
     token_ids: list[int] = field(default_factory=list)
+    decode_row_count: int = 0  # a slow worker may split off the other rows
+    is_deferred: bool = False  # it was split off
     attended_token_count: float = 0.0
     bottleneck_s: float = 0.0  # on the prompt route: its predicted time on the slowest stage
     sampled_token_ids: list[int] | None = None  # None until its result arrives
@@ -74,9 +78,9 @@ class Scheduler:
         self._waiting = WaitingQueue()
         self._prompt_policy = PromptRoutePolicy()
         self._admission = AdmissionControl(self.admitted, self._waiting)
-        self._ready: dict[Sequence, None] = {}  # decodes, in arrival order
-        self._ready_batch: dict[Sequence, None] = {}  # the same of batch requests
-        self._prefilling: dict[Sequence, None] = {}
+        self._ready: dict[Sequence, float] = {}  # decodes and their arrival times, in order
+        self._ready_batch: dict[Sequence, float] = {}  # the same of batch requests
+        self._prefilling: dict[Sequence, float] = {}
         self._has_overflow = False  # the decode route also takes what the prompt route accepts
         self._overtaking_token_count = 0  # that short prompts may take ahead of a long one
         self._batch_token_credit = 0.0
@@ -157,7 +161,7 @@ class Scheduler:
 
     def get_oldest_awaited_id(self, route: Route) -> int | None:
         batches = (batch for batch in self.in_flight.values() if batch.route is route)
-        return next((b.microbatch_id for b in batches if b.sampled_token_ids is None), None)
+        return min((b.microbatch_id for b in batches if b.sampled_token_ids is None), default=None)
 
     def count_trusted_entries(self) -> list[int]:
         """Return, by layer, the number of entries in a complete copy of its cache."""
@@ -211,8 +215,26 @@ class Scheduler:
         batch = self._create_decode_microbatch(now_s) or self._create_prompt_microbatch(now_s)
         if batch:
             self.in_flight[batch.microbatch_id] = batch
-            self.next_microbatch_id += 1
+            self.next_microbatch_id += 2
         return batch
+
+    def split_microbatch(self, part_id: int) -> None:
+        """A worker has split the microbatch of which `part_id` is either part."""
+        batch = self.in_flight.get(part_id - part_id % 2)
+        if batch is None or not 0 < (index := batch.decode_row_count) < len(batch.rows):
+            return
+        token_count = sum(row.token_count for row in batch.rows[:index])
+        self.in_flight[batch.microbatch_id + 1] = IssuedMicrobatch(
+            batch.microbatch_id + 1,
+            batch.route,
+            batch.issued_s,
+            batch.budget,
+            batch.rows[index:],
+            batch.sequences[index:],
+            batch.token_ids[token_count:],
+            is_deferred=True,
+        )
+        del batch.rows[index:], batch.sequences[index:], batch.token_ids[token_count:]
 
     def record_result(
         self,
@@ -236,6 +258,8 @@ class Scheduler:
         if route is Route.PROMPT:
             awaited = (b for b in self.in_flight.values() if b.sampled_token_ids is None)
             self._awaited_prompt_s = sum(other.bottleneck_s for other in awaited)
+            return
+        if batch.is_deferred:
             return
         # Only in a full pipeline does a round trip equal the predicted gap.
         is_saturated = self._awaited_count >= batch.budget.microbatch_count - 1
@@ -352,14 +376,22 @@ class Scheduler:
 
     def _create_decode_microbatch(self, now_s: float) -> IssuedMicrobatch | None:
         budget = self.budget
-        if self.timing is None or self._awaited_count >= budget.microbatch_count:
+        is_full = self._awaited_count >= budget.microbatch_count
+        is_overdue = now_s - next(iter(self._ready.values()), now_s) > MAX_READY_DELAY_S
+        if self.timing is None or (is_full and not is_overdue):
             return None
         batch = IssuedMicrobatch(self.next_microbatch_id, Route.DECODE, now_s, budget)
         self._add_decode_rows(batch, self._ready, budget.decode_row_count)
+        batch.decode_row_count = len(batch.rows)
+        if is_full:
+            self._awaited_count += 1
+            return batch
         is_limited = budget.batch_token_count is not None
         if not is_limited:
             self._add_decode_rows(batch, self._ready_batch, budget.decode_row_count)
-        if budget.layer_duration_s:
+            batch.decode_row_count = len(batch.rows)
+        has_deferred_rows = any(other.is_deferred for other in self.in_flight.values())
+        if budget.layer_duration_s and not has_deferred_rows:
             self._add_prefill_rows(
                 batch,
                 self.timing,
@@ -367,7 +399,7 @@ class Scheduler:
                 MAX_PREFILL_TOKEN_COUNT,
                 lambda s: not (is_limited and s.is_batch) and self._accepts_on_decode_route(s),
             )
-        if budget.batch_token_count is not None:
+        if budget.batch_token_count is not None and not has_deferred_rows:
             credit = min(self._batch_token_credit, 1.0) + budget.batch_token_count
             start_count = len(batch.token_ids)
             allowed_count = max(int(credit), not batch.rows)
@@ -417,7 +449,7 @@ class Scheduler:
         )
 
     def _add_decode_rows(
-        self, batch: IssuedMicrobatch, ready: dict[Sequence, None], max_row_count: int
+        self, batch: IssuedMicrobatch, ready: dict[Sequence, float], max_row_count: int
     ) -> None:
         while ready and len(batch.rows) < max_row_count:
             sequence = next(iter(ready))
@@ -450,7 +482,7 @@ class Scheduler:
             if token_count == 0:
                 return
             if not sequence.sequence_id:
-                self._admit_sequence(sequence)
+                self._admit_sequence(batch.issued_s, sequence)
             self._add_row(batch, sequence, token_count)
             credit = self._overtaking_token_count + (-token_count if is_overtaking else token_count)
             self._overtaking_token_count = min(credit, MAX_PREFILL_TOKEN_COUNT)
@@ -488,12 +520,12 @@ class Scheduler:
             return shortest, True
         return first, False
 
-    def _admit_sequence(self, sequence: Sequence) -> None:
+    def _admit_sequence(self, now_s: float, sequence: Sequence) -> None:
         self._waiting.remove_sequence(sequence)
         sequence.sequence_id = self.next_sequence_id
         self.next_sequence_id += 1
         self.admitted[sequence.sequence_id] = sequence
-        self._prefilling[sequence] = None
+        self._prefilling[sequence] = now_s
         self._admission.record_admission(sequence)
 
     def _commit_microbatch(
@@ -550,7 +582,7 @@ class Scheduler:
         elif sequence.issued_length < sequence.length:
             ready = self._ready_batch if sequence.is_batch else self._ready
             self._prefilling.pop(sequence, None)
-            (ready if sequence.is_decoding else self._prefilling)[sequence] = None
+            (ready if sequence.is_decoding else self._prefilling)[sequence] = now_s
 
     def _dequeue_sequence(self, sequence: Sequence) -> None:
         self._waiting.remove_sequence(sequence)
