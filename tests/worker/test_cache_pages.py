@@ -1,5 +1,6 @@
 import mmap
 import os
+import subprocess
 import sys
 import time
 import weakref
@@ -9,12 +10,9 @@ import psutil
 import pytest
 
 from layerpool.models.interface import BLOCK_TOKEN_COUNT
-from layerpool.worker.cache import (
-    MIN_HUGE_PAGE_MAPPING_BYTES,
-    PagedCache,
-    map_memory,
-    populate_pages,
-)
+from layerpool.worker import pages
+from layerpool.worker.cache import CacheInUseError, PagedCache
+from layerpool.worker.pages import MIN_HUGE_PAGE_MAPPING_BYTES, map_array, populate_pages
 
 ENTRY_BYTES = 512  # below MIN_HUGE_PAGE_ENTRY_BYTES, so residency is exact to a page
 TOKEN_COUNT = 2**16
@@ -59,15 +57,78 @@ def test_population_makes_used_pages_resident_and_keeps_their_content():
     cache, process = create_cache(), psutil.Process()
     cache.layers[0].entries[5] = 7
     previous_bytes = process.memory_info().rss
-    populate_pages(weakref.ref(cache.layers[0]), cache.get_used_page_ranges())
+    populate_pages(weakref.ref(cache.layers[0].memory), cache.get_used_page_ranges())
     added_bytes = process.memory_info().rss - previous_bytes
     assert added_bytes == pytest.approx(2 * SEQUENCE_BYTES, rel=0.2)
     assert cache.layers[0].entries.sum() == 7 * ENTRY_BYTES
 
 
+def write_sequence(cache, sequence_id):
+    indexes = cache.get_indexes([sequence_id])
+    slots = cache.create_layout(indexes, np.array([0]), np.array([TOKEN_COUNT])).token_slots
+    cache.layers[0].entries[slots] = sequence_id + 1
+    return slots
+
+
+@pytest.mark.parametrize(
+    "create_memory",
+    [
+        pages.create_cache_memory,
+        pytest.param(
+            lambda size_bytes, max_bytes: pages.SparseMemory(max_bytes),
+            marks=pytest.mark.skipif(sys.platform == "win32", reason="it needs POSIX"),
+        ),
+    ],
+    ids=["native", "macOS"],
+)
+def test_memory_grows_and_is_released_without_changing_an_entry(create_memory):
+    cache = PagedCache(ENTRY_BYTES, TOKEN_COUNT, 16 * SEQUENCE_BYTES, create_memory)
+    cache.add_layer(0)
+    slots = [write_sequence(cache, sequence_id) for sequence_id in range(8)]
+    previous_bytes = psutil.Process().memory_info().rss
+    cache.release_sequences([0, 2, 3, 4, 5, 6, 7])
+    cache.trim_memory(0)
+    released_bytes = previous_bytes - psutil.Process().memory_info().rss
+    assert released_bytes == pytest.approx(7 * SEQUENCE_BYTES, rel=0.1)
+    assert cache.layers[0].entries.nbytes < 4 * SEQUENCE_BYTES
+    new_slots = write_sequence(cache, 8)
+    assert (cache.layers[0].entries[slots[1]] == 2).all()
+    assert (cache.layers[0].entries[new_slots] == 9).all()
+
+
+def test_memory_does_not_move_under_a_job():
+    cache = PagedCache(ENTRY_BYTES, TOKEN_COUNT, 16 * SEQUENCE_BYTES)
+    cache.add_layer(0)
+    cache.is_in_use = lambda: True
+    with pytest.raises(CacheInUseError):
+        write_sequence(cache, 0)
+    assert cache.needs_resize and cache.used_block_count == 0
+    cache.is_in_use = lambda: False
+    assert len(write_sequence(cache, 0)) == TOKEN_COUNT
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux enforces RLIMIT_AS")
+def test_many_layers_fit_into_a_small_address_space():
+    script = """
+import resource, numpy as np, psutil
+from layerpool.worker.cache import PagedCache
+limit_bytes = psutil.Process().memory_info().vms + 2**30
+resource.setrlimit(resource.RLIMIT_AS, (limit_bytes, limit_bytes))
+cache = PagedCache(1024, 8192, 64 * 2**30)
+for layer in range(24):
+    cache.add_layer(layer)
+for sequence_id in range(16):
+    layout = cache.create_layout(cache.get_indexes([sequence_id]), np.array([0]), np.array([1000]))
+    cache.layers[23].entries[layout.token_slots] = 1
+print(cache.layers[23].entries.sum())
+"""
+    result = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
+    assert (result.stderr, result.stdout) == ("", f"{16 * 1000 * 1024}\n")
+
+
 def test_population_skips_a_released_layer():
     cache = create_cache()
-    reference = weakref.ref(cache.layers.pop(0))
+    reference = weakref.ref(cache.layers.pop(0).memory)
     populate_pages(reference, cache.get_used_page_ranges())
     assert reference() is None
 
@@ -75,7 +136,7 @@ def test_population_skips_a_released_layer():
 @pytest.mark.skipif(sys.platform != "linux", reason="other systems unmap at once")
 def test_large_mapping_is_released_only_after_its_last_view():
     process = psutil.Process()
-    array = np.frombuffer(map_memory(MIN_HUGE_PAGE_MAPPING_BYTES), np.uint8)
+    array = map_array(MIN_HUGE_PAGE_MAPPING_BYTES)
     array[:] = 7
     view = array[5:].reshape(1, -1)[0].data
     del array

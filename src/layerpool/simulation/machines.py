@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import random
 import ssl
-import weakref
 from collections.abc import Callable, Coroutine, Sequence
 from pathlib import Path
 from typing import Any, cast
@@ -28,9 +27,9 @@ from layerpool.simulation.disk import Disk
 from layerpool.simulation.process import QUOTA_PERIOD_S, Process
 from layerpool.simulation.store import StoreClient
 from layerpool.simulation.world import World
-from layerpool.worker.cache import LayerCache
 from layerpool.worker.host import Host
 from layerpool.worker.node import WorkerNode
+from layerpool.worker.pages import CacheMemory
 from layerpool.worker.runtime import WorkerRuntime
 from layerpool.worker.service import Worker
 
@@ -185,7 +184,7 @@ class SimulatedHost(Host):
         pass
 
     def populate_pages(
-        self, reference: weakref.ref[LayerCache], byte_ranges: list[tuple[int, int]]
+        self, get_memory: Callable[[], CacheMemory | None], byte_ranges: list[tuple[int, int]]
     ) -> None:
         pass
 

@@ -27,26 +27,22 @@ from layerpool.simulation.machines import SimulatedHost, WorkerMachine
 from layerpool.testbed.scenario import ModelTable
 from layerpool.transport.frames import Buffer
 from layerpool.worker.host import DigestVerifier
+from layerpool.worker.pages import CacheMemory
 
 ADDRESS_SPACE_BYTES = 2**38
 VOCABULARY_SIZE = 1000
 KNOWN_ANSWER = "size-only"
 
 
-class _UnbackedMapping(mmap.mmap):
-    def madvise(self, *arguments: int) -> None:
-        pass
-
-
 @functools.cache
-def _map_zeros() -> tuple[mmap.mmap, ByteArray]:
+def _map_zeros() -> ByteArray:
     """A private, read-only mapping takes address space, but no memory."""
-    memory = _UnbackedMapping(-1, ADDRESS_SPACE_BYTES, mmap.MAP_PRIVATE, mmap.PROT_READ)
-    return memory, np.frombuffer(memory, np.uint8)
+    memory = mmap.mmap(-1, ADDRESS_SPACE_BYTES, mmap.MAP_PRIVATE, mmap.PROT_READ)
+    return np.frombuffer(memory, np.uint8)
 
 
 def get_zero_rows(row_count: int, row_bytes: int) -> ByteArray:
-    return _map_zeros()[1][: row_count * row_bytes].reshape(row_count, row_bytes)
+    return _map_zeros()[: row_count * row_bytes].reshape(row_count, row_bytes)
 
 
 class SizeOnlyArray(np.ndarray[Any, Any]):
@@ -63,6 +59,11 @@ class SizeOnlyArray(np.ndarray[Any, Any]):
 
     def __array_function__(self, function: Any, *arguments: Any) -> Any:
         return None if function is np.copyto else super().__array_function__(function, *arguments)
+
+
+class SizeOnlyMemory(CacheMemory):
+    def get_array(self) -> ByteArray:
+        return _map_zeros().view(SizeOnlyArray)
 
 
 class SizeOnlyVerifier(DigestVerifier):
@@ -103,7 +104,7 @@ class SizeOnlyModel:
         raise NotImplementedError("a size-only model takes token ids")
 
     def read_weights(self, layer_index: int, offset: int, size_bytes: int) -> Any:
-        return _map_zeros()[1][:size_bytes].data
+        return _map_zeros()[:size_bytes].data
 
 
 class Processor:
@@ -147,9 +148,11 @@ class SizeOnlyHost(SimulatedHost):
     def create_verifier(self, digest: str) -> DigestVerifier:
         return SizeOnlyVerifier(self.machine.disk)
 
-    def map_array(self, size_bytes: int) -> tuple[mmap.mmap, ByteArray]:
-        memory, zeros = _map_zeros()
-        return memory, zeros[:size_bytes].view(SizeOnlyArray)
+    def map_array(self, size_bytes: int) -> ByteArray:
+        return _map_zeros()[:size_bytes].view(SizeOnlyArray)
+
+    def create_cache_memory(self, size_bytes: int, max_bytes: int) -> CacheMemory:
+        return SizeOnlyMemory()
 
     def get_total_memory_bytes(self) -> int:
         return ADDRESS_SPACE_BYTES

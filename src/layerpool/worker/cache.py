@@ -2,15 +2,8 @@
 
 from __future__ import annotations
 
-import contextlib
-import ctypes
-import functools
 import heapq
 import mmap
-import queue
-import sys
-import threading
-import weakref
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
@@ -18,81 +11,15 @@ import numpy as np
 
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout, ByteArray, IndexArray
 from layerpool.protocol.messages import MAX_SEQUENCE_COUNT, TrustedCache
+from layerpool.worker.pages import CacheMemory, create_cache_memory
 
-# A huge page fault stalls the event loop for milliseconds on some virtual machines, which only
-# pays for large layers.
-MIN_HUGE_PAGE_MAPPING_BYTES = 256 * 2**20
 MIN_HUGE_PAGE_ENTRY_BYTES = 1024
-MADV_POPULATE_WRITE = 23  # Linux 5.14 and later
-POPULATE_CHUNK_BYTES = 2 * 2**20  # a call holds the process's memory map lock
-RELEASE_CHUNK_BYTES = 16 * 2**20
+MIN_SPARE_BLOCK_COUNT = 128
+GROWTH_RATIO = 1.5
 
 
-class _LargeMapping(mmap.mmap):
-    """Returns its pages in chunks, on a thread, after its last reference is dropped.
-
-    One `munmap` of a layer takes 0.13 s without huge pages. A CPU quota then freezes the process
-    for the excess, and the leader declares it unreachable (journal/real-size.md).
-    """
-
-    release_queue: queue.SimpleQueue[_LargeMapping]
-
-    def __del__(self) -> None:
-        if not self.closed:
-            self.release_queue.put(self)
-
-    def release_pages(self) -> None:
-        address = np.frombuffer(self, np.uint8).ctypes.data
-        for offset in range(0, len(self), RELEASE_CHUNK_BYTES):
-            size_bytes = min(RELEASE_CHUNK_BYTES, len(self) - offset)
-            _load_madvise()(address + offset, size_bytes, mmap.MADV_DONTNEED)
-        self.close()
-
-
-@functools.cache
-def _start_release_thread() -> queue.SimpleQueue[_LargeMapping]:
-    mappings: queue.SimpleQueue[_LargeMapping] = queue.SimpleQueue()
-
-    def release_forever() -> None:
-        while True:
-            mappings.get().release_pages()
-
-    threading.Thread(target=release_forever, name="page-releaser", daemon=True).start()
-    return mappings
-
-
-@functools.cache
-def _load_madvise() -> Callable[[int, int, int], int]:
-    """Unlike `mmap.madvise`, this binding releases the GIL."""
-    madvise = ctypes.CDLL(None).madvise
-    madvise.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
-    return madvise
-
-
-def map_memory(size_bytes: int) -> mmap.mmap:
-    """Return zeroed pages that become resident when written, and are returned when dropped."""
-    if sys.platform == "win32":
-        return mmap.mmap(-1, size_bytes)
-    if sys.platform != "linux" or size_bytes < MIN_HUGE_PAGE_MAPPING_BYTES:
-        memory = mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE)
-    else:
-        memory = _LargeMapping(-1, size_bytes, flags=mmap.MAP_PRIVATE)
-        memory.release_queue = _start_release_thread()
-    set_huge_pages(memory, size_bytes >= MIN_HUGE_PAGE_MAPPING_BYTES)
-    return memory
-
-
-def map_array(size_bytes: int) -> tuple[mmap.mmap, ByteArray]:
-    """Return the result of `map_memory`, and a view of it."""
-    memory = map_memory(size_bytes)
-    return memory, np.frombuffer(memory, np.uint8)
-
-
-def set_huge_pages(memory: mmap.mmap, is_enabled: bool) -> None:
-    """Huge pages are filled and unmapped over 10 times faster; see journal/real-size.md."""
-    if sys.platform == "linux":
-        with contextlib.suppress(OSError):  # the kernel has no transparent huge pages
-            memory.madvise(mmap.MADV_HUGEPAGE if is_enabled else mmap.MADV_NOHUGEPAGE)
+class CacheInUseError(Exception):
+    """The layers' memory must grow, which has to wait until no job uses it."""
 
 
 def create_length_table() -> IndexArray:
@@ -100,43 +27,30 @@ def create_length_table() -> IndexArray:
     return np.zeros(MAX_SEQUENCE_COUNT, np.int64)
 
 
-@dataclass(frozen=True, eq=False)
+@dataclass(eq=False)
 class LayerCache:
-    memory: mmap.mmap
-    entries: ByteArray  # [slot, entry_bytes]
+    memory: CacheMemory
+    entries: ByteArray  # [slot, entry_bytes]; replaced when the memory is resized
     lengths: IndexArray  # by sequence index: the contiguous prefix that is present
     # By sequence index: the sorted positions `[start, end)` that arrived ahead of that prefix.
     detached_ranges: dict[int, list[tuple[int, int]]] = field(default_factory=dict)
 
 
-def populate_pages(reference: weakref.ref[LayerCache], byte_ranges: list[tuple[int, int]]) -> None:
-    """Make page-aligned `byte_ranges` resident, without the GIL and without changing a byte.
-
-    Stops if the layer is released or the system refuses; the pages then fault when written.
-    """
-    if sys.platform == "linux":
-        madvise = _load_madvise()
-        for start, end in byte_ranges:
-            for offset in range(start, end, POPULATE_CHUNK_BYTES):
-                size_bytes = min(POPULATE_CHUNK_BYTES, end - offset)
-                if (cache := reference()) is None:
-                    return
-                if madvise(cache.entries.ctypes.data + offset, size_bytes, MADV_POPULATE_WRITE):
-                    return
-                del cache
-
-
 class PagedCache:
-    """All layers share one block table, so a microbatch is laid out once for a whole stage."""
+    """All layers share one block table, so a microbatch is laid out once for a whole stage.
+
+    Each layer maps memory for the blocks in use and a margin, up to `max_layer_bytes`.
+    """
 
     def __init__(
         self,
         entry_bytes: int,
         max_context_tokens: int,
         max_layer_bytes: int,
-        map_array: Callable[[int], tuple[mmap.mmap, ByteArray]] = map_array,
+        create_memory: Callable[[int, int], CacheMemory] = create_cache_memory,
     ) -> None:
-        self._map_array = map_array
+        self.is_in_use: Callable[[], bool] = lambda: False  # whether a job may access the entries
+        self._create_memory = create_memory
         self.entry_bytes = entry_bytes
         self.layers: dict[int, LayerCache] = {}
         self.indexes: dict[int, int] = {}  # sequence id -> sequence index
@@ -151,6 +65,8 @@ class PagedCache:
         self._free_blocks: list[int] = []  # a heap: reusing low blocks keeps few pages resident
         self._resident_free_blocks: set[int] = set()
         self._next_block = 0
+        self._required_block_count = 0  # by a layout that had to wait
+        self._mapped_block_count = self._get_target_block_count()
         self._uses_huge_pages = entry_bytes >= MIN_HUGE_PAGE_ENTRY_BYTES
         self.index_limit = 1  # no sequence index has reached it
 
@@ -162,14 +78,23 @@ class PagedCache:
     def resident_bytes_per_layer(self) -> int:
         return (self.used_block_count + len(self._resident_free_blocks)) * self._block_bytes
 
+    @property
+    def needs_resize(self) -> bool:
+        """While it is set, no job may start beside another, so that the memory becomes unused."""
+        mapped_count, target_count = self._mapped_block_count, self._get_target_block_count()
+        min_count = self._next_block + self._next_block // 8 + MIN_SPARE_BLOCK_COUNT
+        min_count = min(max(min_count, self._required_block_count), self._max_block_count)
+        return not min_count <= mapped_count <= 2 * target_count
+
     def count_entries(self, layer: int) -> int:
         return int(self.layers[layer].lengths[: self.index_limit].sum())
 
     def add_layer(self, layer: int) -> None:
-        memory, array = self._map_array(self._max_block_count * self._block_bytes)
-        set_huge_pages(memory, self._uses_huge_pages)
-        entries = array.reshape(-1, self.entry_bytes)
-        self.layers[layer] = LayerCache(memory, entries, create_length_table())
+        memory = self._create_memory(
+            self._mapped_block_count * self._block_bytes, self._max_block_count * self._block_bytes
+        )
+        memory.set_huge_pages(self._uses_huge_pages)
+        self.layers[layer] = LayerCache(memory, self._get_entries(memory), create_length_table())
 
     def find_indexes(self, sequence_ids: Iterable[int]) -> IndexArray:
         """Return the index of each sequence, or -1 if it is not registered."""
@@ -189,9 +114,16 @@ class PagedCache:
     def create_layout(
         self, indexes: IndexArray, start_positions: IndexArray, token_counts: IndexArray
     ) -> BatchLayout:
-        """Allocate any missing blocks, and map the positions to slots."""
+        """Allocate any missing blocks, and map the positions to slots.
+
+        An allocation may replace each layer's `entries`, or raise `CacheInUseError`.
+        """
         block_counts = (start_positions + token_counts + BLOCK_TOKEN_COUNT - 1) // BLOCK_TOKEN_COUNT
-        for row in (block_counts > self._block_counts[indexes]).nonzero()[0]:
+        missing_counts = block_counts - self._block_counts[indexes]
+        rows = (missing_counts > 0).nonzero()[0]
+        if len(rows):
+            self._reserve_blocks(int(missing_counts[rows].sum()))
+        for row in rows:
             index = indexes[row]
             for column in range(self._block_counts[index], block_counts[row]):
                 self._block_tables[index, column] = self._allocate_block()
@@ -227,14 +159,27 @@ class PagedCache:
 
     def trim_memory(self, max_free_block_count: int) -> None:
         """Return the pages of free blocks to the system if there are more than the given count."""
-        if len(self._resident_free_blocks) <= max_free_block_count or sys.platform == "win32":
+        if len(self._resident_free_blocks) > max_free_block_count:
+            self._set_huge_pages(False)  # they would make the returned blocks resident again
+            self._resident_free_blocks.clear()
+            self._free_blocks.sort()  # it remains a heap
+            for start, end in self._get_page_ranges(np.array(self._free_blocks, np.int64)):
+                for layer_cache in self.layers.values():
+                    layer_cache.memory.release_range(start, end)
+            while self._free_blocks and self._free_blocks[-1] == self._next_block - 1:
+                self._next_block = self._free_blocks.pop()
+        else:
             self._set_huge_pages(len(self._resident_free_blocks) == len(self._free_blocks))
-            return
-        self._set_huge_pages(False)  # they would make the returned blocks resident again
-        self._resident_free_blocks.clear()
-        for start, end in self._get_page_ranges(np.sort(self._free_blocks)):
+        self.resize_memory()
+
+    def resize_memory(self) -> None:
+        if self.needs_resize and not self.is_in_use():
+            self._mapped_block_count = self._get_target_block_count()
+            self._required_block_count = 0
             for layer_cache in self.layers.values():
-                layer_cache.memory.madvise(mmap.MADV_DONTNEED, start, end - start)
+                del layer_cache.entries
+                layer_cache.memory.resize(self._mapped_block_count * self._block_bytes)
+                layer_cache.entries = self._get_entries(layer_cache.memory)
 
     def get_used_page_ranges(self) -> list[tuple[int, int]]:
         is_used = np.ones(self._next_block, np.bool_)
@@ -254,14 +199,30 @@ class PagedCache:
         if is_enabled != self._uses_huge_pages:
             self._uses_huge_pages = is_enabled
             for layer_cache in self.layers.values():
-                set_huge_pages(layer_cache.memory, is_enabled)
+                layer_cache.memory.set_huge_pages(is_enabled)
+
+    def _get_entries(self, memory: CacheMemory) -> ByteArray:
+        size_bytes = self._mapped_block_count * self._block_bytes
+        return memory.get_array()[:size_bytes].reshape(-1, self.entry_bytes)
+
+    def _get_target_block_count(self) -> int:
+        block_count = int(GROWTH_RATIO * max(self._next_block, self._required_block_count))
+        return min(block_count + 2 * MIN_SPARE_BLOCK_COUNT, self._max_block_count)
+
+    def _reserve_blocks(self, block_count: int) -> None:
+        required_count = self.used_block_count + block_count
+        if required_count > self._max_block_count:
+            raise MemoryError(f"the cache is full at {self._max_block_count} blocks per layer")
+        if required_count > self._mapped_block_count:
+            self._required_block_count = max(self._required_block_count, required_count)
+        self.resize_memory()
+        if required_count > self._mapped_block_count:
+            raise CacheInUseError
 
     def _allocate_block(self) -> int:
         if self._free_blocks:
             block = heapq.heappop(self._free_blocks)
             self._resident_free_blocks.discard(block)
             return block
-        if self._next_block == self._max_block_count:
-            raise MemoryError(f"the cache is full at {self._max_block_count} blocks per layer")
         self._next_block += 1
         return self._next_block - 1

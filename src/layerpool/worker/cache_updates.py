@@ -10,7 +10,7 @@ import numpy as np
 from layerpool.models.interface import ByteArray, IndexArray
 from layerpool.protocol.messages import CacheSegment
 from layerpool.transport.frames import Buffer, ProtocolError
-from layerpool.worker.cache import LayerCache, PagedCache
+from layerpool.worker.cache import CacheInUseError, LayerCache, PagedCache
 from layerpool.worker.jobs import Job
 
 LENGTH_TYPE = np.dtype("<i4")
@@ -93,7 +93,10 @@ def apply_segments(
             segment = select_rows(segment, live_rows)
         indexes = cache.get_indexes(segment.sequence_ids)
         starts = np.array(segment.start_positions, np.int64)
-        layout = cache.create_layout(indexes, starts, np.array(segment.token_counts, np.int64))
+        try:
+            layout = cache.create_layout(indexes, starts, np.array(segment.token_counts, np.int64))
+        except CacheInUseError:
+            continue  # the follower finds the gap, and pulls it
         ends = starts + layout.token_counts
         for layer, entries in zip(segment.layers, layer_entries, strict=True):
             if not (layer_cache := cache.layers.get(layer)):

@@ -2,11 +2,10 @@
 
 from __future__ import annotations
 
-import mmap
 import os
 import shutil
 import sys
-import weakref
+from collections.abc import Callable
 from io import BufferedIOBase
 from pathlib import Path
 from typing import Literal, cast
@@ -19,7 +18,7 @@ from layerpool.models.interface import Backend, ByteArray, Model, ModelManifest
 from layerpool.models.registry import create_backend
 from layerpool.security.files import sync_directory
 from layerpool.transport.frames import Buffer
-from layerpool.worker.cache import LayerCache, map_array, populate_pages
+from layerpool.worker.pages import CacheMemory, create_cache_memory, map_array, populate_pages
 
 
 class DigestVerifier:
@@ -88,13 +87,16 @@ class Host:
     def create_verifier(self, digest: str) -> DigestVerifier:
         return DigestVerifier(digest)
 
-    def map_array(self, size_bytes: int) -> tuple[mmap.mmap, ByteArray]:
+    def map_array(self, size_bytes: int) -> ByteArray:
         return map_array(size_bytes)
 
+    def create_cache_memory(self, size_bytes: int, max_bytes: int) -> CacheMemory:
+        return create_cache_memory(size_bytes, max_bytes)
+
     def populate_pages(
-        self, reference: weakref.ref[LayerCache], byte_ranges: list[tuple[int, int]]
+        self, get_memory: Callable[[], CacheMemory | None], byte_ranges: list[tuple[int, int]]
     ) -> None:
-        populate_pages(reference, byte_ranges)
+        populate_pages(get_memory, byte_ranges)
 
     def get_total_memory_bytes(self) -> int:
         return psutil.virtual_memory().total

@@ -31,7 +31,7 @@ from layerpool.protocol.messages import (
 from layerpool.protocol.plans import Holding, Plan
 from layerpool.protocol.routes import Route, get_route_stages
 from layerpool.transport.frames import Buffer
-from layerpool.worker.cache import PagedCache
+from layerpool.worker.cache import CacheInUseError, PagedCache
 from layerpool.worker.cache_updates import apply_segments
 from layerpool.worker.jobs import Job
 from layerpool.worker.route_sharing import RouteSharing
@@ -85,6 +85,7 @@ class WorkerNode:
         self.sequence_log = SequenceLogReplica()
         self.samples: deque[StageSample] = deque(maxlen=MAX_SAMPLE_COUNT)
         self.jobs: list[Job] = []  # handed to the compute thread, in order
+        cache.is_in_use = lambda: bool(self.jobs)
         self.rejected_frame_count = 0
         self._pool_id = pool_id
         self._incarnation = incarnation
@@ -364,12 +365,19 @@ class WorkerNode:
         if (lengths < starts).any():
             return None
         counts = np.array([row.token_count for row in rows], np.int64)
+        self.cache.resize_memory()
+        if self.cache.needs_resize:
+            return None
+        try:
+            layout = self.cache.create_layout(indexes, starts, counts)
+        except CacheInUseError:
+            return None
         has_overlap = (lengths - starts).max(axis=1) > 0
         return Job(
             microbatch,
             layers,
             indexes,
-            self.cache.create_layout(indexes, starts, counts),
+            layout,
             activations,
             [lengths[offset] if flag else None for offset, flag in enumerate(has_overlap)],
             is_last_stage=end_layer == self._manifest.layer_count,

@@ -60,8 +60,8 @@ class WorkerRuntime:
         cache = PagedCache(
             manifest.cache_bytes_per_token,
             manifest.max_context_tokens,
-            host.get_total_memory_bytes() // 2,
-            host.map_array,
+            host.get_total_memory_bytes(),
+            host.create_cache_memory,
         )
         self.node = WorkerNode(
             endpoint.pool_id, endpoint.name, endpoint.incarnation, manifest, cache, self
@@ -217,7 +217,7 @@ class WorkerRuntime:
                 self._populated_caches.add(layer_cache)
                 byte_ranges = cache.get_used_page_ranges()
                 self._page_populator.submit(
-                    self._host.populate_pages, weakref.ref(layer_cache), byte_ranges
+                    self._host.populate_pages, weakref.ref(layer_cache.memory), byte_ranges
                 )
         self._follower.update_sources(is_new_revocation)
 

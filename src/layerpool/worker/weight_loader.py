@@ -120,7 +120,7 @@ class WeightLoader:
 
     def _start_download(self, layer: int) -> tuple[Download, MemorySink]:
         host, file = self._files.host, self._files.layer_files[layer]
-        sink = MemorySink(host.map_array(file.size_bytes)[1], host.create_verifier(file.digest))
+        sink = MemorySink(host.map_array(file.size_bytes), host.create_verifier(file.digest))
         self.downloads[layer] = Download(file.size_bytes, sink, self._thread)
         return self.downloads[layer], sink
 
