@@ -17,5 +17,9 @@ class ModelChangedError(LayerpoolError):
     """Ends a `Worker`, which runs one model; its caller starts another one."""
 
 
+class NodeConnectedError(LayerpoolError):
+    """The operation needs a node that is not connected."""
+
+
 class UnknownNodeError(LayerpoolError):
     """The pool has no node of that name."""

@@ -1,7 +1,6 @@
 import asyncio
 import json
 
-import msgspec
 import pytest
 import typer
 from typer.testing import CliRunner
@@ -9,6 +8,7 @@ from typer.testing import CliRunner
 from layerpool.cli import admin, chat
 from layerpool.cli.tables import format_layers, print_status
 from layerpool.errors import LayerpoolError
+from layerpool.protocol.status import Diagnosis
 from tests.gateway.fakes import MARKUP_NODE_NAME, find_free_port
 
 
@@ -101,12 +101,9 @@ async def test_status_explains_what_the_pool_waits_for(gateway, capsys):
         return capsys.readouterr().out
 
     status = await gateway.backend.get_status()
-    status.nodes[0].state = "draining"
+    status.nodes[0].state, status.nodes[0].drain_reasons = "draining", ["administrator"]
     assert "keeps its layers" not in format_status()  # a transfer is running
     status.nodes[0].transfers = []
     assert "desk-1 keeps its layers" in format_status()
-    pipeline = status.pipelines[0]
-    pipeline.load = msgspec.structs.replace(pipeline.load, state="insufficient_memory")
-    assert "Pipeline 7 lacks memory" in format_status()
-    status.nodes = []
+    status.outage = Diagnosis("no_workers", "No worker has joined.", "Start one.")
     assert "No worker has joined" in format_status()

@@ -1,15 +1,215 @@
-from layerpool.leader.members import MemberTable
+"""Failure detection and exclusion, with scripted heartbeats and a scripted network."""
+
+import itertools
+from types import SimpleNamespace
+
+import pytest
+
+from layerpool.leader.exclusions import ExclusionPolicy
+from layerpool.leader.members import Member, MemberTable
+from layerpool.protocol.messages import PeerTestResult
+from layerpool.settings import Address
+
+TICK_S = 0.1
+NAMES = [f"desk-{index:02}" for index in range(12)]
 
 
-def test_stall_of_an_earlier_fault_does_not_count_against_a_healthy_sender():
-    members = MemberTable(failure_timeout_s=0.7)
-    assert members.quarantine_suspect(100.0, ["sender", "first"]) == "first"
-    assert members.quarantine_suspect(125.0, ["sender", "second"]) == "second"
+class ScriptedPipeline:
+    def __init__(self, names=NAMES):
+        self.now_s = 100.0
+        self.frozen_names = set()
+        self.blocked_pairs = set()
+        self.suspects = []
+        self.reasons = []
+        self.fields = {
+            name: {
+                "owned_layers": frozenset(),
+                "loaded_layers": frozenset(),
+                "is_paused": False,
+                "is_stopped": False,
+            }
+            for name in names
+        }
+        self.table = MemberTable(0.7, lambda member: frozenset())
+        self.table.token_gap_s = 0.7
+        self._requests = []
+        self._policy = ExclusionPolicy(self.table, lambda *item: self._requests.append(item))
+        for name in names:
+            self.table.connected[name] = Member(
+                name, 1, Address(name, 7410), self._create_report(name), self.now_s
+            )
+            self.table.connected[name].is_following = True
+
+    def _create_report(self, name):
+        return SimpleNamespace(sent_s=self.now_s, **self.fields[name])
+
+    def run_for(self, duration_s):
+        """Return the nodes that were unhealthy at any tick."""
+        unhealthy_names = set()
+        for _ in range(round(duration_s / TICK_S)):
+            self.now_s += TICK_S
+            for name, member in self.table.connected.items():
+                if name not in self.frozen_names:
+                    self.table.record_report(self.now_s, member, self._create_report(name))
+                    member.has_timed_out = False
+            self._answer_requests()
+            self._policy.update_tests(self.now_s, self.table.update_healthy_members(self.now_s))
+            healthy = self.table.update_healthy_members(self.now_s)
+            if not healthy.keys() >= set(self.suspects):
+                self.suspects = []
+            if reason := self._policy.diagnose_stall(self.now_s, self.suspects, healthy):
+                self.reasons.append(reason)
+                self.suspects = []
+            healthy = self.table.update_healthy_members(self.now_s)
+            unhealthy_names |= self.fields.keys() - healthy.keys()
+        return unhealthy_names
+
+    def _answer_requests(self):
+        requests, self._requests = self._requests, []
+        for source, request in requests:
+            for peer in request.addresses:
+                if (source, peer) not in self.blocked_pairs and not (
+                    self.frozen_names & {source, peer}
+                ):
+                    self._policy.record_result(source, PeerTestResult(request.test_id, peer, ""))
+
+    def freeze_nodes(self, names, duration_s):
+        self.frozen_names = set(names)
+        unhealthy_names = self.run_for(duration_s)
+        self.frozen_names = set()
+        return unhealthy_names
+
+    def partition_nodes(self, names):
+        for pair in itertools.product(names, self.fields.keys() - names):
+            self.blocked_pairs |= {pair, pair[::-1]}
+
+    def measure_exclusion_s(self, name):
+        start_s = self.now_s
+        while name in self.run_for(TICK_S):
+            assert self.now_s - start_s < 200
+        return self.now_s - start_s
 
 
-def test_sender_of_two_stalled_hops_is_excluded_also_after_its_return():
-    members = MemberTable(failure_timeout_s=0.7)
-    assert members.quarantine_suspect(100.0, ["sender", "first"]) == "first"
-    assert members.quarantine_suspect(103.0, ["sender", "second"]) == "sender"
-    assert not members.has_brief_quarantine(103.5)
-    assert members.quarantine_suspect(125.0, ["sender", "third"]) == "sender"
+@pytest.fixture
+def pipeline():
+    return ScriptedPipeline()
+
+
+@pytest.mark.parametrize("suspects", [["desk-03", "desk-04"], ["desk-02", "desk-03"], ["desk-03"]])
+def test_isolated_node_is_excluded_at_either_end_of_the_hop(pipeline, suspects):
+    pipeline.partition_nodes({"desk-03"})
+    pipeline.suspects = suspects
+    assert pipeline.run_for(1.3) == {"desk-03"}
+    assert "cannot connect to desk-03 at desk-03:7410" in pipeline.reasons[0]
+
+
+@pytest.mark.parametrize("direction", [1, -1])
+def test_one_way_partition_excludes_its_node(pipeline, direction):
+    pipeline.blocked_pairs = {("desk-03", name)[::direction] for name in NAMES}
+    pipeline.suspects = ["desk-03", "desk-04"][::direction]
+    assert pipeline.run_for(1.3) == {"desk-03"}
+
+
+def test_partition_excludes_its_smaller_side():
+    pipeline = ScriptedPipeline(NAMES[:10])
+    pipeline.partition_nodes({"desk-01", "desk-03", "desk-07"})
+    pipeline.suspects = ["desk-03", "desk-04"]
+    assert pipeline.run_for(1.3) == {"desk-01", "desk-03", "desk-07"}
+
+
+def test_cut_link_excludes_the_end_with_fewer_layers_until_it_is_repaired(pipeline):
+    pipeline.fields["desk-04"]["owned_layers"] = frozenset({1, 2})
+    pipeline.blocked_pairs = {("desk-03", "desk-04"), ("desk-04", "desk-03")}
+    pipeline.suspects = ["desk-03", "desk-04"]
+    assert pipeline.run_for(1.3) == {"desk-03"}
+    assert all(pipeline.run_for(TICK_S) == {"desk-03"} for _ in range(3000))
+    assert not pipeline.table.end_avoidable_exclusions(pipeline.now_s)
+    pipeline.blocked_pairs = set()
+    assert pipeline.measure_exclusion_s("desk-03") < 5
+
+
+def test_isolated_spare_is_found_without_a_stall():
+    pipeline = ScriptedPipeline(NAMES[:4])
+    pipeline.partition_nodes({"desk-03"})
+    assert pipeline.run_for(120) == {"desk-03"}
+
+
+def test_lost_frame_excludes_no_node_until_it_recurs(pipeline):
+    pipeline.suspects = ["desk-03", "desk-04"]
+    assert pipeline.run_for(3) == set()
+    assert pipeline.reasons == ["a microbatch was lost at desk-04"]
+    pipeline.suspects = ["desk-03", "desk-05"]
+    assert pipeline.run_for(3) == {"desk-03"}
+
+
+def test_stall_of_an_earlier_fault_does_not_count_against_a_node(pipeline):
+    for receiver in ("desk-04", "desk-05"):
+        pipeline.suspects = ["desk-03", receiver]
+        assert pipeline.run_for(25) == set()
+    assert len(pipeline.reasons) == 2
+
+
+def test_freeze_of_one_second_is_waited_out(pipeline):
+    pipeline.suspects = ["desk-03", "desk-04"]
+    assert pipeline.freeze_nodes({"desk-03"}, 1.0) == set()
+    pipeline.suspects = []
+    assert pipeline.run_for(5) == set()
+    assert pipeline.reasons == []
+
+
+def test_freeze_is_not_waited_out_if_the_pause_would_exceed_its_limit(pipeline):
+    pipeline.table.token_gap_s = 1.2
+    assert pipeline.freeze_nodes({"desk-03"}, 1.0) == {"desk-03"}
+
+
+def test_node_that_freezes_every_other_second_stays_excluded(pipeline):
+    pipeline.freeze_nodes({"desk-03"}, 1.0)
+    pipeline.run_for(1.0)
+    for _ in range(20):
+        assert pipeline.freeze_nodes({"desk-03"}, 1.0) == {"desk-03"}
+        assert all(pipeline.run_for(TICK_S) == {"desk-03"} for _ in range(10))
+    health = pipeline.table.describe_health(pipeline.now_s, pipeline.table.connected["desk-03"])
+    assert health.is_excluded
+    assert health.explanation == "desk-03 stopped sending heartbeats (2 failures in a row)"
+
+
+def test_exclusion_grows_with_each_failure_and_is_forgotten(pipeline):
+    durations_s = []
+    for quiet_s in (5, 5, 5, 5, 70):
+        pipeline.run_for(quiet_s)
+        pipeline.freeze_nodes({"desk-03"}, 1.5)
+        durations_s.append(pipeline.measure_exclusion_s("desk-03"))
+    assert durations_s == pytest.approx([0, 10, 20, 40, 0], abs=1)
+
+
+def test_unreliable_node_returns_when_the_pipeline_needs_it(pipeline):
+    for _ in range(2):
+        pipeline.freeze_nodes({"desk-03"}, 1.5)
+        pipeline.run_for(1)
+    assert pipeline.run_for(TICK_S) == {"desk-03"}
+    assert pipeline.table.end_avoidable_exclusions(pipeline.now_s)
+    assert pipeline.run_for(TICK_S) == set()
+
+
+def test_unreliable_owner_keeps_running_until_its_layers_have_moved(pipeline):
+    pipeline.fields["desk-03"]["owned_layers"] = frozenset({1})
+    for _ in range(2):
+        pipeline.run_for(1)
+        pipeline.freeze_nodes({"desk-03"}, 1.5)
+    assert pipeline.run_for(2) == set()
+    assert pipeline.table.get_unreliable_names() == {"desk-03"}
+    pipeline.fields["desk-03"]["owned_layers"] = frozenset()
+    assert pipeline.run_for(2) == {"desk-03"}
+
+
+def test_silence_of_all_nodes_counts_against_none(pipeline):
+    for _ in range(3):
+        assert pipeline.freeze_nodes(NAMES, 2) == set(NAMES)
+        assert pipeline.run_for(2) == set()
+
+
+def test_drained_node_is_out_of_service_once_it_owns_nothing(pipeline):
+    pipeline.table.drained_names = {"desk-03", "desk-04"}
+    pipeline.fields["desk-04"]["owned_layers"] = frozenset({1})
+    assert pipeline.run_for(1) == {"desk-03"}
+    assert not pipeline.table.end_avoidable_exclusions(pipeline.now_s)

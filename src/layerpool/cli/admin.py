@@ -1,7 +1,8 @@
-"""Commands that operate a running pool: status, drain and key."""
+"""Commands that operate a running pool: status, drain, remove and key."""
 
 import json
 from typing import Annotated
+from urllib.parse import quote
 
 import msgspec
 import typer
@@ -14,6 +15,15 @@ from layerpool.cli.access import (
     find_pool,
 )
 from layerpool.cli.keys import key_app
+
+CONDITIONS = {
+    "owner": "its owner runs `layerpool resume`",
+    "schedule": "its scheduled pause ends",
+    "unreachable": "it connects",
+    "excluded": "its exclusion ends",
+    "incompatible": "it can run the model",
+}
+"""What a node with this state or drain reason still waits for."""
 
 
 def show_status(
@@ -41,16 +51,42 @@ def drain_node(
     cluster: ClusterOption = None,
 ) -> None:
     """Move all layers off a worker, and keep them off across restarts."""
-    find_pool(urls, key, cluster).send_request(
-        "POST", "/admin/drain", {"node": node, "drained": not undo}
-    )
-    if undo:
-        typer.echo(f"{node} may take layers again.")
-    else:
+    pool = find_pool(urls, key, cluster)
+    pool.send_request("POST", "/admin/drain", {"node": node, "drained": not undo})
+    if not undo:
         typer.echo(f"Draining {node}. Turn it off once `layerpool status` shows it as drained.")
+        return
+    nodes = pool.send_request("GET", "/admin/status")["nodes"]
+    conditions = [
+        CONDITIONS[key]
+        for entry in nodes
+        if entry["name"] == node
+        for key in (entry["state"], *entry["drain_reasons"])
+        if key in CONDITIONS
+    ]
+    if conditions:
+        typer.echo(
+            f"{node} is no longer drained, but takes no layers until {' and '.join(conditions)}."
+        )
+    else:
+        typer.echo(f"{node} may take layers again.")
+
+
+def remove_node(
+    node: Annotated[str, typer.Argument(help="The worker's name.")],
+    urls: UrlOption = None,
+    key: AdminKeyOption = None,
+    cluster: ClusterOption = None,
+) -> None:
+    """Remove a worker that is not connected from the status, and end its drain."""
+    find_pool(urls, key, cluster).send_request("DELETE", f"/admin/nodes/{quote(node, safe='')}")
+    typer.echo(
+        f"Removed {node}. It can connect again, unless `layerpool token revoke-node` is run."
+    )
 
 
 def register_commands(app: typer.Typer) -> None:
     app.command("status")(show_status)
     app.command("drain")(drain_node)
+    app.command("remove")(remove_node)
     app.add_typer(key_app, name="key")

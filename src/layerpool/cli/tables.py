@@ -11,10 +11,17 @@ from typing import Any
 from rich.console import Console
 from rich.table import Table
 
-from layerpool.protocol.status import NodeStatus, PoolStatus
+from layerpool.protocol.status import Cutover, DrainReason, NodeStatus, PoolStatus
 
 CUTOVER_ROW_COUNT = 8
+MOVE_COUNT = 3  # in each row
 PIPE_WIDTH = 200
+DRAIN_REASON_TEXTS: dict[DrainReason, str] = {
+    "administrator": "by an administrator",
+    "owner": "paused by its owner",
+    "schedule": "paused by its schedule",
+    "shutdown": "shut down",
+}
 
 
 def _create_console() -> Console:
@@ -45,10 +52,29 @@ def format_layers(layers: list[int]) -> str:
     return ",".join(ranges)
 
 
+def _format_state(node: NodeStatus) -> str:
+    text: str = node.state
+    if node.last_seen_unix_time_s is not None:
+        text += time.strftime(" since %b %d %H:%M", time.localtime(node.last_seen_unix_time_s))
+    if node.drain_reasons:
+        text += f" ({', '.join(DRAIN_REASON_TEXTS[reason] for reason in node.drain_reasons)})"
+    return text + (", slow" if node.is_degraded else "")
+
+
+def _format_moves(cutover: Cutover) -> str:
+    texts = [
+        f"{format_layers(list(range(move.start_layer, move.end_layer)))} "
+        f"{move.source} > {move.destination}" + (" (prompts)" if move.route == "prompt" else "")
+        for move in cutover.moves[:MOVE_COUNT]
+    ]
+    omitted_count = len(cutover.moves) - MOVE_COUNT
+    return ", ".join(texts) + (f", and {omitted_count} more" if omitted_count > 0 else "")
+
+
 def _create_node_row(node: NodeStatus) -> Sequence[object]:
     return (
         node.name,
-        node.state + (", slow" if node.is_degraded else ""),
+        _format_state(node),
         node.pipeline_id,
         None if node.speed is None else f"{node.speed:.0%}",
         format_layers(node.owned_layers),
@@ -58,21 +84,15 @@ def _create_node_row(node: NodeStatus) -> Sequence[object]:
 
 
 def _list_hints(status: PoolStatus) -> Iterator[str]:
-    """Explain the states that do not end without an action of the administrator."""
-    requirement = "memory for the model and the cache of one full context"
-    workers = [node for node in status.nodes if node.state != "origin"]
-    if not workers:
-        yield "No worker has joined. `layerpool token create` prints a token for `worker --join`."
-    for pipeline in status.pipelines:
-        if pipeline.load.state == "insufficient_memory":
-            yield (
-                f"Pipeline {pipeline.pipeline_id} lacks {requirement}. "
-                "Add a worker, or raise a worker's memory_gb."
-            )
-    if not any(node.transfers for node in workers):
-        for node in workers:
-            if node.state == "draining":
-                yield f"{node.name} keeps its layers until the other nodes have {requirement}."
+    """Explain the states that may not end without an action of the administrator."""
+    yield from map(str, filter(None, [status.outage, *status.warnings]))
+    if not any(node.transfers for node in status.nodes):
+        for node in status.nodes:
+            if node.state == "draining" and node.drain_reasons == ["administrator"]:
+                yield (
+                    f"{node.name} keeps its layers until the other nodes have memory for the "
+                    "model and its cache."
+                )
 
 
 def print_status(status: PoolStatus) -> None:
@@ -126,13 +146,14 @@ def print_status(status: PoolStatus) -> None:
     )
     cutovers = [cutover for pipeline in status.pipelines for cutover in pipeline.cutovers]
     _print_table(
-        ("Time", "Pipeline", "Epoch", "Moved layers", "Reason"),
+        ("Time", "Pipeline", "Epoch", "Moved layers", "Moves", "Reason"),
         (
             (
                 time.strftime("%H:%M:%S", time.localtime(cutover.unix_time_s)),
                 cutover.pipeline_id,
                 cutover.epoch,
                 cutover.moved_layer_count,
+                _format_moves(cutover),
                 cutover.reason,
             )
             for cutover in sorted(cutovers, key=lambda item: item.unix_time_s)[-CUTOVER_ROW_COUNT:]

@@ -35,6 +35,10 @@ def get_planner_key(pipeline_id: int) -> str:
     return get_plan_prefix(pipeline_id) + "planner"
 
 
+def get_history_key(pipeline_id: int) -> str:
+    return get_plan_prefix(pipeline_id) + "history"
+
+
 def format_claim(coordinator: str, lease_id: int) -> str:
     """Return the value of a leader's key."""
     return f"{coordinator} {lease_id}"

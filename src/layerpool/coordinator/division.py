@@ -10,6 +10,7 @@ import msgspec
 from layerpool.coordinator.control_state import (
     LAYOUT_KEY,
     ControlState,
+    get_history_key,
     get_plan_key,
     get_planner_key,
 )
@@ -24,7 +25,7 @@ from layerpool.protocol.messages import WorkerReport
 from layerpool.settings import PoolSettings
 from layerpool.store.interface import Store
 
-MAX_REMOVED_PIPELINE_COUNT = 60  # two keys each; etcd allows 128 operations per commit
+MAX_REMOVED_PIPELINE_COUNT = 40  # three keys each; etcd allows 128 operations per commit
 
 logger = logging.getLogger(__name__)
 
@@ -95,7 +96,7 @@ class LayoutManager:
         removed_keys = [
             get_key(pipeline_id)
             for pipeline_id in removed_ids[:MAX_REMOVED_PIPELINE_COUNT]
-            for get_key in (get_plan_key, get_planner_key)
+            for get_key in (get_plan_key, get_planner_key, get_history_key)
         ]
         if await self._store.commit(
             {LAYOUT_KEY: msgspec.json.encode(new_layout)},

@@ -7,11 +7,13 @@ import contextlib
 import logging
 from collections import defaultdict
 from collections.abc import Callable
+from typing import Literal
 
 import msgspec
 
 from layerpool.coordinator.control_state import (
     ControlState,
+    get_history_key,
     get_leader_key,
     get_plan_key,
     get_planner_key,
@@ -27,17 +29,24 @@ from layerpool.models.interface import Model
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.messages import Detach, Message, RequestFailure, Submit, TokenRun, Tokens
 from layerpool.protocol.plans import Plan
+from layerpool.protocol.status import Cutover
 from layerpool.settings import PoolSettings
 from layerpool.store.interface import Entry, Store, StoreUnavailableError
 from layerpool.transport.tasks import TaskSet
 
 STORE_RETRY_DELAY_S = 0.05
 PLANNER_STATE_INTERVAL_S = 10.0
+HISTORY_INTERVAL_S = 0.5
 
 Gateway = Callable[[Message], None]
 """Delivers a message to the gateway of this or another coordinator."""
 
 logger = logging.getLogger(__name__)
+
+
+class StoredHistory(msgspec.Struct):
+    cutovers: list[Cutover]
+    format_version: Literal[1] = 1
 
 
 class PipelineLeader:
@@ -79,9 +88,20 @@ class PipelineLeader:
                 self.controller.placement.planner.import_state(get_time_s(), entry.value)
             except LayerpoolError as error:
                 logger.warning("measuring the nodes anew: %s", error)
+        if entry := stored_entries.get(get_history_key(self.pipeline_id)):
+            try:
+                history = msgspec.json.decode(entry.value, type=StoredHistory)
+                self.controller.epochs.cutovers.extend(history.cutovers)
+            except msgspec.DecodeError as error:
+                logger.warning("starting the history of moves anew: %s", error)
         self._tasks = [
             tasks.start_task(coroutine)
-            for coroutine in (self._run_ticks(), self._write_plans(), self._save_planner_state())
+            for coroutine in (
+                self._run_ticks(),
+                self._write_plans(),
+                self._save_planner_state(),
+                self._save_history(),
+            )
         ]
 
     def close(self) -> None:
@@ -94,7 +114,10 @@ class PipelineLeader:
         controller, now_s = self.controller, get_time_s()
         controller.set_members(now_s, state.layout.version, set(members.nodes if members else ()))
         if members:
-            controller.placement.leaving_nodes = state.drained_nodes.union(members.leaving_nodes)
+            controller.members.drained_names = state.drained_nodes
+            controller.placement.leaving_nodes = state.drained_nodes.union(
+                members.leaving_nodes, controller.members.get_unreliable_names()
+            )
             controller.placement.is_rebalancing_enabled = state.is_rebalancing_enabled
 
     def handle_gateway_message(self, gateway: Gateway, message: Submit | Detach) -> None:
@@ -178,6 +201,17 @@ class PipelineLeader:
                 " ".join(f"{stage.node}:{len(stage.layers)}" for stage in plan.stages),
             )
             self.controller.handle_plan_written(get_time_s(), get_unix_time_s())
+
+    async def _save_history(self) -> None:
+        """Separate from the plan's write, for which a failover waits."""
+        saved_cutovers = list(self.controller.epochs.cutovers)
+        while True:
+            await asyncio.sleep(HISTORY_INTERVAL_S)
+            cutovers = list(self.controller.epochs.cutovers)
+            if cutovers != saved_cutovers and await self._commit_as_leader(
+                get_history_key(self.pipeline_id), msgspec.json.encode(StoredHistory(cutovers))
+            ):
+                saved_cutovers = cutovers
 
     async def _save_planner_state(self) -> None:
         saved_state = b""

@@ -20,11 +20,12 @@ from layerpool.coordinator.control_state import (
 from layerpool.coordinator.division import LayoutManager
 from layerpool.coordinator.leadership import Gateway, PipelineLeader
 from layerpool.coordinator.lease import Lease
+from layerpool.coordinator.monitor import PoolMonitor, refine_pipeline_state
+from layerpool.coordinator.node_directory import NodeDirectory
 from layerpool.coordinator.peers import PeerLinks
-from layerpool.coordinator.status import describe_nodes
 from layerpool.coordinator.workers import WorkerRegistry, WorkerSession
 from layerpool.environment import get_time_s
-from layerpool.errors import UnknownNodeError
+from layerpool.errors import NodeConnectedError, PoolUnavailableError, UnknownNodeError
 from layerpool.gateway.router import RoutedStream, Router
 from layerpool.leader.pipeline import WorkerMessage
 from layerpool.models.interface import Model
@@ -34,7 +35,9 @@ from layerpool.protocol.messages import (
     Detach,
     LedPipeline,
     LocateWeights,
+    MemberStatus,
     Message,
+    PeerTestResult,
     Release,
     RequestFailure,
     RevokedCertificates,
@@ -45,7 +48,7 @@ from layerpool.protocol.messages import (
     WorkerReport,
 )
 from layerpool.protocol.requests import GenerationRequest
-from layerpool.protocol.status import PoolStatus
+from layerpool.protocol.status import Diagnosis, NodeStatus, PoolStatus
 from layerpool.security.interface import Credentials
 from layerpool.settings import Address, CoordinatorSettings
 from layerpool.store.interface import Store, StoreUnavailableError
@@ -57,6 +60,7 @@ from layerpool.worker.weight_server import WeightServer
 CONTROL_POLL_INTERVAL_S = 0.2
 REPORT_INTERVAL_S = 0.2
 LAYOUT_INTERVAL_S = 1.0
+MONITOR_INTERVAL_S = 1.0
 WORKER_RECONNECT_S = 3.0
 """After its start, a coordinator gives the workers this long to connect before it judges them."""
 MEMBER_WAIT_S = 0.3
@@ -92,8 +96,20 @@ class Coordinator:
         self._state = ControlState()
         self._router = Router(model.manifest, settings.pool.max_waiting_requests)
         self._peers = PeerLinks(self._endpoint, self._router, self._tasks)
+        self._directory = NodeDirectory(store)
         self._workers = WorkerRegistry(
-            model.manifest, self._handle_worker_message, self._handle_disconnect
+            model.manifest,
+            self._handle_worker_message,
+            self._handle_disconnect,
+            self._directory.record_incompatibility,
+        )
+        self._monitor = PoolMonitor(
+            model.manifest,
+            settings.pool.min_worker_count,
+            self._workers,
+            self._directory,
+            self._router,
+            self._lease,
         )
         self._leaders: dict[int, PipelineLeader] = {}
         self._pipeline_ids: dict[str, int] = {}  # by node
@@ -119,6 +135,7 @@ class Coordinator:
             self._tasks.start_task(self._follow_control_state())
             self._tasks.start_task(self._send_reports())
             self._tasks.start_task(self._maintain_layout())
+            self._tasks.start_task(self._monitor_pool())
             try:
                 await self._tasks.supervise_tasks()
             finally:
@@ -130,7 +147,10 @@ class Coordinator:
     # The gateway's interface.
 
     def select_pipeline(self, api_key_id: str, unsaved_key_ids: Sequence[str] = ()) -> int:
-        return self._router.select_pipeline(api_key_id, unsaved_key_ids)
+        try:
+            return self._router.select_pipeline(api_key_id, unsaved_key_ids)
+        except PoolUnavailableError as error:
+            raise PoolUnavailableError(str(self._describe_pool({})[1] or error)) from None
 
     def open_stream(
         self, request: GenerationRequest, known_token_ids: list[int], pipeline_id: int | None
@@ -150,20 +170,52 @@ class Coordinator:
         statuses = sorted((p for reply in replies for p in reply.pipelines), key=lambda p: p.epoch)
         pipelines = {status.pipeline_id: status for status in statuses}
         members = {name: member for reply in replies for name, member in reply.members.items()}
+        nodes, outage, warnings = self._describe_pool(members)
         return PoolStatus(
             model=self._model.manifest.name,
             layer_count=self._model.manifest.layer_count,
             is_ready=self.is_ready(),
             is_rebalancing_enabled=self._state.is_rebalancing_enabled,
             coordinators=sorted(self._state.coordinators),
-            pipelines=[pipelines[key] for key in sorted(pipelines)],
-            nodes=describe_nodes(self._state, self._workers.sessions, members),
+            pipelines=[refine_pipeline_state(pipelines[key], nodes) for key in sorted(pipelines)],
+            nodes=nodes,
+            outage=outage,
+            warnings=warnings,
         )
 
     async def set_drained(self, node: str, is_drained: bool) -> None:
-        if node not in {*self._workers.sessions, *self._pipeline_ids, *self._state.drained_nodes}:
-            raise UnknownNodeError(f"the pool has no node named {node!r}")
+        self._validate_node_name(node)
         await self._set_flag(DRAINED_PREFIX + node, is_drained)
+
+    async def remove_node(self, node: str) -> None:
+        self._validate_node_name(node)
+        if (session := self._workers.sessions.get(node)) and session.is_responsive:
+            raise NodeConnectedError(f"{node!r} is connected; drain it and stop its worker first")
+        if session:
+            self._workers.remove_session(session)
+        await self._directory.remove_record(node)
+        self._state.drained_nodes.discard(node)
+
+    def _validate_node_name(self, node: str) -> None:
+        if node not in {
+            *self._workers.sessions,
+            *self._directory.records,
+            *self._state.drained_nodes,
+        }:
+            raise UnknownNodeError(f"the pool has no node named {node!r}")
+
+    def _describe_pool(
+        self, members: dict[str, MemberStatus]
+    ) -> tuple[list[NodeStatus], Diagnosis | None, list[Diagnosis]]:
+        reports = [*self._peers.get_reports().values(), self._create_report()]
+        return self._monitor.describe_pool(self._state, reports, members)
+
+    async def _monitor_pool(self) -> None:
+        while True:
+            self._monitor.log_outage(None if self.is_ready() else self._describe_pool({})[1])
+            with contextlib.suppress(StoreUnavailableError):
+                await self._directory.synchronize_records(self._workers, self._pipeline_ids)
+            await asyncio.sleep(MONITOR_INTERVAL_S)
 
     async def set_rebalancing(self, is_enabled: bool) -> None:
         await self._set_flag(REBALANCING_DISABLED_KEY, not is_enabled)
@@ -193,10 +245,13 @@ class Coordinator:
         elif leader and isinstance(message, WorkerReport):
             incarnation, address = session.connection.peer_incarnation, session.registration.address
             leader.controller.handle_report(now_s, session.name, incarnation, address, message)
+        elif leader and isinstance(message, PeerTestResult):
+            leader.controller.handle_peer_test_result(session.name, message)
         elif leader and isinstance(message, WorkerMessage):
             leader.controller.handle_worker_message(now_s, message)
 
     def _handle_disconnect(self, session: WorkerSession) -> None:
+        self._directory.record_session(session)
         if leader := self._get_leader(session.name):
             leader.controller.handle_disconnect(get_time_s(), session.name)
 
@@ -246,6 +301,11 @@ class Coordinator:
                 for name in leader.controller.members.connected
                 if leader.controller.placement.planner.is_degraded(name)
             ),
+            {
+                name: leader.controller.members.describe_health(get_time_s(), member)
+                for leader in leaders
+                for name, member in leader.controller.members.connected.items()
+            },
         )
 
     def _create_status_reply(self) -> StatusReply:

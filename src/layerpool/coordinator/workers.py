@@ -49,11 +49,13 @@ class WorkerRegistry:
         manifest: ModelManifest,
         on_message: Callable[[WorkerSession, Message], None],
         on_disconnect: Callable[[WorkerSession], None],
+        on_incompatibility: Callable[[str, str], None],
     ) -> None:
         self.sessions: dict[str, WorkerSession] = {}
         self._manifest = manifest
         self._on_message = on_message
         self._on_disconnect = on_disconnect
+        self._on_incompatibility = on_incompatibility
         self._coordinator_list = CoordinatorList([])
 
     def announce_coordinators(self, addresses: Collection[Address]) -> None:
@@ -94,7 +96,7 @@ class WorkerRegistry:
         registration, _ = await connection.receive_expected(Registration)
         self._validate_registration(connection, registration)
         if previous := self.sessions.get(name):
-            self._remove_session(previous)
+            self.remove_session(previous)
         session = WorkerSession(name, connection, registration, get_time_s())
         self.sessions[name] = session
         connection.send(self._coordinator_list)
@@ -111,16 +113,23 @@ class WorkerRegistry:
                     session.origin_sent_bytes = message.sent_bytes
                 self._on_message(session, message)
         finally:
-            self._remove_session(session)
+            self.remove_session(session)
+
+    def _find_incompatibility(self, name: str, registration: Registration) -> str | None:
+        manifest = self._manifest
+        if registration.error:
+            return f"{name!r} cannot run {manifest.name!r}: {registration.error}"
+        if registration.model_digest != manifest.digest:
+            return f"{name!r} has model {registration.model_digest}; the pool has {manifest.digest}"
+        if not registration.is_origin and registration.known_answer != manifest.known_answer:
+            return f"{name!r} fails the known-answer test of {manifest.name!r}"
+        return None
 
     def _validate_registration(self, connection: Connection, registration: Registration) -> None:
-        name, manifest = connection.peer.name, self._manifest
-        if registration.model_digest != manifest.digest:
-            raise PeerRefusedError(
-                f"{name!r} has model {registration.model_digest}; the pool has {manifest.digest}"
-            )
-        if not registration.is_origin and registration.known_answer != manifest.known_answer:
-            raise PeerRefusedError(f"{name!r} fails the known-answer test of {manifest.name!r}")
+        name = connection.peer.name
+        if reason := self._find_incompatibility(name, registration):
+            self._on_incompatibility(name, reason)
+            raise PeerRefusedError(reason)
         previous = self.sessions.get(name)
         is_same = previous and previous.connection.peer_incarnation == connection.peer_incarnation
         if previous and previous.is_responsive and not is_same:
@@ -128,7 +137,7 @@ class WorkerRegistry:
                 f"the name {name!r} is in use by the worker at {previous.registration.address}"
             )
 
-    def _remove_session(self, session: WorkerSession) -> None:
+    def remove_session(self, session: WorkerSession) -> None:
         session.connection.close()
         if self.sessions.get(session.name) is session:
             logger.info("worker %r disconnected", session.name)

@@ -57,6 +57,7 @@ class AdminApi:
             web.get("/admin/status", self._get_status),
             web.get("/admin/traffic", self._get_traffic),
             web.post("/admin/drain", self._set_drained),
+            web.delete("/admin/nodes/{name}", self._remove_node),
             web.get("/admin/join", self._get_join_command),
             web.post("/admin/rebalancing", self._set_rebalancing),
             web.post("/admin/keys", self._create_key),
@@ -102,6 +103,10 @@ class AdminApi:
             message = "the pool has no valid worker token; run `layerpool token create`"
             raise ApiError(404, "token_not_found", message)
         return create_json_response({"command": f"layerpool worker --join {token}"})
+
+    async def _remove_node(self, request: web.Request) -> web.Response:
+        await self._backend.remove_node(request.match_info["name"])
+        return create_json_response({"node": request.match_info["name"], "is_removed": True})
 
     async def _set_rebalancing(self, request: web.Request) -> web.Response:
         body = await read_struct(request, _RebalancingBody)

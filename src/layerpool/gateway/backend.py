@@ -63,6 +63,9 @@ class PoolBackend(Protocol):
     async def get_status(self) -> PoolStatus: ...
 
     async def set_drained(self, node: str, is_drained: bool) -> None:
-        """Raise `UnknownNodeError` for a node that is neither connected nor drained."""
+        """Raise `UnknownNodeError` for a node that is not in the status."""
+
+    async def remove_node(self, node: str) -> None:
+        """Forget a node and its drain. Raise `UnknownNodeError` or `NodeConnectedError`."""
 
     async def set_rebalancing(self, is_enabled: bool) -> None: ...

@@ -13,6 +13,7 @@ from aiohttp.typedefs import Handler
 
 from layerpool.errors import (
     LayerpoolError,
+    NodeConnectedError,
     PoolOverloadedError,
     PoolUnavailableError,
     UnknownNodeError,
@@ -28,6 +29,7 @@ _STATUS_AND_CODE: dict[type[LayerpoolError], tuple[int, str]] = {
     PoolUnavailableError: (503, "pool_unavailable"),
     PoolOverloadedError: (429, "pool_overloaded"),
     StoreUnavailableError: (503, "store_unavailable"),
+    NodeConnectedError: (409, "node_connected"),
     UnknownNodeError: (404, "node_not_found"),
 }
 

@@ -20,7 +20,7 @@ from layerpool.protocol.messages import (
 )
 from layerpool.protocol.plans import PoolLayout
 from layerpool.protocol.requests import GenerationRequest
-from layerpool.protocol.status import PipelineLoad
+from layerpool.protocol.status import PipelineLoad, PipelineState
 
 LEADERLESS_TIMEOUT_S = 12.0
 """A pipeline counts as available for this long without a leader, to cover a failover."""
@@ -111,14 +111,16 @@ class Router:
         routes = map(self.routes.get, self._layout.pipelines)
         return any((r.reported_s if r else self._layout_s) < oldest_s for r in routes)
 
+    def get_pipeline_state(self, pipeline_id: int) -> PipelineState | None:
+        """Return None unless its leader has reported recently."""
+        route = self.routes.get(pipeline_id)
+        is_current = route and get_time_s() - route.reported_s < UNREACHABLE_LEADER_TIMEOUT_S
+        return route.load.state if route and is_current else None
+
     def select_pipeline(self, api_key_id: str, unsaved_key_ids: Sequence[str] = ()) -> int:
         routes = self._get_available_routes()
         if not routes:
-            raise PoolUnavailableError(
-                "the memory of the connected workers cannot hold the model"
-                if self.routes
-                else "the pool has no pipeline yet; it is waiting for workers"
-            )
+            raise PoolUnavailableError("no pipeline can take a request")
         limit = self._max_waiting_count * len(routes)
         # A report omits the requests that were in transit; `_waiting_counts` omits other gateways.
         reported_count = sum(route.load.waiting_count + route.opened_count for route in routes)

@@ -1,20 +1,31 @@
-"""A leader's view of its workers, and their failure detection. No I/O."""
+"""A leader's view of its workers: their heartbeats, and who may own layers. No I/O."""
 
 from __future__ import annotations
 
+import logging
+import math
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
+from enum import Enum
 
-from layerpool.protocol.messages import WorkerReport
+from layerpool.protocol.messages import MemberHealth, WorkerReport
 from layerpool.protocol.plans import Holding
 from layerpool.settings import Address
 
 UNASSIGNED_TIMEOUT_S = 2.0
 """A worker that does not follow this leader yet reports less often."""
 
-QUARANTINE_DURATIONS_S = (1.0, 10.0, 20.0, 40.0, 80.0, 120.0)
-STALL_RETENTION_S = 300.0
-STALL_SERIES_GAP_S = 15.0
-"""A node's earlier stalls count against it until it has been in service for this long."""
+MAX_PAUSE_S = 3.0
+MAX_FREEZE_TIMEOUT_S = 1.3
+"""An owner's freeze of a second costs less than a failover and the move back."""
+
+EXCLUSION_DURATIONS_S = (0.0, 10.0, 20.0, 40.0, 80.0, 120.0)
+"""By the number of a node's failures in a row."""
+
+FAILURE_RETENTION_S = 60.0
+"""A node's failures are forgotten once it has been in service for this long."""
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(eq=False)
@@ -26,6 +37,8 @@ class Member:
     address: Address
     report: WorkerReport
     last_report_s: float
+    last_silence_s: float = -math.inf  # when a heartbeat was last overdue
+    has_frozen: bool = False  # by its own clock, since the last update of the table
     is_following: bool = False  # it has accepted an assignment of this leader
     has_timed_out: bool = False
     has_valid_cache: bool = False
@@ -37,61 +50,207 @@ class Member:
     probe_index: int = 0
 
 
+class Exclusion(Enum):
+    """Why a node gets no layers. It keeps its copies, and is tested before it returns."""
+
+    NONE = "none"
+    INTERRUPTED = "interrupted"  # froze or disconnected; may run the layers that it still owns
+    STALLED = "stalled"  # microbatches keep stopping there, although it passes its peer tests
+    ISOLATED = "isolated"  # failed a peer test
+
+
 @dataclass
-class StallRecord:
-    involved_count: int = 0
-    quarantine_count: int = 0
-    last_s: float = 0.0
-    quarantine_end_s: float = 0.0
+class FailureRecord:
+    """Outlives the connections of its node."""
+
+    failure_count: int = 0  # a failure during an exclusion extends it, and is not counted
+    exclusion: Exclusion = Exclusion.NONE
+    explanation: str = ""
+    exclusion_end_s: float = -math.inf  # the earliest; a peer test must pass after it
+    failed_peers: frozenset[str] = frozenset()
 
 
 class MemberTable:
-    def __init__(self, failure_timeout_s: float) -> None:
+    def __init__(
+        self, failure_timeout_s: float, get_pinned_layers: Callable[[Member], frozenset[int]]
+    ) -> None:
         self.connected: dict[str, Member] = {}
+        self.records: dict[str, FailureRecord] = {}
+        self.drained_names: Collection[str] = ()  # by an administrator
+        self.token_gap_s = 0.0
         self._failure_timeout_s = failure_timeout_s
-        self._stall_records: dict[str, StallRecord] = {}
+        self._get_pinned_layers = get_pinned_layers
 
-    def update_healthy_members(self, now_s: float) -> dict[str, Member]:
-        healthy = {}
-        for name, member in sorted(self.connected.items()):
-            timeout_s = max(
-                self._failure_timeout_s, UNASSIGNED_TIMEOUT_S * (not member.is_following)
-            )
-            if now_s - member.last_report_s > timeout_s:
-                member.has_timed_out, member.has_valid_cache = True, False
-            record = self._stall_records.get(name)
-            if not member.has_timed_out and not (record and now_s < record.quarantine_end_s):
-                healthy[name] = member
-        return healthy
+    # Heartbeats.
 
-    def extend_deadlines(self, duration_s: float) -> None:
+    def record_report(self, now_s: float, member: Member, report: WorkerReport) -> None:
+        interval_s = report.sent_s - member.report.sent_s
+        if member.is_following and interval_s > self._failure_timeout_s:
+            member.has_frozen = not member.has_timed_out
+        member.report, member.last_report_s = report, now_s
+
+    def remove_member(self, now_s: float, name: str) -> bool:
+        """Return whether the node was connected."""
+        member = self.connected.pop(name, None)
+        if member and member.report.owned_layers and not self._is_draining(member):
+            self._record_interruption(now_s, member, "lost its connection")
+        return member is not None
+
+    def extend_deadlines(self, now_s: float, duration_s: float) -> None:
         """The leader itself did not run for `duration_s`, which says nothing about workers."""
         for member in self.connected.values():
             member.last_report_s += duration_s
+            member.last_silence_s = now_s
 
-    def has_brief_quarantine(self, now_s: float) -> bool:
-        records = self._stall_records.values()
-        return any(r.quarantine_count == 1 and now_s < r.quarantine_end_s for r in records)
+    def update_healthy_members(self, now_s: float) -> dict[str, Member]:
+        """Return the members that may own layers."""
+        members = [member for _, member in sorted(self.connected.items())]
+        for member in members:
+            if now_s - member.last_report_s > self._get_timeout_s(member) / 2:
+                member.last_silence_s = now_s
+        for member in members:
+            if member.last_silence_s == now_s and not member.has_timed_out:
+                self._check_timeout(now_s, member)
+            if member.has_frozen:
+                self._record_freeze(now_s, member)
+        return {member.name: member for member in members if self._is_healthy(member)}
 
-    def quarantine_suspect(self, now_s: float, suspects: list[str]) -> str:
-        """Exclude one end of a stalled hop: the one involved more often, or else the last."""
-        self._stall_records = {
-            name: record
-            for name, record in self._stall_records.items()
-            if now_s - record.last_s < STALL_RETENTION_S
-        }
-        for name in suspects:
-            record = self._stall_records.setdefault(name, StallRecord())
-            if now_s - max(record.last_s, record.quarantine_end_s) > STALL_SERIES_GAP_S:
-                record.involved_count = 0
-            record.involved_count += 1
-            record.last_s = now_s
-        excluded = max(
-            reversed(suspects), key=lambda name: self._stall_records[name].involved_count
+    def _get_timeout_s(self, member: Member) -> float:
+        return max(self._failure_timeout_s, UNASSIGNED_TIMEOUT_S * (not member.is_following))
+
+    def _check_timeout(self, now_s: float, member: Member) -> None:
+        timeout_s = self._get_timeout_s(member)
+        if not self._count_failures(now_s, member.name):
+            # A failover adds two token gaps: the discarded one, and the first of the new plan.
+            spare_s = MAX_PAUSE_S - 2 * self.token_gap_s
+            timeout_s = max(timeout_s, min(spare_s, MAX_FREEZE_TIMEOUT_S))
+        if now_s - member.last_report_s > timeout_s:
+            member.has_timed_out, member.has_valid_cache = True, False
+            self._record_interruption(now_s, member, "stopped sending heartbeats")
+
+    def _record_freeze(self, now_s: float, member: Member) -> None:
+        """A first freeze that ended before its timeout is counted, and has no other effect."""
+        member.has_frozen = False
+        is_first = not self._count_failures(now_s, member.name)
+        self._record_interruption(now_s, member, "froze")
+        if is_first and self._count_failures(now_s, member.name):
+            self.end_exclusion(now_s, member.name)
+
+    def _record_interruption(self, now_s: float, member: Member, description: str) -> None:
+        others = [other for other in self.connected.values() if other is not member]
+        silent_count = sum(now_s - m.last_silence_s < self._failure_timeout_s for m in others)
+        if 2 * silent_count > len(others):
+            return  # the leader's own machine or link is the likely cause
+        record = self.records.get(member.name)
+        if record and record.exclusion is not Exclusion.NONE:
+            self.exclude_node(now_s, member.name, record.exclusion, record.explanation)
+        else:
+            self.exclude_node(
+                now_s, member.name, Exclusion.INTERRUPTED, f"{member.name} {description}"
+            )
+
+    # Exclusions.
+
+    def exclude_node(self, now_s: float, name: str, exclusion: Exclusion, explanation: str) -> None:
+        failure_count = self._count_failures(now_s, name)
+        record = self.records.setdefault(name, FailureRecord())
+        record.failure_count = failure_count + (record.exclusion is Exclusion.NONE)
+        if exclusion is Exclusion.STALLED:  # the first stall excludes no node
+            record.failure_count = max(record.failure_count, 2)
+        index = min(record.failure_count, len(EXCLUSION_DURATIONS_S)) - 1
+        duration_s = EXCLUSION_DURATIONS_S[index]
+        if record.exclusion is not exclusion and (index or exclusion is not Exclusion.INTERRUPTED):
+            logger.warning("excluding %r for at least %g s: %s", name, duration_s, explanation)
+        record.exclusion, record.explanation = exclusion, explanation
+        record.exclusion_end_s = now_s + duration_s
+
+    def end_exclusion(self, now_s: float, name: str) -> None:
+        record = self.records[name]
+        if record.failure_count > 1 or record.exclusion is not Exclusion.INTERRUPTED:
+            logger.info("%r may own layers again", name)
+        self.records[name] = FailureRecord(record.failure_count, exclusion_end_s=now_s)
+
+    def end_avoidable_exclusions(self, now_s: float) -> bool:
+        """Admit the excluded nodes that can run, and return whether there are any.
+
+        An unreliable node costs less than an outage, or than the replay of a cache that it holds.
+        """
+        names = [
+            member.name
+            for member, record in self.list_excluded_members()
+            if record.exclusion is Exclusion.INTERRUPTED
+            or (record.exclusion is Exclusion.STALLED and record.failure_count <= 2)
+        ]
+        for name in names:
+            self.end_exclusion(now_s, name)
+        return bool(names)
+
+    def list_excluded_members(self) -> list[tuple[Member, FailureRecord]]:
+        """Return those that send heartbeats."""
+        return [
+            (member, record)
+            for name, record in self.records.items()
+            if record.exclusion is not Exclusion.NONE
+            if (member := self.connected.get(name)) and not member.has_timed_out
+        ]
+
+    def get_unreliable_names(self) -> set[str]:
+        """Return the nodes that have failed repeatedly, and should hand their layers over."""
+        return {m.name for m, record in self.list_excluded_members() if record.failure_count > 1}
+
+    def _count_failures(self, now_s: float, name: str) -> int:
+        record = self.records.get(name)
+        if record is None:
+            return 0
+        is_recent = now_s - record.exclusion_end_s < FAILURE_RETENTION_S
+        return record.failure_count if is_recent or record.exclusion is not Exclusion.NONE else 0
+
+    # Eligibility.
+
+    def is_drained(self, member: Member) -> bool:
+        """Whether the member is out of service until its drain or its pause ends."""
+        if not self._is_draining(member):
+            return False
+        return member.report.is_stopped or not self._runs_layers(member)
+
+    def explain_absence(self, names: Collection[str]) -> str | None:
+        """Say why one of `names` cannot compute, although it sends heartbeats."""
+        for member in filter(None, map(self.connected.get, names)):
+            if member.report.is_stopped:
+                return f"{member.name} has stopped for its pause"
+            if not member.has_timed_out and not self._is_healthy(member):
+                return self.describe_health(member.last_report_s, member).explanation or None
+        return None
+
+    def describe_health(self, now_s: float, member: Member) -> MemberHealth:
+        record = self.records.get(member.name, FailureRecord())
+        failure_count = self._count_failures(now_s, member.name)
+        is_excluded = record.exclusion is not Exclusion.NONE
+        explanation = record.explanation
+        if is_excluded and failure_count > 1:
+            explanation += f" ({failure_count} failures in a row)"
+        elif record.exclusion is Exclusion.INTERRUPTED:  # it returns after one round trip
+            is_excluded, explanation = False, ""
+        return MemberHealth(
+            has_timed_out=member.has_timed_out,
+            is_drained=self.is_drained(member),
+            is_excluded=is_excluded,
+            is_isolated=record.exclusion is Exclusion.ISOLATED,
+            explanation=explanation,
+            failure_count=failure_count,
         )
-        record = self._stall_records[excluded]
-        # The brief first quarantine is for a single lost frame, not for a series of stalls.
-        record.quarantine_count = max(record.quarantine_count + 1, min(record.involved_count, 2))
-        index = min(record.quarantine_count, len(QUARANTINE_DURATIONS_S)) - 1
-        record.quarantine_end_s = now_s + QUARANTINE_DURATIONS_S[index]
-        return excluded
+
+    def _is_draining(self, member: Member) -> bool:
+        return member.report.is_paused or member.name in self.drained_names
+
+    def _runs_layers(self, member: Member) -> bool:
+        report = member.report
+        return bool(report.owned_layers or self._get_pinned_layers(member) & report.loaded_layers)
+
+    def _is_healthy(self, member: Member) -> bool:
+        if member.has_timed_out or self.is_drained(member):
+            return False
+        record = self.records.get(member.name)
+        if record is None or record.exclusion is Exclusion.NONE:
+            return True
+        return record.exclusion is Exclusion.INTERRUPTED and self._runs_layers(member)

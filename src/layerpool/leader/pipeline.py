@@ -10,6 +10,7 @@ from typing import Protocol
 
 from layerpool.leader.assignments import AssignmentSender
 from layerpool.leader.epochs import MAX_LIVE_PLAN_COUNT, EpochManager
+from layerpool.leader.exclusions import ExclusionPolicy
 from layerpool.leader.members import Member, MemberTable
 from layerpool.leader.placement import PREEMPTION_DELAY_S, PlannerAdapter
 from layerpool.leader.sampling import SamplerTable
@@ -27,6 +28,7 @@ from layerpool.protocol.messages import (
     Message,
     Microbatch,
     MicrobatchResult,
+    PeerTestResult,
     PrefixQuery,
     PrefixReport,
     ProbeRequest,
@@ -49,6 +51,8 @@ LOG_TIMEOUT_S = 1.5
 NEW_LOG_COPY_DELAY_S = 1.0
 COLD_FAILOVER_DELAY_S = 3.0
 """An owner gets this long to return before a failover that needs minutes of replay."""
+STOPPED_OWNER_DELAY_S = 60.0
+"""Instead, if the owner has only stopped computing: the time in which its cache is copied."""
 FENCE_TIMEOUT_S = 30.0
 SETTLE_TIMEOUT_S = 30.0
 FINISHED_RETENTION_S = 60.0
@@ -93,8 +97,9 @@ class PipelineController:
         self.phase = Phase.STARTING
         self.scheduler = Scheduler(manifest)
         self.sampling = SamplerTable()
-        self.members = MemberTable(settings.failure_timeout_s)
         self.epochs = EpochManager(identity, stored_plan)
+        self.members = MemberTable(settings.failure_timeout_s, self.epochs.get_pinned_layers)
+        self._exclusions = ExclusionPolicy(self.members, port.send_to_worker)
         self.placement = PlannerAdapter(manifest, settings, self.scheduler, self.epochs)
         self._identity = identity
         self._manifest = manifest
@@ -220,7 +225,7 @@ class PipelineController:
             member = self.members.connected[name] = Member(
                 name, incarnation, address, report, now_s
             )
-        member.report, member.last_report_s = report, now_s
+        self.members.record_report(now_s, member, report)
         stamp, planner = report.stamp, self.placement.planner
         is_in_pipeline = stamp is not None and stamp.pipeline_id == self._identity.pipeline_id
         member.is_following = (
@@ -247,9 +252,12 @@ class PipelineController:
             planner.record_samples(now_s, name, report.samples)
 
     def handle_disconnect(self, now_s: float, name: str) -> None:
-        if self.members.connected.pop(name, None):
+        if self.members.remove_member(now_s, name):
             self.placement.planner.remove_node(name)
             self._update_plans(now_s)
+
+    def handle_peer_test_result(self, name: str, result: PeerTestResult) -> None:
+        self._exclusions.record_result(name, result)
 
     def handle_worker_message(self, now_s: float, message: WorkerMessage) -> None:
         if isinstance(message, SequenceLog):
@@ -301,7 +309,7 @@ class PipelineController:
         """Call this every `TICK_INTERVAL_S`."""
         gap_s, self._last_tick_s = now_s - self._last_tick_s, now_s
         if gap_s > MAX_TICK_GAP_S:
-            self.members.extend_deadlines(gap_s - TICK_INTERVAL_S)
+            self.members.extend_deadlines(now_s, gap_s - TICK_INTERVAL_S)
             self._reset_stall_deadlines(now_s)
         if self.phase is Phase.STARTING:
             self._continue_start(now_s)
@@ -314,6 +322,9 @@ class PipelineController:
             del self._finished_outputs[request_id]
         if self.phase is not Phase.RUNNING:
             self.scheduler.refresh_budget(now_s)
+        else:
+            self.members.token_gap_s = self.get_load().predicted_gap_s
+        self._exclusions.update_tests(now_s, self.members.update_healthy_members(now_s))
         self._update_plans(now_s)
         self._advance_microbatches(now_s)
         self._send_sequence_state(now_s)
@@ -373,7 +384,11 @@ class PipelineController:
             is_recovering = self.phase is Phase.RECOVERING
             decision = self.placement.decide_placement(now_s, healthy, is_recovering)
             self._fits = decision.fits or not is_recovering
-            self._fits |= self.members.has_brief_quarantine(now_s)
+            is_costly = is_recovering and (decision.loses_cache or not decision.fits)
+            if is_costly and self.members.end_avoidable_exclusions(now_s):
+                self._fits = True
+                return  # the next tick plans with them
+            self._release_drained_members(keeps_stopped_owners=is_recovering and decision.fits)
             self._apply_decision(now_s, decision, healthy)
             is_overdue = now_s - self._phase_start_s > PREEMPTION_DELAY_S
             if self.phase is Phase.RECOVERING and decision.fits and is_overdue:
@@ -386,24 +401,37 @@ class PipelineController:
             for member in self.members.connected.values():
                 self._send_assignment(member, is_pinned=self.phase is not Phase.RECOVERING)
 
+    def _release_drained_members(self, keeps_stopped_owners: bool) -> None:
+        for member in self.members.connected.values():
+            is_cache_source = keeps_stopped_owners and member.report.owned_layers
+            if self.members.is_drained(member) and not is_cache_source:
+                member.holdings = ()
+
+    def _get_cold_failover_delay_s(self) -> float:
+        reports = (m.report for m in self.members.connected.values() if not m.has_timed_out)
+        is_copying = any(report.is_stopped and report.owned_layers for report in reports)
+        return STOPPED_OWNER_DELAY_S if is_copying else COLD_FAILOVER_DELAY_S
+
     def _find_failure(self, now_s: float, healthy: dict[str, Member]) -> str | None:
         plan = self.epochs.live_plans[-1]
         if not plan.stages:
             return "first plan"
-        if reason := self.epochs.find_failed_owner(healthy) or self._find_foreign_epoch(healthy):
+        if reason := self.epochs.find_failed_owner(healthy):
+            return self.members.explain_absence(plan.incarnations) or reason
+        if reason := self._find_foreign_epoch(healthy):
             return reason
         age_s = now_s - self.epochs.last_change_s
         if self.phase is Phase.FENCING:
             return "an owner did not answer the fence" if age_s > FENCE_TIMEOUT_S else None
         if len(self.epochs.live_plans) > 1 and age_s > SETTLE_TIMEOUT_S:
             return "a cutover did not settle"
+        suspects: list[str] = []
         for route, detector in self._stalls.items():
             oldest_id = self.scheduler.get_oldest_awaited_id(route)
             routes = (get_route_stages(p, route) for p in reversed(self.epochs.live_plans))
             stages = next(filter(None, routes), ())
-            if suspects := detector.find_suspects(now_s, oldest_id, stages, healthy):
-                return f"microbatches stall at {self.members.quarantine_suspect(now_s, suspects)}"
-        return None
+            suspects = suspects or detector.find_suspects(now_s, oldest_id, stages, healthy)
+        return self._exclusions.diagnose_stall(now_s, suspects, healthy)
 
     def _reset_stall_deadlines(self, now_s: float) -> None:
         for detector in self._stalls.values():
@@ -428,7 +456,10 @@ class PipelineController:
         is_recovering, mode = self.phase is Phase.RECOVERING, self._settings.cutover_mode
         first_id: int | None = None
         if is_recovering:
-            if decision.loses_cache and now_s - self._phase_start_s < COLD_FAILOVER_DELAY_S:
+            if (
+                decision.loses_cache
+                and now_s - self._phase_start_s < self._get_cold_failover_delay_s()
+            ):
                 return
         elif mode != "revoke":
             if len(self.epochs.live_plans) >= MAX_LIVE_PLAN_COUNT:

@@ -6,7 +6,8 @@ from layerpool.leader.members import Member
 from layerpool.protocol.plans import Stage
 from layerpool.protocol.routes import Route
 
-STALL_TIMEOUT_S = 1.5
+STALL_TIMEOUT_S = 0.5
+"""After this time the suspects test their links; nothing is revoked before that test ends."""
 BLOCKED_PROMPT_TIMEOUT_S = 10.0
 """No running stream waits for the prompt route, so its new owners get longer to catch up."""
 MAX_COMPUTE_DURATION_S = 120.0

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from bisect import bisect_left
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from statistics import median
@@ -28,6 +29,17 @@ MIN_RELATIVE_RATE = 0.25  # a node with less of the median speed or link rate ad
 ABSENCE_TIMEOUT_S = 120.0
 RESTART_TIMEOUT_S = 10.0  # wait for absent members before merging pipelines of which none can run
 IMBALANCE_RATIO = 1.6  # of total speeds, above which a node changes pipeline
+
+
+def count_missing_bytes(manifest: ModelManifest, memory_bytes: list[int]) -> int:
+    """Return the least memory of one more node with which the nodes can hold the model."""
+    token_count = manifest.min_context_tokens
+    cache_bytes = manifest.layer_count * token_count * manifest.cache_bytes_per_token
+    return bisect_left(
+        range(manifest.weight_bytes + cache_bytes),
+        True,
+        key=lambda added_bytes: can_hold_model(manifest, [*memory_bytes, added_bytes], token_count),
+    )
 
 
 @dataclass
@@ -66,7 +78,7 @@ class _PoolPlanner:
 
     def can_serve(self, members: Iterable[str]) -> bool:
         memory_bytes = (self.nodes[node].memory_bytes for node in members if node in self.nodes)
-        return can_hold_model(self.manifest, memory_bytes, self.manifest.max_context_tokens)
+        return can_hold_model(self.manifest, memory_bytes, self.manifest.min_context_tokens)
 
     def sum_speeds(self, members: Iterable[str]) -> float:
         """Return the total speed. A briefly absent member counts as a typical node."""

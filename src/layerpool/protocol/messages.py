@@ -25,7 +25,7 @@ MAX_SEQUENCE_COUNT = 8192
 LINK_PROBE_LAYER = -1
 """A `WeightRequest` for this layer returns zeros, to measure the link."""
 
-Channel = Literal["control", "peer", "activations", "cache", "weights"]
+Channel = Literal["control", "peer", "activations", "cache", "weights", "echo"]
 
 RetainedLengths = tuple[tuple[int, int], ...]
 """Pairs `(end_layer, length)`, by layer: the cache that survived a failure, run-length encoded."""
@@ -186,6 +186,14 @@ class ProbeRequest(Message, frozen=True):
     pass
 
 
+class PeerTestRequest(Message, frozen=True):
+    """The worker connects to each of `addresses`, and sends a `PeerTestResult` for each."""
+
+    test_id: int
+    addresses: dict[str, Address]
+    timeout_s: float
+
+
 class WeightSources(Message, frozen=True):
     layer: int
     peers: list[tuple[str, Address]]
@@ -200,6 +208,13 @@ class Registration(Message, frozen=True):
     is_origin: bool
     model_digest: str
     known_answer: str
+    error: str = ""  # why it cannot run the model; it then exits
+
+
+class PeerTestResult(Message, frozen=True):
+    test_id: int
+    peer: str
+    error: str  # empty after a success
 
 
 class RouteProgress(Record, frozen=True):
@@ -240,6 +255,7 @@ class WorkerReport(Message, frozen=True):
     is_stopped: bool = False  # its pause has timed out: it computes nothing, and only serves copies
     error: str = ""  # a persistent fault, such as a full disk or a download that keeps failing
     disk_bytes_per_s: float = 0.0  # of reading and verifying a layer; 0 until it is measured
+    sent_s: float = 0.0  # by its own clock: a gap shows that the worker froze, not the network
 
     @property
     def usable_memory_bytes(self) -> int:
@@ -376,6 +392,13 @@ class WeightChunk(Message, frozen=True):
     status: Literal["ok", "busy", "absent"]
 
 
+# Between any two workers.
+
+
+class Echo(Message, frozen=True):
+    """The receiver answers with a payload of the same size."""
+
+
 # Between a gateway and a leader.
 
 
@@ -413,10 +436,22 @@ class LedPipeline(Record, frozen=True):
     load: PipelineLoad
 
 
+class MemberHealth(Record, frozen=True):
+    """A leader's judgement of one worker."""
+
+    has_timed_out: bool
+    is_drained: bool
+    is_excluded: bool
+    is_isolated: bool  # excluded because it failed a peer test
+    explanation: str
+    failure_count: int
+
+
 class CoordinatorReport(Message, frozen=True):
     pipelines: list[LedPipeline]
     worker_count: int
     degraded_nodes: frozenset[str]
+    healths: dict[str, MemberHealth] = {}
 
 
 class MemberStatus(Record, frozen=True):

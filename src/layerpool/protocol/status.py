@@ -19,7 +19,8 @@ NodeState = Literal[
     "origin",  # only serves weights
 ]
 DrainReason = Literal["administrator", "owner", "schedule", "shutdown"]
-PipelineState = Literal["serving", "loading", "insufficient_memory"]
+PipelineState = Literal["serving", "loading", "insufficient_memory", "unavailable"]
+"""`unavailable`: memory is short because workers are unreachable, drained or excluded."""
 DiagnosisCause = Literal[
     "no_workers",
     "workers_unreachable",

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import logging
 
 from layerpool.environment import get_random
@@ -14,6 +15,7 @@ from layerpool.protocol.messages import (
     LogRequest,
     Message,
     OriginReport,
+    PeerTestRequest,
     ProbeRequest,
     Registration,
     Release,
@@ -29,6 +31,7 @@ from layerpool.transport.frames import ProtocolError
 from layerpool.transport.tasks import TaskSet
 from layerpool.worker.host import Host
 from layerpool.worker.node import LeaderMessage
+from layerpool.worker.peer_test import run_peer_test, serve_echo
 from layerpool.worker.runtime import WorkerRuntime
 from layerpool.worker.weight_server import WeightServer
 
@@ -100,6 +103,7 @@ class Worker:
         handlers = {
             "activations": self._serve_activations,
             "cache": self._serve_cache,
+            "echo": serve_echo,
             "weights": self._serve_weights,
         }
         async with self._endpoint.listen(self._settings.listen_address, handlers) as self._port:
@@ -175,12 +179,18 @@ class Worker:
         self._connections[connection.peer_incarnation] = connection
         try:
             welcome, _ = await connection.receive_expected(Welcome)
-            async with self._runtime_lock:
-                if not self._model_digest:
-                    await self._start_model(welcome.manifest)
-            self._check_model(welcome.manifest)
             host = self._settings.advertised_host or connection.local_host
             address, is_origin = Address(host, self._port), self._origin_model is not None
+            async with self._runtime_lock:
+                try:
+                    if not self._model_digest:
+                        await self._start_model(welcome.manifest)
+                except LayerpoolError as error:
+                    connection.send(Registration(address, is_origin, "", "", str(error)))
+                    with contextlib.suppress(*CONNECTION_ERRORS):
+                        await connection.receive()  # the refusal: the coordinator has the cause
+                    raise
+            self._check_model(welcome.manifest)
             connection.send(
                 Registration(address, is_origin, self._model_digest, self._known_answer)
             )
@@ -242,6 +252,8 @@ class Worker:
             self._get_runtime().node.release_holdings(message.layout_version)
         elif isinstance(message, ProbeRequest):
             self._get_runtime().executor.start_probe()
+        elif isinstance(message, PeerTestRequest):
+            self._tasks.start_task(run_peer_test(self._endpoint, message, connection.send))
         elif isinstance(message, LogRequest):
             if (node := self._get_runtime().node).plans:
                 connection.send(node.sequence_log.export_log(node.stamp))

@@ -1,0 +1,92 @@
+"""One coordinator's picture of the pool's health, for `status`, refusals and the log."""
+
+from __future__ import annotations
+
+import logging
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from layerpool.coordinator.control_state import ControlState
+from layerpool.coordinator.diagnosis import (
+    STORE_UNAVAILABLE,
+    USABLE_STATES,
+    diagnose_outage,
+    list_warnings,
+)
+from layerpool.coordinator.lease import Lease
+from layerpool.coordinator.node_directory import NodeDirectory
+from layerpool.coordinator.status import describe_nodes
+from layerpool.coordinator.workers import WorkerRegistry
+from layerpool.environment import get_time_s
+from layerpool.gateway.router import Router
+from layerpool.models.interface import ModelManifest
+from layerpool.protocol.messages import CoordinatorReport, MemberStatus
+from layerpool.protocol.status import Diagnosis, NodeStatus, PipelineStatus
+
+LOG_DELAY_S = 2.0
+"""A failover or a restart passes through several causes, which are not worth a line each."""
+
+logger = logging.getLogger(__name__)
+
+
+class PoolMonitor:
+    def __init__(
+        self,
+        manifest: ModelManifest,
+        min_worker_count: int,
+        workers: WorkerRegistry,
+        directory: NodeDirectory,
+        router: Router,
+        lease: Lease,
+    ) -> None:
+        self._manifest = manifest
+        self._min_worker_count = min_worker_count
+        self._workers = workers
+        self._directory = directory
+        self._router = router
+        self._lease = lease
+        self._outage: Diagnosis | None = None
+        self._logged_outage: Diagnosis | None = None
+        self._changed_s = 0.0
+
+    def describe_pool(
+        self,
+        state: ControlState,
+        reports: Iterable[CoordinatorReport],
+        members: dict[str, MemberStatus],
+    ) -> tuple[list[NodeStatus], Diagnosis | None, list[Diagnosis]]:
+        """Return the nodes, the cause of an outage if there is one, and warnings."""
+        healths = {name: health for report in reports for name, health in report.healths.items()}
+        isolated_names = {name for name, health in healths.items() if health.is_isolated}
+        records = self._directory.records
+        nodes = describe_nodes(state, self._workers.sessions, records, healths, members)
+        if not self._lease.is_valid(self._lease.lease_id):
+            return nodes, STORE_UNAVAILABLE, []
+        if self._router.is_ready:
+            return nodes, None, list_warnings(nodes, isolated_names)
+        states = [self._router.get_pipeline_state(key) for key in state.layout.pipelines]
+        outage = diagnose_outage(
+            self._manifest, nodes, isolated_names, states, self._min_worker_count
+        )
+        return nodes, outage, []
+
+    def log_outage(self, outage: Diagnosis | None) -> None:
+        """Call this periodically; it logs each cause that lasts, and its end."""
+        if outage != self._outage:
+            self._outage, self._changed_s = outage, get_time_s()
+        elif outage != self._logged_outage and get_time_s() - self._changed_s >= LOG_DELAY_S:
+            self._logged_outage = outage
+            if outage is None:
+                logger.info("the pool serves")
+            else:
+                level = logging.INFO if outage.cause == "loading" else logging.WARNING
+                logger.log(level, "the pool does not serve: %s", outage)
+
+
+def refine_pipeline_state(pipeline: PipelineStatus, nodes: list[NodeStatus]) -> PipelineStatus:
+    """A leader knows only that memory is short, not that the cause is a missing worker."""
+    states = {n.state for n in nodes if n.pipeline_id in (pipeline.pipeline_id, None)} - {"origin"}
+    if pipeline.load.state == "insufficient_memory" and not states.issubset(USABLE_STATES):
+        return replace(pipeline, load=replace(pipeline.load, state="unavailable"))
+    return pipeline

@@ -1,0 +1,157 @@
+"""Decides from peer tests which nodes to exclude, and when they may return. No I/O."""
+
+from __future__ import annotations
+
+import math
+import random
+from collections import deque
+from collections.abc import Callable, Collection
+
+from layerpool.leader.members import Exclusion, FailureRecord, Member, MemberTable
+from layerpool.leader.peer_tests import Blame, PeerTest
+from layerpool.protocol.messages import Message, PeerTestResult
+
+PEER_COUNT = 8
+"""Enough for a majority to mean something; each peer costs a subject two TLS handshakes."""
+
+STALL_TEST_TIMEOUT_S = 1.0  # streams pause meanwhile
+MAX_DIAGNOSIS_DURATION_S = 5.0  # if late heartbeats keep invalidating the test
+BACKGROUND_TEST_TIMEOUT_S = 4.0  # survives two lost SYN packets on a saturated link
+BACKGROUND_TEST_INTERVAL_S = 2.0
+STALL_RETENTION_S = 15.0
+"""Two stalls at one node within this time are not put down to lost frames."""
+
+
+class ExclusionPolicy:
+    def __init__(
+        self, members: MemberTable, send_to_worker: Callable[[str, Message], None]
+    ) -> None:
+        self._members = members
+        self._send_to_worker = send_to_worker
+        self._generator = random.Random(0)  # spreads the tests; it need not be unpredictable
+        self._test_count = 0
+        self._stall_test: PeerTest | None = None
+        self._stall_start_s = math.inf
+        self._stall_times_s: dict[str, float] = {}
+        self._return_tests: dict[str, PeerTest] = {}
+        self._background_test: PeerTest | None = None
+        self._is_sampling = True  # the background test is of one random pair
+        self._next_sample_s = -math.inf
+        self._suspects: deque[str] = deque()  # the ends of a sampled pair that failed
+
+    def record_result(self, source: str, result: PeerTestResult) -> None:
+        tests = (self._stall_test, self._background_test, *self._return_tests.values())
+        for test in filter(None, tests):
+            test.record_result(source, result)
+
+    def update_tests(self, now_s: float, healthy: dict[str, Member]) -> None:
+        self._update_return_tests(now_s, healthy)
+        self._update_background_test(now_s, healthy)
+
+    def diagnose_stall(
+        self, now_s: float, suspects: list[str], healthy: dict[str, Member]
+    ) -> str | None:
+        """Call this on each tick. Return the reason for a recovery once a stall has lasted."""
+        test, connected = self._stall_test, self._members.connected
+        self._stall_start_s = min(self._stall_start_s, now_s)
+        if not suspects:
+            self._stall_test, self._stall_start_s = None, math.inf
+        elif now_s - self._stall_start_s > MAX_DIAGNOSIS_DURATION_S:
+            self._stall_test, self._stall_start_s = None, math.inf
+            return self._handle_unexplained_stall(now_s, suspects)
+        elif not (test and test.subjects == suspects and test.has_valid_subjects(connected)):
+            self._stall_test = None  # a silent suspect is left to the heartbeat timeout
+            if all(healthy[name].last_silence_s < now_s for name in suspects):
+                subjects = [healthy[name] for name in suspects]
+                self._stall_test = self._start_test(now_s, STALL_TEST_TIMEOUT_S, subjects, healthy)
+        elif test.has_expired(now_s):
+            self._stall_test = None
+            if blames := test.blame_nodes(connected):
+                for blame in blames:
+                    self._exclude_isolated_node(now_s, blame)
+                return blames[0].explanation
+            return self._handle_unexplained_stall(now_s, suspects)
+        return None
+
+    def _handle_unexplained_stall(self, now_s: float, suspects: list[str]) -> str:
+        """A revocation replaces a lost frame; only a repetition counts against a node."""
+        times_s = self._stall_times_s
+        repeated = [n for n in suspects if now_s - times_s.get(n, -math.inf) < STALL_RETENTION_S]
+        times_s.update(dict.fromkeys(suspects, now_s))
+        if not repeated:
+            return f"a microbatch was lost at {suspects[-1]}"
+        explanation = f"microbatches keep stalling at {repeated[-1]}"
+        self._members.exclude_node(now_s, repeated[-1], Exclusion.STALLED, explanation)
+        return explanation
+
+    def _update_return_tests(self, now_s: float, healthy: dict[str, Member]) -> None:
+        """Test each node whose exclusion has lasted long enough, until it passes."""
+        previous_tests, self._return_tests = self._return_tests, {}
+        for member, record in self._members.list_excluded_members():
+            if now_s < record.exclusion_end_s or member.last_silence_s >= now_s:
+                continue
+            test = previous_tests.get(member.name)
+            if test is None or not test.has_valid_subjects(self._members.connected):
+                test = self._start_test(
+                    now_s, BACKGROUND_TEST_INTERVAL_S, [member], healthy, record.failed_peers
+                )
+            if not test.is_finished(now_s):
+                self._return_tests[member.name] = test
+            elif blame := self._find_remaining_fault(test, record):
+                self._exclude_isolated_node(now_s, blame, is_new_failure=False)
+            else:
+                self._members.end_exclusion(now_s, member.name)
+
+    def _find_remaining_fault(self, test: PeerTest, record: FailureRecord) -> Blame | None:
+        blame = test.blame_subject(self._members.connected)
+        if blame and (blame.failed_share > 0.5 or blame.failed_peers & record.failed_peers):
+            return blame
+        return None
+
+    def _update_background_test(self, now_s: float, healthy: dict[str, Member]) -> None:
+        """Find an isolated node that no microbatch passes, before a plan waits for it."""
+        test, connected = self._background_test, self._members.connected
+        if test and test.is_finished(now_s):
+            self._background_test = None
+            if self._is_sampling:
+                self._suspects.extend(next(iter(test.get_failed_pairs(connected)), ())[::-1])
+            elif (blame := test.blame_subject(healthy)) and blame.failed_share > 0.5:
+                self._exclude_isolated_node(now_s, blame)
+        elif test is None and self._suspects:
+            if suspect := healthy.get(self._suspects.popleft()):
+                self._is_sampling = False
+                self._background_test = self._start_test(
+                    now_s, BACKGROUND_TEST_TIMEOUT_S, [suspect], healthy
+                )
+        elif test is None and len(healthy) > 1 and now_s >= self._next_sample_s:
+            self._is_sampling, self._next_sample_s = True, now_s + BACKGROUND_TEST_INTERVAL_S
+            subject, peer = self._generator.sample(list(healthy.values()), 2)
+            self._background_test = self._start_test(
+                now_s, BACKGROUND_TEST_TIMEOUT_S, [subject], {peer.name: peer}
+            )
+
+    def _exclude_isolated_node(
+        self, now_s: float, blame: Blame, is_new_failure: bool = True
+    ) -> None:
+        self._members.exclude_node(now_s, blame.name, Exclusion.ISOLATED, blame.explanation)
+        record = self._members.records[blame.name]
+        record.failed_peers = blame.failed_peers
+        if not is_new_failure:
+            record.exclusion_end_s = now_s + BACKGROUND_TEST_INTERVAL_S
+
+    def _start_test(
+        self,
+        now_s: float,
+        timeout_s: float,
+        subjects: list[Member],
+        healthy: dict[str, Member],
+        preferred_names: Collection[str] = (),
+    ) -> PeerTest:
+        peers = [member for member in healthy.values() if member not in subjects]
+        self._generator.shuffle(peers)
+        peers.sort(key=lambda member: member.name not in preferred_names)
+        self._test_count += 1
+        test = PeerTest(self._test_count, now_s, timeout_s, subjects, peers[:PEER_COUNT])
+        for name, request in test.create_requests().items():
+            self._send_to_worker(name, request)
+        return test
