@@ -19,7 +19,8 @@ from layerpool.worker.weight_disk import WeightDisk
 from layerpool.worker.weight_download import Download, MemorySink, Outcome, WeightClient
 
 POLL_INTERVAL_S = 0.5
-RETRY_DELAY_S = 0.25
+RETRY_DELAY_S = 0.5
+MAX_RETRY_DELAY_S = 3.0  # reached by a layer that keeps failing
 PREEMPTION_DELAY_S = 3.0  # added before a retry may interrupt another download
 PREFETCH_RETRY_DELAY_S = 20.0
 PREFETCH_PAUSE_S = 2.0  # for all layers, after a failure
@@ -252,11 +253,12 @@ class WeightLoader:
             self._retry_s[layer] = now_s + PREFETCH_RETRY_DELAY_S
             self._prefetch_retry_s = now_s + PREFETCH_PAUSE_S
             return
-        self._retry_s[layer] = now_s + RETRY_DELAY_S
         if outcome is Outcome.BUSY:
             self._failing_since_s.pop(layer, None)
         else:
             self._failing_since_s.setdefault(layer, now_s)
+        failing_s = now_s - self._failing_since_s.get(layer, now_s)
+        self._retry_s[layer] = now_s + min(RETRY_DELAY_S + failing_s / 4, MAX_RETRY_DELAY_S)
 
     # To the disk.
 
