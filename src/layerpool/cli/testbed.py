@@ -1,6 +1,7 @@
 """The testbed commands: `up`, `bench`, `demo`, `verify`, `merge-events` and `testbed-host`."""
 
 import contextlib
+import dataclasses
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -176,8 +177,9 @@ def run_testbed_host(
     output_directory = output_directory or state_directory
     with interrupt_on_termination(), contextlib.suppress(KeyboardInterrupt):
         machines = read_placement(placement, scenario)
+        spec = create_pool_spec(scenario, model or get_cached_model(scenario.model, scale), options)
         pool = create_machine_pool(
-            create_pool_spec(scenario, model or get_cached_model(scenario.model, scale), options),
+            dataclasses.replace(spec, disk_bytes_per_s=None) if scale == 1 else spec,
             machines,
             machine,
             first_port,

@@ -23,6 +23,7 @@ from layerpool.security.enrollment import load_or_enroll
 from layerpool.security.tokens import parse_join_token
 from layerpool.settings import Address, WorkerSettings
 from layerpool.transport.tasks import run_in_background
+from layerpool.worker.disk_profile import create_host
 from layerpool.worker.service import ADDRESS_FILE_NAME, Worker
 
 logger = logging.getLogger(__name__)
@@ -87,7 +88,7 @@ async def _serve_model(
     shutdown: ShutdownRequest,
 ) -> None:
     """Return after a shutdown, or raise `ModelChangedError`."""
-    worker = Worker(settings, credentials, sampler.sample_limits())
+    worker = Worker(settings, credentials, sampler.sample_limits(), create_host())
 
     def add_address(address: Address) -> None:
         if address not in addresses:

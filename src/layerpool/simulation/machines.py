@@ -136,6 +136,7 @@ class WorkerMachine(Machine):
         super().__init__(world, settings.name, link_bytes_per_s)
         self.disk = disk
         self.limits = limits
+        self.is_prefetch_enabled = True
         self._settings = settings
         self._create_host = create_host
         self._service: Worker | None = None
@@ -179,6 +180,9 @@ class SimulatedHost(Host):
 
     def open_directory(self, path: Path) -> Disk:
         return self.machine.disk
+
+    def is_prefetch_enabled(self) -> bool:
+        return self.machine.is_prefetch_enabled
 
     def write_state(self, path: Path, state: object) -> None:
         pass

@@ -41,7 +41,7 @@ class SimulatedPool(Pool):
         self.spec = spec
         self.local_hosts = spec.host_names
         self.admin = _SimulatedAdminClient(self)
-        self.model = SizeOnlyModel(table, spec.options.scale, has_weights=True)
+        self.model: SizeOnlyModel = SizeOnlyModel(table, spec.options.scale, has_weights=True)
         model = SizeOnlyModel(table, spec.options.scale, has_weights=False)
         self.coordinators = [
             CoordinatorMachine(world, name, UNLIMITED_BYTES_PER_S, _create_settings(spec), model)
@@ -73,7 +73,7 @@ class SimulatedPool(Pool):
             settings,
             UNLIMITED_BYTES_PER_S,
             WorkerLimits(worker.memory_bytes or 0, spec.disk_bytes or DEFAULT_DISK_BYTES),
-            Disk(self.world, UNLIMITED_BYTES_PER_S),
+            Disk(self.world, spec.disk_bytes_per_s or UNLIMITED_BYTES_PER_S),
             lambda machine: SizeOnlyHost(machine, self.model, processor),
         )
 
@@ -105,9 +105,10 @@ class SimulatedPool(Pool):
     def set_links_limited(self, is_limited: bool) -> None:
         for host in self.machines:
             self.limit_link(host, None if is_limited else UNLIMITED_BYTES_PER_S)
-        disk_bytes_per_s = self.spec.disk_bytes_per_s if is_limited else None
+
+    def set_prefetch_enabled(self, is_enabled: bool) -> None:
         for machine in self.workers.values():
-            machine.disk.read_bytes_per_s = disk_bytes_per_s or UNLIMITED_BYTES_PER_S
+            machine.is_prefetch_enabled = is_enabled
 
     def limit_link(self, host: str, bytes_per_s: float | None) -> None:
         bytes_per_s = bytes_per_s or self.spec.get_link_rate(host) or UNLIMITED_BYTES_PER_S

@@ -83,10 +83,14 @@ class Run:
             try:
                 if preloader:
                     self.monitor.observers.append(preloader.observe_status)
+                if self._pool:
+                    self._pool.set_prefetch_enabled(False)
                 await self._warm_up.wait_for_pool()
                 clients = await self._create_clients(stack)
                 self.load = load = LoadGenerator(clients, self._model_name, self._workload, tasks)
                 await self._warm_up.calibrate_planner(load)
+                if preloader and self.monitor.status:
+                    await asyncio.to_thread(preloader.fill_disks, self.monitor.status)
                 if self._runner:
                     await asyncio.to_thread(self._runner.snapshot_disks)
             finally:
@@ -116,6 +120,7 @@ class Run:
     async def _reset_counters(self) -> None:
         self.monitor.reset_counters()
         if self._pool:
+            await asyncio.to_thread(self._pool.set_prefetch_enabled, True)
             self._first_link_bytes = await asyncio.to_thread(self._pool.read_link_bytes)
 
     def _poll_progress(self) -> str:

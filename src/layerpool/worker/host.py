@@ -81,6 +81,9 @@ class Host:
     def open_directory(self, path: Path) -> Directory:
         return Directory(path)
 
+    def is_prefetch_enabled(self) -> bool:
+        return True
+
     def write_state(self, path: Path, state: object) -> None:
         write_state(path, state)
 

@@ -241,6 +241,7 @@ class WorkerRuntime:
                 self._follow_layers()
             elif self._memory.admit_caches():
                 self._follow_layers()
+            self.loader.is_prefetch_enabled = self._host.is_prefetch_enabled()
             self._resident_bytes = self._host.get_resident_bytes()
             self._peak_resident_bytes = max(self._peak_resident_bytes, self._resident_bytes)
             self._memory.limit_runtime_memory(get_time_s(), self._resident_bytes)

@@ -109,6 +109,7 @@ def run_machine(scenario: Scenario, pool: LocalPool, events_path: Path) -> NoRet
     raise_file_limit()
     with pool:
         list_limitations(pool)
+        pool.set_prefetch_enabled(False)
         events_path.write_bytes(b"")
         pool.write_cluster()
         console.print(f"Started {', '.join(pool.local_hosts)}; wrote {pool.cluster_path}")
@@ -131,6 +132,8 @@ def run_machine(scenario: Scenario, pool: LocalPool, events_path: Path) -> NoRet
                 if not status.is_rebalancing_enabled:
                     break
             prefill_start_s = wait_for_step("prefill")
+            if pool.spec.disk_bytes:
+                preloader.fill_disks(_poll_pool(pool, pool.get_status, interval_s))
         runner.snapshot_disks()
         asyncio.run(sleep_until(prefill_start_s))
         pool.set_cost_scale(WARM_UP_COST_SCALE)
@@ -138,6 +141,8 @@ def run_machine(scenario: Scenario, pool: LocalPool, events_path: Path) -> NoRet
         pool.set_cost_scale(1.0)
         start_s = wait_for_step("measure")
         console.print(f"True cost; the events start in {start_s - get_time_s():.0f} s")
+        asyncio.run(sleep_until(start_s - SELECTOR_LOOKAHEAD_S))
+        pool.set_prefetch_enabled(True)
         asyncio.run(runner.run_events(start_s))
         supervise_forever(pool)
 

@@ -6,6 +6,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Iterable
 from typing import Literal
 
+from layerpool.models.interface import Model
 from layerpool.protocol.status import PoolStatus
 from layerpool.testbed.admin import AdminClient
 from layerpool.testbed.hosts.spec import PoolSpec
@@ -18,6 +19,7 @@ class Pool(ABC):
     spec: PoolSpec
     admin: AdminClient
     local_hosts: list[str]
+    model: Model
 
     def get_status(self) -> PoolStatus:
         return self.admin.get_status()
@@ -48,6 +50,10 @@ class Pool(ABC):
     @abstractmethod
     def set_links_limited(self, is_limited: bool) -> None:
         """Apply or lift the link rates of the spec; no effect without `has_link_control`."""
+
+    @abstractmethod
+    def set_prefetch_enabled(self, is_enabled: bool) -> None:
+        """A warm-up must not fill the workers' disks beyond what the scenario allows."""
 
     @abstractmethod
     def limit_link(self, host: str, bytes_per_s: float | None) -> None:

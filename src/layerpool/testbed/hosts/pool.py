@@ -18,7 +18,7 @@ from layerpool.coordinator.state import ACCESS_FILE_NAME
 from layerpool.desktop.overrides import write_overrides
 from layerpool.desktop.state_files import read_state, write_state
 from layerpool.errors import LayerpoolError
-from layerpool.models.directory import open_model
+from layerpool.models.directory import ModelDirectory, open_model
 from layerpool.models.synthetic.cost import PROFILE_VARIABLE, SpeedProfile
 from layerpool.testbed.admin import AdminClient, AdminError, Cluster, CoordinatorEntry, WorkerEntry
 from layerpool.testbed.faults.throttle import select_throttle_method
@@ -36,11 +36,13 @@ from layerpool.testbed.hosts.network import Network
 from layerpool.testbed.hosts.spec import PoolSpec
 from layerpool.testbed.hosts.supervisor import HostSupervisor
 from layerpool.testbed.scenario import ORIGIN
+from layerpool.worker.disk_profile import DISK_PROFILE_VARIABLE, DiskProfile
 
 START_TIMEOUT_S = 180.0
 STOP_TIMEOUT_S = 3.0
 POLL_INTERVAL_S = 0.1
 LOG_TAIL_CHARACTERS = 1500
+DISK_PROFILE_FILE_NAME = "disk-profile.json"
 COORDINATOR_MODEL_DIRECTORY_NAME = "coordinator-model"
 
 
@@ -64,7 +66,7 @@ class LocalPool(Pool):
         self.spec = spec
         self.state_directory = state_directory.absolute()
         self.log_directory = log_directory or self.state_directory / "logs"
-        self.model = open_model(spec.model_path.absolute(), derive_weights=True)
+        self.model: ModelDirectory = open_model(spec.model_path.absolute(), derive_weights=True)
         self.throttle_method = select_throttle_method(spec.options.throttle_method)
         self.local_hosts = [h for h in spec.host_names if local_hosts is None or h in local_hosts]
         self.network = network or Network({})
@@ -97,6 +99,7 @@ class LocalPool(Pool):
                 0 if self._is_temporary else STOP_TIMEOUT_S,
             )
             self.set_cost_scale(1.0)
+            self.set_prefetch_enabled(True)
             self._start_coordinators()
             self.admin = AdminClient(self.urls, self.admin_key)
             for host in self.local_hosts:
@@ -183,6 +186,7 @@ class LocalPool(Pool):
         environment.pop("LAYERPOOL_LOG_FILE", None)
         if host in self._workers:
             environment[PROFILE_VARIABLE] = str(self._get_profile_path(host))
+            environment[DISK_PROFILE_VARIABLE] = str(self.state_directory / DISK_PROFILE_FILE_NAME)
             environment |= self._workers[host].environment
         return environment
 
@@ -291,6 +295,10 @@ class LocalPool(Pool):
             speed = self._workers[host].speed
             profile = SpeedProfile(speed, self.spec.speed_noise, noise_seed, cost_scale)
             write_state(self._get_profile_path(host), profile)
+
+    def set_prefetch_enabled(self, is_enabled: bool) -> None:
+        profile = DiskProfile(self.spec.disk_bytes_per_s, is_enabled)
+        write_state(self.state_directory / DISK_PROFILE_FILE_NAME, profile)
 
     def set_links_limited(self, is_limited: bool) -> None:
         if self.network.has_link_control:

@@ -1,13 +1,18 @@
-"""Fills each worker's disk with the layers, owned and standby, of its pipeline's first plan."""
+"""Fills each worker's disk with the layers, owned and standby, of its pipeline's first plan.
+
+With `pool.disk_gb`, it then adds what the worker's own prefetch would have loaded.
+"""
 
 from __future__ import annotations
 
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 
+from layerpool.protocol.plans import Holding
 from layerpool.protocol.status import PoolStatus
 from layerpool.testbed.hosts.interface import Pool
 from layerpool.testbed.hosts.model_cache import get_cache_directory, preload_layer
 from layerpool.testbed.hosts.pool import LocalPool
+from layerpool.worker.weight_prefetch import select_disk_layers
 
 THREAD_COUNT = 8
 
@@ -16,8 +21,10 @@ class Preloader:
     """Selects the layers. Subclasses write them."""
 
     def __init__(self, pool: Pool) -> None:
-        self._remaining_hosts = {w.name for w in pool.spec.workers if w.is_online}
-        self._remaining_hosts &= set(pool.local_hosts)
+        self._hosts = {w.name for w in pool.spec.workers if w.is_online} & set(pool.local_hosts)
+        self._disk_bytes = pool.spec.disk_bytes
+        self._layer_sizes = [file.size_bytes for file in pool.model.manifest.layers]
+        self._remaining_hosts = set(self._hosts)
         self._submitted: set[tuple[str, int]] = set()  # host and layer
 
     @property
@@ -38,6 +45,16 @@ class Preloader:
         for _, layer, host in sorted(tasks):
             self._write_layer(host, layer)
 
+    def fill_disks(self, status: PoolStatus) -> None:
+        """Write the prefetched layers for the holdings in `status`, and wait for that."""
+        for node in status.nodes:
+            if self._disk_bytes and node.name in self._hosts:
+                holdings = [Holding(layer) for layer in node.assigned_layers]
+                sizes, limit_bytes = self._layer_sizes, self._disk_bytes
+                for layer in select_disk_layers(node.name, holdings, sizes, limit_bytes):
+                    if (node.name, layer) not in self._submitted:
+                        self._write_layer(node.name, layer)
+
     def close(self) -> None:
         """Stop preloading, and raise the first error that occurred."""
         self._remaining_hosts.clear()
@@ -56,6 +73,11 @@ class LocalPreloader(Preloader):
         self._use_cache = use_cache and device == get_cache_directory().stat().st_dev
         self._executor = ThreadPoolExecutor(THREAD_COUNT)
         self._futures: list[Future[None]] = []
+
+    def fill_disks(self, status: PoolStatus) -> None:
+        first_index = len(self._futures)
+        super().fill_disks(status)
+        wait(self._futures[first_index:])
 
     def close(self) -> None:
         super().close()

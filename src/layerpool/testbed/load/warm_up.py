@@ -90,6 +90,9 @@ class WarmUp:
     async def calibrate_planner(self, load: LoadGenerator) -> None:
         """At true cost, let the planner measure the nodes and place layers and standbys."""
         await self._set_rebalancing(True)
+        await self._wait_for_step(
+            "loading standbys", lambda: is_settled(self._monitor.status) or None, STANDBY_TIMEOUT_S
+        )
         load.start_calibration(self._stream_count, self._options.calibration_s)
         end_s = get_time_s() + self._options.calibration_s
         await wait_for_time("Warm-up: calibrating", end_s, self._poll_progress)
