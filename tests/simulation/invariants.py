@@ -225,9 +225,11 @@ class InvariantChecker:
             self._fail("commit epoch", f"{machine.name} committed in revoked epoch {plan.epoch}")
         self._commit_epochs[plan.pipeline_id] = plan.epoch
         computed_layers = []
-        for node, incarnation, layer in self._provenance.pop(
-            (get_term(plan), batch.microbatch_id), ()
-        ):
+        steps = self._provenance[get_term(plan), batch.microbatch_id]
+        if getattr(batch, "is_deferred", False):  # its first layers ran before the split
+            steps = self._provenance[get_term(plan), batch.microbatch_id - 1][: steps[0][2]] + steps
+            self._pool.counts["deferred_microbatch"] += 1
+        for node, incarnation, layer in steps:
             computed_layers.append(layer)
             owned_layers = {
                 layer
