@@ -5,7 +5,7 @@ import json
 from types import SimpleNamespace
 
 from layerpool.errors import LayerpoolError
-from layerpool.gateway.completions import _generate_events
+from layerpool.gateway.completions import generate_chunks
 from layerpool.gateway.http import ApiError
 from layerpool.gateway.parameters import CompletionBody
 from tests.simulation.model import MAX_CONTEXT_TOKENS, VOCABULARY_SIZE, generate_reference
@@ -77,7 +77,7 @@ class Client:
             self._pool.counts["refusal"] += 1
             return
         with registry.attach_reader(generation):
-            events = _generate_events(generation, self.token_count - 1)
+            events = generate_chunks([generation], [self.token_count - 1])
             async with contextlib.aclosing(events):
                 async for data in events:
                     for line in data.decode().splitlines():
