@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import math
 import weakref
 from collections import deque
 from collections.abc import Awaitable, Callable
@@ -88,6 +89,7 @@ class WorkerRuntime:
         self._tasks = tasks
         self._send_to_leader = send_to_leader
         self._limits = WorkerLimits(0, 0)
+        self._stop_s = math.inf  # when the present pause times out
         self._failure_domain = settings.failure_domain
         self._populated_caches: weakref.WeakSet[LayerCache] = weakref.WeakSet()
         self._page_populator = create_thread_pool("page-populator")
@@ -112,6 +114,10 @@ class WorkerRuntime:
         self._disk.limit_bytes = limits.disk_bytes
         self.loader.is_paused = limits.is_paused
         self.executor.cpu_fraction = limits.cpu_fraction
+        if not limits.is_paused:
+            self._stop_s = math.inf
+        else:
+            self._stop_s = min(self._stop_s, get_time_s() + limits.pause_timeout_s)
         self._limits = limits
 
     def create_report(self, is_for_leader: bool) -> WorkerReport:
@@ -160,6 +166,8 @@ class WorkerRuntime:
             error=self.loader.error,
             disk_bytes_per_s=self.files.read_bytes_per_s,
             pause_reason=self._limits.pause_reason,
+            is_stopped=get_time_s() >= self._stop_s,
+            sent_s=get_time_s(),
         )
 
     async def receive_activations(self, connection: Connection) -> None:
