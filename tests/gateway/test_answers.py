@@ -10,6 +10,7 @@ import pydantic
 import pytest
 from openai.types.responses import ResponseStreamEvent
 
+from layerpool.cli.chat import run_chat
 from layerpool.gateway.api_keys import ApiKeys
 from layerpool.gateway.request_store import REQUEST_PREFIX
 from tests.gateway.conftest import create_session
@@ -277,3 +278,12 @@ async def test_model_change_ends_running_requests(start_gateway, session):
         model_changed.set()
         assert (await read_event(response))["error"]["code"] == "model_changed"
     await read_json(post_body(session, gateway, prompt="a"), 410)
+
+
+@pytest.mark.parametrize(("message_length", "expected_count"), [(10, 512), (1900, 93)])
+async def test_chat_command_fits_its_answer_to_the_context(
+    gateway, api_key, capsys, message_length, expected_count
+):
+    gateway.backend.tokens_per_step = 50
+    await asyncio.to_thread(run_chat, "a" * message_length, seed=1, urls=[gateway.url], key=api_key)
+    assert capsys.readouterr().out == get_expected_text(1, expected_count) + "\n"

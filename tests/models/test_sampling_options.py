@@ -23,7 +23,7 @@ END_TOKEN_ID = SPECIAL_TOKENS.index("</s>")
 SCHEMA = {
     "type": "object",
     "properties": {
-        "title": {"type": "string", "maxLength": 6, "description": "an annotation"},
+        "title": {"type": "string", "maxLength": 6, "description": "text", "format": "path"},
         "kind": {"enum": ["a}", '"b', {"title": "c"}]},
         "sizes": {"type": "array", "items": {"$ref": "#/$defs/size"}, "maxItems": 3},
     },

@@ -3,7 +3,8 @@
 import json
 import string
 
-from layerpool.models.tokenizer import ModelTokenizer, list_byte_symbols
+from layerpool.models.byte_symbols import list_byte_symbols
+from layerpool.models.tokenizer import ModelTokenizer
 
 FAMILIES = ["byte_level", "metaspace", "byte_fallback"]
 SPECIAL_TOKENS = ["<unk>", "<s>", "</s>", "<|im_start|>", "<|im_end|>", "[TOOL_CALLS]"]

@@ -71,11 +71,8 @@ def _get_finish_reason(reason: FinishReason | None, parser: AnswerParser) -> str
     return "tool_calls" if reason == "stop" and parser.ends_with_call else reason
 
 
-def _create_logprobs(
-    generation: Generation, token_indexes: range, text_offsets: list[int]
-) -> JsonObject:
-    entries = list(map(generation.describe_logprobs, token_indexes))
-    if generation.record.api == "chat":
+def _create_logprobs(api: Api, entries: list[JsonObject], text_offsets: list[int]) -> JsonObject:
+    if api == "chat":
         return {"content": entries}
     return create_completion_logprobs(entries, text_offsets)
 
@@ -118,10 +115,9 @@ class _ChunkEncoder:
         choice["finish_reason"] = _get_finish_reason(finish_reason, self._parser)
         choice["token_index"] = index
         if self._has_logprobs:
+            entries = [self._generation.describe_logprobs(index)]
             offsets = [self._text_offset - len(text)]
-            choice["logprobs"] = _create_logprobs(
-                self._generation, range(index, index + 1), offsets
-            )
+            choice["logprobs"] = _create_logprobs(self._record.api, entries, offsets)
         if self._record.returns_token_ids:
             choice["token_ids"] = (token_id,)
             if index == 0:
@@ -191,28 +187,30 @@ async def generate_chunks(choices: list[Generation], cursors: list[int]) -> Asyn
         yield b"data: [DONE]\n\n"
 
 
-def _generate_events(generation: Generation, cursor: int) -> AsyncGenerator[bytes]:
-    return generate_chunks([generation], [cursor])
-
-
 async def _collect_completion(choices: list[Generation]) -> JsonObject:
     outputs: list[list[OutputToken]] = [[] for _ in choices]
+    logprob_entries: list[list[JsonObject]] = [[] for _ in choices]
     async with contextlib.aclosing(_read_choices(choices)) as batches:
         async for choice_index, tokens in batches:
             outputs[choice_index] += tokens
+            if (generation := choices[choice_index]).record.request.has_logprobs:
+                logprob_entries[choice_index] += [
+                    generation.describe_logprobs(t[0]) for t in tokens
+                ]
     body = _create_envelope(choices[0].record, is_chunk=False)
     body["choices"] = []
-    for generation, tokens in zip(choices, outputs, strict=True):
-        body["choices"].append(choice := _create_choice(generation, tokens))
+    for generation, tokens, entries in zip(choices, outputs, logprob_entries, strict=True):
+        body["choices"].append(choice := _create_choice(generation.record, tokens, entries))
         if generation.record.returns_token_ids:
             choice["token_ids"] = [token[1] for token in tokens]
             _add_prompt_token_ids(generation.record, body, choice)
     return body | {"usage": _create_usage(choices, sum(map(len, outputs)))}
 
 
-def _create_choice(generation: Generation, tokens: list[OutputToken]) -> JsonObject:
-    record = generation.record
-    parser = AnswerParser(generation.request_id, record.call_heads)
+def _create_choice(
+    record: RequestRecord, tokens: list[OutputToken], logprob_entries: list[JsonObject]
+) -> JsonObject:
+    parser = AnswerParser(record.request.request_id, record.call_heads)
     content, _ = parser.parse_next("".join(token[2] for token in tokens), is_last=True)
     choice: JsonObject = {
         "index": record.choice_index,
@@ -228,7 +226,7 @@ def _create_choice(generation: Generation, tokens: list[OutputToken]) -> JsonObj
         choice["message"] = {"role": "assistant", "content": content}
     if record.request.has_logprobs:
         offsets = list(accumulate((len(token[2]) for token in tokens[:-1]), initial=0))
-        choice["logprobs"] = _create_logprobs(generation, range(len(tokens)), offsets)
+        choice["logprobs"] = _create_logprobs(record.api, logprob_entries, offsets)
     return choice
 
 

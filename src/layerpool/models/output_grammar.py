@@ -18,7 +18,9 @@ MAX_REFERENCE_DEPTH = 600
 
 # Free whitespace would let a model emit nothing else until `max_tokens`.
 _COMPILE_OPTIONS = {"whitespace_flexible": False, "item_separator": ", ", "key_separator": ": "}
-_ANNOTATION_KEYWORDS = ("title", "description")
+_ENFORCED_FORMATS = frozenset(
+    {"date", "date-time", "duration", "email", "hostname", "ipv4", "ipv6", "time", "uri", "uuid"}
+)
 _LITERAL_KEYWORDS = ("const", "enum")
 
 
@@ -91,6 +93,14 @@ def _build_tool_rules(
     return rules | {"start": "TEXT | preamble calls", "preamble[lazy]": f"TEXT {trigger}"}
 
 
+def _is_annotation(keyword: str, value: Any) -> bool:
+    """JSON Schema treats an unknown format as an annotation, where llguidance would refuse it."""
+    if not isinstance(value, str):
+        return False  # such as a property that has a keyword's name
+    is_unknown_format = keyword == "format" and value not in _ENFORCED_FORMATS
+    return is_unknown_format or keyword in ("title", "description")
+
+
 def _format_schema(schema: JsonObject) -> str:
     reference_depths: dict[str, int] = {}
 
@@ -111,7 +121,7 @@ def _format_schema(schema: JsonObject) -> str:
         return {
             key: strip_annotations(item, depth + 1, is_literal or key in _LITERAL_KEYWORDS)
             for key, item in value.items()
-            if is_literal or not (key in _ANNOTATION_KEYWORDS and isinstance(item, str))
+            if is_literal or not _is_annotation(key, item)
         }
 
     stripped = strip_annotations(schema, 1, is_literal=False) | {"x-guidance": _COMPILE_OPTIONS}

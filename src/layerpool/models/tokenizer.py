@@ -12,6 +12,7 @@ from typing import Any
 
 import tokenizers
 
+from layerpool.models.byte_symbols import list_byte_symbols
 from layerpool.models.chat_template import ChatTemplate
 from layerpool.models.control_tokens import ControlTokens, TokenizationError, encode_text
 from layerpool.models.detokenizer import REPLACEMENT_CHARACTER, StreamDetokenizer
@@ -25,9 +26,10 @@ from layerpool.models.grammar import GrammarCompiler
 from layerpool.models.interface import JsonObject
 from layerpool.models.tool_formats import DEFAULT_TOOL_FORMAT
 
-__all__ = ["ModelTokenizer", "TokenizationError", "list_byte_symbols"]
+__all__ = ["ModelTokenizer", "TokenizationError"]
 
 _PLAIN_TEXT_PATTERN = re.compile(r"[\w\s▁]+")
+_BYTES_BY_SYMBOL = {symbol: value for value, symbol in enumerate(list_byte_symbols())}
 
 
 class ModelTokenizer:
@@ -148,18 +150,6 @@ class ModelTokenizer:
             return None
         tool_source = sources.get("tool_use") or source
         return ChatTemplate(source, tool_source, _get_named_tokens(self._config))
-
-
-def list_byte_symbols() -> list[str]:
-    """Return the character that stands for each byte in a byte-level tokenizer.json."""
-    substitutes = map(chr, range(256, 512))
-    return [
-        symbol if symbol.isprintable() and symbol != " " else next(substitutes)
-        for symbol in map(chr, range(256))
-    ]
-
-
-_BYTES_BY_SYMBOL = {symbol: value for value, symbol in enumerate(list_byte_symbols())}
 
 
 def _has_byte_fallback(decoder: tokenizers.decoders.Decoder | None) -> bool:
