@@ -33,6 +33,7 @@ from layerpool.protocol.routes import Route, get_route_stages
 from layerpool.transport.frames import Buffer
 from layerpool.worker.cache import CacheInUseError, PagedCache
 from layerpool.worker.cache_updates import apply_segments
+from layerpool.worker.deferral import SlowdownDetector, defer_prompt_rows
 from layerpool.worker.jobs import Job
 from layerpool.worker.route_sharing import RouteSharing
 from layerpool.worker.sequence_log import SequenceLogReplica
@@ -95,6 +96,7 @@ class WorkerNode:
         self._blocked_ids: set[int] = set()  # of queued microbatches
         self._forwarded_ids = dict.fromkeys(Route, -1)
         self._sharing = RouteSharing()
+        self._slowdown = SlowdownDetector()
         self._deferred_messages: deque[LeaderMessage] = deque()
         # The bases under which this worker's cache may be trusted.
         self._revocations: deque[Revocation] = deque(maxlen=MAX_REVOCATION_COUNT)
@@ -310,8 +312,9 @@ class WorkerNode:
                 )
             )
             self._port.publish_entries(job)
-            is_prompt_waiting = any(m.route is Route.PROMPT for m, _ in self._queue.values())
+            is_prompt_waiting = any(m.is_background for m, _ in self._queue.values())
             self._sharing.record_job(job, is_prompt_waiting)
+            self._slowdown.record_job(job)
         self._process_queue()
 
     def _validate_microbatch(self, microbatch: Microbatch) -> Verdict:
@@ -321,6 +324,10 @@ class WorkerNode:
     def _process_queue(self) -> None:
         """Relay microbatches whose next layer has moved, and start the first runnable ones."""
         microbatches = [microbatch for microbatch, _ in self._queue.values()]
+        if self._slowdown.requires_deferral(microbatches + [job.microbatch for job in self.jobs]):
+            parts = [part for entry in self._queue.values() for part in defer_prompt_rows(*entry)]
+            self._queue = {part[0].microbatch_id: part for part in parts}
+            microbatches = [microbatch for microbatch, _ in parts]
         for microbatch in sorted(microbatches, key=self._sharing.get_rank):
             microbatch_id, layer = microbatch.microbatch_id, microbatch.next_layer
             verdict = self._validate_microbatch(microbatch)
@@ -393,7 +400,13 @@ class WorkerNode:
         if not rows:
             logprobs = list(job.logprobs.values())
             result = MicrobatchResult(
-                self.stamp, microbatch_id, end_layer, job.token_ids, route, logprobs
+                self.stamp,
+                microbatch_id,
+                end_layer,
+                job.token_ids,
+                route,
+                logprobs,
+                job.microbatch.is_split,
             )
             self._port.send_to_leader(result)
             return
@@ -401,7 +414,14 @@ class WorkerNode:
         if len(rows) < len(job.microbatch.rows):
             continues = [row.exit_layer > end_layer for row in job.microbatch.rows]
             activations = activations[np.repeat(continues, job.layout.token_counts)]
-        microbatch = Microbatch(self.stamp, microbatch_id, end_layer, rows, [], route=route)
+        microbatch = msgspec.structs.replace(
+            job.microbatch,
+            stamp=self.stamp,
+            next_layer=end_layer,
+            rows=rows,
+            token_ids=[],
+            is_relayed=False,
+        )
         if stage and stage.node == self.name:  # the job was a slice, or the stage grew meanwhile
             self._queue[microbatch_id] = (microbatch, activations)
         elif stage:

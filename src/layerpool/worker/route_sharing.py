@@ -1,11 +1,10 @@
-"""Divides the compute thread of a node that is on both routes. No I/O."""
+"""Divides the compute thread between decodes and the prompts that yield to them. No I/O."""
 
 from __future__ import annotations
 
 import math
 
 from layerpool.protocol.messages import Microbatch
-from layerpool.protocol.routes import Route
 from layerpool.worker.jobs import Job
 
 MIN_PROMPT_SHARE = 0.15
@@ -13,7 +12,7 @@ SLICE_DURATION_S = 0.01
 
 
 class RouteSharing:
-    """Decode jobs go first. A prompt microbatch runs in slices of whole layers between them."""
+    """Decode jobs go first. A background microbatch runs in slices of whole layers between them."""
 
     def __init__(self) -> None:
         self.is_decode_owner = False  # in any live plan
@@ -21,23 +20,22 @@ class RouteSharing:
         self._prompt_layer_s = math.inf  # duration of one layer in the last prompt job
 
     def get_rank(self, microbatch: Microbatch) -> tuple[bool, int]:
-        preferred_route = Route.PROMPT if self._prompt_credit_s > 0 else Route.DECODE
-        return microbatch.route is not preferred_route, microbatch.microbatch_id
+        return microbatch.is_background != (self._prompt_credit_s > 0), microbatch.microbatch_id
 
     def select_end_layer(
         self, microbatch: Microbatch, stage_end_layer: int, jobs: list[Job]
     ) -> int | None:
         """Return the end layer of the next job of `microbatch`, or None if it waits for `jobs`."""
-        if microbatch.route is Route.DECODE or not self.is_decode_owner:
+        if not microbatch.is_background or not self.is_decode_owner:
             return stage_end_layer
-        if any(job.microbatch.route is Route.PROMPT or self._prompt_credit_s <= 0 for job in jobs):
+        if any(job.microbatch.is_background or self._prompt_credit_s <= 0 for job in jobs):
             return None
         layer_count = max(1, int(SLICE_DURATION_S / self._prompt_layer_s))
         return min(microbatch.next_layer + layer_count, stage_end_layer)
 
     def record_job(self, job: Job, is_prompt_waiting: bool) -> None:
         duration_s = max(sum(job.layer_durations_s), 1e-9)
-        if job.microbatch.route is Route.PROMPT:
+        if job.microbatch.is_background:
             self._prompt_layer_s = duration_s / len(job.layers)
             self._prompt_credit_s = -duration_s
         elif is_prompt_waiting:

@@ -1,0 +1,64 @@
+"""Lets a worker that has slowed down put off prompt rows, before its leader knows. No I/O."""
+
+from __future__ import annotations
+
+from collections import deque
+
+from msgspec.structs import replace
+
+from layerpool.models.interface import ByteArray
+from layerpool.protocol.messages import Microbatch
+from layerpool.protocol.routes import Route
+from layerpool.worker.jobs import Job
+
+MIN_BACKLOG_S = 0.7
+RECENT_JOB_COUNT = 3
+
+
+class SlowdownDetector:
+    def __init__(self) -> None:
+        self._durations_s: deque[float] = deque(maxlen=RECENT_JOB_COUNT)
+
+    def record_job(self, job: Job) -> None:
+        if not job.microbatch.is_background:
+            self._durations_s.append(sum(job.layer_durations_s))
+
+    def requires_deferral(self, microbatches: list[Microbatch]) -> bool:
+        """Whether the worker that holds `microbatches`, queued or running, must defer prompt rows.
+
+        It must if they take longer than the leader expects of a whole cycle. It must also behind
+        a deferred microbatch, because later rows may need the cache entries of that one.
+        """
+        held = [microbatch for microbatch in microbatches if microbatch.route is Route.DECODE]
+        if len(held) < 2:
+            return False
+        if any(microbatch.is_deferred for microbatch in held):
+            return True
+        backlog_s = len(held) * sum(self._durations_s) / max(len(self._durations_s), 1)
+        return backlog_s > max(MIN_BACKLOG_S, *(m.expected_gap_s for m in held))
+
+
+def defer_prompt_rows(
+    microbatch: Microbatch, activations: ByteArray
+) -> list[tuple[Microbatch, ByteArray]]:
+    """Return the parts of `microbatch`. The rows after its decode rows get the next id."""
+    index = microbatch.decode_row_count
+    if microbatch.is_background or index == len(microbatch.rows):
+        return [(microbatch, activations)]
+    if index == 0:
+        return [(replace(microbatch, is_deferred=True), activations)]
+    rows, token_ids = microbatch.rows, microbatch.token_ids
+    token_count = sum(row.token_count for row in rows[:index])
+    decodes = replace(
+        microbatch, rows=rows[:index], token_ids=token_ids[:token_count], is_split=True
+    )
+    prompts = replace(
+        microbatch,
+        microbatch_id=microbatch.microbatch_id + 1,
+        rows=rows[index:],
+        token_ids=token_ids[token_count:],
+        decode_row_count=0,
+        is_split=True,
+        is_deferred=True,
+    )
+    return [(decodes, activations[:token_count]), (prompts, activations[token_count:])]
