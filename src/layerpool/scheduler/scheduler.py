@@ -47,6 +47,7 @@ class IssuedMicrobatch:
     token_ids: list[int] = field(default_factory=list)
     decode_row_count: int = 0  # a slow worker may split off the other rows
     is_deferred: bool = False  # it was split off
+    is_regular: bool = True  # it has all the rows that `budget` predicts its round trip for
     attended_token_count: float = 0.0
     bottleneck_s: float = 0.0  # on the prompt route: its predicted time on the slowest stage
     sampled_token_ids: list[int] | None = None  # None until its result arrives
@@ -234,6 +235,7 @@ class Scheduler:
             batch.token_ids[token_count:],
             is_deferred=True,
         )
+        batch.is_regular = False
         del batch.rows[index:], batch.sequences[index:], batch.token_ids[token_count:]
 
     def record_result(
@@ -263,7 +265,7 @@ class Scheduler:
             return
         # Only in a full pipeline does a round trip equal the predicted gap.
         is_saturated = self._awaited_count >= batch.budget.microbatch_count - 1
-        if end_layer == self._manifest.layer_count and is_saturated:
+        if end_layer == self._manifest.layer_count and is_saturated and batch.is_regular:
             self._policy.record_round_trip(now_s - batch.issued_s, batch.budget)
         self._awaited_count -= 1
 
@@ -383,15 +385,12 @@ class Scheduler:
         batch = IssuedMicrobatch(self.next_microbatch_id, Route.DECODE, now_s, budget)
         self._add_decode_rows(batch, self._ready, budget.decode_row_count)
         batch.decode_row_count = len(batch.rows)
-        if is_full:
-            self._awaited_count += 1
-            return batch
         is_limited = budget.batch_token_count is not None
         if not is_limited:
             self._add_decode_rows(batch, self._ready_batch, budget.decode_row_count)
             batch.decode_row_count = len(batch.rows)
-        has_deferred_rows = any(other.is_deferred for other in self.in_flight.values())
-        if budget.layer_duration_s and not has_deferred_rows:
+        batch.is_regular = not is_full and not any(b.is_deferred for b in self.in_flight.values())
+        if budget.layer_duration_s and batch.is_regular:
             self._add_prefill_rows(
                 batch,
                 self.timing,
@@ -399,7 +398,7 @@ class Scheduler:
                 MAX_PREFILL_TOKEN_COUNT,
                 lambda s: not (is_limited and s.is_batch) and self._accepts_on_decode_route(s),
             )
-        if budget.batch_token_count is not None and not has_deferred_rows:
+        if budget.batch_token_count is not None and batch.is_regular:
             credit = min(self._batch_token_credit, 1.0) + budget.batch_token_count
             start_count = len(batch.token_ids)
             allowed_count = max(int(credit), not batch.rows)

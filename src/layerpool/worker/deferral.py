@@ -8,10 +8,10 @@ from msgspec.structs import replace
 
 from layerpool.models.interface import ByteArray
 from layerpool.protocol.messages import Microbatch
-from layerpool.protocol.routes import Route
 from layerpool.worker.jobs import Job
 
 MIN_BACKLOG_S = 0.7
+BACKLOG_GAP_RATIO = 1.4
 RECENT_JOB_COUNT = 3
 
 
@@ -23,19 +23,21 @@ class SlowdownDetector:
         if not job.microbatch.is_background:
             self._durations_s.append(sum(job.layer_durations_s))
 
+    def has_backlog(self, microbatches: list[Microbatch]) -> bool:
+        """Whether `microbatches` take much longer here than the leader expects of a whole cycle."""
+        gaps_s = [m.expected_gap_s for m in microbatches if not m.is_background]
+        if len(gaps_s) < 2 or not self._durations_s:
+            return False
+        backlog_s = len(gaps_s) * sum(self._durations_s) / len(self._durations_s)
+        return backlog_s > max(MIN_BACKLOG_S, BACKLOG_GAP_RATIO * min(gaps_s))
+
     def requires_deferral(self, microbatches: list[Microbatch]) -> bool:
         """Whether the worker that holds `microbatches`, queued or running, must defer prompt rows.
 
-        It must if they take longer than the leader expects of a whole cycle. It must also behind
-        a deferred microbatch, because later rows may need the cache entries of that one.
+        It must also behind deferred rows, because later rows may need their cache entries.
         """
-        held = [microbatch for microbatch in microbatches if microbatch.route is Route.DECODE]
-        if len(held) < 2:
-            return False
-        if any(microbatch.is_deferred for microbatch in held):
-            return True
-        backlog_s = len(held) * sum(self._durations_s) / max(len(self._durations_s), 1)
-        return backlog_s > max(MIN_BACKLOG_S, *(m.expected_gap_s for m in held))
+        has_deferred_rows = any(microbatch.is_deferred for microbatch in microbatches)
+        return has_deferred_rows or self.has_backlog(microbatches)
 
 
 def defer_prompt_rows(

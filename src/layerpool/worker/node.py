@@ -312,9 +312,9 @@ class WorkerNode:
                 )
             )
             self._port.publish_entries(job)
-            is_prompt_waiting = any(m.is_background for m, _ in self._queue.values())
-            self._sharing.record_job(job, is_prompt_waiting)
+            queued = [microbatch for microbatch, _ in self._queue.values()]
             self._slowdown.record_job(job)
+            self._sharing.record_job(job, queued, self._slowdown.has_backlog(queued))
         self._process_queue()
 
     def _validate_microbatch(self, microbatch: Microbatch) -> Verdict:

@@ -8,6 +8,8 @@ from layerpool.protocol.messages import Microbatch
 from layerpool.worker.jobs import Job
 
 MIN_PROMPT_SHARE = 0.15
+DEFERRED_PROMPT_SHARE = 0.5
+"""Applies once the decodes have no backlog, because the leader issues no prefill meanwhile."""
 SLICE_DURATION_S = 0.01
 
 
@@ -17,7 +19,7 @@ class RouteSharing:
     def __init__(self) -> None:
         self.is_decode_owner = False  # in any live plan
         self._prompt_credit_s = 0.0  # while positive, the next slice precedes all decode jobs
-        self._prompt_layer_s = math.inf  # duration of one layer in the last prompt job
+        self._prompt_layer_s = math.inf  # duration of one layer in the last background job
 
     def get_rank(self, microbatch: Microbatch) -> tuple[bool, int]:
         return microbatch.is_background != (self._prompt_credit_s > 0), microbatch.microbatch_id
@@ -33,10 +35,14 @@ class RouteSharing:
         layer_count = max(1, int(SLICE_DURATION_S / self._prompt_layer_s))
         return min(microbatch.next_layer + layer_count, stage_end_layer)
 
-    def record_job(self, job: Job, is_prompt_waiting: bool) -> None:
+    def record_job(self, job: Job, queued: list[Microbatch], has_backlog: bool) -> None:
         duration_s = max(sum(job.layer_durations_s), 1e-9)
         if job.microbatch.is_background:
             self._prompt_layer_s = duration_s / len(job.layers)
-            self._prompt_credit_s = -duration_s
-        elif is_prompt_waiting:
-            self._prompt_credit_s += duration_s * MIN_PROMPT_SHARE / (1 - MIN_PROMPT_SHARE)
+            self._prompt_credit_s = max(self._prompt_credit_s, 0.0) - duration_s
+        elif any(microbatch.is_background for microbatch in queued):
+            is_deferred = any(microbatch.is_deferred for microbatch in queued)
+            share = DEFERRED_PROMPT_SHARE if is_deferred and not has_backlog else MIN_PROMPT_SHARE
+            self._prompt_credit_s += duration_s * share / (1 - share)
+        else:
+            self._prompt_credit_s = min(self._prompt_credit_s, 0.0)
