@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import math
 
+import numpy as np
+
 from layerpool.planner.interface import PipelineTiming
 from layerpool.scheduler.budget import Demand
 from layerpool.scheduler.sequences import MAX_DECODE_ROW_TOKENS, Sequence
@@ -22,7 +24,8 @@ WINDOW_LATENCY_RATIO = 1.15
 MAX_PROMPT_DURATION_S = 20.0
 """A prompt that takes longer on the prompt route may slow the running streams instead."""
 MAX_RESERVE_S = 12.0
-RESERVED_PROMPTS_PER_STREAM = 0.025
+RESERVE_STREAM_COUNTS, RESERVE_PROMPT_COUNTS = (0, 8, 400, 4000), (1, 3, 14, 100)
+"""A prompt on the decode route delays every running stream, so more streams mean a longer queue."""
 SUSPENSION_S = 30.0
 
 
@@ -111,7 +114,8 @@ class PromptRoutePolicy:
         """Return the share of the prompt route's backlog that it does not need to stay busy."""
         if not (token_count := backlog.prefill_token_count):
             return 0.0
-        reserved_ratio = (1 + RESERVED_PROMPTS_PER_STREAM * running_count) / backlog.waiting_count
+        reserved_count = np.interp(running_count, RESERVE_STREAM_COUNTS, RESERVE_PROMPT_COUNTS)
+        reserved_ratio = float(reserved_count) / backlog.waiting_count
         reserved_ratio = min(reserved_ratio, MAX_RESERVE_S * self._tokens_per_s / token_count)
         return max(1 - reserved_ratio, 0.0)
 
