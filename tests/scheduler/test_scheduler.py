@@ -296,3 +296,25 @@ def test_preemption_takes_the_cache_of_a_detached_sequence_first():
     pipeline.set_capacity(BLOCK_TOKEN_COUNT)
     pipeline.run_step()
     assert list(pipeline.scheduler.admitted.values()) == [live]
+
+
+def test_streams_continue_without_prefill_while_split_rows_are_deferred():
+    pipeline = Pipeline()
+    scheduler, streams = pipeline.scheduler, start_streams(pipeline, 12, max_tokens=1000)
+    prompt = pipeline.submit_request("long", prompt_length=500)
+    for batch in pipeline.issue_microbatches():
+        scheduler.split_microbatch(batch.microbatch_id)
+        pipeline.return_result(batch)
+    scheduler.commit_results(pipeline.now_s)
+    deferred, issued_length = list(scheduler.in_flight.values()), prompt.issued_length
+    assert deferred and prompt.committed_length == 0
+    counts = [len(stream.output_token_ids) for stream in streams]
+    for batch in pipeline.issue_microbatches():
+        pipeline.return_result(batch)
+    scheduler.commit_results(pipeline.now_s)
+    assert [len(stream.output_token_ids) - 1 for stream in streams] == counts
+    assert prompt.issued_length == issued_length
+    for batch in deferred:
+        pipeline.return_result(batch)
+    scheduler.commit_results(pipeline.now_s)
+    assert prompt.committed_length == issued_length

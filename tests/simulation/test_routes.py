@@ -1,4 +1,4 @@
-"""The seeded faults under routes that change at random, whatever the planner would choose."""
+"""The seeded faults under random changes of the routes, and random deferral of prompt rows."""
 
 import dataclasses
 import random
@@ -9,6 +9,7 @@ from layerpool.leader.placement import PlannerAdapter
 from layerpool.protocol.plans import Stage
 from layerpool.scheduler import prompt_route
 from layerpool.scheduler.handover import HandoverTable
+from layerpool.worker.deferral import SlowdownDetector
 from tests.simulation.pool import SimulatedPool
 
 SEED_COUNT = 40
@@ -35,6 +36,7 @@ def randomize_routes(monkeypatch, seed):
     generator = random.Random(seed)
     decide_placement = PlannerAdapter.decide_placement
     update_scheduler = PlannerAdapter.update_scheduler
+    requires_deferral = SlowdownDetector.requires_deferral
 
     def decide_randomly(adapter, now_s, healthy, needs_recovery):
         decision = decide_placement(adapter, now_s, healthy, needs_recovery)
@@ -66,6 +68,10 @@ def randomize_routes(monkeypatch, seed):
         update_scheduler(adapter, *arguments, **options)
         adapter._scheduler.prompt_timing = adapter._scheduler.timing
 
+    def defer_randomly(detector, microbatches):
+        return requires_deferral(detector, microbatches) or generator.random() < 0.05
+
+    monkeypatch.setattr(SlowdownDetector, "requires_deferral", defer_randomly)
     monkeypatch.setattr(PlannerAdapter, "decide_placement", decide_randomly)
     monkeypatch.setattr(PlannerAdapter, "update_scheduler", update_both_timings)
     monkeypatch.setattr(prompt_route, "MAX_DECODE_ROW_TOKENS", 2)
@@ -94,3 +100,4 @@ def run_with_random_routes(monkeypatch, seed):
 def test_invariants_hold_while_routes_change(monkeypatch, first_seed):
     pools = [run_with_random_routes(monkeypatch, first_seed + offset) for offset in range(10)]
     assert sum(pool.counts["handover"] for pool in pools)
+    assert sum(pool.counts["deferred_microbatch"] for pool in pools)

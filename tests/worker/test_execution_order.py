@@ -1,0 +1,117 @@
+"""A worker whose jobs end when the test says so."""
+
+from types import SimpleNamespace
+from unittest import mock
+
+import numpy as np
+from msgspec.structs import replace
+
+from layerpool.models.interface import SamplingParameters
+from layerpool.protocol.messages import Microbatch, Revocation, Row
+from layerpool.protocol.plans import Stage
+from layerpool.protocol.routes import Route
+from layerpool.worker.cache import PagedCache
+from layerpool.worker.node import WorkerNode
+from layerpool.worker.route_sharing import MIN_PROMPT_SHARE
+from tests.worker.test_fence import create_assignment
+
+LAYER_COUNT = 4
+
+
+class Worker:
+    def __init__(self, prompt_stages=()):
+        self.port = mock.Mock()
+        manifest = SimpleNamespace(layer_count=LAYER_COUNT, activation_bytes=8)
+        self.node = WorkerNode("pool", "worker", 1, manifest, PagedCache(8, 4096, 2**24), self.port)
+        assignment = create_assignment(1, 100, Revocation(0, 0), LAYER_COUNT)
+        incarnations = {"worker": 1, "other": 2}
+        plan = replace(
+            assignment.live_plans[0], prompt_stages=prompt_stages, incarnations=incarnations
+        )
+        self.node.handle_leader_message(replace(assignment, live_plans=(plan,)))
+        for layer in range(LAYER_COUNT):
+            self.node.add_layer(layer, mock.Mock())
+        self.stamp = assignment.stamp
+        self.microbatch_count = 0
+
+    def send_microbatch(self, decode_count, prompt_start=None, **fields):
+        microbatch_id, self.microbatch_count = 2 * self.microbatch_count, self.microbatch_count + 1
+        rows = [
+            Row(100 + microbatch_id, 0, 1, LAYER_COUNT, SamplingParameters(0), 0)
+        ] * decode_count
+        if prompt_start is not None:
+            rows.append(Row(1, prompt_start, 50, LAYER_COUNT, None, 0))
+        token_ids = [0] * sum(row.token_count for row in rows)
+        self.node.handle_leader_message(
+            Microbatch(
+                self.stamp,
+                microbatch_id,
+                0,
+                rows,
+                token_ids,
+                decode_row_count=decode_count,
+                **fields,
+            )
+        )
+
+    def finish_job(self, layer_duration_s):
+        job = self.node.jobs[0]
+        job.layer_durations_s = [layer_duration_s] * len(job.layers)
+        job.activations = np.zeros((len(job.layout.token_rows), 8), np.uint8)
+        self.node.finish_job(job)
+        return job
+
+    def get_result_ids(self):
+        messages = [call.args[0] for call in self.port.send_to_leader.call_args_list]
+        return [message.microbatch_id for message in messages if hasattr(message, "end_layer")]
+
+
+def test_prompt_chunk_yields_to_a_decode_after_one_layer():
+    worker = Worker((Stage("worker", 0, LAYER_COUNT),))
+    worker.send_microbatch(0, prompt_start=0, route=Route.PROMPT)
+    worker.send_microbatch(1)
+    assert len(worker.finish_job(0.05).layers) == 1
+    while worker.node.jobs:
+        worker.finish_job(0.05)
+    assert worker.get_result_ids() == [2, 0]
+
+
+def test_prompt_route_keeps_its_share_beside_endless_decodes():
+    worker = Worker((Stage("worker", 0, LAYER_COUNT),))
+    for index in range(50):
+        worker.send_microbatch(0, prompt_start=50 * index, route=Route.PROMPT)
+    layer_counts = dict.fromkeys(Route, 0)
+    for _ in range(200):
+        worker.send_microbatch(1, expected_gap_s=100)
+        job = worker.finish_job(0.02)
+        layer_counts[job.microbatch.route] += len(job.layers)
+    share = layer_counts[Route.PROMPT] / sum(layer_counts.values())
+    assert abs(share - MIN_PROMPT_SHARE) < 0.02
+
+
+def test_microbatch_from_the_owner_of_the_other_route_is_refused():
+    worker = Worker((Stage("other", 0, 2), Stage("worker", 2, LAYER_COUNT)))
+    stamp = replace(worker.stamp, node="other", incarnation=2)
+    rows = [Row(1, 0, 1, LAYER_COUNT, None, 0)]
+    worker.node.handle_microbatch(Microbatch(stamp, 0, 2, rows, []), bytes(8))
+    assert (worker.node.rejected_frame_count, worker.node.jobs) == (1, [])
+    worker.node.handle_microbatch(Microbatch(stamp, 0, 2, rows, [], route=Route.PROMPT), bytes(8))
+    assert len(worker.node.jobs) == 1
+
+
+def run_mixed_microbatches(layer_duration_s):
+    worker = Worker()
+    for index in range(8):
+        worker.send_microbatch(1, prompt_start=50 * index, expected_gap_s=0.8)
+    while worker.node.jobs:
+        is_prompt = worker.node.jobs[0].layout.token_counts.max() > 1
+        worker.finish_job(layer_duration_s if is_prompt else layer_duration_s / 10)
+    return worker.get_result_ids()
+
+
+def test_worker_at_the_expected_speed_splits_nothing():
+    assert run_mixed_microbatches(0.025) == list(range(0, 16, 2))
+
+
+def test_slow_worker_computes_the_queued_decode_rows_before_the_prompt_rows():
+    assert run_mixed_microbatches(0.025 / 0.3) == [*range(0, 16, 2), *range(5, 16, 2)]
