@@ -1,4 +1,7 @@
 import asyncio
+import re
+import shutil
+import subprocess
 
 import aiohttp
 import pytest
@@ -164,3 +167,14 @@ async def test_port_in_use_is_reported(gateway, store):
             server.HttpsSettings(),
             1,
         )
+
+
+async def test_metric_names_are_standard(gateway, session):
+    text = await (await session.get(f"{gateway.url}/metrics")).text()
+    for family in text_string_to_metric_families(text):
+        assert re.fullmatch(r"layerpool(_[a-z0-9]+)+", family.name)
+    if not shutil.which("promtool"):
+        pytest.skip("promtool is not installed")
+    command = ["promtool", "check", "metrics"]
+    result = subprocess.run(command, input=text, capture_output=True, text=True)
+    assert (result.returncode, result.stderr) == (0, "")

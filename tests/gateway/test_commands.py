@@ -107,3 +107,26 @@ async def test_status_explains_what_the_pool_waits_for(gateway, capsys):
     assert "desk-1 keeps its layers" in format_status()
     status.outage = Diagnosis("no_workers", "No worker has joined.", "Start one.")
     assert "No worker has joined" in format_status()
+
+
+async def test_key_settings_and_usage(run_command, gateway):
+    async def get_row():
+        rows = json.loads(await run_command("key", "list", "--json"))
+        return next(row for row in rows if row["name"] == "ana")
+
+    options = ("--priority", "batch", "--cache-group", "sales", "--max-tokens-per-day", "500")
+    key = (await run_command("key", "create", "ana", *options)).strip()
+    row = await get_row()
+    assert (row["priority"], row["cache_group"], row["max_tokens_per_day"]) == (
+        "batch",
+        "sales",
+        500,
+    )
+    options = ("--cache-group", "", "--max-tokens-per-day", "0", "--max-concurrent-requests", "2")
+    await run_command("key", "update", row["id"], *options)
+    changes = {"cache_group": None, "max_tokens_per_day": None, "max_concurrent_requests": 2}
+    assert await get_row() == row | changes
+    gateway.backend.script = "né"
+    await run_command("chat", "hi", "--key", key)
+    columns = (await run_command("key", "usage")).splitlines()[-1].split()
+    assert columns[1:] == [row["id"], "ana", "1", "9", "0", "4"]

@@ -6,7 +6,7 @@ import threading
 import pytest
 
 from layerpool.errors import PoolOverloadedError, PoolUnavailableError
-from layerpool.gateway.http import MAX_BODY_BYTES
+from layerpool.gateway.bodies import MAX_BODY_BYTES
 from tests.gateway.events import join_text, read_event, read_events, read_json
 from tests.gateway.fakes import END_TOKEN_ID, FakeModel, get_expected_text, wait_until
 

@@ -1,9 +1,7 @@
-"""JSON bodies and errors in the format of OpenAI's API."""
+"""JSON responses and errors in the format of OpenAI's API."""
 
 from __future__ import annotations
 
-import asyncio
-import codecs
 import re
 from typing import Any, TypeVar
 
@@ -20,8 +18,6 @@ from layerpool.errors import (
 )
 from layerpool.store.interface import StoreUnavailableError
 
-MAX_BODY_BYTES = 4 * 2**20
-BODY_TIMEOUT_S = 60.0
 RETRY_AFTER_S = 2
 
 _ERROR_TYPES = {401: "authentication_error", 403: "permission_error", 429: "rate_limit_error"}
@@ -64,20 +60,6 @@ class ParameterError(ApiError):
 def create_json_response(value: object, status: int = 200) -> web.Response:
     body = msgspec.json.encode(value)
     return web.Response(body=body, status=status, content_type="application/json")
-
-
-async def read_json_object(request: web.Request) -> dict[str, Any]:
-    try:
-        async with asyncio.timeout(BODY_TIMEOUT_S):
-            body = await request.read()
-        return msgspec.json.decode(body.removeprefix(codecs.BOM_UTF8), type=dict[str, Any])
-    except web.HTTPRequestEntityTooLarge:
-        problem = f"larger than {MAX_BODY_BYTES} bytes"
-        raise ParameterError("body", problem, "request_too_large") from None
-    except TimeoutError:
-        raise ApiError(408, "timeout", f"body: incomplete after {BODY_TIMEOUT_S:g} s") from None
-    except (msgspec.DecodeError, web.RequestPayloadError, UnicodeError, RecursionError) as error:
-        raise ParameterError("body", f"not a JSON object: {error}", "invalid_json") from None
 
 
 def convert_fields(fields: dict[str, Any], body_type: type[T], is_strict: bool = True) -> T:

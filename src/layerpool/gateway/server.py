@@ -20,7 +20,7 @@ from layerpool.gateway.cors import add_cors_headers, answer_preflight
 from layerpool.gateway.dashboard import get_dashboard_routes
 from layerpool.gateway.event_stream import EventStreams
 from layerpool.gateway.expiry import DEFAULT_RETENTION_S, expire_requests_forever
-from layerpool.gateway.http import MAX_BODY_BYTES, convert_errors, create_json_response
+from layerpool.gateway.http import convert_errors, create_json_response
 from layerpool.gateway.https import (
     HttpsSettings,
     create_authority_route,
@@ -80,7 +80,6 @@ async def serve_gateway(
             answer_preflight,
             create_authentication(api_keys, public_paths, connections),
         ],
-        client_max_size=MAX_BODY_BYTES,
     )
     application.on_response_prepare.append(add_cors_headers)
     application[BODY_BUDGET] = BodyBudget()

@@ -1,4 +1,4 @@
-"""The dashboard's static files. They are public; the data that they fetch needs an admin key."""
+"""The dashboard's static files. They are public; the data that they fetch needs a key."""
 
 from __future__ import annotations
 
@@ -9,23 +9,29 @@ from aiohttp import web
 _HEADERS = {
     "Cache-Control": "no-cache",
     "Content-Security-Policy": (
-        "default-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'"
+        "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; "
+        "frame-ancestors 'none'; require-trusted-types-for 'script'"
     ),
     "X-Content-Type-Options": "nosniff",
 }
+_CONTENT_TYPES = {"html": "text/html", "css": "text/css", "js": "text/javascript"}
 
 
-def _create_route(path: str, file_name: str, content_type: str) -> web.RouteDef:
+def _create_route(path: str, body: bytes, content_type: str) -> web.RouteDef:
     async def get_file(request: web.Request) -> web.Response:
-        text = resources.files(__name__).joinpath(file_name).read_text(encoding="utf-8")
-        return web.Response(text=text, content_type=content_type, headers=_HEADERS)
+        return web.Response(body=body, content_type=content_type, charset="utf-8", headers=_HEADERS)
 
     return web.get(path, get_file)
 
 
 def get_dashboard_routes() -> list[web.RouteDef]:
+    """Read the files once, so that an upgrade on disk does not reach a running coordinator."""
     return [
-        _create_route("/", "index.html", "text/html"),
-        _create_route("/dashboard.css", "dashboard.css", "text/css"),
-        _create_route("/dashboard.js", "dashboard.js", "text/javascript"),
+        _create_route(
+            "/" if file.name == "index.html" else f"/dashboard/{file.name}",
+            file.read_bytes(),
+            content_type,
+        )
+        for file in resources.files(__name__).iterdir()
+        if (content_type := _CONTENT_TYPES.get(file.name.rpartition(".")[2]))
     ]

@@ -1,0 +1,47 @@
+# HTTPS by default
+
+## Problem
+
+With default options, 0.1.0 served the API on all addresses in plain HTTP. API keys, the admin key and
+prompts crossed the LAN readable, and the manual only warned of it. An office has no public
+certificate for a desktop's address, so the default must work with none.
+
+## Which authority signs
+
+| Option | Result |
+| --- | --- |
+| The authority of the nodes | Rejected. Its workers' certificates have the server usage, a common name that the enrolling worker chooses, and no alternative names. curl and Python then match the common name against the host, so any holder of the worker token could serve HTTPS as a coordinator. Adding alternative names to new certificates would leave the old ones valid for ten years. |
+| A third authority, generated and stored | Needs a migration of `coordinator.json` and of backups, and agreement among coordinators that upgrade at different times. |
+| A third authority, derived from the pool's token key | Chosen. Every coordinator and every backup of 0.1.0 already has the input. With a serial number from the public key and deterministic ECDSA, `authority.pem` has equal bytes everywhere. |
+
+The authority has no name constraints, because the names and addresses of later coordinators are
+unknown. A browser that imports it trusts the pool for every site, which the manual says.
+Issuing a certificate for whatever name a client sends in SNI would have saved `--https-name`, but
+would make a coordinator a valid server for any site that an attacker redirects to it.
+
+## How the bundled client trusts it
+
+It must work with a URL and a key alone, on a machine that has no file of the pool.
+
+| Option | Result |
+| --- | --- |
+| Trust on first use | The first call, which has the admin key, is unprotected. |
+| The authority's fingerprint inside each key | Works only for new keys. |
+| A proof by the key's digest | Chosen. The store has the SHA-256 of each key, and only its first 48 bits are public as the key id. The server returns `authority.pem` with an HMAC under the whole digest. It works for keys of 0.1.0, and costs one failed handshake and one request for each URL and process. |
+
+A server that relays the real answer gains nothing, since it has no certificate from that authority.
+A mistyped key now fails before the 401, so that error names both causes.
+
+## One port for both protocols
+
+A plain request to a TLS socket gets only a reset. The listener therefore looks at the first byte, and
+answers plain requests from the network with `https_required`. The same check keeps loopback plain
+on a wildcard address. It polls for that byte with a doubling delay, because the event loop on Windows
+has no `add_reader`.
+
+## Wrong guess
+
+`SSL_CERT_FILE` alone seemed to cover curl. curl 7.88 failed with it in an environment that also set
+`SSL_CERT_DIR`, and worked in an empty one. The printed line now sets `CURL_CA_BUNDLE` too.
+
+Checked with curl 7.88, the openai SDK 3.77, Python 3.13.16, Chromium and nginx.

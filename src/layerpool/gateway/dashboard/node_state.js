@@ -1,0 +1,68 @@
+// Interprets the status of a node for an administrator.
+
+import { formatMoment } from "./format.js";
+
+const DRAIN_LABELS = {
+  administrator: "taken out",
+  owner: "paused by its owner",
+  schedule: "off by its schedule",
+  shutdown: "shutting down",
+};
+const STATE_LABELS = {
+  serving: ["serving", "good"],
+  spare: ["spare", "muted"],
+  origin: ["origin: supplies weights", "muted"],
+  excluded: ["excluded", "bad"],
+  incompatible: ["cannot run the model", "bad"],
+};
+
+export const isDesktop = (node) => node.state !== "origin";
+export const isDown = (node) => node.state === "unreachable";
+export const isTakenOut = (node) => node.drain_reasons.includes("administrator");
+export const formatDrainReasons = (reasons) =>
+  reasons.map((reason) => DRAIN_LABELS[reason]).join(", ");
+
+/** Returns the `label` of the node's state, its CSS `className`, and a `detail` that may be empty. */
+export function interpretState(node) {
+  const reasons = formatDrainReasons(node.drain_reasons);
+  if (isDown(node)) {
+    const lastSeenS = node.last_seen_unix_time_s;
+    const label = lastSeenS === null ? "down" : `down since ${formatMoment(lastSeenS)}`;
+    return { label, className: "bad", detail: reasons };
+  }
+  if (node.state === "draining") {
+    return { label: reasons, className: "warning", detail: "still computing: keep it on" };
+  }
+  if (node.state === "drained") {
+    return { label: reasons, className: "muted", detail: "may be turned off" };
+  }
+  const [label, className] = STATE_LABELS[node.state];
+  const failures = node.failure_count > 1 ? `${node.failure_count} recent failures` : "";
+  const detail = node.explanation || failures;
+  if (node.is_degraded) return { label: `${label}, slow`, className: "warning", detail };
+  return { label, className, detail };
+}
+
+export const needsAttention = (node) =>
+  ["bad", "warning"].includes(interpretState(node).className) ||
+  node.survives_loss === false || Boolean(node.explanation);
+
+/** Splits the layers that the node computes by route. A layer may be on both routes. */
+export function getRouteLayers(node, pipeline) {
+  const selectLayers = (stages = []) => {
+    const ownStages = stages.filter((stage) => stage.node === node.name);
+    return node.owned_layers.filter((layer) =>
+      ownStages.some((stage) => stage.start_layer <= layer && layer < stage.end_layer));
+  };
+  const [prompt, planned] = [selectLayers(pipeline?.prompt_stages), selectLayers(pipeline?.stages)];
+  // During a move, a node still computes layers that the newest plan has given to another.
+  const decode = node.owned_layers.filter((layer) =>
+    planned.includes(layer) || !prompt.includes(layer));
+  return { decode, prompt };
+}
+
+/** Requests in a pipeline that does not serve make no progress, so they count as waiting. */
+export function countRequests({ load }) {
+  const running = load.state === "serving" ? load.running_count : 0;
+  return { running, waiting: load.running_count + load.waiting_count - running };
+}

@@ -1,0 +1,145 @@
+// The page while a key is signed in: polls the coordinator, and shows the selected view.
+
+import { ChatView } from "./chat_view.js";
+import { getElement, render } from "./dom.js";
+import { formatTime } from "./format.js";
+import { KeysView } from "./keys_view.js";
+import { PoolView } from "./pool_view.js";
+import { interpretHealth } from "./summary_view.js";
+import { runOperation } from "./widgets.js";
+
+const POLL_INTERVAL_MS = 1000;
+const KEYS_POLL_INTERVAL_MS = 10000;
+const STALE_TIMEOUT_MS = 3000; // a request that takes longer continues, but the data is marked
+const VIEW_NAMES = ["pool", "keys", "chat"];
+const DATA_ELEMENT_IDS = [
+  "model", "summary", "diagnoses", "throughput", "gap", "nodes", "moves", "transfers", "keys",
+  "usage",
+];
+
+export function showHealth({ label, className }) {
+  getElement("health").className = className;
+  render(getElement("health"), label);
+}
+
+export class Session {
+  #api;
+  #isAdmin;
+  #reportInvalidKey;
+  #poolView;
+  #keysView;
+  #chatView;
+  #viewName = null;
+  #lastDataUnixS = null;
+  #keysTimer;
+  #isClosed = false;
+
+  constructor(api, isAdmin, reportInvalidKey) {
+    this.#api = api;
+    this.#isAdmin = isAdmin;
+    this.#reportInvalidKey = reportInvalidKey;
+    this.#poolView = new PoolView(api);
+    this.#keysView = new KeysView(api);
+    this.#chatView = new ChatView(api);
+    getElement("views").hidden = !isAdmin;
+    window.onhashchange = () => this.#selectView();
+    window.onresize = () => this.#renderPool();
+    showHealth({ label: "Connecting…", className: "muted" });
+    this.#selectView();
+    this.#pollForever();
+  }
+
+  /** Stops polling, and removes the pool's data from the page. */
+  close() {
+    this.#isClosed = true;
+    window.onhashchange = window.onresize = null;
+    clearInterval(this.#keysTimer);
+    this.#chatView.clearMessages();
+    for (const id of DATA_ELEMENT_IDS) render(getElement(id));
+    for (const name of VIEW_NAMES) getElement(`${name}-view`).hidden = true;
+    for (const dialog of document.querySelectorAll("dialog")) dialog.close();
+    getElement("views").hidden = getElement("notice").hidden = true;
+    this.#showConnectionError("");
+    showHealth({ label: `Disconnected: signed out${this.#formatLastData()}`, className: "muted" });
+  }
+
+  #selectView() {
+    const requestedName = VIEW_NAMES.find((name) => location.hash === `#${name}`) ?? "pool";
+    this.#viewName = this.#isAdmin ? requestedName : "chat";
+    for (const name of VIEW_NAMES) {
+      getElement(`${name}-view`).hidden = name !== this.#viewName;
+      getElement(`${name}-link`).ariaCurrent = name === this.#viewName ? "page" : null;
+    }
+    clearInterval(this.#keysTimer);
+    if (this.#viewName === "keys") {
+      const refreshKeys = () => runOperation(() => this.#keysView.refreshKeys());
+      refreshKeys();
+      this.#keysTimer = setInterval(refreshKeys, KEYS_POLL_INTERVAL_MS);
+    }
+    if (this.#viewName === "chat") getElement("chat-input").focus();
+    this.#renderPool();
+  }
+
+  #renderPool() {
+    if (this.#viewName === "pool") this.#poolView.render();
+  }
+
+  async #pollForever() {
+    while (!this.#isClosed) {
+      const interval = new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+      const staleTimer = setTimeout(
+        () => this.#showDisconnected("The coordinator does not answer."), STALE_TIMEOUT_MS);
+      try {
+        const data = await (this.#isAdmin ? this.#fetchAdminData() : this.#fetchUserData());
+        if (!this.#isClosed) this.#showData(data);
+      } catch (error) {
+        if (error.status === 401 && !this.#isClosed) this.#reportInvalidKey();
+        this.#showDisconnected(error.message);
+      }
+      clearTimeout(staleTimer);
+      await interval;
+    }
+  }
+
+  async #fetchAdminData() {
+    const [status, traffic] = await Promise.all(
+      ["admin/status", "admin/traffic"].map((path) => this.#api.fetchJson("GET", path)));
+    this.#poolView.addData(status, traffic);
+    return { model: `${status.model}, ${status.layer_count} layers`, health: interpretHealth(status) };
+  }
+
+  async #fetchUserData() {
+    const { data: [model] } = await this.#api.fetchJson("GET", "v1/models");
+    const health = await this.#api.fetchJson("GET", "health").then(
+      () => ({ label: "Ready", className: "good" }),
+      (error) => {
+        if (error.status !== 503) throw error;
+        return { label: "Refusing requests", className: "bad" };
+      });
+    return { model: model.id, health };
+  }
+
+  #showData({ model, health }) {
+    this.#lastDataUnixS = Date.now() / 1000;
+    this.#renderPool();
+    render(getElement("model"), model);
+    showHealth(health);
+    this.#showConnectionError("");
+  }
+
+  #showDisconnected(cause) {
+    if (this.#isClosed) return;
+    showHealth({ label: `Disconnected, retrying${this.#formatLastData()}`, className: "bad" });
+    this.#showConnectionError(cause);
+  }
+
+  #showConnectionError(message) {
+    render(getElement("connection-error"), message);
+    getElement("connection-error").hidden = !message;
+    document.body.classList.toggle("stale", Boolean(message));
+  }
+
+  #formatLastData() {
+    return this.#lastDataUnixS ? `. Last data at ${formatTime(this.#lastDataUnixS)}` : "";
+  }
+}

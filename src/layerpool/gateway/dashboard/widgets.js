@@ -1,0 +1,73 @@
+// Small parts that several views share.
+
+import { describe, describeText, getElement, render } from "./dom.js";
+import { formatPercent } from "./format.js";
+
+const NOTICE_DURATION_MS = 10000;
+let noticeTimer;
+
+export function describeBar(fraction, label, className = "") {
+  const fill = describe("span", { style: { width: formatPercent(Math.min(fraction, 1)) } });
+  return describeText(className, describeText("bar", fill), label);
+}
+
+/** `subject` completes the button's accessible name. */
+export const describeButton = (label, subject, onclick) =>
+  describe("button", { key: label, "aria-label": `${label} ${subject}`, onclick }, label);
+
+/** Each cell repeats its column's name in `data-label`, for the layout of narrow windows. */
+export function renderTable(table, columnNames, rows, emptyText) {
+  const describeRow = ({ key, className, cells }) => describe("tr", { key, class: className },
+    cells.map((cell, index) => describe("td", { "data-label": columnNames[index] }, cell)));
+  const emptyRow = describe("tr", {},
+    describe("td", { class: "muted", colspan: columnNames.length }, emptyText));
+  render(table,
+    rows.length > 0 && describe("thead", { key: "head" },
+      describe("tr", {}, columnNames.map((name) => describe("th", { scope: "col" }, name)))),
+    describe("tbody", { key: "body" }, rows.length ? rows.map(describeRow) : emptyRow));
+}
+
+export function showNotice(message, className = "") {
+  const notice = getElement("notice");
+  Object.assign(notice, { textContent: message, className, hidden: false });
+  clearTimeout(noticeTimer);
+  noticeTimer = setTimeout(() => (notice.hidden = true), NOTICE_DURATION_MS);
+}
+
+/** Runs an operation, and shows the message that it returns or its error. */
+export async function runOperation(operation) {
+  try {
+    const message = await operation();
+    if (message) showNotice(message);
+  } catch (error) {
+    showNotice(error.message, "bad");
+  }
+}
+
+/** Resolves to whether the user has confirmed. */
+export function requestConfirmation(question, buttonLabel) {
+  const dialog = getElement("confirm-dialog");
+  getElement("confirm-question").textContent = question;
+  getElement("confirm-button").textContent = buttonLabel;
+  dialog.returnValue = "";
+  dialog.showModal();
+  return new Promise((resolve) => {
+    dialog.onclose = () => resolve(dialog.returnValue === "confirm");
+  });
+}
+
+/** Shows `secret` with a button that copies it, and removes it from the page afterwards. */
+export function showSecret(title, explanation, secret) {
+  const [dialog, code, button] = ["dialog", "text", "copy"].map((id) => getElement(`secret-${id}`));
+  getElement("secret-title").textContent = title;
+  getElement("secret-explanation").textContent = explanation;
+  code.textContent = secret;
+  button.textContent = "Copy";
+  button.onclick = () => {
+    getSelection().selectAllChildren(code);
+    // Unlike `navigator.clipboard`, this also works on a page served over plain HTTP.
+    if (document.execCommand("copy")) button.textContent = "Copied";
+  };
+  dialog.onclose = () => (code.textContent = "");
+  dialog.showModal();
+}

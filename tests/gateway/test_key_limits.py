@@ -1,0 +1,128 @@
+"""The settings, limits and daily usage of API keys."""
+
+import asyncio
+import hashlib
+import json
+
+from layerpool.gateway import usage
+from layerpool.gateway.api_keys import ApiKeys
+from layerpool.security.key_digests import get_key_id
+from tests.gateway.conftest import create_session
+from tests.gateway.events import read_event, read_json
+from tests.gateway.fakes import wait_until
+
+STREAM = {"prompt": "abc", "max_tokens": 5, "stream": True}
+
+
+async def test_key_and_usage_of_release_0_1_open(store):
+    secret = "sk-lp-" + "ab" * 24
+    digest = hashlib.sha256(secret.encode()).hexdigest()
+    key_id = f"key-{digest[:12]}"
+    fields = {"id": key_id, "name": "ana", "is_admin": False, "is_revoked": False}
+    fields["created_unix_s"] = 1_790_000_000
+    counters = {"request_count": 2, "prompt_token_count": 30, "completion_token_count": 7}
+    documents = {
+        f"keys/{key_id}": {"format_version": 1, "digest": digest, **fields},
+        f"usage/{key_id}": {"format_version": 1, "counters": counters},
+    }
+    await store.commit({name: json.dumps(value).encode() for name, value in documents.items()})
+    api_keys = ApiKeys(store)
+    key = await api_keys.authenticate(secret)
+    assert (key.priority, key.cache_scope, key.max_tokens_per_day) == ("interactive", key_id, None)
+    api_keys.add_usage(key_id, "prompt_token_count", 5)
+    await api_keys.usage.save_usage()
+    [row] = await ApiKeys(store).list_keys()
+    expected = fields | counters | {"prompt_token_count": 35, "today_token_count": 5}
+    assert {name: row[name] for name in expected} == expected
+
+
+async def test_update_changes_only_the_given_settings(gateway, admin_session, store):
+    url = f"{gateway.url}/admin/keys"
+    body = {"name": "ana", "priority": "batch", "max_tokens_per_day": 9}
+    created = await read_json(admin_session.post(url, json=body))
+    url += f"/{created['id']}"
+    changes = {"cache_group": "sales", "max_tokens_per_day": None}
+    await read_json(admin_session.patch(url, json=changes))
+    for changes in ({"priority": "high"}, {"max_concurrent_requests": 0}, {"is_admin": True}):
+        error = (await read_json(admin_session.patch(url, json=changes), 400))["error"]
+        assert error["param"] in changes
+    await read_json(admin_session.patch(f"{url}0", json={}), 404)
+    key = await ApiKeys(store).authenticate(created["key"])
+    assert (key.name, key.priority, key.is_admin) == ("ana", "batch", False)
+    assert (key.cache_scope, key.max_tokens_per_day) == ("group:sales", None)
+
+
+async def test_concurrency_limit_holds_over_gateways(start_gateway, store):
+    secret = await ApiKeys(store).create_key("ana", max_concurrent_requests=3)
+    gateways = [await start_gateway() for _ in range(2)]
+    for gateway in gateways:
+        gateway.backend.token_limit = 0
+
+    async with create_session(secret) as session:
+
+        async def post_stream(index):
+            return await session.post(f"{gateways[index % 2].url}/v1/completions", json=STREAM)
+
+        responses = await asyncio.gather(*map(post_stream, range(12)))
+        assert sum(response.status == 200 for response in responses) <= 3
+        responses += [await post_stream(index) for index in range(4)]
+        admitted = [response for response in responses if response.status == 200]
+        assert len(admitted) == 3
+        assert (await responses[-1].json())["error"]["code"] == "concurrency_limit_exceeded"
+
+        for gateway in gateways:
+            gateway.backend.token_limit = 5
+        await asyncio.gather(*(response.read() for response in admitted))
+        async with asyncio.timeout(30):
+            while (response := await post_stream(0)).status == 429:
+                await asyncio.sleep(0.05)
+        assert (await read_event(response))["choices"][0]["token_index"] == 0
+
+
+async def test_refused_request_frees_its_reservation(gateway, store):
+    secret = await ApiKeys(store).create_key("ana", max_concurrent_requests=1)
+    url, body = f"{gateway.url}/v1/completions", STREAM | {"stream": False}
+    async with create_session(secret) as session:
+        await read_json(session.get(f"{gateway.url}/v1/models"))
+        gateway.store.is_down = True
+        await read_json(session.post(url, json=body), 503)
+        gateway.store.is_down = False
+        for _ in range(3):
+            await read_json(session.post(url, json=body))
+    await wait_until(lambda: all(stream.is_closed for stream in gateway.backend.streams))
+
+
+async def test_daily_limit_and_usage_by_day(start_gateway, store, admin_session, monkeypatch):
+    clock = [20_000 * usage.DAY_S]
+    monkeypatch.setattr(usage, "get_unix_time_s", lambda: clock[0])
+    secret = await ApiKeys(store).create_key("ana", max_tokens_per_day=16)
+    first, second = await start_gateway(), await start_gateway()
+    body = STREAM | {"stream": False}
+    async with create_session(secret) as session:
+        await read_json(session.post(f"{first.url}/v1/completions", json=body))
+        await first.stop()
+        url = f"{second.url}/v1/completions"
+        await read_json(session.post(url, json=body))
+        async with session.post(url, json=body) as response:
+            assert (await response.json())["error"]["code"] == "daily_token_limit_exceeded"
+            assert (response.status, response.headers["X-Should-Retry"]) == (429, "false")
+        clock[0] += usage.DAY_S
+        await read_json(session.post(url, json=body))
+    rows = (await read_json(admin_session.get(f"{second.url}/admin/usage?days=2")))["usage"]
+    assert [(row["day"], row["key_id"], row["completion_token_count"]) for row in rows] == [
+        ("2024-10-05", get_key_id(secret), 5),
+        ("2024-10-04", get_key_id(secret), 10),
+    ]
+    await read_json(admin_session.get(f"{second.url}/admin/usage?days=0"), 400)
+
+
+async def test_old_days_are_deleted_and_totals_stay(store, monkeypatch):
+    ledger = usage.UsageLedger(store)
+    for day_index in (20_000, 20_001, 20_001 + usage.RETENTION_DAY_COUNT):
+        monkeypatch.setattr(usage, "get_day_index", lambda day_index=day_index: day_index)
+        for key_index in range(100):
+            ledger.add_usage(f"key-{key_index}", "request_count", 1)
+        await ledger.save_usage()
+    assert not await ledger.read_usage(20_000)
+    assert len(await ledger.read_usage(20_001)) == 100
+    assert (await ledger.read_usage())["key-99"]["request_count"] == 3
