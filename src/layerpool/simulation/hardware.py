@@ -29,9 +29,9 @@ class Hardware:
 
 ONE_MACHINE = Hardware(
     scale=16,
-    delay_s=0.0004,
-    jitter_s=0.0005,
-    queue_delay_s=0.005,
+    delay_s=0.0003,
+    jitter_s=0.0004,
+    queue_delay_s=0.002,
     window_s=0.03,
     burst_s=0.002,
     payload_ratio=0.95,
@@ -44,7 +44,7 @@ ONE_MACHINE = Hardware(
 )
 SEPARATE_MACHINES = Hardware(
     delay_s=0.0017,
-    jitter_s=0.0015,
+    jitter_s=0.0035,
     delay_spread=0.2,
     queue_delay_s=0.005,
     window_s=0.01,

@@ -1,7 +1,7 @@
 """One direction of a host's link, and the flows that share it.
 
-A short frame on a link with spare capacity enters its queue at once, as a TCP sender's window
-allows. Anything else is transmitted at a rate: its pacing rate, or an equal share of the link.
+A short frame enters the link's queue at once, as a TCP sender's window allows. Anything else is
+transmitted at a rate: its pacing rate, or an equal share of the link.
 """
 
 from __future__ import annotations
@@ -16,6 +16,7 @@ from layerpool.simulation.hardware import Hardware
 from layerpool.simulation.process import Process
 
 PACKET_BYTES = 1500
+MAX_BURST_RATIO = 0.5  # of a saturated link; further short frames share the rate
 
 
 class Link:
@@ -37,8 +38,11 @@ class Link:
 
     def drain_queue(self, now_s: float) -> float:
         """Return `queued_bytes` as of `now_s`."""
-        queued_bytes = self.queued_bytes - (now_s - self._updated_s) * self.free_bytes_per_s
-        min_bytes = -self._hardware.burst_s * self.bytes_per_s
+        if bytes_per_s := self.free_bytes_per_s:
+            min_bytes = -self._hardware.burst_s * self.bytes_per_s
+        else:
+            bytes_per_s, min_bytes = MAX_BURST_RATIO * self.bytes_per_s, 0.0
+        queued_bytes = self.queued_bytes - (now_s - self._updated_s) * bytes_per_s
         self.queued_bytes = queued_bytes = queued_bytes if queued_bytes > min_bytes else min_bytes
         self._updated_s = now_s
         return queued_bytes
@@ -103,8 +107,9 @@ class Flow:
             if self._queue_burst(size_bytes, content):
                 return
             for link in self.links:
-                self._preceding_bytes = max(self._preceding_bytes, link.queued_bytes)
-                link.queued_bytes = 0.0
+                if link.free_bytes_per_s:
+                    self._preceding_bytes = max(self._preceding_bytes, link.queued_bytes)
+                    link.queued_bytes = 0.0
         self._segments.append((size_bytes, content))
         self.links[0].flows[self] = self.links[1].flows[self] = None
         self._update_links()
@@ -116,15 +121,22 @@ class Flow:
             (downlink.drain_queue(now_s) + size_bytes) / downlink.bytes_per_s,
             size_bytes / self._hardware.flow_bytes_per_s,
         )
-        is_saturated = not (uplink.free_bytes_per_s and downlink.free_bytes_per_s)
-        if size_bytes > PACKET_BYTES and (is_saturated or delay_s > self._hardware.window_s):
+        if size_bytes > PACKET_BYTES and (
+            delay_s > self._hardware.window_s
+            or (uplink.queued_bytes and not uplink.free_bytes_per_s)
+            or (downlink.queued_bytes and not downlink.free_bytes_per_s)
+        ):
             return False
         for link in self.links:
             link.transmitted_bytes += size_bytes
             if link.free_bytes_per_s:
                 link.queued_bytes += size_bytes
-            else:
-                delay_s += link.get_saturation_delay_s()
+                continue
+            delay_s += link.get_saturation_delay_s()
+            if size_bytes > PACKET_BYTES:
+                link.queued_bytes += size_bytes
+                for flow in link.flows:
+                    flow.delay_transmission(size_bytes / link.bytes_per_s)
         self._on_transmitted(size_bytes, content, delay_s)
         return True
 
@@ -133,6 +145,12 @@ class Flow:
         self._is_paced = bytes_per_s < self.links[0].bytes_per_s
         if self._segments:
             self._update_links()
+
+    def delay_transmission(self, delay_s: float) -> None:
+        assert self._timer is not None
+        self._timer.cancel()
+        self._finish_s += delay_s
+        self._timer = self._driver.call_at(self._finish_s, self._finish_segment)
 
     def discard_segments(self) -> None:
         if self._timer:
