@@ -122,12 +122,13 @@ class BatchLayout:
 
     @cached_property
     def token_rows(self) -> IndexArray:
-        return np.repeat(np.arange(len(self.token_counts)), self.token_counts)
+        return np.arange(len(self.token_counts)).repeat(self.token_counts)
 
     @cached_property
     def token_positions(self) -> IndexArray:
-        offsets = self.start_positions - (np.cumsum(self.token_counts) - self.token_counts)
-        return np.arange(len(self.token_rows)) + offsets[self.token_rows]
+        offsets = self.start_positions - self.token_counts.cumsum() + self.token_counts
+        token_offsets: IndexArray = offsets.repeat(self.token_counts)
+        return np.arange(len(token_offsets)) + token_offsets
 
     @cached_property
     def token_slots(self) -> IndexArray:

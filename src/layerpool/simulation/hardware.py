@@ -29,7 +29,7 @@ class Hardware:
 
 ONE_MACHINE = Hardware(
     scale=16,
-    delay_s=0.0003,
+    delay_s=0.0005,
     jitter_s=0.0004,
     queue_delay_s=0.002,
     window_s=0.03,
@@ -38,7 +38,7 @@ ONE_MACHINE = Hardware(
     frame_cpu_s=0.00055,
     byte_cpu_s=2e-9,
     disk_byte_cpu_s=0.5e-9,
-    interference_ratio=0.2,
+    interference_ratio=0.3,
     steal_ratio=0.005,
     start_delay_s=1.0,
 )

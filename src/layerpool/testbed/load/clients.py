@@ -77,8 +77,9 @@ class LoadGenerator:
         self.started_client_count = 0
         self.token_count = 0
 
-    def count_waiting_streams(self) -> int:
-        return sum(not stream.token_ids for stream in self._connections)
+    def count_waiting_streams(self, min_duration_s: float = 0.0) -> int:
+        max_sent_s = get_time_s() - min_duration_s
+        return sum(not s.token_ids and s.sent_s <= max_sent_s for s in self._connections)
 
     def count_running_streams(self) -> int:
         return len(self._connections) - self.count_waiting_streams()

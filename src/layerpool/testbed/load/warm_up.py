@@ -29,6 +29,7 @@ STANDBY_TIMEOUT_S = 120.0
 PREFILL_TIMEOUT_S = 1800.0
 BACKLOG_TIMEOUT_S = 30.0
 BACKLOG_FRACTION = 0.02
+BACKLOG_AGE_S = 0.5  # younger requests wait for fixed delays, which a cost scale does not shorten
 ADMIN_TIMEOUT_S = 30.0
 
 
@@ -112,7 +113,7 @@ class WarmUp:
         max_waiting_count = max(2, BACKLOG_FRACTION * self._stream_count)
         await self._wait_for_step(
             "emptying the queue",
-            lambda: load.count_waiting_streams() <= max_waiting_count or None,
+            lambda: load.count_waiting_streams(BACKLOG_AGE_S) <= max_waiting_count or None,
             BACKLOG_TIMEOUT_S,
         )
         await self._wait_for_step(
