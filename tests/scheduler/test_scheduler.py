@@ -224,7 +224,7 @@ def test_one_token_prompt_is_not_starved_by_equal_microbatches(running_count):
 
 def test_key_is_not_starved_for_requests_that_were_already_served():
     pipeline = Pipeline()
-    queue = pipeline.scheduler._waiting
+    queue = pipeline.scheduler._queues.waiting
     *served, last = [
         pipeline.submit_request(f"burst-{index}", prompt_length=500) for index in range(50)
     ]

@@ -1,56 +1,34 @@
-"""Continuous batching: admission, microbatch formation and commit."""
+"""Continuous batching: a pipeline's sequences, from their arrival to the commit of their tokens."""
 
 from __future__ import annotations
 
 import math
-from collections.abc import Callable
-from dataclasses import dataclass, field
 
 import numpy as np
 
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.interface import PipelineTiming
-from layerpool.protocol.messages import LogEntry, RequestFailure, Row, StageLengths, TokenRun
+from layerpool.protocol.messages import LogEntry, RequestFailure, StageLengths, TokenRun
 from layerpool.protocol.plans import Stage
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.protocol.routes import Route
 from layerpool.scheduler.admission import AdmissionControl
 from layerpool.scheduler.budget import Budget, BudgetPolicy, Demand
-from layerpool.scheduler.handover import HandoverTable
+from layerpool.scheduler.microbatches import IssuedMicrobatch as IssuedMicrobatch
+from layerpool.scheduler.microbatches import MicrobatchBuilder
 from layerpool.scheduler.prompt_route import PromptRoutePolicy
+from layerpool.scheduler.queues import SequenceQueues
 from layerpool.scheduler.sequences import Sequence
-from layerpool.scheduler.waiting import WaitingQueue
 
 DETACHED_GRACE_S = 5.0
 ADOPTED_GRACE_S = 20.0
 PREFILL_PAUSE_S = 1.0
 MAX_READY_DELAY_S = 0.25
 """A stream that has waited this long for a microbatch gets one beyond the budget's count."""
-MAX_MICROBATCH_BYTES = 8 * 2**20
-MAX_PREFILL_TOKEN_COUNT = 2048
 # Demand is recounted in a pass over all sequences; this keeps that to a few percent of a core.
 REFRESH_INTERVAL_PER_SEQUENCE_S = 0.0002
 MAX_REFRESH_INTERVAL_S = 0.6
 DESIRED_CACHE_DECAY_S = 300.0
-OVERTAKING_LENGTH_RATIO = 4
-"""A prompt this many times shorter than the one in progress gets up to half of the prefill."""
-
-
-@dataclass(eq=False)
-class IssuedMicrobatch:
-    microbatch_id: int
-    route: Route
-    issued_s: float
-    budget: Budget
-    rows: list[Row] = field(default_factory=list)
-    sequences: list[Sequence] = field(default_factory=list)
-    token_ids: list[int] = field(default_factory=list)
-    decode_row_count: int = 0  # a slow worker may split off the other rows
-    is_deferred: bool = False  # it was split off
-    is_regular: bool = True  # it has all the rows that `budget` predicts its round trip for
-    attended_token_count: float = 0.0
-    bottleneck_s: float = 0.0  # on the prompt route: its predicted time on the slowest stage
-    sampled_token_ids: list[int] | None = None  # None until its result arrives
 
 
 class Scheduler:
@@ -64,7 +42,6 @@ class Scheduler:
         self.timing: PipelineTiming | None = None
         self.prompt_timing: PipelineTiming | None = None
         self.has_prompt_route = False  # in the newest plan
-        self.handovers = HandoverTable()
         self.admission_capacity = 0  # cache entries per layer
         self.preemption_capacity = 0
         self.demand = Demand()  # of both routes
@@ -76,15 +53,17 @@ class Scheduler:
         self.preemption_count = 0
         self._manifest = manifest
         self._policy = BudgetPolicy()
-        self._waiting = WaitingQueue()
         self._prompt_policy = PromptRoutePolicy()
-        self._admission = AdmissionControl(self.admitted, self._waiting)
-        self._ready: dict[Sequence, float] = {}  # decodes and their arrival times, in order
-        self._ready_batch: dict[Sequence, float] = {}  # the same of batch requests
-        self._prefilling: dict[Sequence, float] = {}
-        self._has_overflow = False  # the decode route also takes what the prompt route accepts
-        self._overtaking_token_count = 0  # that short prompts may take ahead of a long one
-        self._batch_token_credit = 0.0
+        self._queues = SequenceQueues(self._prompt_policy)
+        self.handovers = self._queues.handovers
+        self._admission = AdmissionControl(self.admitted, self._queues.waiting)
+        self._builder = MicrobatchBuilder(
+            manifest,
+            self._queues,
+            self._prompt_policy,
+            self._get_admissible_sequences,
+            self._admit_sequence,
+        )
         self._awaited_count = 0  # microbatches of the decode route without a result
         self._awaited_prompt_s = 0.0  # sum of `bottleneck_s` of those of the prompt route
         self._refreshed_s = -math.inf
@@ -104,19 +83,19 @@ class Scheduler:
         sequence.request, sequence.prompt_length = request, len(request.prompt_token_ids)
         sequence.output_token_ids += known_token_ids[len(sequence.output_token_ids) :]
         sequence.expiry_s = None
-        self._dequeue_sequence(sequence)
+        self._queues.dequeue_sequence(sequence)
         if sequence.has_started:
             sequence.mark_replay()
         elif is_unclaimed:
-            self._waiting.assign_priority(now_s, sequence, request.api_key_id)
-        self._enqueue_sequence(now_s, sequence)
+            self._queues.waiting.assign_priority(now_s, sequence, request.api_key_id)
+        self._queues.enqueue_sequence(now_s, sequence)
         return sequence
 
     def detach_request(self, now_s: float, request_id: str, is_gateway_lost: bool = False) -> None:
         """Stop computing at once; keep the cache briefly for a client that reconnects."""
         if sequence := self.sequences.get(request_id):
             sequence.expiry_s = now_s + (ADOPTED_GRACE_S if is_gateway_lost else DETACHED_GRACE_S)
-            self._dequeue_sequence(sequence)
+            self._queues.dequeue_sequence(sequence)
 
     def discard_request(self, request_id: str) -> None:
         if sequence := self.sequences.get(request_id):
@@ -194,14 +173,14 @@ class Scheduler:
         # The stream that has waited longest goes first, which shortens the longest pause.
         for sequence in sorted(self.admitted.values(), key=lambda s: s.last_microbatch_id):
             sequence_id = sequence.sequence_id
-            self._dequeue_sequence(sequence)
+            self._queues.dequeue_sequence(sequence)
             sequence.rewind_cache(
                 [(end_layer, lengths.get(sequence_id, 0)) for end_layer, lengths in decode_lengths],
                 min((lengths.get(sequence_id, 0) for _, lengths in prompt_lengths), default=0),
             )
             if sequence.request and sequence.has_started:
                 sequence.mark_replay()
-            self._enqueue_sequence(now_s, sequence)
+            self._queues.enqueue_sequence(now_s, sequence)
         self.changed_sequences.update(self.admitted.values())
         self._prefill_resume_s = now_s + PREFILL_PAUSE_S
         self._refreshed_s = -math.inf
@@ -222,21 +201,9 @@ class Scheduler:
     def split_microbatch(self, part_id: int) -> None:
         """A worker has split the microbatch of which `part_id` is either part."""
         batch = self.in_flight.get(part_id - part_id % 2)
-        if batch is None or not 0 < (index := batch.decode_row_count) < len(batch.rows):
-            return
-        token_count = sum(row.token_count for row in batch.rows[:index])
-        self.in_flight[batch.microbatch_id + 1] = IssuedMicrobatch(
-            batch.microbatch_id + 1,
-            batch.route,
-            batch.issued_s,
-            batch.budget,
-            batch.rows[index:],
-            batch.sequences[index:],
-            batch.token_ids[token_count:],
-            is_deferred=True,
-        )
-        batch.is_regular = False
-        del batch.rows[index:], batch.sequences[index:], batch.token_ids[token_count:]
+        if batch and 0 < batch.decode_row_count < len(batch.rows):
+            deferred = batch.split_off_prompt_rows()
+            self.in_flight[deferred.microbatch_id] = deferred
 
     def record_result(
         self,
@@ -294,19 +261,23 @@ class Scheduler:
                 sequence.committed_length = sequence.issued_length = length
                 self.changed_sequences.add(sequence)
             sequence.needs_handover = False
-            self._enqueue_sequence(now_s, sequence)
+            self._queues.enqueue_sequence(now_s, sequence)
 
     def refresh_budget(self, now_s: float) -> None:
         """Recount memory and demand, preempt if memory has run out, and size the microbatches."""
         elapsed_s, self._refreshed_s = now_s - self._refreshed_s, now_s
         self._refresh_memory(now_s)
-        can_admit = bool(self._admission.get_candidates(self.admission_capacity))
+        can_admit = bool(self._get_admissible_sequences())
         interactive, batch, pending = Demand(), Demand(), []
         demand, queued_count = Demand(), 0
         for sequence in self.sequences.values():
             if sequence.expiry_s is not None:
                 continue
-            if sequence.sequence_id and sequence.is_decoding and sequence not in self._prefilling:
+            if (
+                sequence.sequence_id
+                and sequence.is_decoding
+                and sequence not in self._queues.prefilling
+            ):
                 running = batch if sequence.is_batch else interactive
                 running.running_count += 1
                 running.running_token_count += sequence.length
@@ -365,7 +336,7 @@ class Scheduler:
             if is_accepted:
                 backlog.add_prefill(sequence, sequence.issued_length)
             if sequence.needs_handover:
-                self._enqueue_sequence(now_s, sequence)
+                self._queues.enqueue_sequence(now_s, sequence)
             elif is_accepted and not sequence.is_replay:
                 shared[sequence.is_batch].add_prefill(sequence, 0)
             else:
@@ -374,43 +345,16 @@ class Scheduler:
         ratio = self._prompt_policy.get_overflow_ratio(backlog, self.demand.running_count)
         interactive.add_demand(shared[False], ratio)
         batch.add_demand(shared[True], ratio)
-        self._has_overflow = ratio > 0
+        self._builder.has_overflow = ratio > 0
 
     def _create_decode_microbatch(self, now_s: float) -> IssuedMicrobatch | None:
-        budget = self.budget
-        is_full = self._awaited_count >= budget.microbatch_count
-        is_overdue = now_s - next(iter(self._ready.values()), now_s) > MAX_READY_DELAY_S
+        is_full = self._awaited_count >= self.budget.microbatch_count
+        is_overdue = now_s - next(iter(self._queues.ready.values()), now_s) > MAX_READY_DELAY_S
         if self.timing is None or (is_full and not is_overdue):
             return None
-        batch = IssuedMicrobatch(self.next_microbatch_id, Route.DECODE, now_s, budget)
-        self._add_decode_rows(batch, self._ready, budget.decode_row_count)
-        batch.decode_row_count = len(batch.rows)
-        is_limited = budget.batch_token_count is not None
-        if not is_limited:
-            self._add_decode_rows(batch, self._ready_batch, budget.decode_row_count)
-            batch.decode_row_count = len(batch.rows)
+        batch = IssuedMicrobatch(self.next_microbatch_id, Route.DECODE, now_s, self.budget)
         batch.is_regular = not is_full and not any(b.is_deferred for b in self.in_flight.values())
-        if budget.layer_duration_s and batch.is_regular:
-            self._add_prefill_rows(
-                batch,
-                self.timing,
-                budget.layer_duration_s,
-                MAX_PREFILL_TOKEN_COUNT,
-                lambda s: not (is_limited and s.is_batch) and self._accepts_on_decode_route(s),
-            )
-        if budget.batch_token_count is not None and batch.is_regular:
-            credit = min(self._batch_token_credit, 1.0) + budget.batch_token_count
-            start_count = len(batch.token_ids)
-            allowed_count = max(int(credit), not batch.rows)
-            self._add_decode_rows(batch, self._ready_batch, len(batch.rows) + allowed_count)
-            self._add_prefill_rows(
-                batch,
-                self.timing,
-                math.inf,
-                start_count + allowed_count - len(batch.token_ids),
-                lambda s: s.is_batch and self._accepts_on_decode_route(s),
-            )
-            self._batch_token_credit = max(credit - (len(batch.token_ids) - start_count), 0.0)
+        self._builder.fill_decode_microbatch(batch, self.timing)
         if not batch.rows:
             return None
         self._awaited_count += 1
@@ -426,13 +370,7 @@ class Scheduler:
         ):
             return None
         batch = IssuedMicrobatch(self.next_microbatch_id, Route.PROMPT, now_s, self.budget)
-        self._add_prefill_rows(
-            batch,
-            policy.timing,
-            policy.chunk_duration_s,
-            MAX_PREFILL_TOKEN_COUNT,
-            policy.accepts_sequence,
-        )
+        self._builder.fill_prompt_microbatch(batch, policy.timing)
         if not batch.rows:
             return None
         token_count = len(batch.token_ids)
@@ -440,91 +378,15 @@ class Scheduler:
         self._awaited_prompt_s += batch.bottleneck_s
         return batch
 
-    def _accepts_on_decode_route(self, sequence: Sequence) -> bool:
-        return not sequence.needs_handover and (
-            self._has_overflow
-            or sequence.is_replay
-            or not self._prompt_policy.accepts_sequence(sequence)
-        )
-
-    def _add_decode_rows(
-        self, batch: IssuedMicrobatch, ready: dict[Sequence, float], max_row_count: int
-    ) -> None:
-        while ready and len(batch.rows) < max_row_count:
-            sequence = next(iter(ready))
-            self._add_row(batch, sequence, sequence.length - sequence.issued_length)
-
-    def _add_prefill_rows(
-        self,
-        batch: IssuedMicrobatch,
-        timing: PipelineTiming,
-        layer_duration_s: float,
-        max_token_count: int,
-        is_accepted: Callable[[Sequence], bool],
-    ) -> None:
-        """Add up to `max_token_count` tokens, until one layer takes `layer_duration_s`."""
-        cost = timing.cost
-        free_count = min(MAX_MICROBATCH_BYTES // self._manifest.activation_bytes, max_token_count)
-        while free_count > 0:
-            free_s = layer_duration_s
-            free_s -= cost.predict_duration_s(len(batch.token_ids), batch.attended_token_count)
-            if batch.rows and free_s <= 0:
-                return
-            sequence, is_overtaking = self._select_prefill(batch, is_accepted)
-            if sequence is None:
-                return
-            token_s = max(cost.token_s + cost.context_s * sequence.issued_length, 1e-12)
-            token_s += cost.context_s * min(max(free_s, 0) / token_s, free_count) / 2
-            affordable_count = max(round(min(free_s / token_s, free_count)), int(not batch.rows))
-            end = sequence.prompt_route_end if batch.route is Route.PROMPT else sequence.length
-            token_count = min(end - sequence.issued_length, affordable_count)
-            if token_count == 0:
-                return
-            if not sequence.sequence_id:
-                self._admit_sequence(batch.issued_s, sequence)
-            self._add_row(batch, sequence, token_count)
-            credit = self._overtaking_token_count + (-token_count if is_overtaking else token_count)
-            self._overtaking_token_count = min(credit, MAX_PREFILL_TOKEN_COUNT)
-            if sequence.issued_length < end:
-                return
-            free_count -= token_count
-
-    def _add_row(self, batch: IssuedMicrobatch, sequence: Sequence, token_count: int) -> None:
-        batch.attended_token_count += token_count * (sequence.issued_length + (token_count - 1) / 2)
-        row = sequence.issue_row(token_count, self._manifest.layer_count, batch.token_ids)
-        batch.rows.append(row)
-        batch.sequences.append(sequence)
-        sequence.needs_handover = batch.route is Route.PROMPT
-        if row.sampling:
-            self._ready.pop(sequence, None)
-            self._ready_batch.pop(sequence, None)
-            self._prefilling.pop(sequence, None)
-
-    def _select_prefill(
-        self, batch: IssuedMicrobatch, is_accepted: Callable[[Sequence], bool]
-    ) -> tuple[Sequence | None, bool]:
-        """Return the sequence to prefill next, and whether it overtakes a longer one."""
-        admissible = self._admission.get_candidates(self.admission_capacity)
-        candidates = list(filter(is_accepted, [*self._prefilling, *admissible]))
-        if not candidates:
-            return None, False
-        first = min(candidates, key=lambda sequence: sequence.priority)
-        shortest = min(candidates, key=lambda s: (s.priority.service_class, s.unissued_count))
-        if batch.route is Route.DECODE and self._has_overflow and not first.sequence_id:
-            return shortest, False  # a long prompt would be slow here, and cannot move later
-        if (
-            shortest.unissued_count * OVERTAKING_LENGTH_RATIO <= first.unissued_count
-            and self._overtaking_token_count > 0
-        ):
-            return shortest, True
-        return first, False
+    def _get_admissible_sequences(self) -> list[Sequence]:
+        return self._admission.get_candidates(self.admission_capacity)
 
     def _admit_sequence(self, now_s: float, sequence: Sequence) -> None:
-        self._waiting.remove_sequence(sequence)
+        self._queues.waiting.remove_sequence(sequence)
         sequence.sequence_id = self.next_sequence_id
         self.next_sequence_id += 1
         self.admitted[sequence.sequence_id] = sequence
-        self._prefilling[sequence] = now_s
+        self._queues.prefilling[sequence] = now_s
         self._admission.record_admission(sequence)
 
     def _commit_microbatch(
@@ -542,7 +404,7 @@ class Scheduler:
             output = sequence.output_token_ids
             if token_id is None or row.token_index != len(output):
                 if sequence.needs_handover:
-                    self._enqueue_sequence(now_s, sequence)
+                    self._queues.enqueue_sequence(now_s, sequence)
                 continue
             output.append(token_id)
             sequence.last_microbatch_id = batch.microbatch_id
@@ -552,45 +414,20 @@ class Scheduler:
                 self._remove_sequence(sequence)
                 finished.append(sequence)
             else:
-                self._enqueue_sequence(now_s, sequence)
+                self._queues.enqueue_sequence(now_s, sequence)
 
     def _preempt_sequence(self, now_s: float, sequence: Sequence) -> None:
         self.cache_token_count -= sequence.cache_token_count
         self.preemption_count += 1
-        self._dequeue_sequence(sequence)
+        self._queues.dequeue_sequence(sequence)
         del self.admitted[sequence.sequence_id]
         sequence.sequence_id = sequence.committed_length = sequence.issued_length = 0
         sequence.retained_lengths, sequence.needs_handover = (), False
         if sequence.has_started:
             sequence.mark_replay()
-        self._enqueue_sequence(now_s, sequence)
-
-    def _enqueue_sequence(self, now_s: float, sequence: Sequence) -> None:
-        """Put `sequence` where its next row comes from."""
-        if sequence.expiry_s is not None or sequence in self.handovers.entries:
-            return
-        if not sequence.sequence_id:
-            self._waiting.add_sequence(sequence)
-        elif (
-            sequence.needs_handover
-            and sequence.issued_length == sequence.committed_length
-            and not self._prompt_policy.accepts_sequence(sequence)
-        ):
-            self._prefilling.pop(sequence, None)
-            self.handovers.start_handover(now_s, sequence)
-        elif sequence.issued_length < sequence.length:
-            ready = self._ready_batch if sequence.is_batch else self._ready
-            self._prefilling.pop(sequence, None)
-            (ready if sequence.is_decoding else self._prefilling)[sequence] = now_s
-
-    def _dequeue_sequence(self, sequence: Sequence) -> None:
-        self._waiting.remove_sequence(sequence)
-        self._ready.pop(sequence, None)
-        self._ready_batch.pop(sequence, None)
-        self._prefilling.pop(sequence, None)
-        self.handovers.entries.pop(sequence, None)
+        self._queues.enqueue_sequence(now_s, sequence)
 
     def _remove_sequence(self, sequence: Sequence) -> None:
-        self._dequeue_sequence(sequence)
+        self._queues.dequeue_sequence(sequence)
         self.admitted.pop(sequence.sequence_id, None)
         del self.sequences[sequence.request_id]

@@ -1,0 +1,188 @@
+"""Fills a microbatch of either route with rows."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from layerpool.models.interface import ModelManifest
+from layerpool.planner.interface import PipelineTiming
+from layerpool.protocol.messages import Row
+from layerpool.protocol.routes import Route
+from layerpool.scheduler.budget import Budget
+from layerpool.scheduler.prompt_route import PromptRoutePolicy
+from layerpool.scheduler.queues import SequenceQueues
+from layerpool.scheduler.sequences import Sequence
+
+MAX_MICROBATCH_BYTES = 8 * 2**20
+MAX_PREFILL_TOKEN_COUNT = 2048
+OVERTAKING_LENGTH_RATIO = 4
+"""A prompt this many times shorter than the one in progress gets up to half of the prefill."""
+
+
+@dataclass(eq=False)
+class IssuedMicrobatch:
+    microbatch_id: int
+    route: Route
+    issued_s: float
+    budget: Budget
+    rows: list[Row] = field(default_factory=list)
+    sequences: list[Sequence] = field(default_factory=list)
+    token_ids: list[int] = field(default_factory=list)
+    decode_row_count: int = 0  # a slow worker may split off the other rows
+    is_deferred: bool = False  # it was split off
+    is_regular: bool = True  # it has all the rows that `budget` predicts its round trip for
+    attended_token_count: float = 0.0
+    bottleneck_s: float = 0.0  # on the prompt route: its predicted time on the slowest stage
+    sampled_token_ids: list[int] | None = None  # None until its result arrives
+
+    def split_off_prompt_rows(self) -> IssuedMicrobatch:
+        """Keep the decode rows, and return the others, as a slow worker has divided them."""
+        index = self.decode_row_count
+        token_count = sum(row.token_count for row in self.rows[:index])
+        deferred = IssuedMicrobatch(
+            self.microbatch_id + 1,
+            self.route,
+            self.issued_s,
+            self.budget,
+            self.rows[index:],
+            self.sequences[index:],
+            self.token_ids[token_count:],
+            is_deferred=True,
+        )
+        self.is_regular = False
+        del self.rows[index:], self.sequences[index:], self.token_ids[token_count:]
+        return deferred
+
+
+class MicrobatchBuilder:
+    def __init__(
+        self,
+        manifest: ModelManifest,
+        queues: SequenceQueues,
+        prompt_policy: PromptRoutePolicy,
+        get_admissible_sequences: Callable[[], list[Sequence]],
+        admit_sequence: Callable[[float, Sequence], None],
+    ) -> None:
+        self.has_overflow = False  # the decode route also takes what the prompt route accepts
+        self._manifest = manifest
+        self._queues = queues
+        self._prompt_policy = prompt_policy
+        self._get_admissible_sequences = get_admissible_sequences
+        self._admit_sequence = admit_sequence
+        self._overtaking_token_count = 0  # that short prompts may take ahead of a long one
+        self._batch_token_credit = 0.0
+
+    def fill_decode_microbatch(self, batch: IssuedMicrobatch, timing: PipelineTiming) -> None:
+        """Add decodes and, if `batch.is_regular`, prefill and the share of batch requests."""
+        budget = batch.budget
+        is_limited = budget.batch_token_count is not None
+        self._add_decode_rows(batch, self._queues.ready, budget.decode_row_count)
+        if not is_limited:
+            self._add_decode_rows(batch, self._queues.ready_batch, budget.decode_row_count)
+        batch.decode_row_count = len(batch.rows)
+        if budget.layer_duration_s and batch.is_regular:
+            self._add_prefill_rows(
+                batch,
+                timing,
+                budget.layer_duration_s,
+                MAX_PREFILL_TOKEN_COUNT,
+                lambda s: not (is_limited and s.is_batch) and self._accepts_on_decode_route(s),
+            )
+        if budget.batch_token_count is not None and batch.is_regular:
+            credit = min(self._batch_token_credit, 1.0) + budget.batch_token_count
+            start_count = len(batch.token_ids)
+            allowed_count = max(int(credit), not batch.rows)
+            self._add_decode_rows(batch, self._queues.ready_batch, len(batch.rows) + allowed_count)
+            self._add_prefill_rows(
+                batch,
+                timing,
+                math.inf,
+                start_count + allowed_count - len(batch.token_ids),
+                lambda s: s.is_batch and self._accepts_on_decode_route(s),
+            )
+            self._batch_token_credit = max(credit - (len(batch.token_ids) - start_count), 0.0)
+
+    def fill_prompt_microbatch(self, batch: IssuedMicrobatch, timing: PipelineTiming) -> None:
+        policy = self._prompt_policy
+        self._add_prefill_rows(
+            batch, timing, policy.chunk_duration_s, MAX_PREFILL_TOKEN_COUNT, policy.accepts_sequence
+        )
+
+    def _accepts_on_decode_route(self, sequence: Sequence) -> bool:
+        return not sequence.needs_handover and (
+            self.has_overflow
+            or sequence.is_replay
+            or not self._prompt_policy.accepts_sequence(sequence)
+        )
+
+    def _add_decode_rows(
+        self, batch: IssuedMicrobatch, ready: dict[Sequence, float], max_row_count: int
+    ) -> None:
+        while ready and len(batch.rows) < max_row_count:
+            sequence = next(iter(ready))
+            self._add_row(batch, sequence, sequence.length - sequence.issued_length)
+
+    def _add_prefill_rows(
+        self,
+        batch: IssuedMicrobatch,
+        timing: PipelineTiming,
+        layer_duration_s: float,
+        max_token_count: int,
+        is_accepted: Callable[[Sequence], bool],
+    ) -> None:
+        """Add up to `max_token_count` tokens, until one layer takes `layer_duration_s`."""
+        cost = timing.cost
+        free_count = min(MAX_MICROBATCH_BYTES // self._manifest.activation_bytes, max_token_count)
+        while free_count > 0:
+            free_s = layer_duration_s
+            free_s -= cost.predict_duration_s(len(batch.token_ids), batch.attended_token_count)
+            if batch.rows and free_s <= 0:
+                return
+            sequence, is_overtaking = self._select_prefill(batch, is_accepted)
+            if sequence is None:
+                return
+            token_s = max(cost.token_s + cost.context_s * sequence.issued_length, 1e-12)
+            token_s += cost.context_s * min(max(free_s, 0) / token_s, free_count) / 2
+            affordable_count = max(round(min(free_s / token_s, free_count)), int(not batch.rows))
+            end = sequence.prompt_route_end if batch.route is Route.PROMPT else sequence.length
+            token_count = min(end - sequence.issued_length, affordable_count)
+            if token_count == 0:
+                return
+            if not sequence.sequence_id:
+                self._admit_sequence(batch.issued_s, sequence)
+            self._add_row(batch, sequence, token_count)
+            credit = self._overtaking_token_count + (-token_count if is_overtaking else token_count)
+            self._overtaking_token_count = min(credit, MAX_PREFILL_TOKEN_COUNT)
+            if sequence.issued_length < end:
+                return
+            free_count -= token_count
+
+    def _add_row(self, batch: IssuedMicrobatch, sequence: Sequence, token_count: int) -> None:
+        batch.attended_token_count += token_count * (sequence.issued_length + (token_count - 1) / 2)
+        row = sequence.issue_row(token_count, self._manifest.layer_count, batch.token_ids)
+        batch.rows.append(row)
+        batch.sequences.append(sequence)
+        sequence.needs_handover = batch.route is Route.PROMPT
+        if row.sampling:
+            self._queues.dequeue_admitted(sequence)
+
+    def _select_prefill(
+        self, batch: IssuedMicrobatch, is_accepted: Callable[[Sequence], bool]
+    ) -> tuple[Sequence | None, bool]:
+        """Return the sequence to prefill next, and whether it overtakes a longer one."""
+        admissible = self._get_admissible_sequences()
+        candidates = list(filter(is_accepted, [*self._queues.prefilling, *admissible]))
+        if not candidates:
+            return None, False
+        first = min(candidates, key=lambda sequence: sequence.priority)
+        shortest = min(candidates, key=lambda s: (s.priority.service_class, s.unissued_count))
+        if batch.route is Route.DECODE and self.has_overflow and not first.sequence_id:
+            return shortest, False  # a long prompt would be slow here, and cannot move later
+        if (
+            shortest.unissued_count * OVERTAKING_LENGTH_RATIO <= first.unissued_count
+            and self._overtaking_token_count > 0
+        ):
+            return shortest, True
+        return first, False
