@@ -51,21 +51,18 @@ def validate_stamp(
         return Verdict.REJECT
     if stamp.epoch > current.epoch:
         return Verdict.WAIT
-    known_plans = [plan for plan in live_plans if plan.epoch <= stamp.epoch]
-    is_owner = all(
-        any(_is_owner(stamp, plan, layer, route) for plan in known_plans) for layer in layers
-    )
-    return Verdict.ACCEPT if is_owner else Verdict.REJECT
-
-
-def _is_owner(stamp: Stamp, plan: Plan, layer: int, route: Route | None) -> bool:
-    if layer == LEADER_LAYER:
-        return (stamp.node, stamp.incarnation) == (plan.leader, plan.leader_incarnation)
-    stages = get_all_stages(plan) if route is None else get_route_stages(plan, route)
-    return plan.incarnations.get(stamp.node) == stamp.incarnation and any(
-        stage.node == stamp.node and stage.start_layer <= layer < stage.end_layer
-        for stage in stages
-    )
+    owned_layers: set[int] = set()
+    node, incarnation = stamp.node, stamp.incarnation
+    for plan in live_plans:
+        if plan.epoch > stamp.epoch:
+            continue
+        if node == plan.leader and incarnation == plan.leader_incarnation:
+            owned_layers.add(LEADER_LAYER)
+        if plan.incarnations.get(node) == incarnation:
+            for stage in get_all_stages(plan) if route is None else get_route_stages(plan, route):
+                if stage.node == node:
+                    owned_layers.update(stage.layers)
+    return Verdict.ACCEPT if owned_layers.issuperset(layers) else Verdict.REJECT
 
 
 def find_stage(
