@@ -1,5 +1,7 @@
 """Layer factors, node speeds and slowdown detection from samples and probes."""
 
+import math
+
 import pytest
 
 from layerpool.planner.cost_model import scale_cost
@@ -119,9 +121,138 @@ def test_probes_raise_a_contradicted_estimate_late_and_without_an_event():
 def test_a_new_division_of_a_stage_time_does_not_change_its_prediction():
     feed = Feed()
     estimator = feed.estimator
-    sample = StageSample(0, 32, 22_400, [1.25 * LAYER_S, 0.75 * LAYER_S])
+    sample = StageSample(5, 32, 22_400, [1.25 * LAYER_S, 0.75 * LAYER_S])
     for _ in range(30):
-        estimator.record_samples(feed.now_s, "a", [sample])
-    assert estimator.layer_factors[0] == pytest.approx(1.25 / 0.75)
-    predicted_s = sum(estimator.layer_factors[:2]) * estimator.nodes["a"].layer_s
+        estimator.record_samples(feed.now_s, "b", [sample])
+    estimator.update_scale(feed.now_s)
+    feed.now_s += 1.5
+    estimator.record_samples(feed.now_s, "b", [sample])
+    estimator.update_scale(feed.now_s)
+    assert estimator.layer_factors[5] == pytest.approx(1.25 / 0.75)
+    predicted_s = sum(estimator.layer_factors[5:7]) * estimator.nodes["b"].layer_s
     assert predicted_s == pytest.approx(2 * LAYER_S, rel=0.01)
+
+
+class KernelFeed:
+    """Equal nodes whose kernel is limited by memory on few tokens. Their probes ran from cache."""
+
+    def __init__(self, token_counts, idle_s=0.0):
+        self.estimator = Estimator(create_manifest(80))
+        self.now_s = 0.0
+        self.token_counts = token_counts
+        self.slowdowns = {}
+        self.quota_nodes = set()
+        self._idle_s = idle_s
+        self._jobs = {}
+        self._probe_ends_s = {}
+        for node in token_counts:
+            self.estimator.record_probe(0.0, node, ProbeResult(0, COST, 1.0))
+
+    @staticmethod
+    def get_true_layer_s(token_count):
+        return max(0.004, 0.7 * COST.predict_duration_s(token_count, 700 * token_count))
+
+    def _create_job(self, node, start_s):
+        token_count = self.token_counts[node]
+        duration_s = 8 * self.get_true_layer_s(token_count) * self.slowdowns.get(node, 1.0)
+        if node in self.quota_nodes:  # 30 ms in each period of 100 ms
+            duration_s += 0.07 * (duration_s // 0.03)
+        sample = StageSample(8, token_count, 700 * token_count, [duration_s / 8] * 8)
+        return start_s + self._idle_s + duration_s, sample
+
+    def run(self, duration_s):
+        for _ in range(round(duration_s * 10)):
+            self.now_s += 0.1
+            for node in self.token_counts:
+                samples = []
+                job = self._jobs.get(node) or self._create_job(node, self.now_s)
+                while job[0] < self.now_s:
+                    samples.append(job[1])
+                    job = self._create_job(node, job[0])
+                self._jobs[node] = job
+                self.estimator.record_samples(self.now_s, node, samples)
+                if self._probe_ends_s.get(node, math.inf) <= self.now_s:
+                    del self._probe_ends_s[node]
+                    share = 0.3 if node in self.quota_nodes else 1.0
+                    self.estimator.record_probe(self.now_s, node, ProbeResult(0, COST, share))
+            self.estimator.update_scale(self.now_s)
+            for node in self.estimator.select_probe_nodes(self.now_s):
+                self._probe_ends_s[node] = self.now_s + 0.49
+
+    def measure_detection_s(self, node):
+        start_s = self.now_s
+        while not self.estimator.nodes[node].is_degraded and self.now_s < start_s + 20:
+            self.run(0.1)
+        return self.now_s - start_s
+
+
+TWO_ROUTES = {"a": 4, "b": 4, "c": 4, "d": 256, "e": 256}
+
+
+def test_equal_nodes_on_routes_with_different_sizes_get_equal_estimates():
+    feed = KernelFeed(TWO_ROUTES)
+    feed.run(30)
+    estimator = feed.estimator
+    layer_s = estimator.nodes["a"].layer_s
+    assert estimator.nodes["d"].layer_s == pytest.approx(layer_s, rel=0.01)
+    for count in (4, 256):
+        predicted_s = estimator.shape.predict_duration_s(count, 700 * count) * estimator.scale
+        assert predicted_s * layer_s == pytest.approx(feed.get_true_layer_s(count), rel=0.15)
+
+
+@pytest.mark.parametrize("names", ["a", "ab", "abcde"])
+def test_a_change_of_the_microbatch_size_is_no_slowdown(names):
+    feed = KernelFeed(dict.fromkeys(names, 256))
+    for token_count in (256, 1, 64, 8, 256, 2):
+        feed.token_counts["a"] = token_count
+        feed.run(15)
+    assert feed.estimator.event_count == 0
+
+
+@pytest.mark.parametrize(("node", "max_delay_s"), [("a", 1.05), ("d", 1.25)])
+def test_a_quota_is_detected_on_either_route(node, max_delay_s):
+    """A prompt chunk is reported only at its end, and the detection takes two."""
+    feed = KernelFeed(TWO_ROUTES)
+    feed.run(30)
+    feed.quota_nodes = {node}
+    assert feed.measure_detection_s(node) < max_delay_s
+    assert feed.estimator.event_count == 1
+
+
+def test_a_quota_is_detected_from_its_stalls_at_light_load():
+    feed = KernelFeed(dict.fromkeys("abcd", 2), idle_s=0.1)
+    feed.run(30)
+    feed.quota_nodes = {"b"}
+    assert feed.measure_detection_s("b") < 1.15
+    assert feed.estimator.nodes["b"].slowdown == pytest.approx(1 / 0.3, rel=0.05)
+
+
+def test_a_slowdown_that_probes_cannot_see_becomes_the_estimate():
+    feed = KernelFeed(dict.fromkeys("abc", 4))
+    feed.run(30)
+    feed.slowdowns = {"b": 1.8}
+    feed.run(300)
+    nodes = feed.estimator.nodes
+    assert feed.estimator.event_count == 2
+    assert nodes["b"].layer_s == pytest.approx(1.8 * nodes["a"].layer_s, rel=0.05)
+
+
+def test_nodes_are_compared_at_the_sizes_that_the_pipeline_computes():
+    estimator = Estimator(create_manifest(80))
+    costs = {"one-thread": LayerCost(0.002, 4e-4, 0.0), "four-threads": LayerCost(0.002, 1e-4, 0.0)}
+    for node, cost in costs.items():
+        estimator.record_probe(0.0, node, ProbeResult(0, cost, 1.0))
+    for step in range(100):
+        estimator.record_samples(step / 10, "four-threads", [StageSample(8, 1, 0, [0.0021] * 8)])
+        estimator.update_scale(step / 10)
+    ratio = estimator.nodes["one-thread"].layer_s / estimator.nodes["four-threads"].layer_s
+    assert ratio == pytest.approx(0.0024 / 0.0021)
+
+
+def test_ticks_of_the_thread_clock_teach_no_layer_factors():
+    feed = Feed()
+    for step in range(60):
+        durations_s = [5 * LAYER_S if index == step % 2 else 1e-9 for index in range(5)]
+        feed.estimator.record_samples(feed.now_s, "c", [StageSample(10, 32, 22_400, durations_s)])
+    assert feed.estimator.layer_factors[10:15] == [1.0] * 5
+    assert feed.get_degraded_nodes() == []

@@ -11,6 +11,7 @@ from layerpool.models.interface import BLOCK_TOKEN_COUNT, Backend, BatchLayout, 
 from layerpool.protocol.measurements import LayerCost, ProbeResult
 
 PROBE_DURATION_S = 0.5
+MAX_CLOCK_ERROR_S = 0.001
 PROBE_ROW_COUNT = 16
 PROBE_CONTEXT_TOKENS = 2048
 
@@ -33,7 +34,8 @@ class SpeedProbe:
         self._activations = np.zeros((2 * PROBE_ROW_COUNT, manifest.activation_bytes), np.uint8)
         slot_count = PROBE_ROW_COUNT * BLOCK_TOKEN_COUNT
         self._cache = np.zeros((slot_count, manifest.cache_bytes_per_token), np.uint8)
-        self._durations_s: list[float] = []
+        self._cpu_durations_s: list[float] = []
+        self._elapsed_durations_s: list[float] = []
         self._start_s, self._start_cpu_s = get_time_s(), get_thread_time_s()
 
     @property
@@ -42,18 +44,26 @@ class SpeedProbe:
 
     def run_step(self, probe_index: int) -> ProbeResult | None:
         """Run one batch, and return the result if it was the last."""
-        layout = self._layouts[len(self._durations_s) % 3]
-        start_cpu_s = get_thread_time_s()
+        layout = self._layouts[len(self._cpu_durations_s) % 3]
+        start_s, start_cpu_s = get_time_s(), get_thread_time_s()
         self._layer.forward(self._activations[: len(layout.token_rows)], layout, self._cache)
-        self._durations_s.append(get_thread_time_s() - start_cpu_s)
-        if not self.has_expired or len(self._durations_s) < 3:
+        self._cpu_durations_s.append(get_thread_time_s() - start_cpu_s)
+        self._elapsed_durations_s.append(get_time_s() - start_s)
+        if not self.has_expired or len(self._cpu_durations_s) < 3:
             return None
         share = (get_thread_time_s() - self._start_cpu_s) / (get_time_s() - self._start_s)
-        single_s, wide_s, deep_s = (statistics.median(self._durations_s[i::3]) for i in range(3))
+        durations_s = self._select_durations()
+        single_s, wide_s, deep_s = (statistics.median(durations_s[i::3]) for i in range(3))
         token_s = max(wide_s - single_s, 1e-6) / (2 * PROBE_ROW_COUNT - 1)
         context_s = max(deep_s - wide_s, 0.0) / self._layouts[2].attended_token_count
         cost = LayerCost(max(single_s - token_s, 1e-6), token_s, context_s)
         return ProbeResult(probe_index, cost, min(max(share, 0.01), 1.0))
+
+    def _select_durations(self) -> list[float]:
+        """CPU time excludes stalls, but Windows counts it in ticks of 15.6 ms."""
+        pairs = zip(self._cpu_durations_s, self._elapsed_durations_s, strict=True)
+        has_ticks = any(not 0 < cpu_s < elapsed_s + MAX_CLOCK_ERROR_S for cpu_s, elapsed_s in pairs)
+        return self._elapsed_durations_s if has_ticks else self._cpu_durations_s
 
 
 def _create_probe_layout(row_count: int, token_count: int, position: int) -> BatchLayout:
