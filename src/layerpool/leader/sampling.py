@@ -12,7 +12,7 @@ from layerpool.models.interface import Model, TokenLogprobs
 from layerpool.models.sequence_sampler import SequenceSampler
 from layerpool.protocol.messages import RequestFailure, Row, TokenRun
 from layerpool.protocol.requests import GenerationRequest
-from layerpool.scheduler.scheduler import IssuedMicrobatch
+from layerpool.scheduler.microbatches import IssuedMicrobatch
 
 
 def create_sampler(
