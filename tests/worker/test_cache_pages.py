@@ -25,16 +25,27 @@ def create_cache():
     indexes = cache.get_indexes([0, 1, 2])
     cache.create_layout(indexes, np.zeros(3, np.int64), np.full(3, TOKEN_COUNT))
     cache.release_sequences([1])
+    cache.trim_memory(0)
     cache.add_layer(0)
     return cache
 
 
-def test_used_page_ranges_exclude_free_blocks():
+def test_resident_page_ranges_exclude_trimmed_blocks():
     cache = create_cache()
     expected = [(0, SEQUENCE_BYTES), (2 * SEQUENCE_BYTES, 3 * SEQUENCE_BYTES)]
-    assert cache.get_used_page_ranges() == expected
+    assert cache.get_resident_page_ranges() == expected
     cache.release_sequences([0, 2])
-    assert cache.get_used_page_ranges() == []
+    cache.trim_memory(0)
+    assert cache.get_resident_page_ranges() == []
+
+
+def test_prepared_blocks_are_the_next_to_be_allocated():
+    cache, block_bytes = create_cache(), BLOCK_TOKEN_COUNT * ENTRY_BYTES
+    assert cache.prepare_free_blocks(2) == [(SEQUENCE_BYTES, SEQUENCE_BYTES + 2 * block_bytes)]
+    assert cache.prepare_free_blocks(2) == []
+    assert cache.resident_bytes_per_layer == 2 * SEQUENCE_BYTES + 2 * block_bytes
+    layout = cache.create_layout(cache.get_indexes([3]), np.array([0]), np.array([1]))
+    assert layout.token_slots[0] * ENTRY_BYTES == SEQUENCE_BYTES
 
 
 def test_trimming_keeps_a_page_that_a_used_block_shares():
@@ -57,7 +68,7 @@ def test_population_makes_used_pages_resident_and_keeps_their_content():
     cache, process = create_cache(), psutil.Process()
     cache.layers[0].entries[5] = 7
     previous_bytes = process.memory_info().rss
-    populate_pages(weakref.ref(cache.layers[0].memory), cache.get_used_page_ranges())
+    populate_pages(weakref.ref(cache.layers[0].memory), cache.get_resident_page_ranges())
     added_bytes = process.memory_info().rss - previous_bytes
     assert added_bytes == pytest.approx(2 * SEQUENCE_BYTES, rel=0.2)
     assert cache.layers[0].entries.sum() == 7 * ENTRY_BYTES
@@ -129,7 +140,7 @@ print(cache.layers[23].entries.sum())
 def test_population_skips_a_released_layer():
     cache = create_cache()
     reference = weakref.ref(cache.layers.pop(0).memory)
-    populate_pages(reference, cache.get_used_page_ranges())
+    populate_pages(reference, cache.get_resident_page_ranges())
     assert reference() is None
 
 

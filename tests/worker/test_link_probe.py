@@ -4,6 +4,7 @@ import contextlib
 import pytest
 
 from layerpool.settings import Address
+from layerpool.transport.link import Link
 from layerpool.worker import link_probe
 
 
@@ -11,6 +12,7 @@ class FakeLink:
     """An endpoint and its connection, on a virtual clock. Every second response has jitter."""
 
     def __init__(self, bytes_per_s, round_trip_s, jitter_s=0.0):
+        self.link = Link()
         self.time_s = 0.0
         self.transfer_durations_s = []
         self._bytes_per_s = bytes_per_s
@@ -36,6 +38,20 @@ def measure_link(monkeypatch):
         return asyncio.run(link_probe.measure_link(link, Address("peer", 1)))
 
     return run_probe
+
+
+async def test_one_download_confirms_a_link_and_one_round_detects_its_slowdown(monkeypatch):
+    link, peers = FakeLink(125e6, 0.001), [Address("peer", port) for port in range(5)]
+    monkeypatch.setattr(link_probe, "get_time_s", lambda: link.time_s)
+    monitor = link_probe.LinkMonitor(link)
+    for _ in range(link_probe.SAMPLE_COUNT):
+        link.transfer_durations_s.clear()
+        await monitor.probe_peers(peers)
+    assert monitor.bytes_per_s == pytest.approx(125e6)
+    assert sum(map(bool, link.transfer_durations_s)) == 1
+    link._bytes_per_s = 37.5e6
+    await monitor.probe_peers(peers)
+    assert monitor.bytes_per_s == pytest.approx(37.5e6)
 
 
 @pytest.mark.parametrize("bytes_per_s", [2.5e6, 6.25e6, 25e6])

@@ -63,6 +63,7 @@ class LinkScheduler:
 
     def __init__(self) -> None:
         self.bytes_per_s = 0.0  # 0 while it is not measured; only the window applies then
+        self.copied_bytes = 0
         self.credit_s = CHUNK_DURATION_S  # idle time that a late chunk may make up for
         self._clocks_s = dict.fromkeys(RATE_SHARES, -math.inf)
         self._preempted_until_s = dict.fromkeys(RATE_SHARES, -math.inf)
@@ -72,6 +73,7 @@ class LinkScheduler:
 
     def record_bytes(self, traffic_class: TrafficClass, size_bytes: int) -> None:
         """Account for traffic that did not wait for a grant."""
+        self.copied_bytes += size_bytes * (traffic_class >= TrafficClass.URGENT)
         now_s = get_time_s()
         duration_s = size_bytes / self.bytes_per_s if self.bytes_per_s else 0.0
         for other, share in RATE_SHARES.items():

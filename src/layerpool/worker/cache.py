@@ -6,6 +6,7 @@ import heapq
 import mmap
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from itertools import repeat
 
 import numpy as np
 
@@ -79,6 +80,11 @@ class PagedCache:
         return (self.used_block_count + len(self._resident_free_blocks)) * self._block_bytes
 
     @property
+    def total_block_bytes(self) -> int:
+        """The size of one block in all layers."""
+        return len(self.layers) * self._block_bytes
+
+    @property
     def needs_resize(self) -> bool:
         """While it is set, no job may start beside another, so that the memory becomes unused."""
         mapped_count, target_count = self._mapped_block_count, self._get_target_block_count()
@@ -98,7 +104,7 @@ class PagedCache:
 
     def find_indexes(self, sequence_ids: Iterable[int]) -> IndexArray:
         """Return the index of each sequence, or -1 if it is not registered."""
-        return np.array([self.indexes.get(key, -1) for key in sequence_ids], np.int64)
+        return np.fromiter(map(self.indexes.get, sequence_ids, repeat(-1)), np.int64)
 
     def get_indexes(self, sequence_ids: Iterable[int]) -> IndexArray:
         """Return the index of each sequence, and register those that are new."""
@@ -123,13 +129,20 @@ class PagedCache:
         rows = (missing_counts > 0).nonzero()[0]
         if len(rows):
             self._reserve_blocks(int(missing_counts[rows].sum()))
-        for row in rows:
+        for row in rows.tolist():
             index = indexes[row]
             for column in range(self._block_counts[index], block_counts[row]):
                 self._block_tables[index, column] = self._allocate_block()
             self._block_counts[index] = block_counts[row]
-        tables = self._block_tables[indexes, : block_counts.max()]
+        tables = self._block_tables[indexes, : max(block_counts.tolist())]
         return BatchLayout(start_positions, token_counts, tables)
+
+    def get_slots(
+        self, indexes: IndexArray, start_positions: IndexArray, token_counts: IndexArray
+    ) -> IndexArray:
+        """Return the `token_slots` of a layout whose blocks are allocated."""
+        layout = BatchLayout(start_positions, token_counts, self._block_tables)
+        return layout.get_slots(indexes.repeat(token_counts), layout.token_positions)
 
     def release_sequences(self, sequence_ids: Iterable[int]) -> list[int]:
         """Free the sequences' blocks, and return their former indexes."""
@@ -181,9 +194,18 @@ class PagedCache:
                 layer_cache.memory.resize(self._mapped_block_count * self._block_bytes)
                 layer_cache.entries = self._get_entries(layer_cache.memory)
 
-    def get_used_page_ranges(self) -> list[tuple[int, int]]:
+    def prepare_free_blocks(self, block_count: int) -> list[tuple[int, int]]:
+        """Count the next blocks to be allocated as resident, and return their pages to populate."""
+        while len(self._free_blocks) < block_count and self._next_block < self._mapped_block_count:
+            heapq.heappush(self._free_blocks, self._next_block)
+            self._next_block += 1
+        blocks = set(heapq.nsmallest(block_count, self._free_blocks)) - self._resident_free_blocks
+        self._resident_free_blocks |= blocks
+        return self._get_page_ranges(np.array(sorted(blocks), np.int64)) if blocks else []
+
+    def get_resident_page_ranges(self) -> list[tuple[int, int]]:
         is_used = np.ones(self._next_block, np.bool_)
-        is_used[self._free_blocks] = False
+        is_used[list(set(self._free_blocks) - self._resident_free_blocks)] = False
         return self._get_page_ranges(is_used.nonzero()[0])
 
     def _get_page_ranges(self, sorted_blocks: IndexArray) -> list[tuple[int, int]]:

@@ -30,6 +30,7 @@ from layerpool.worker.cache_updates import (
     count_segment_entries,
     encode_lengths,
     get_written_segments,
+    merge_segments,
     read_segments,
 )
 from layerpool.worker.jobs import Job
@@ -37,7 +38,9 @@ from layerpool.worker.node import WorkerNode
 
 EPOCH_POLL_INTERVAL_S = 0.005
 EPOCH_TIMEOUT_S = 2.0
-UPDATE_INTERVAL_S = 0.08  # much of an update's CPU time does not depend on its size
+# Much of an update's CPU time does not depend on its size. First tokens wait for owners only.
+OWNER_UPDATE_INTERVAL_S = 0.08
+STANDBY_UPDATE_INTERVAL_S = 0.16
 MAX_UPDATE_BYTES = 2 * 2**20  # unless one job wrote more to one layer
 MAX_UNSENT_BYTES = 2 * 2**20
 DRAIN_POLL_INTERVAL_S = 0.01
@@ -61,7 +64,8 @@ class Subscription:
     connection: Connection
     request: Subscribe
     queue: deque[tuple[float, CacheSegment | CacheLengths]] = field(default_factory=deque)
-    is_handoff: bool = False  # a cutover is under way, and the follower owns a subscribed layer
+    is_owner: bool = False  # of a subscribed layer, in the newest plan
+    is_handoff: bool = False  # also, a cutover is under way
     has_items: asyncio.Event = field(default_factory=asyncio.Event)
     needs_flush: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -149,9 +153,10 @@ class CachePublisher:
 
     def _update_handoff(self, subscription: Subscription) -> None:
         plans, request = self._node.plans, subscription.request
-        subscription.is_handoff = len(plans) > 1 and not request.live_layers.isdisjoint(
+        subscription.is_owner = not request.live_layers.isdisjoint(
             get_owned_layers(plans[-1:], request.stamp.node, request.stamp.incarnation)
         )
+        subscription.is_handoff = subscription.is_owner and len(plans) > 1
         if subscription.is_handoff:  # the kernel may still hold a part of the last update
             subscription.connection.set_pacing_rate(math.inf)
             subscription.needs_flush.set()
@@ -173,7 +178,10 @@ class CachePublisher:
                     await self._send_next_update(subscription, pacer)
             subscription.has_items.clear()
             subscription.needs_flush.clear()
-            await wait_for_event(subscription.needs_flush, UPDATE_INTERVAL_S)
+            delay_s = (
+                OWNER_UPDATE_INTERVAL_S if subscription.is_owner else STANDBY_UPDATE_INTERVAL_S
+            )
+            await wait_for_event(subscription.needs_flush, delay_s)
 
     async def _send_next_update(self, subscription: Subscription, pacer: UpdatePacer) -> None:
         segments: list[CacheSegment] = []
@@ -194,7 +202,7 @@ class CachePublisher:
                     subscription.queue.popleft()
                 rate = pacer.record_update(get_time_s(), size_bytes, self._link.bytes_per_s)
                 connection.set_pacing_rate(math.inf if subscription.is_handoff else rate)
-                self._send_entries(connection, segments)
+                self._send_entries(connection, merge_segments(segments))
 
     async def _serve_pulls(self, connection: Connection, pull: CachePull) -> None:
         connection.select_reno()

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Collection, Iterable
+from functools import reduce
 from itertools import compress, groupby
 
 import numpy as np
@@ -23,6 +24,23 @@ def count_segment_entries(segment: CacheSegment) -> int:
 def select_rows(segment: CacheSegment, is_selected: Collection[bool]) -> CacheSegment:
     columns = (segment.sequence_ids, segment.start_positions, segment.token_counts)
     return CacheSegment(segment.layers, *(list(compress(c, is_selected)) for c in columns))
+
+
+def merge_segments(segments: Iterable[CacheSegment]) -> list[CacheSegment]:
+    """Join the rows of segments with the same layers. A segment's cost is mostly fixed."""
+    merged: list[CacheSegment] = []
+    open_segments: dict[tuple[int, ...], tuple[CacheSegment, set[int]]] = {}
+    for segment in segments:
+        entry = open_segments.get(tuple(segment.layers))
+        if entry is None or not entry[1].isdisjoint(segment.sequence_ids):
+            entry = (CacheSegment(segment.layers, [], [], []), set())
+            open_segments[tuple(segment.layers)] = entry
+            merged.append(entry[0])
+        entry[0].sequence_ids.extend(segment.sequence_ids)
+        entry[0].start_positions.extend(segment.start_positions)
+        entry[0].token_counts.extend(segment.token_counts)
+        entry[1].update(segment.sequence_ids)
+    return merged
 
 
 def get_written_segments(job: Job) -> list[CacheSegment]:
@@ -56,20 +74,19 @@ def read_segments(
         indexes = cache.find_indexes(segment.sequence_ids)
         starts = np.array(segment.start_positions, np.int64)
         counts = np.array(segment.token_counts, np.int64)
-        lengths = np.min([cache.layers[layer].lengths[indexes] for layer in layers], axis=0)
+        lengths = reduce(np.minimum, [cache.layers[layer].lengths[indexes] for layer in layers])
         is_present = (indexes >= 0) & (starts + counts <= lengths)
-        if is_present.any():
-            if not is_present.all():
+        if present_count := np.count_nonzero(is_present):
+            if present_count < len(indexes):
                 segment = select_rows(segment, is_present)
-            layout = cache.create_layout(
-                indexes[is_present], starts[is_present], counts[is_present]
-            )
+                indexes, starts, counts = (a[is_present] for a in (indexes, starts, counts))
+            slots = cache.get_slots(indexes, starts, counts)
             present_segments.append(
                 CacheSegment(
                     layers, segment.sequence_ids, segment.start_positions, segment.token_counts
                 )
             )
-            arrays += [cache.layers[key].entries.take(layout.token_slots, axis=0) for key in layers]
+            arrays += [cache.layers[key].entries.take(slots, axis=0) for key in layers]
     return present_segments, arrays
 
 
@@ -85,7 +102,7 @@ def apply_segments(
         size = count_segment_entries(segment)
         layer_entries = remaining[:size].reshape(len(segment.layers), -1, cache.entry_bytes)
         remaining = remaining[size:]
-        live_rows = [is_live(sequence_id) for sequence_id in segment.sequence_ids]
+        live_rows = list(map(is_live, segment.sequence_ids))
         if not any(live_rows):
             continue
         if not all(live_rows):

@@ -3,12 +3,16 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import math
 import statistics
+from collections import deque
+from collections.abc import Callable
 
-from layerpool.environment import get_time_s
+from layerpool.environment import get_random, get_time_s
 from layerpool.protocol.messages import LINK_PROBE_LAYER, TrafficClass, WeightChunk, WeightRequest
 from layerpool.settings import Address
+from layerpool.transport.connection import CONNECTION_ERRORS
 from layerpool.transport.endpoint import Endpoint
 
 MIN_PROBE_BYTES = 32 * 2**10
@@ -20,10 +24,63 @@ MIN_PROBE_ROUND_TRIP_COUNT = 4  # so that jitter does not pass for transfer time
 MAX_JITTER_MARGIN_S = 0.016
 REPEAT_COUNT = 3
 REPEAT_DELAY_S = 0.013
+# Of the expected rate. A shaper's burst makes a short download faster than a long one.
+MIN_CONFIRMING_RATIO = 0.8
+MAX_CONFIRMING_RATIO = 1.4
+
+PROBE_INTERVAL_S = 6.0
+IDLE_PROBE_INTERVAL_S = 60.0
+SAMPLE_COUNT = 3
+SLOWDOWN_RATIO = 0.5  # of the reported rate; other peers are probed at once after such a sample
 
 
-async def measure_link(endpoint: Endpoint, address: Address) -> tuple[float, float]:
-    """Return bytes per second and the round trip, from downloads of increasing size."""
+class LinkMonitor:
+    def __init__(self, endpoint: Endpoint) -> None:
+        self._endpoint = endpoint
+        self._rates: deque[float] = deque(maxlen=SAMPLE_COUNT)
+        self._round_trips_s: deque[float] = deque(maxlen=5)
+
+    @property
+    def bytes_per_s(self) -> float:
+        """Another node's slow link or a busy moment lowers one sample, but not the best."""
+        return max(self._rates, default=0.0)
+
+    async def probe_forever(
+        self, get_peers: Callable[[], list[Address]], is_idle: Callable[[], bool]
+    ) -> None:
+        last_probe_s = -math.inf
+        while True:
+            await asyncio.sleep(PROBE_INTERVAL_S * get_random().uniform(0.5, 1.5))
+            is_due = get_time_s() - last_probe_s > IDLE_PROBE_INTERVAL_S
+            if is_due or not is_idle() or len(self._rates) < SAMPLE_COUNT:
+                last_probe_s = get_time_s()
+                await self.probe_peers(get_peers())
+
+    async def probe_peers(self, peers: list[Address]) -> None:
+        for address in get_random().sample(peers, min(len(peers), SAMPLE_COUNT)):
+            with contextlib.suppress(*CONNECTION_ERRORS):
+                await self._probe_peer(address)
+            if not self._rates or self._rates[-1] >= SLOWDOWN_RATIO * self.bytes_per_s:
+                return
+
+    async def _probe_peer(self, address: Address) -> None:
+        """This worker's own copies may explain a low sample, but raise no estimate."""
+        link, start_s = self._endpoint.link, get_time_s()
+        start_bytes = link.ingress.copied_bytes
+        rate, round_trip_s = await measure_link(self._endpoint, address, self.bytes_per_s)
+        copy_rate = (link.ingress.copied_bytes - start_bytes) / (get_time_s() - start_s)
+        self._rates.append(max(rate, min(rate + copy_rate, self.bytes_per_s)))
+        self._round_trips_s.append(round_trip_s)
+        link.round_trip_s = min(self._round_trips_s)
+
+
+async def measure_link(
+    endpoint: Endpoint, address: Address, expected_bytes_per_s: float = 0.0
+) -> tuple[float, float]:
+    """Return bytes per second and the round trip, from downloads of increasing size.
+
+    Each download delays activations, so one suffices if it confirms `expected_bytes_per_s`.
+    """
     async with endpoint.connect(address, "weights") as connection:
 
         async def time_download(size_bytes: int) -> float:
@@ -35,6 +92,11 @@ async def measure_link(endpoint: Endpoint, address: Address) -> tuple[float, flo
         round_trip_s = statistics.median([await time_download(0) for _ in range(3)])
         jitter_margin_s = min(MIN_PROBE_ROUND_TRIP_COUNT * round_trip_s, MAX_JITTER_MARGIN_S)
         min_duration_s = max(MIN_PROBE_DURATION_S, jitter_margin_s, round_trip_s)
+        if expected_bytes_per_s:
+            size_bytes = min(int(expected_bytes_per_s * min_duration_s), MAX_PROBE_BYTES)
+            rate = _get_rate(size_bytes, await time_download(size_bytes), round_trip_s)
+            if MIN_CONFIRMING_RATIO <= rate / expected_bytes_per_s <= MAX_CONFIRMING_RATIO:
+                return expected_bytes_per_s, round_trip_s
         size_bytes = MIN_PROBE_BYTES
         while True:
             duration_s = math.inf
@@ -44,5 +106,9 @@ async def measure_link(endpoint: Endpoint, address: Address) -> tuple[float, flo
                     break
                 await asyncio.sleep(REPEAT_DELAY_S)
             if duration_s - round_trip_s >= min_duration_s or size_bytes >= MAX_PROBE_BYTES:
-                return size_bytes / max(duration_s - round_trip_s, duration_s / 2), round_trip_s
+                return _get_rate(size_bytes, duration_s, round_trip_s), round_trip_s
             size_bytes *= 2
+
+
+def _get_rate(size_bytes: int, duration_s: float, round_trip_s: float) -> float:
+    return size_bytes / max(duration_s - round_trip_s, duration_s / 2)

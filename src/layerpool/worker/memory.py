@@ -12,7 +12,9 @@ from layerpool.worker.weight_loader import WeightLoader
 
 STANDBY_EVICTION_DELAY_S = 2.0
 OWNED_EVICTION_DELAY_S = 8.0
+TIGHT_MEMORY_RATIO = 0.02  # of the limit; with less free, no free block stays resident
 MIN_TRIMMED_BLOCK_COUNT = 64
+MAX_PREPARED_BLOCK_COUNT = 128
 MAX_RUNTIME_BYTES = 0.7 * RUNTIME_ALLOWANCE_BYTES  # resident besides weights and cache
 
 logger = logging.getLogger(__name__)
@@ -52,10 +54,23 @@ class MemoryGuard:
                     has_added = True
         return has_added
 
+    def prepare_pages(self) -> list[tuple[int, int]]:
+        """Return the pages that each layer will write next, if there is memory to spare.
+
+        All layers reach a new huge page at once, which stalled the event loop for 0.2 s.
+        """
+        cache = self._node.cache
+        if self._get_free_bytes() < 2 * TIGHT_MEMORY_RATIO * self.limit_bytes:
+            return []
+        # Half of the free blocks that `enforce_limit` leaves resident.
+        max_count = max(cache.used_block_count // 4, MIN_TRIMMED_BLOCK_COUNT) // 2
+        spare_count = int(TIGHT_MEMORY_RATIO * self.limit_bytes) // max(cache.total_block_bytes, 1)
+        return cache.prepare_free_blocks(min(max_count, spare_count, MAX_PREPARED_BLOCK_COUNT))
+
     def enforce_limit(self, now_s: float) -> bool:
         """Evict standbys, and later owned layers, while over the limit. Returns whether it did."""
         node, cache = self._node, self._node.cache
-        is_tight = self._get_free_bytes() < 0.02 * self.limit_bytes
+        is_tight = self._get_free_bytes() < TIGHT_MEMORY_RATIO * self.limit_bytes
         slack = 0 if is_tight else cache.used_block_count // 4
         cache.trim_memory(max(slack, MIN_TRIMMED_BLOCK_COUNT))
         if sum(map(self._get_missing_bytes, node.holdings)) > self._get_free_bytes():

@@ -3,14 +3,12 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import math
 import weakref
-from collections import deque
 from collections.abc import Awaitable, Callable
 from itertools import pairwise
 
-from layerpool.environment import create_thread_pool, get_process_time_s, get_random, get_time_s
+from layerpool.environment import create_thread_pool, get_process_time_s, get_time_s
 from layerpool.models.interface import Backend, ByteArray, ModelManifest
 from layerpool.protocol.messages import (
     Message,
@@ -21,7 +19,7 @@ from layerpool.protocol.messages import (
 )
 from layerpool.protocol.routes import Route, get_route_stages
 from layerpool.settings import Address, WorkerLimits, WorkerSettings
-from layerpool.transport.connection import CONNECTION_ERRORS, Connection
+from layerpool.transport.connection import Connection
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.tasks import TaskSet
 from layerpool.worker.cache import LayerCache, PagedCache
@@ -30,7 +28,7 @@ from layerpool.worker.cache_publisher import CachePublisher
 from layerpool.worker.executor import Executor
 from layerpool.worker.host import Host
 from layerpool.worker.jobs import Job
-from layerpool.worker.link_probe import measure_link
+from layerpool.worker.link_probe import LinkMonitor
 from layerpool.worker.links import ActivationLink
 from layerpool.worker.memory import MemoryGuard
 from layerpool.worker.node import WorkerNode
@@ -39,8 +37,6 @@ from layerpool.worker.weight_files import WeightFiles
 from layerpool.worker.weight_loader import WeightLoader
 
 MAINTENANCE_INTERVAL_S = 0.5
-LINK_PROBE_INTERVAL_S = 6.0
-IDLE_LINK_PROBE_INTERVAL_S = 60.0
 BUSY_DURATION_S = 60.0
 
 
@@ -94,7 +90,7 @@ class WorkerRuntime:
         self._populated_caches: weakref.WeakSet[LayerCache] = weakref.WeakSet()
         self._page_populator = create_thread_pool("page-populator")
         self._links: dict[str, ActivationLink] = {}
-        self._link_rates: deque[float] = deque(maxlen=3)
+        self._link_monitor = LinkMonitor(endpoint)
         self._job_start_s = -BUSY_DURATION_S
         self._busy_s = 0.0
         self._activation_bytes = 0
@@ -103,7 +99,9 @@ class WorkerRuntime:
         self.executor.start_probe()
         tasks.start_task(self.loader.load_layers_forever())
         tasks.start_task(self._maintain_memory())
-        tasks.start_task(self._measure_link())
+        tasks.start_task(
+            self._link_monitor.probe_forever(self._get_peers, lambda: not cache.indexes)
+        )
 
     @property
     def is_busy(self) -> bool:
@@ -136,8 +134,7 @@ class WorkerRuntime:
             memory_limit_bytes=self._memory.limit_bytes,
             memory_used_bytes=self._resident_bytes,
             is_paused=self._limits.is_paused,
-            # Another node's slow link or a busy moment lowers one sample, but not the best.
-            link_bytes_per_s=max(self._link_rates, default=0.0),
+            link_bytes_per_s=self._link_monitor.bytes_per_s,
             probe=self.executor.probe_result,
             loaded_layers=frozenset(node.layers),
             disk_layers=self.files.layers,
@@ -223,14 +220,23 @@ class WorkerRuntime:
         for layer_cache in cache.layers.values():
             if layer_cache not in self._populated_caches:
                 self._populated_caches.add(layer_cache)
-                byte_ranges = cache.get_used_page_ranges()
-                self._page_populator.submit(
-                    self._host.populate_pages, weakref.ref(layer_cache.memory), byte_ranges
-                )
+                self._populate_pages(layer_cache, cache.get_resident_page_ranges())
         self._follower.update_sources(is_new_revocation)
+
+    def _populate_pages(self, layer_cache: LayerCache, byte_ranges: list[tuple[int, int]]) -> None:
+        get_memory = weakref.ref(layer_cache.memory)
+        self._page_populator.submit(self._host.populate_pages, get_memory, byte_ranges)
+
+    def _prepare_pages(self) -> None:
+        if byte_ranges := self._memory.prepare_pages():
+            for layer_cache in self.node.cache.layers.values():
+                self._populate_pages(layer_cache, byte_ranges)
 
     def _get_addresses(self) -> dict[str, Address]:
         return self.node.assignment.addresses if self.node.assignment else {}
+
+    def _get_peers(self) -> list[Address]:
+        return [a for name, a in self._get_addresses().items() if name != self.node.name]
 
     def _get_link(self, node: str) -> ActivationLink:
         if node not in self._links:
@@ -250,24 +256,8 @@ class WorkerRuntime:
             elif self._memory.admit_caches():
                 self._follow_layers()
             self.loader.is_prefetch_enabled = self._host.is_prefetch_enabled()
+            self._prepare_pages()
             self._resident_bytes = self._host.get_resident_bytes()
             self._peak_resident_bytes = max(self._peak_resident_bytes, self._resident_bytes)
             self._memory.limit_runtime_memory(get_time_s(), self._resident_bytes)
             await asyncio.sleep(MAINTENANCE_INTERVAL_S)
-
-    async def _measure_link(self) -> None:
-        last_probe_s = -IDLE_LINK_PROBE_INTERVAL_S
-        round_trips_s: deque[float] = deque(maxlen=5)
-        while True:
-            await asyncio.sleep(LINK_PROBE_INTERVAL_S * get_random().uniform(0.5, 1.5))
-            peers = [a for name, a in self._get_addresses().items() if name != self.node.name]
-            is_due = get_time_s() - last_probe_s > IDLE_LINK_PROBE_INTERVAL_S
-            if peers and (is_due or self.node.cache.indexes or len(self._link_rates) < 3):
-                last_probe_s = get_time_s()
-                with contextlib.suppress(*CONNECTION_ERRORS):
-                    rate, round_trip_s = await measure_link(
-                        self._endpoint, get_random().choice(peers)
-                    )
-                    self._link_rates.append(rate)
-                    round_trips_s.append(round_trip_s)
-                    self._endpoint.link.round_trip_s = min(round_trips_s)
