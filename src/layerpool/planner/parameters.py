@@ -20,7 +20,7 @@ class PlannerParameters:
 
     # The objective.
     horizon_s: float = 90.0  # a gain that starts after this time counts half
-    cold_start_horizon_s: float = 3600.0
+    idle_horizon_s: float = 3600.0  # the same while no request waits for the transfers
     move_price: float = 0.004  # of giving all layers of a route new owners
     copy_price_per_s: float = 2e-5  # of one second of one node's transfers
     exposure_price: float = 0.01  # of evicting the last standby of one layer

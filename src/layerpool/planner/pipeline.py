@@ -279,15 +279,17 @@ class PipelinePlanner:
         ):
             self._search_key, self._searched_at_s = key, now_s
             self._is_target_current = False
-            self._search = self._run_search(snapshot, self._get_min_gain(now_s), is_forced)
+            self._search = self._run_search(snapshot, now_s, is_forced)
 
     def _run_search(
-        self, snapshot: Snapshot, min_gain: float, is_forced: bool
+        self, snapshot: Snapshot, now_s: float, is_forced: bool
     ) -> Generator[None, None, None]:
         view = snapshot.view
         target = snapshot.routes
-        if is_forced or (view.is_rebalancing_enabled and self._load.stream_count):
-            search = TargetSearch(snapshot, min_gain, self._generator)
+        is_settling = now_s < self._settled_at_s
+        has_cause = is_settling or (view.running_count and self._load.stream_count)
+        if is_forced or (view.is_rebalancing_enabled and has_cause):
+            search = TargetSearch(snapshot, self._get_min_gain(now_s), self._generator)
             target = yield from search.find_target(self._target)
         if view.stages:  # the first plan waits for its standbys, so that disks can be filled
             self._set_target(target)

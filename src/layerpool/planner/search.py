@@ -69,7 +69,9 @@ class TargetSearch:
         stored_layers = {i for n in view.nodes.values() for i in n.disk_layers | n.loaded_layers}
         self._horizon_s = parameters.horizon_s
         if self._is_first and len(stored_layers) < snapshot.layer_count:
-            self._horizon_s = parameters.cold_start_horizon_s  # the origin decides the time
+            self._horizon_s = parameters.idle_horizon_s  # the origin decides the time
+        elif not self._is_first and not view.cache_token_count and not view.needs_recovery:
+            self._horizon_s = parameters.idle_horizon_s
         self._base_score = 0.0
         if not self._is_forced:
             self._base_score = score_routes(snapshot, snapshot.routes)
