@@ -19,6 +19,8 @@ Stages = tuple[Stage, ...]
 MICROBATCH_TOKEN_COUNT = 32
 ATTENDED_TOKEN_COUNT = 700  # per token
 
+EXACT_MICROBATCH_COUNT = 4
+
 MIN_HOP_OVERHEAD_S = 0.001
 """The scheduler starts from this latency, and measures the rest."""
 
@@ -115,7 +117,7 @@ class CostModel:
     def get_blocking_s(self, node: str) -> float:
         """Return the mean wait of a decode for the layer of a prompt that `node` is computing."""
         chunk_s = self.prompt_token_s * self.parameters.prompt_chunk_tokens
-        return chunk_s * self.node_factors[node] / 4
+        return chunk_s * self.node_factors[node] / 3
 
     def get_free_share(self, stage_factor: float, decode_share: float) -> float:
         """Return the share of a node's time that its decode stage leaves for prompts."""
@@ -167,7 +169,15 @@ class CostModel:
             busy_s = bottleneck * self.token_s * token_count
             serial_s = (total * self.token_s + wire_s) * token_count
             root_s = math.sqrt((busy_s - fixed_s) ** 2 + 4 * bottleneck * batch_s * serial_s)
-            return max((busy_s + fixed_s + root_s) / 2, fixed_s + serial_s / stream_count)
+            cycle_s = (busy_s + fixed_s + root_s) / 2
+            count = max((cycle_s - busy_s) / (bottleneck * batch_s), 1.0)
+            whole_s = min(
+                busy_s + math.ceil(count) * bottleneck * batch_s,
+                fixed_s + serial_s / math.floor(count),
+            )
+            # On a long route, jitter hides that the count is a whole number.
+            cycle_s += (whole_s - cycle_s) * min(EXACT_MICROBATCH_COUNT / count, 1.0) ** 2
+            return max(cycle_s, fixed_s + serial_s / stream_count)
 
         decode_s = predict_cycle_s(stream_count)
         decode_share = min(stream_count * (batch_s + self.token_s) / decode_s, 1 / bottleneck)

@@ -70,31 +70,60 @@ def find_immediate_plan(
     return best
 
 
+def _has_room(snapshot: Snapshot, node: str, layers: frozenset[int]) -> bool:
+    return bool(snapshot.layer_bytes[list(layers)].sum() <= snapshot.view.nodes[node].memory_bytes)
+
+
+def _list_blocked_nodes(snapshot: Snapshot, target: Routes) -> list[str]:
+    owned = snapshot.owned_layers
+    return [
+        node
+        for node, layers in target.get_layers().items()
+        if not layers <= owned.get(node, layers)
+        and not _has_room(snapshot, node, layers | owned[node])
+    ]
+
+
+def is_blocked(snapshot: Snapshot, target: Routes) -> bool:
+    """Return whether some node cannot hold its owned and its `target` layers together."""
+    return bool(_list_blocked_nodes(snapshot, target))
+
+
 def find_unblocking_step(snapshot: Snapshot, target: Routes) -> Routes:
-    """Return the warm plan closest to a `target` that full memory keeps from being copied.
+    """Return the best warm plan that frees the memory which the transfers to `target` need.
 
-    The layers that it gives up make room for the next transfers. The result is empty while the
-    transfers can proceed, and if no plan is closer than the running one.
+    If the layers must pass through several full nodes, it frees what it can. The result is empty
+    if it can free nothing.
     """
+    blocked_nodes = _list_blocked_nodes(snapshot, target)
+    if not blocked_nodes:
+        return Routes()
     expected, owned = target.get_layers(), snapshot.owned_layers
-    is_blocked = False
-    for node, layers in expected.items():
-        held = owned.get(node, frozenset()) | (layers & snapshot.warm_layers[node])
-        free_bytes = snapshot.view.nodes[node].memory_bytes - snapshot.layer_bytes[list(held)].sum()
-        if missing := list(layers - held):
-            if snapshot.layer_bytes[missing].min() <= free_bytes:
-                return Routes()
-            is_blocked = True
-
-    def count_mismatches(routes: Routes) -> int:
-        return sum(
-            len(held.difference(expected.get(n, ()))) for n, held in routes.get_layers().items()
+    # A blocked node keeps the surplus layers that fit, and gives up the farthest ones.
+    obstacles: dict[str, set[int]] = {}
+    for node in blocked_nodes:
+        center = sum(expected[node]) / len(expected[node])
+        decoded = {i for s in snapshot.routes.decode if s.node == node for i in s.layers}
+        surplus = sorted(
+            owned[node] - expected[node], key=lambda i: (i not in decoded, abs(i - center))
         )
+        spare_count = max(snapshot.slot_counts[node] - len(expected[node]), 0)
+        obstacles[node] = set(surplus[min(spare_count, len(surplus) - 1) :])
 
-    available = {node: snapshot.warm_layers[node] for node in {*expected, *owned}}
+    def count_obstacles(routes: Routes) -> int:
+        return sum(len(held & obstacles.get(n, set())) for n, held in routes.get_layers().items())
+
+    available = {}
+    for node in sorted({*snapshot.usable_nodes, *owned}):
+        kept = snapshot.warm_layers[node] if node in snapshot.usable_nodes else owned[node]
+        is_tight = node in expected and not _has_room(snapshot, node, kept | expected[node])
+        available[node] = (
+            kept & (expected[node] | owned.get(node, frozenset())) if is_tight else kept
+        )
     prices = {
-        node: np.where(snapshot.create_mask(expected.get(node, ())), 0.0, 1.0) for node in available
+        node: np.where(snapshot.create_mask(obstacles.get(node, ())), 1.0, 0.0)
+        for node in available
     }
-    step = find_immediate_plan(snapshot, available, 0, prices) if is_blocked else None
-    is_closer = step and count_mismatches(step.routes) < count_mismatches(snapshot.routes)
+    step = find_immediate_plan(snapshot, available, 0, prices)
+    is_closer = step and count_obstacles(step.routes) < count_obstacles(snapshot.routes)
     return step.routes if step and is_closer else Routes()

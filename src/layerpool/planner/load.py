@@ -10,8 +10,14 @@ from layerpool.planner.interface import PipelineView
 from layerpool.planner.parameters import PlannerParameters
 
 MIN_MEASURED_S = 8.0  # of load, before the measured stream count replaces the nominal one
-CHANGE_RATIO = 1.25  # a smaller change of the stream count is ignored
+MIN_RATIO_MEASURED_S = 20.0  # the same for the prompt ratio: a rising load begins with prompts
+CHANGE_RATIO = 1.25  # a smaller change of the stream count or the prompt ratio is ignored
+PRIOR_TOKEN_COUNT = 1500  # generated tokens' worth of evidence for the previous prompt ratio
 MAX_PROMPT_RATIO = 30.0
+
+
+def _is_changed(value: float, previous: float) -> bool:
+    return max(value, previous) > CHANGE_RATIO * min(value, previous)
 
 
 class LoadEstimator:
@@ -20,6 +26,8 @@ class LoadEstimator:
     def __init__(self, parameters: PlannerParameters) -> None:
         self.stream_count: int | None = None
         self._parameters = parameters
+        self._prompt_ratio = 1.0
+        self._summed_s = 0.0  # the duration that the token sums include
         self._previous: tuple[float, PipelineView] | None = None
         self._measured_s = 0.0
         self._peaks: deque[tuple[float, int]] = deque()  # descending counts, by measured time
@@ -29,6 +37,8 @@ class LoadEstimator:
     def record_view(self, now_s: float, view: PipelineView) -> None:
         previous_s, previous = self._previous or (now_s, view)
         self._previous = (now_s, view)
+        if not view.is_rebalancing_enabled:  # the load may be another one afterwards
+            self._prompt_sum = self._generated_sum = self._summed_s = 0.0
         if not view.is_rebalancing_enabled or view.needs_recovery or not view.running_count:
             return
         elapsed_s = min(now_s - previous_s, 1.0)
@@ -38,6 +48,13 @@ class LoadEstimator:
         computed_count = view.computed_token_count - previous.computed_token_count
         self._generated_sum = self._generated_sum * decay + generated_count
         self._prompt_sum = self._prompt_sum * decay + computed_count - generated_count
+        self._summed_s += elapsed_s
+        prompt_sum = max(self._prompt_sum, 0) + PRIOR_TOKEN_COUNT * self._prompt_ratio
+        prompt_ratio = min(prompt_sum / (self._generated_sum + PRIOR_TOKEN_COUNT), MAX_PROMPT_RATIO)
+        # The offset keeps changes among negligible ratios from counting.
+        is_changed = _is_changed(prompt_ratio + 0.3, self._prompt_ratio + 0.3)
+        if is_changed and self._summed_s >= MIN_RATIO_MEASURED_S:
+            self._prompt_ratio = prompt_ratio
         context_tokens = view.cache_token_count / view.running_count
         self._context_tokens = context_tokens + (self._context_tokens - context_tokens) * decay
 
@@ -49,13 +66,9 @@ class LoadEstimator:
         while self._peaks[0][0] < self._measured_s - self._parameters.load_average_s / 3:
             self._peaks.popleft()
         peak_count = self._peaks[0][1]
-        ratio = peak_count / self.stream_count if self.stream_count else math.inf
-        if self._measured_s >= MIN_MEASURED_S and not 1 / CHANGE_RATIO < ratio < CHANGE_RATIO:
+        if self._measured_s >= MIN_MEASURED_S and _is_changed(peak_count, self.stream_count or 0):
             self.stream_count = peak_count
 
     def get_load(self, node_count: int) -> Load:
         nominal_count = self._parameters.nominal_streams_per_node * max(node_count, 1)
-        ratio = min(max(self._prompt_sum, 0) / max(self._generated_sum, 1.0), MAX_PROMPT_RATIO)
-        confidence = min(self._measured_s / self._parameters.load_average_s, 1.0) ** 2
-        prompt_ratio = confidence * ratio + (1 - confidence)
-        return Load(self.stream_count or nominal_count, prompt_ratio, self._context_tokens)
+        return Load(self.stream_count or nominal_count, self._prompt_ratio, self._context_tokens)

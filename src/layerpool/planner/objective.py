@@ -11,10 +11,15 @@ from layerpool.planner.routes import Candidate
 from layerpool.planner.snapshot import Snapshot
 
 LOSS_NORM_ORDER = 4  # weights the worst failovers most, but leaves a gradient for the others
+LOADING_LOSS = 0.55  # of a failover to cache-only replicas, which first load their weights
+REPLAY_LOSS = 1.5  # of a failover that loses cache
 
 
-def _predict_replicas(snapshot: Snapshot, routes: Routes) -> BoolArray:
-    """Approximate `place_standbys`: in turn, each node grows towards the side with fewer copies."""
+def _predict_replicas(snapshot: Snapshot, routes: Routes, size_ratio: float) -> BoolArray:
+    """Approximate `place_standbys`: in turn, each node grows towards the side with fewer copies.
+
+    `size_ratio` is the size of a standby over that of a layer with its cache.
+    """
     layer_count, max_copy_count = snapshot.layer_count, snapshot.model.parameters.max_copy_count
     owned = routes.get_layers()
     held = [set(owned.get(node) or snapshot.cached_layers[node]) for node in snapshot.usable_nodes]
@@ -23,7 +28,8 @@ def _predict_replicas(snapshot: Snapshot, routes: Routes) -> BoolArray:
     for node, layers in zip(snapshot.usable_nodes, held, strict=True):
         for layer in layers:
             counts[layer] += 1
-        if node in owned and (spare_count := snapshot.slot_counts[node] - len(layers)) > 0:
+        slot_count = snapshot.view.nodes[node].memory_bytes / snapshot.typical_layer_bytes
+        if node in owned and (spare_count := int((slot_count - len(layers)) / size_ratio)) > 0:
             growing.append((layers, [min(layers) - 1, max(layers) + 1], spare_count))
     for limit in (2, max_copy_count):
         active, growing = growing, []
@@ -50,8 +56,14 @@ def estimate_risk(snapshot: Snapshot, routes: Routes) -> float:
     """Return a mean over the nodes of the share of throughput that the node's loss would waste."""
     if snapshot.standby_mode != "warm" or len(snapshot.usable_nodes) < 2:
         return 0.0
-    is_held = _predict_replicas(snapshot, routes)
+    is_held, loading_loss = _predict_replicas(snapshot, routes, 1.0), 0.0
+    if is_held.sum(axis=0).min() < 2:
+        cache_bytes = snapshot.token_count * snapshot.manifest.cache_bytes_per_token
+        size_ratio = max(cache_bytes / snapshot.typical_layer_bytes, 0.01)
+        is_held, loading_loss = _predict_replicas(snapshot, routes, size_ratio), LOADING_LOSS
     losses = FailoverModel(snapshot.model, snapshot.usable_nodes, is_held).compute_losses()
+    losses = np.maximum(losses, loading_loss)
+    losses[losses == 1] = REPLAY_LOSS
     return float((losses**LOSS_NORM_ORDER).mean() ** (1 / LOSS_NORM_ORDER))
 
 

@@ -19,7 +19,7 @@ from layerpool.planner import recovery
 from layerpool.planner.cost_model import CostModel, Routes, Stages, scale_cost
 from layerpool.planner.estimation import Estimator
 from layerpool.planner.holdings import Holdings, compose_holdings
-from layerpool.planner.immediate import find_immediate_plan, find_unblocking_step
+from layerpool.planner.immediate import find_immediate_plan, find_unblocking_step, is_blocked
 from layerpool.planner.interface import Decision, PipelineTiming, PipelineView
 from layerpool.planner.load import LoadEstimator
 from layerpool.planner.memory import CacheReserve, select_usable_nodes
@@ -334,6 +334,8 @@ class PipelinePlanner:
         if not event and (target == current or step_key == self._step_key):
             return Routes()
         self._step_key = step_key
+        if not event and (unblocking := find_unblocking_step(snapshot, target)).decode:
+            return unblocking
         warm = {node: snapshot.warm_layers[node] for node in snapshot.usable_nodes}
         step = find_immediate_plan(snapshot, warm, snapshot.token_count)
         min_ratio = 1 + self._get_min_gain(now_s)
@@ -341,13 +343,14 @@ class PipelinePlanner:
             is_urgent = is_overdue or snapshot.count_capacity(current) < view.cache_token_count
             min_ratio = 0.0 if is_urgent else 1 - self._parameters.vacate_tolerance
         elif is_forced:
-            if target.decode and (routes := find_unblocking_step(snapshot, target)).decode:
-                return routes
             if not event:
                 return Routes()
             # A slow node must be relieved even while another one cannot be vacated.
             warm |= {n: held for n, held in snapshot.owned_layers.items() if n not in warm}
             step = find_immediate_plan(snapshot, warm, max(snapshot.count_capacity(current), 0))
+        if step and not (event or is_forced):  # the transfers to the target must go on
+            view = replace(view, stages=step.routes.decode, prompt_stages=step.routes.prompt)
+            step = None if is_blocked(replace(snapshot, view=view), target) else step
         if step and compute_score(snapshot, step) > min_ratio * score_routes(snapshot, current):
             self._adopt_step(snapshot, step.routes)
             return step.routes

@@ -13,6 +13,7 @@ from dataclasses import replace
 from typing import NamedTuple
 
 from layerpool.planner.cost_model import Routes
+from layerpool.planner.immediate import is_blocked
 from layerpool.planner.memory import sort_by_memory
 from layerpool.planner.mutations import mutate_arrangement, mutate_routes
 from layerpool.planner.objective import compute_score, score_routes
@@ -29,6 +30,7 @@ COPY_COUNTS = (0.0, 0.55, 1.05, 2.1, 4.2, math.inf)  # limits on the layers that
 REPLAY_COPY_COUNT = 20.0  # a layer whose cache a recovery loses needlessly costs as many copies
 TEMPERATURE_RATIO = 0.002  # of the throughput, at the start of the annealing
 MIN_VALUE_RATIO = 0.95  # of a mutation, to the plan that it changes
+MIN_EFFORT_NODE_COUNT = 12  # the effort grows with the nodes, and is cheap for few
 MUTATIONS_PER_STEP = 12
 INCUMBENT_PREFERENCE = 1.15  # on the gain of the target whose transfers are running
 
@@ -72,9 +74,12 @@ class TargetSearch:
             self._horizon_s = parameters.idle_horizon_s  # the origin decides the time
         elif not self._is_first and not view.cache_token_count and not view.needs_recovery:
             self._horizon_s = parameters.idle_horizon_s
-        self._base_score = 0.0
+        self._base_score = self._interim_loss = 0.0
         if not self._is_forced:
             self._base_score = score_routes(snapshot, snapshot.routes)
+            predict_value = snapshot.model.predict_value
+            decode_only = Routes(snapshot.routes.decode)
+            self._interim_loss = max(predict_value(snapshot.routes) - predict_value(decode_only), 0)
         ready_s = {node: snapshot.ready_s[node] for node in snapshot.usable_nodes}
         # An owner keeps its layers until the cutover, so they need memory beside the new ones.
         retained_layers = {
@@ -101,6 +106,14 @@ class TargetSearch:
         base = arrange_by_replicas(snapshot, snapshot.cached_layers)
         arrangement = arrange_by_routes(snapshot.routes, base)
         results = yield from self._solve_all_limits(arrangement)
+        if snapshot.routes.prompt and not snapshot.view.needs_recovery:
+            # The prompt route may give up its memory first, and be missing during the transfers.
+            decode_layers = Routes(snapshot.routes.decode).get_layers()
+            retained = {
+                n: decode_layers[n] for n in self._constraints.retained_layers if n in decode_layers
+            }
+            self._constraints = replace(self._constraints, retained_layers=retained)
+            results += yield from self._solve_all_limits(arrangement, COPY_COUNTS[2::2])
         if self._is_forced and not results:
             # The layers must pass through nodes whose memory is full, in several cutovers.
             self._constraints = replace(
@@ -117,10 +130,10 @@ class TargetSearch:
             gain = self._compute_gain(candidate) * INCUMBENT_PREFERENCE
             if gain > 0:
                 results.append(_Result(gain, incumbent, arrange_by_routes(incumbent, base), solver))
-        node_count = len(snapshot.usable_nodes) * (
+        node_count = max(len(snapshot.usable_nodes), MIN_EFFORT_NODE_COUNT) * (
             self._is_first or not snapshot.view.needs_recovery
         )
-        mutation_count = node_count * (18 * node_count if self._is_first else 10)
+        mutation_count = node_count * (18 * len(snapshot.usable_nodes) if self._is_first else 10)
         for _ in range(node_count * (3 if self._is_first else 1)):
             # Mostly improve the best result, but give the other limits a chance too.
             ranked = sorted(range(len(results)), key=lambda index: -results[index].gain)
@@ -136,12 +149,18 @@ class TargetSearch:
         best = max(results, key=lambda result: result.gain)
         results.append((yield from self._refine_routes(best, mutation_count)))
         if not self._is_forced:
-            results = [result for result in results if self._is_worthwhile(result, incumbent)]
+            results = [
+                result
+                for result in results
+                if result.gain > 0 and self._is_worthwhile(result, incumbent)
+            ]
         return max(results, key=lambda result: result.gain).routes if results else snapshot.routes
 
-    def _solve_all_limits(self, arrangement: Arrangement) -> Generator[None, None, list[_Result]]:
+    def _solve_all_limits(
+        self, arrangement: Arrangement, copy_counts: tuple[float, ...] = COPY_COUNTS
+    ) -> Generator[None, None, list[_Result]]:
         results = []
-        for copy_count in COPY_COUNTS:
+        for copy_count in copy_counts:
             max_ready_s = copy_count * max(self._snapshot.copy_duration_s, 1e-9)
             solver = RouteSolver(
                 self._snapshot, replace(self._constraints, max_ready_s=max_ready_s)
@@ -161,6 +180,8 @@ class TargetSearch:
 
     def _compute_gain(self, candidate: Candidate) -> float:
         gain = compute_score(self._snapshot, candidate) - self._base_score
+        if self._interim_loss and is_blocked(self._snapshot, candidate.routes):
+            gain -= self._interim_loss * candidate.ready_s / self._horizon_s
         return gain * self._horizon_s / (self._horizon_s + candidate.ready_s) if gain > 0 else gain
 
     def _is_worthwhile(self, result: _Result, incumbent: Routes) -> bool:

@@ -60,6 +60,10 @@ class Snapshot:
         return get_layer_bytes(self.manifest, self.token_count)
 
     @cached_property
+    def typical_layer_bytes(self) -> float:
+        return max(median(self.layer_bytes.tolist()), 1.0)
+
+    @cached_property
     def cached_layers(self) -> LayerSets:
         """The layers whose cache each node has, nearly complete, with or without the weights."""
         view = self.view
