@@ -117,11 +117,11 @@ class CostModel:
     def get_blocking_s(self, node: str) -> float:
         """Return the mean wait of a decode for the layer of a prompt that `node` is computing."""
         chunk_s = self.prompt_token_s * self.parameters.prompt_chunk_tokens
-        return chunk_s * self.node_factors[node] / 3
+        return chunk_s * self.node_factors[node] / 2
 
     def get_free_share(self, stage_factor: float, decode_share: float) -> float:
         """Return the share of a node's time that its decode stage leaves for prompts."""
-        return 1 - self.parameters.max_utilization * min(stage_factor * decode_share, 1.0)
+        return max(1 - stage_factor * decode_share / self.parameters.shared_decode_share, 0.03)
 
     def get_timing(self, stages: Stages) -> PipelineTiming:
         factors = [self.get_compute_factor(stage) for stage in stages]
@@ -157,11 +157,13 @@ class CostModel:
         """
         stream_count, batch_s = self.load.stream_count, max(self.cost.batch_s, 1e-9)
         factors = {stage.node: self.get_stage_factor(stage) for stage in routes.decode}
-        bottleneck = max(factors.values())
+        shared_nodes = [stage.node for stage in routes.prompt if stage.node in factors]
+        shared_factors = (factors[n] / self.parameters.shared_decode_share for n in shared_nodes)
+        bottleneck = max([*factors.values(), *shared_factors])
         total = sum(map(self.get_compute_factor, routes.decode))
         wire_s = sum(map(max, pairwise(map(self.hop_token_s.__getitem__, factors))))
         fixed_s = total * batch_s + sum(map(self.get_overhead_s, factors))
-        fixed_s += sum(self.get_blocking_s(s.node) for s in routes.prompt if s.node in factors)
+        fixed_s += sum(map(self.get_blocking_s, shared_nodes))
 
         def predict_cycle_s(token_count: float) -> float:
             # At the best microbatch count, the slowest stage is just saturated: its busy time

@@ -71,8 +71,15 @@ def mutate_arrangement(
     position = arrangement.decode_positions[node]
     if not snapshot.view.stages or choice > 0.9:
         position = generator.uniform(0, snapshot.layer_count)
-    elif choice > 0.75:
-        position = list_congested_positions(snapshot)[0]
+    elif choice > 0.6:  # a node with speed to spare goes to a slow stage
+        model, nodes = snapshot.model, snapshot.usable_nodes
+        factors = {stage.node: model.get_stage_factor(stage) for stage in routes.decode}
+        idle_shares = (1.05 - factors.get(n, 0.0) / max(factors.values()) for n in nodes)
+        weights = [
+            share / model.node_factors[n] for n, share in zip(nodes, idle_shares, strict=True)
+        ]
+        (node,) = generator.choices(nodes, weights)
+        position = generator.choice(list_congested_positions(snapshot)[:2])
     position += generator.gauss(0, snapshot.layer_count / len(routes.decode))
     return Arrangement(
         {**arrangement.decode_positions, node: position},

@@ -14,7 +14,8 @@ class PlannerParameters:
     throttle_stall_s: float = 0.12  # a throttled node waits for its next quota period twice
     throttle_margin: float = 1.2  # on a throttled node's time, whose stalls its mean speed hides
     prompt_chunk_tokens: int = 200  # of a typical microbatch on the prompt route
-    max_utilization: float = 0.92  # of the slowest stage of a route
+    max_utilization: float = 0.92  # of the prompt route, whose queue must stay short
+    shared_decode_share: float = 0.9  # of a node on both routes, since prompts delay its decodes
     link_share: float = 0.75  # of a link's measured rate that traffic can use
     prompt_capacity_bonus: float = 0.02  # for a prompt route that carries all prompts
 
@@ -33,7 +34,7 @@ class PlannerParameters:
     # Replicas.
     max_copy_count: int = 3  # of a layer's cache, owners included, unless a failure domain has all
     replication_link_share: float = 0.6  # up to which a link carries more than two copies
-    existing_replica_preference: float = 4.0  # factor on the worth of a replica that is warm
+    existing_replica_preference: float = 50.0  # factor on the worth of a replica that is warm
 
     # The load.
     nominal_streams_per_node: int = 16  # assumed until the load is measured

@@ -69,6 +69,7 @@ class PipelinePlanner:
 
         self._target = Routes()
         self._standbys: Standbys = {}
+        self._placement_key: object = None  # the inputs that decided the standbys
         self._search: Generator[None, None, None] | None = None
         self._is_target_current = False  # the running search, if any, only places standbys
         self._search_key: object = None
@@ -293,8 +294,18 @@ class PipelinePlanner:
             target = yield from search.find_target(self._target)
         if view.stages:  # the first plan waits for its standbys, so that disks can be filled
             self._set_target(target)
-        if target.decode:
-            self._standbys = yield from place_standbys(self._snapshot or snapshot, target)
+        snapshot = self._snapshot or snapshot
+        model = snapshot.model
+        key = (
+            target,
+            snapshot.usable_nodes,
+            snapshot.slot_counts,
+            model.degraded_nodes,
+            model.load[:2],
+        )
+        if target.decode and key != self._placement_key:
+            self._standbys = yield from place_standbys(snapshot, target)
+            self._placement_key = key
         self._set_target(target)
 
     def _set_target(self, target: Routes) -> None:

@@ -68,6 +68,7 @@ class RouteSolver:
         self._snapshot = snapshot
         self._model = model = snapshot.model
         self._constraints = constraints
+        self.is_unlimited = constraints.max_ready_s == np.inf
         # The share of throughput that one second of latency on the decode route costs.
         layer_s = model.cost.batch_s + model.token_s * model.microbatch_tokens
         speeds = [1 / model.node_factors[node] for node in constraints.ready_s] or [1.0]

@@ -12,6 +12,8 @@ from collections.abc import Generator
 from dataclasses import replace
 from typing import NamedTuple
 
+import numpy as np
+
 from layerpool.planner.cost_model import Routes
 from layerpool.planner.immediate import is_blocked
 from layerpool.planner.memory import sort_by_memory
@@ -31,6 +33,7 @@ REPLAY_COPY_COUNT = 20.0  # a layer whose cache a recovery loses needlessly cost
 TEMPERATURE_RATIO = 0.002  # of the throughput, at the start of the annealing
 MIN_VALUE_RATIO = 0.95  # of a mutation, to the plan that it changes
 MIN_EFFORT_NODE_COUNT = 12  # the effort grows with the nodes, and is cheap for few
+NEAR_OPTIMUM_RATIO = 0.88
 MUTATIONS_PER_STEP = 12
 INCUMBENT_PREFERENCE = 1.15  # on the gain of the target whose transfers are running
 
@@ -70,7 +73,8 @@ class TargetSearch:
         self._is_forced = view.needs_recovery or not snapshot.is_sustainable(snapshot.routes)
         stored_layers = {i for n in view.nodes.values() for i in n.disk_layers | n.loaded_layers}
         self._horizon_s = parameters.horizon_s
-        if self._is_first and len(stored_layers) < snapshot.layer_count:
+        self._is_cold_start = self._is_first and len(stored_layers) < snapshot.layer_count
+        if self._is_cold_start:
             self._horizon_s = parameters.idle_horizon_s  # the origin decides the time
         elif not self._is_first and not view.cache_token_count and not view.needs_recovery:
             self._horizon_s = parameters.idle_horizon_s
@@ -113,7 +117,7 @@ class TargetSearch:
                 n: decode_layers[n] for n in self._constraints.retained_layers if n in decode_layers
             }
             self._constraints = replace(self._constraints, retained_layers=retained)
-            results += yield from self._solve_all_limits(arrangement, COPY_COUNTS[2::2])
+            results += yield from self._solve_all_limits(arrangement, COPY_COUNTS[3::2])
         if self._is_forced and not results:
             # The layers must pass through nodes whose memory is full, in several cutovers.
             self._constraints = replace(
@@ -126,18 +130,27 @@ class TargetSearch:
         if not results:
             return Routes() if self._is_forced else snapshot.routes
         solver = results[-1].solver
+        unlimited_indexes = [i for i, result in enumerate(results) if result.solver.is_unlimited]
+        unlimited_indexes = unlimited_indexes or [0]
         if incumbent.decode and (candidate := solver.evaluate_routes(incumbent)):
             gain = self._compute_gain(candidate) * INCUMBENT_PREFERENCE
             if gain > 0:
                 results.append(_Result(gain, incumbent, arrange_by_routes(incumbent, base), solver))
-        node_count = max(len(snapshot.usable_nodes), MIN_EFFORT_NODE_COUNT) * (
-            self._is_first or not snapshot.view.needs_recovery
-        )
-        mutation_count = node_count * (18 * len(snapshot.usable_nodes) if self._is_first else 10)
-        for _ in range(node_count * (3 if self._is_first else 1)):
+        effort = max(len(snapshot.usable_nodes), MIN_EFFORT_NODE_COUNT)
+        round_count, mutation_count = effort, 10 * effort
+        if self._is_first:
+            round_count, mutation_count = 3 * effort, 18 * effort * len(snapshot.usable_nodes)
+        elif snapshot.view.needs_recovery:
+            round_count, mutation_count = effort // 2, 0
+        elif self._is_far_from_optimum(base):
+            round_count = max(effort, 4 * MIN_EFFORT_NODE_COUNT)
+        seen = list(results)
+        for _ in range(round_count):
             # Mostly improve the best result, but give the other limits a chance too.
             ranked = sorted(range(len(results)), key=lambda index: -results[index].gain)
             index = ranked[min(int(self._generator.expovariate(0.7)), len(ranked) - 1)]
+            if self._generator.random() < 0.3:  # a node's relocation needs the widest limits
+                index = self._generator.choice(unlimited_indexes)
             previous = results[index]
             mutated = mutate_arrangement(
                 snapshot, previous.routes, previous.arrangement, self._generator
@@ -145,9 +158,17 @@ class TargetSearch:
             result = self._solve(previous.solver, mutated)
             if result and result.gain >= previous.gain:
                 results[index] = result
+            seen += filter(None, [result])
             yield
         best = max(results, key=lambda result: result.gain)
-        results.append((yield from self._refine_routes(best, mutation_count)))
+        if self._is_cold_start:
+            # With little memory, the fastest plan may leave no room for standbys in any order.
+            starts = [best, *sorted(seen, key=lambda r: -score_routes(snapshot, r.routes))[:2]]
+            for index, start in enumerate(starts):
+                starts[index] = yield from self._refine_routes(start, mutation_count // 4)
+            best, mutation_count = max(starts, key=lambda result: result.gain), mutation_count // 2
+        refined = yield from self._refine_routes(best, mutation_count)
+        results = [refined] if self._is_first else [*results, refined]
         if not self._is_forced:
             results = [
                 result
@@ -155,6 +176,15 @@ class TargetSearch:
                 if result.gain > 0 and self._is_worthwhile(result, incumbent)
             ]
         return max(results, key=lambda result: result.gain).routes if results else snapshot.routes
+
+    def _is_far_from_optimum(self, arrangement: Arrangement) -> bool:
+        """Compare the running plan with the one that would be best if layers moved for free."""
+        snapshot = self._snapshot
+        ready_s = dict.fromkeys(snapshot.usable_nodes, np.zeros(snapshot.layer_count))
+        constraints = replace(self._constraints, ready_s=ready_s, retained_layers={})
+        optimum = RouteSolver(snapshot, constraints).find_routes(arrangement)
+        value = snapshot.model.predict_value(snapshot.routes)
+        return optimum is not None and value < NEAR_OPTIMUM_RATIO * optimum.value
 
     def _solve_all_limits(
         self, arrangement: Arrangement, copy_counts: tuple[float, ...] = COPY_COUNTS
@@ -176,6 +206,9 @@ class TargetSearch:
         if candidate is None:
             return None
         arrangement = arrange_by_routes(candidate.routes, arrangement)
+        if self._is_cold_start:
+            # The risk of a new pipeline depends on its order, which the annealing changes freely.
+            return _Result(candidate.value, candidate.routes, arrangement, solver)
         return _Result(self._compute_gain(candidate), candidate.routes, arrangement, solver)
 
     def _compute_gain(self, candidate: Candidate) -> float:
@@ -193,16 +226,20 @@ class TargetSearch:
 
     def _refine_routes(self, result: _Result, step_count: int) -> Generator[None, None, _Result]:
         """Anneal the routes themselves, since the dynamic programs do not see the risk."""
-        snapshot, best, current = self._snapshot, result, result
         start = result.solver.evaluate_routes(result.routes)
-        value = start.value if start else 0.0
+        assert start is not None
+        snapshot, value = self._snapshot, start.value
+        best = current = result._replace(gain=self._compute_gain(start))
         initial_temperature = TEMPERATURE_RATIO * value
         for step in range(step_count):
             temperature = initial_temperature * (1 - step / step_count)
             routes = mutate_routes(snapshot, current.routes, self._generator)
             candidate = None if routes == current.routes else result.solver.evaluate_routes(routes)
             min_gain = current.gain - temperature * self._generator.expovariate(1)
-            if candidate and candidate.value < MIN_VALUE_RATIO * value:
+            # Throughput is traded for risk only once the order has nothing more to give.
+            is_ordering = self._is_cold_start and step < step_count / 2
+            min_value = 0.995 * start.value if is_ordering else MIN_VALUE_RATIO * value
+            if candidate and candidate.value < min_value:
                 candidate = None  # its risk, which takes longer to estimate, cannot outweigh that
             if candidate and (gain := self._compute_gain(candidate)) >= min_gain:
                 current = current._replace(gain=gain, routes=routes)

@@ -57,6 +57,7 @@ class _Placement:
         self._is_held = np.array([snapshot.create_mask(owned.get(node, ())) for node in nodes])
         existing = snapshot.cached_layers if self._has_cache else snapshot.loaded_layers
         self._exists = np.array([snapshot.create_mask(existing[node]) for node in nodes])
+        self._is_degraded = np.array([[node in snapshot.model.degraded_nodes] for node in nodes])
         self._weight_bytes = get_layer_bytes(snapshot.manifest, 0)
         self._full_bytes = snapshot.layer_bytes
         memory_bytes = np.array([snapshot.view.nodes[node].memory_bytes for node in nodes], float)
@@ -113,8 +114,8 @@ class _Placement:
             is_in_one_domain = is_in_one_domain == copy_counts
             is_allowed = self._get_candidates()
             if max_copy_count > 2:
-                # An existing replica costs no transfer, and may be needed when a slowdown ends.
-                is_needed = copy_counts < max_copy_count + self._exists
+                # A throttled node needs its replicas again when its slowdown ends.
+                is_needed = copy_counts < max_copy_count + (self._exists & self._is_degraded)
                 is_needed |= is_in_one_domain & adds_domain
                 is_allowed &= is_needed & (self._has_link_capacity() | is_in_one_domain)
             else:
@@ -149,7 +150,7 @@ class _Placement:
                 stored_layers = view.nodes[node].disk_layers | view.nodes[node].loaded_layers
                 distances = np.abs(layers[:, None] - held).min(axis=1)
                 # A small shift of the stages then replaces no weights.
-                distances = distances / self._preferences[index]
+                distances = distances / np.minimum(self._preferences[index], 4)
                 for layer in np.argsort(distances, kind="stable")[len(held) : 3 * len(held)]:
                     self._free_bytes[index] -= self._full_bytes[layer]
                     if self._free_bytes[index] >= 0 and (is_idle or layer in stored_layers):
