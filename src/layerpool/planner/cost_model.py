@@ -85,7 +85,9 @@ class CostModel:
     def prompt_token_s(self) -> float:
         """Of one layer on the prompt route, with the token's share of the fixed cost."""
         token_s = self.token_s + self.cost.batch_s / self.parameters.prompt_chunk_tokens
-        return token_s / self.parameters.max_utilization
+        # Few streams tolerate only a short queue of prompts, which leaves the route idle at times.
+        queue_length = 3 + self.parameters.queue_tolerance * self.load.stream_count
+        return token_s / min(1 - 1 / queue_length, self.parameters.max_utilization)
 
     @cached_property
     def microbatch_tokens(self) -> float:

@@ -69,7 +69,11 @@ def compose_holdings(
         warm, cached = snapshot.warm_layers[name], snapshot.cached_layers[name]
         expected = target_layers.get(name, frozenset())
         anchors = expected & warm or required[name] or expected
-        candidates = [Holding(i, is_urgent=True) for i in _sort_by_distance(expected, anchors)]
+        candidates = []
+        if view.needs_recovery:  # whatever else a node gives up, the only copy of a cache stays
+            only_copies = (layer for layer in sorted(cached) if snapshot.copy_counts[layer] <= 1)
+            candidates += [Holding(layer, has_weights=False) for layer in only_copies]
+        candidates += [Holding(i, is_urgent=True) for i in _sort_by_distance(expected, anchors)]
         if releases_owned:
             candidates += map(Holding, sorted(warm & snapshot.owned_layers.get(name, frozenset())))
         if name in snapshot.usable_nodes or required[name] or view.needs_recovery:

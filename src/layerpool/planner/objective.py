@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from itertools import product
+
 import numpy as np
 
 from layerpool.planner.cost_model import Routes
@@ -15,10 +17,13 @@ LOADING_LOSS = 0.55  # of a failover to cache-only replicas, which first load th
 REPLAY_LOSS = 1.5  # of a failover that loses cache
 
 
-def _predict_replicas(snapshot: Snapshot, routes: Routes, size_ratio: float) -> BoolArray:
+def _predict_replicas(
+    snapshot: Snapshot, routes: Routes, size_ratio: float, is_sweep: bool
+) -> BoolArray:
     """Approximate `place_standbys`: in turn, each node grows towards the side with fewer copies.
 
-    `size_ratio` is the size of a standby over that of a layer with its cache.
+    `size_ratio` is the size of a standby over that of a layer with its cache. With
+    `is_sweep`, the nodes first give second copies from the first layer on, as far as each can.
     """
     layer_count, max_copy_count = snapshot.layer_count, snapshot.model.parameters.max_copy_count
     owned = routes.get_layers()
@@ -31,6 +36,16 @@ def _predict_replicas(snapshot: Snapshot, routes: Routes, size_ratio: float) -> 
         slot_count = snapshot.view.nodes[node].memory_bytes / snapshot.typical_layer_bytes
         if node in owned and (spare_count := int((slot_count - len(layers)) / size_ratio)) > 0:
             growing.append((layers, [min(layers) - 1, max(layers) + 1], spare_count))
+    for index in sorted(range(len(growing) * is_sweep), key=lambda index: growing[index][1]):
+        layers, ends, spare_count = growing[index]
+        for side, step in enumerate((-1, 1)):
+            while spare_count and counts[ends[side]] < 2:
+                layers.add(ends[side])
+                counts[ends[side]] += 1
+                ends[side] += step
+                spare_count -= 1
+        growing[index] = (layers, ends, spare_count)
+    growing = [entry for entry in growing if entry[2]]
     for limit in (2, max_copy_count):
         active, growing = growing, []
         while active:
@@ -56,13 +71,14 @@ def estimate_risk(snapshot: Snapshot, routes: Routes) -> float:
     """Return a mean over the nodes of the share of throughput that the node's loss would waste."""
     if snapshot.standby_mode != "warm" or len(snapshot.usable_nodes) < 2:
         return 0.0
-    is_held, loading_loss = _predict_replicas(snapshot, routes, 1.0), 0.0
-    if is_held.sum(axis=0).min() < 2:
-        cache_bytes = snapshot.token_count * snapshot.manifest.cache_bytes_per_token
-        size_ratio = max(cache_bytes / snapshot.typical_layer_bytes, 0.01)
-        is_held, loading_loss = _predict_replicas(snapshot, routes, size_ratio), LOADING_LOSS
+    cache_bytes = snapshot.token_count * snapshot.manifest.cache_bytes_per_token
+    cache_ratio = max(cache_bytes / snapshot.typical_layer_bytes, 0.01)
+    for size_ratio, is_sweep in product((1.0, cache_ratio), (False, True)):
+        is_held = _predict_replicas(snapshot, routes, size_ratio, is_sweep)
+        if is_held.sum(axis=0).min() >= 2:
+            break
     losses = FailoverModel(snapshot.model, snapshot.usable_nodes, is_held).compute_losses()
-    losses = np.maximum(losses, loading_loss)
+    losses = np.maximum(losses, LOADING_LOSS * (size_ratio < 1))
     losses[losses == 1] = REPLAY_LOSS
     return float((losses**LOSS_NORM_ORDER).mean() ** (1 / LOSS_NORM_ORDER))
 
