@@ -221,7 +221,7 @@ class BenchmarkWorker:
         indexes = cache.get_indexes(IDLE_SEQUENCE_IDS)
         lengths = np.full(len(indexes), IDLE_SEQUENCE_LENGTH)
         cache.create_layout(indexes, np.zeros_like(lengths), lengths)
-        for layer in COPIED_LAYERS:
+        for layer in cache.layers.keys() & COPIED_LAYERS:
             cache.layers[layer].lengths[indexes] = lengths
 
     def _read_counters(self) -> dict[str, float]:
@@ -244,8 +244,9 @@ class BenchmarkWorker:
     async def _run_phases(self) -> None:
         start_s, duration_s = time.perf_counter(), self._arguments.phase_s
         await asyncio.sleep(self._arguments.warm_up_s - 3)
-        if self._index == 2:
+        if self._index in (1, 2):
             self._create_idle_sequences()
+        if self._index == 2:
             self._tasks.start_task(self._send_results())
         start_s += self._arguments.warm_up_s
         for phase in self._arguments.phases:
