@@ -124,6 +124,8 @@ class TargetSearch:
                 self._constraints, retained_layers={}, allows_prompt_route=False
             )
             results = yield from self._solve_all_limits(arrangement)
+            if results and not snapshot.view.needs_recovery:  # only this order can shift in steps
+                return max(results, key=lambda result: result.gain).routes
         if self._is_forced and not results:
             order = sort_by_memory(snapshot.view, snapshot.usable_nodes)
             results = yield from self._solve_all_limits(arrange_by_order(order, base))
