@@ -8,15 +8,26 @@ import time
 import traceback
 from collections import Counter
 
+import pytest
+
 from layerpool.simulation.clock import InvariantError
 from tests.simulation.pool import SimulatedPool
+from tests.simulation.test_routes import randomize_routes
+
+
+def run_pool(pool):
+    """Odd seeds override the planner's routes, which in pools this small are seldom two."""
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        if pool.seed % 2:
+            randomize_routes(monkeypatch, pool.seed)
+        pool.run()
 
 
 def run_seed(seed):
     """Return the seed, its failure or None, and its counters."""
     pool, failure = SimulatedPool(seed), None
     try:
-        pool.run()
+        run_pool(pool)
     except InvariantError as error:
         failure = str(error)
     except Exception as error:
@@ -29,7 +40,7 @@ def run_seed(seed):
 def print_events(seed):
     pool = SimulatedPool(seed)
     try:
-        pool.run()
+        run_pool(pool)
     finally:
         print("\n".join(pool.events), flush=True)
 

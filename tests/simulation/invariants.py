@@ -154,6 +154,39 @@ class InvariantChecker:
             if self._excess_durations_s[node] > MAX_MEMORY_EXCESS_S:
                 self._fail("memory", description)
 
+    def check_replicas(self):
+        """All copies of a committed entry are equal, whichever route's owner wrote it."""
+        pool = self._pool
+        for leader in pool.leaders:
+            controller = leader.controller
+            plans = controller.epochs.live_plans
+            if controller.phase is not Phase.RUNNING or self.is_revoked(plans[-1]):
+                continue
+            nodes = [
+                node
+                for machine in pool.workers
+                if (node := machine.node) and node.plans
+                if get_term(node.plans[-1]) == get_term(plans[-1])
+            ]
+            for sequence in controller.scheduler.admitted.values():
+                self._compare_copies(nodes, sequence.sequence_id, sequence.committed_length)
+
+    def _compare_copies(self, nodes, sequence_id, committed_length):
+        longest_copies = {}  # by layer
+        for node in nodes:
+            if (index := node.cache.indexes.get(sequence_id)) is None:
+                continue
+            for layer, layer_cache in node.cache.layers.items():
+                length = min(layer_cache.lengths[index], committed_length)
+                blocks = node.cache._block_tables[index, : -(-length // BLOCK_TOKEN_COUNT)]
+                entries = layer_cache.entries.reshape(-1, BLOCK_TOKEN_COUNT * ENTRY_BYTES)[blocks]
+                copy = entries.tobytes()[: length * ENTRY_BYTES]
+                shorter, longer = sorted([copy, longest_copies.get(layer, b"")], key=len)
+                if not longer.startswith(shorter):
+                    self._fail("replicas", f"layer {layer} of {sequence_id} differs on {node.name}")
+                longest_copies[layer] = longer
+                self._pool.counts["cache_only_copy"] += bool(copy) and layer not in node.layers
+
     def check_refusal(self):
         """P4: while the coordinators are healthy, too little memory leads to refusals."""
         pool, now_s = self._pool, self._pool.clock.now_s
@@ -226,7 +259,7 @@ class InvariantChecker:
         self._commit_epochs[plan.pipeline_id] = plan.epoch
         computed_layers = []
         steps = self._provenance[get_term(plan), batch.microbatch_id]
-        if getattr(batch, "is_deferred", False):  # its first layers ran before the split
+        if batch.is_deferred:  # its first layers ran before the split
             steps = self._provenance[get_term(plan), batch.microbatch_id - 1][: steps[0][2]] + steps
             self._pool.counts["deferred_microbatch"] += 1
         for node, incarnation, layer in steps:
@@ -234,7 +267,7 @@ class InvariantChecker:
             owned_layers = {
                 layer
                 for live_plan in plans
-                for stage in get_route_stages(live_plan, getattr(batch, "route", Route.DECODE))
+                for stage in get_route_stages(live_plan, batch.route)
                 if stage.node == node and live_plan.incarnations[node] == incarnation
                 for layer in stage.layers
             }
@@ -263,7 +296,7 @@ class InvariantChecker:
         sequences = [s for s in controller.scheduler.admitted.values() if s.committed_length]
         for layer, nodes in holders.items():
             caches = [node.cache for node in nodes if layer in node.cache.layers]
-            if not caches:
+            if not any(layer in node.layers for node in nodes):
                 self._fail("make-before-break", f"no owner of layer {layer} has its weights")
             for sequence in sequences:
                 for cache in caches:

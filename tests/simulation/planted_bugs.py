@@ -10,6 +10,7 @@ from layerpool.gateway.router import Router
 from layerpool.leader.epochs import EpochManager
 from layerpool.protocol import epochs
 from layerpool.protocol.epochs import Verdict
+from layerpool.worker import cache_updates
 from layerpool.worker.cache import PagedCache
 from layerpool.worker.node import WorkerNode
 
@@ -70,3 +71,24 @@ def ignore_lease(monkeypatch):
 
 def keep_finished_sequences(monkeypatch):
     monkeypatch.setattr(WorkerNode, "is_sequence_live", lambda self, sequence_id: True)
+
+
+def ignore_gaps_between_writers(monkeypatch):
+    """The decode route's entries can reach a standby before the prompt route's."""
+
+    def extend_prefix(layer_cache, index, start, end):
+        layer_cache.lengths[index] = max(layer_cache.lengths[index], end)
+
+    monkeypatch.setattr(cache_updates, "_add_range", extend_prefix)
+
+
+def keep_detached_ranges(monkeypatch):
+    """A sequence that takes over an index inherits what arrived early for the last one."""
+    old_text = "layer_cache.detached_ranges.pop(index, None)"
+    replace_source(monkeypatch, PagedCache, "release_sequences", old_text, "pass")
+
+
+def run_prompts_on_decode_route(monkeypatch):
+    find_stage, validate_stamp = epochs.find_stage, epochs.validate_stamp
+    monkeypatch.setattr(epochs, "find_stage", lambda *arguments: find_stage(*arguments[:3]))
+    monkeypatch.setattr(epochs, "validate_stamp", lambda *arguments: validate_stamp(*arguments[:4]))

@@ -19,6 +19,7 @@ from tests.simulation.machines import CoordinatorMachine, WorkerMachine
 from tests.simulation.model import FULL_LAYER_BYTES, Model
 
 STEP_S = 0.25
+REPLICA_CHECK_STEP_COUNT = 4
 START_TIMEOUT_S = 30.0
 LIVENESS_TIMEOUT_S = 240.0  # twice the longest quarantine
 LEAK_TIMEOUT_S = 30.0  # adopted sequences wait 20 s for their clients
@@ -170,6 +171,8 @@ class SimulatedPool:
         self.checker.check_memory(STEP_S)
         self.checker.check_refusal()
         self.checker.record_state()
+        if round(self.clock.now_s / STEP_S) % REPLICA_CHECK_STEP_COUNT == 0:
+            self.checker.check_replicas()
 
     def _wait_until(self, invariant, timeout_s, find_problem):
         deadline_s = self.clock.now_s + timeout_s

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from tests.simulation import planted_bugs
-from tests.simulation.__main__ import run_seed
+from tests.simulation.__main__ import run_pool, run_seed
 from tests.simulation.pool import SimulatedPool
 
 QUICK_SEED_COUNT = 30
@@ -19,7 +19,7 @@ MAX_DETECTION_SEED_COUNT = 200
 @pytest.mark.parametrize("seed", [*range(QUICK_SEED_COUNT), *REGRESSION_SEEDS])
 def test_invariants_hold(seed):
     pool = SimulatedPool(seed)
-    pool.run()
+    run_pool(pool)
     assert pool.counts["token"]
 
 
@@ -33,6 +33,9 @@ def test_invariants_hold(seed):
         (planted_bugs.answer_before_durability, "durability"),
         (planted_bugs.keep_uncommitted_cache, "exactness"),
         (planted_bugs.ignore_lease, "leadership"),
+        (planted_bugs.ignore_gaps_between_writers, "replicas"),
+        (planted_bugs.keep_detached_ranges, "replicas"),
+        (planted_bugs.run_prompts_on_decode_route, "provenance"),
         (planted_bugs.keep_finished_sequences, "leak"),
     ],
 )
@@ -44,7 +47,7 @@ def test_planted_bug_is_detected(monkeypatch, plant_bug, invariant):
 
 def test_seed_reproduces_its_events_in_another_process():
     pool = SimulatedPool(2)
-    pool.run()
+    run_pool(pool)
     result = subprocess.run(
         [sys.executable, "-m", "tests.simulation", "--replay", "2"],
         cwd=Path(__file__).parents[2],
