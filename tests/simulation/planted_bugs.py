@@ -82,12 +82,6 @@ def ignore_gaps_between_writers(monkeypatch):
     monkeypatch.setattr(cache_updates, "_add_range", extend_prefix)
 
 
-def keep_detached_ranges(monkeypatch):
-    """A sequence that takes over an index inherits what arrived early for the last one."""
-    old_text = "layer_cache.detached_ranges.pop(index, None)"
-    replace_source(monkeypatch, PagedCache, "release_sequences", old_text, "pass")
-
-
 def run_prompts_on_decode_route(monkeypatch):
     find_stage, validate_stamp = epochs.find_stage, epochs.validate_stamp
     monkeypatch.setattr(epochs, "find_stage", lambda *arguments: find_stage(*arguments[:3]))

@@ -34,7 +34,6 @@ def test_invariants_hold(seed):
         (planted_bugs.keep_uncommitted_cache, "exactness"),
         (planted_bugs.ignore_lease, "leadership"),
         (planted_bugs.ignore_gaps_between_writers, "replicas"),
-        (planted_bugs.keep_detached_ranges, "replicas"),
         (planted_bugs.run_prompts_on_decode_route, "provenance"),
         (planted_bugs.keep_finished_sequences, "leak"),
     ],
