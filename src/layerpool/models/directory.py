@@ -13,14 +13,9 @@ import msgspec
 import numpy as np
 
 from layerpool.models.files import (
-    CHAT_TEMPLATE_FILE_NAME,
     CHUNK_BYTES,
     LAYERS_DIRECTORY_NAME,
-    MANIFEST_FILE_NAME,
-    TOKENIZER_CONFIG_FILE_NAME,
-    TOKENIZER_FILE_NAME,
     ModelError,
-    compute_model_digest,
     compute_tokenizer_digest,
     get_layer_path,
     read_manifest,
@@ -28,20 +23,6 @@ from layerpool.models.files import (
     write_layer_blob,
 )
 from layerpool.models.interface import ByteArray, Tokenizer
-
-__all__ = [
-    "CHAT_TEMPLATE_FILE_NAME",
-    "LAYERS_DIRECTORY_NAME",
-    "MANIFEST_FILE_NAME",
-    "TOKENIZER_CONFIG_FILE_NAME",
-    "TOKENIZER_FILE_NAME",
-    "ModelDirectory",
-    "ModelError",
-    "compute_model_digest",
-    "get_layer_path",
-    "open_model",
-    "read_manifest",
-]
 
 
 class ModelDirectory:

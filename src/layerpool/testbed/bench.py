@@ -12,7 +12,7 @@ import uvloop
 
 from layerpool import __version__
 from layerpool.errors import LayerpoolError
-from layerpool.models.directory import read_manifest
+from layerpool.models.files import read_manifest
 from layerpool.protocol.status import PoolStatus
 from layerpool.testbed.admin import Cluster
 from layerpool.testbed.hosts.launcher import list_limitations, raise_file_limit

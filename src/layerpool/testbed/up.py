@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from layerpool.errors import LayerpoolError
-from layerpool.models.directory import MANIFEST_FILE_NAME, read_manifest
+from layerpool.models.files import MANIFEST_FILE_NAME, read_manifest
 from layerpool.settings import DEFAULT_HTTP_PORT
 from layerpool.testbed.hosts.launcher import raise_file_limit
 from layerpool.testbed.hosts.model_cache import get_cached_model

@@ -10,10 +10,10 @@ from pathlib import Path
 import platformdirs
 from filelock import FileLock
 
-from layerpool.models.directory import (
+from layerpool.models.directory import ModelDirectory
+from layerpool.models.files import (
     LAYERS_DIRECTORY_NAME,
     MANIFEST_FILE_NAME,
-    ModelDirectory,
     compute_model_digest,
     get_layer_path,
 )
