@@ -127,3 +127,17 @@ def test_prompt_resumes_on_the_route_with_the_longer_prefix(
     pipeline.batches.clear()
     pipeline.run_until(lambda: sequence.output_token_ids)
     assert pipeline.get_positions(sequence, expected_route)[0] == max(decode_length, prompt_length)
+
+
+def test_route_that_is_faster_than_its_timing_is_not_paced_to_the_timing():
+    pipeline = TwoRoutes()
+    scheduler, start_s = pipeline.scheduler, pipeline.now_s
+    sequence = pipeline.submit_request("a", prompt_length=8000)
+    while sequence.committed_length < 7999:
+        batches = list(iter(lambda: scheduler.create_microbatch(pipeline.now_s), None))
+        pipeline.now_s += 0.01
+        for batch in batches:
+            pipeline.return_result(batch)
+        scheduler.commit_results(pipeline.now_s)
+    timing = scheduler.prompt_timing
+    assert pipeline.now_s - start_s < 0.25 * 8000 * timing.cost.token_s * timing.bottleneck_factor

@@ -195,7 +195,7 @@ class BudgetPolicy:
 
     def _get_gap_limit_s(self, decode_gap_s: float) -> float:
         """What the measured gap adds to the predicted one is latency, which no slowdown scales."""
-        limit_s = min(STAGE_WORK_LIMIT_S * self._gap_ratio, NORMAL_GAP_LIMIT_S)
+        limit_s = min(STAGE_WORK_LIMIT_S * max(self._gap_ratio, 1.0), NORMAL_GAP_LIMIT_S)
         return min(max(1.5 * decode_gap_s, limit_s), MAX_GAP_LIMIT_S)
 
     def _predict_gap_s(

@@ -19,6 +19,7 @@ TARGET_UTILIZATION = 0.7
 """Below this, smaller chunks trade the route's idle time for an earlier first token."""
 RATE_DECAY_S = 20.0
 PACING_RATIO = 0.85  # of a chunk's predicted time, which may be too high
+ROUND_TRIP_WEIGHT = 0.2
 PACING_LEAD_S = 0.12  # more than the leader's tick interval
 WINDOW_LATENCY_RATIO = 1.15
 MAX_PROMPT_DURATION_S = 20.0
@@ -46,6 +47,7 @@ class PromptRoutePolicy:
         self._window_s = 0.0
         self._busy_until_s = -math.inf  # of the slowest stage, if it were the first
         self._issued_tokens_per_s = 0.0
+        self._duration_ratio = 1.0  # measured over predicted; at most 1, as queues add to it
         self._suspension_end_s = -math.inf
 
     def suspend_route(self, now_s: float) -> None:
@@ -135,6 +137,13 @@ class PromptRoutePolicy:
         assert self.timing is not None
         stage_s = predict_bottleneck_s(self.timing, token_count, attended_count)
         start_s = min(max(self._busy_until_s, now_s), now_s + self._window_s)
-        self._busy_until_s = start_s + PACING_RATIO * stage_s
+        self._busy_until_s = start_s + PACING_RATIO * self._duration_ratio * stage_s
         self._issued_tokens_per_s += token_count / RATE_DECAY_S
         return stage_s
+
+    def record_round_trip(self, duration_s: float, token_count: int, attended_count: float) -> None:
+        """Pace faster if the route is faster than its timing says."""
+        if self.timing:
+            predicted_s = self.timing.predict_cycle_s(1, token_count, attended_count)
+            ratio = min(duration_s / max(predicted_s, 1e-9), 1.0)
+            self._duration_ratio += ROUND_TRIP_WEIGHT * (ratio - self._duration_ratio)

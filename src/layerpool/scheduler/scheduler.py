@@ -14,8 +14,7 @@ from layerpool.protocol.requests import GenerationRequest
 from layerpool.protocol.routes import Route
 from layerpool.scheduler.admission import AdmissionControl
 from layerpool.scheduler.budget import Budget, BudgetPolicy, Demand
-from layerpool.scheduler.microbatches import IssuedMicrobatch as IssuedMicrobatch
-from layerpool.scheduler.microbatches import MicrobatchBuilder
+from layerpool.scheduler.microbatches import IssuedMicrobatch, MicrobatchBuilder
 from layerpool.scheduler.prompt_route import PromptRoutePolicy
 from layerpool.scheduler.queues import SequenceQueues
 from layerpool.scheduler.sequences import Sequence
@@ -225,6 +224,9 @@ class Scheduler:
             return
         batch.sampled_token_ids = token_ids
         if route is Route.PROMPT:
+            self._prompt_policy.record_round_trip(
+                now_s - batch.issued_s, len(batch.token_ids), batch.attended_token_count
+            )
             awaited = (b for b in self.in_flight.values() if b.sampled_token_ids is None)
             self._awaited_prompt_s = sum(other.bottleneck_s for other in awaited)
             return
