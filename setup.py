@@ -1,25 +1,49 @@
 """Builds the kernel library of the llama backend. All other metadata is in pyproject.toml."""
 
+import sys
 from glob import glob
-
-from setuptools import Extension, setup
 
 SOURCE_DIRECTORY = "src/layerpool/models/llama/native"
 
-setup(
-    ext_modules=[
-        # A plain C library that is loaded with ctypes, so one wheel serves every Python version.
-        Extension(
-            "layerpool.models.llama._native",
-            sources=sorted(glob(f"{SOURCE_DIRECTORY}/*.c")),
-            depends=sorted(glob(f"{SOURCE_DIRECTORY}/*.h")),
-            # Contraction would fuse a * b + c on some instruction sets only, and change the bits.
-            extra_compile_args=["-O3", "-ffp-contract=off", "-fvisibility=hidden", "-pthread"],
-            extra_link_args=["-pthread"],
-            libraries=["m"],
-            py_limited_api=True,
-            optional=True,  # the synthetic backend needs no compiler
-        )
-    ],
-    options={"bdist_wheel": {"py_limited_api": "cp311"}},
-)
+
+def list_compile_arguments(platform):
+    # Contraction would fuse a * b + c on some instruction sets only, and change the bits.
+    arguments = ["-O3", "-ffp-contract=off", "-fvisibility=hidden"]
+    # GCC for Windows aligns the stack to 16 bytes only, but stores larger vectors on it.
+    return [*arguments, "-Wa,-muse-unaligned-vector-move" if platform == "win32" else "-pthread"]
+
+
+def list_link_arguments(platform):
+    return ["-static"] if platform == "win32" else ["-pthread", "-lm"]
+
+
+def run_setup():
+    from setuptools import Extension, setup
+    from setuptools.command.build_ext import build_ext
+
+    class BuildLibrary(build_ext):
+        """Builds a plain C library for ctypes, so one wheel serves every Python version."""
+
+        def get_export_symbols(self, extension):
+            return []
+
+        def get_libraries(self, extension):
+            return []
+
+    library = Extension(
+        "layerpool.models.llama._native",
+        sources=sorted(glob(f"{SOURCE_DIRECTORY}/*.c")),
+        depends=sorted(glob(f"{SOURCE_DIRECTORY}/*.h")),
+        extra_compile_args=list_compile_arguments(sys.platform),
+        extra_link_args=list_link_arguments(sys.platform),
+        py_limited_api=True,
+        optional=True,  # the synthetic backend needs no compiler
+    )
+    options = {"bdist_wheel": {"py_limited_api": "cp311"}}
+    if sys.platform == "win32":
+        options["build_ext"] = {"compiler": "mingw32"}  # the sources use extensions of GCC
+    setup(ext_modules=[library], cmdclass={"build_ext": BuildLibrary}, options=options)
+
+
+if __name__ == "__main__":
+    run_setup()

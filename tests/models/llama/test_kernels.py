@@ -72,6 +72,18 @@ def test_multiplication_matches_portable_code_down_to_subnormal_values(kernels, 
     assert kernels.multiply_matrix(inputs, matrix).tobytes() == expected.tobytes()
 
 
+def test_multiply_add_rounds_once(kernels):
+    """Each exact sum is within 2**-70 of a tie, on which a sum in float64 would land."""
+    steps = np.float32(np.arange(1, 33) * 2.0**-23)
+    signs = np.float32([1, -1] * 16)
+    inputs, weights = np.zeros((2, 32, 16), np.float32)
+    inputs[:, 0], inputs[:, 1] = 1, (1 + 2.0**-23) * 2.0**-24
+    weights[:, 0], weights[:, 1] = 1 + steps, signs * np.float32(1 - 2.0**-23)
+    weights[16:, 1] *= -1
+    actual = kernels.multiply_matrix(inputs, create_matrix(weights, MatrixFormat.F32))
+    np.testing.assert_array_equal(actual[0], 1 + steps)
+
+
 def test_silu_matches_float64(kernels):
     gates = np.linspace(-200, 200, 1 << 16, dtype=np.float32)[None]
     actual = kernels.gate_rows(np.hstack([gates, np.ones_like(gates)]))

@@ -25,6 +25,7 @@ MAX_THREAD_COUNT = 1024
 
 _STATUS_OUT_OF_MEMORY = 1
 _STATUS_INVALID_BLOCK = 2
+_EmptyBuffer = ctypes.c_char * 0
 
 
 class KernelError(LayerpoolError):
@@ -75,6 +76,13 @@ def _get_address(array: NDArray[Any], dtype: DTypeLike, *shape: int) -> int:
             f"expected a contiguous {np.dtype(dtype)} array of shape {shape}; "
             f"got {array.dtype} of shape {array.shape} with strides {array.strides}"
         )
+    return _get_data_address(array)
+
+
+def _get_data_address(array: NDArray[Any]) -> int:
+    """`array.ctypes` is several times slower, and a layer needs about 25 addresses."""
+    if array.flags.writeable:
+        return ctypes.addressof(_EmptyBuffer.from_buffer(array))
     return array.ctypes.data
 
 
@@ -114,9 +122,9 @@ class Kernels:
         self._call_kernel(
             self._library.multiply_matrix,
             _get_address(inputs, np.float32, row_count, depth),
-            matrix.panels.ctypes.data,
+            matrix.address,
             None if addend is None else _get_address(addend, np.float32, *output.shape),
-            output.ctypes.data,
+            _get_data_address(output),
             *output.shape,
             depth,
             len(matrix.panels),
@@ -132,7 +140,7 @@ class Kernels:
             self._library.normalize_rows,
             _get_address(inputs, np.float32, *output.shape),
             _get_address(scale, np.float32, len(scale)),
-            output.ctypes.data,
+            _get_data_address(output),
             *output.shape,
             epsilon,
         )
@@ -146,7 +154,7 @@ class Kernels:
         self._call_kernel(
             self._library.gate_rows,
             _get_address(inputs, np.float32, row_count, 2 * column_count),
-            output.ctypes.data,
+            _get_data_address(output),
             *output.shape,
         )
         return output
@@ -157,7 +165,7 @@ class Kernels:
         self._call_kernel(
             self._library.fit_blocks,
             _get_address(blocks, np.float32, len(blocks), BLOCK_SIZE),
-            output.ctypes.data,
+            _get_data_address(output),
             len(blocks),
         )
         return output
@@ -193,7 +201,7 @@ class Kernels:
             _get_address(layout.token_rows, np.int64, token_count),
             _get_address(layout.token_positions, np.int64, token_count),
             _get_address(block_tables, np.int32, len(layout.token_counts), table_width),
-            output.ctypes.data,
+            _get_data_address(output),
             token_count,
             len(cache) // BLOCK_TOKEN_COUNT,
             table_width,

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 from dataclasses import dataclass
 from enum import IntEnum
-from functools import cache
+from functools import cache, cached_property
 
 import numpy as np
 
@@ -63,6 +63,10 @@ class PackedMatrix:
             raise ValueError(
                 f"expected contiguous panels of {panel_bytes} bytes; got {panels.shape}"
             )
+
+    @cached_property
+    def address(self) -> int:
+        return self.panels.ctypes.data
 
 
 def count_panels(column_count: int) -> int:

@@ -10,7 +10,8 @@
 BEGIN_TARGET("avx2,fma,f16c,avxvnni")
 #define INSTRUCTION_SET avx2_vnni_instruction_set
 #define QUANTIZED_TILE_ROW_COUNT 6
-#define add_unsigned_products _mm256_dpbusd_avx_epi32
+#define DOT_PRODUCT_INSTRUCTION "%{vex%} vpdpbusd"
+#define VECTOR_CONSTRAINT "x"
 #else
 BEGIN_TARGET("avx2,fma,f16c")
 #define INSTRUCTION_SET avx2_instruction_set

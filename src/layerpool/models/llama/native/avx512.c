@@ -10,7 +10,8 @@
 BEGIN_TARGET("avx512bf16,avx512vnni,avx512bw,fma,f16c")
 #define INSTRUCTION_SET avx512_bf16_instruction_set
 #define QUANTIZED_TILE_ROW_COUNT 12
-#define add_unsigned_products _mm512_dpbusd_epi32
+#define DOT_PRODUCT_INSTRUCTION "vpdpbusd"
+#define VECTOR_CONSTRAINT "v"
 #define multiply_add_pairs(left, right, addend) \
     _mm512_dpbf16_ps(addend, (__m512bh)(left), (__m512bh)(right))
 #else

@@ -25,6 +25,7 @@
 #define DEPTH_BLOCK_SIZE 512
 #define MAX_TASK_ROW_COUNT 192
 #define MAX_TASK_PANEL_COUNT 4
+#define MAX_ONE_TILE_TASK_PANEL_COUNT 16 /* nothing prefetches the first weights of a task */
 #define MULTIPLY_SCRATCH_SIZE (MAX_TASK_PANEL_COUNT * MAX_TASK_ROW_COUNT * PANEL_COLUMN_COUNT)
 
 /* As MatrixFormat in matrices.py. */

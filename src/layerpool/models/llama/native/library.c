@@ -77,7 +77,7 @@ EXPORT Status multiply_matrix(Context *context, const float *input, const uint8_
     job.row_block_count = divide_rounding_up(job.tile_count, MAX_TASK_ROW_COUNT / tile_row_count);
     /* At least four tasks a thread where possible, to balance the load. */
     job.task_panel_count = get_minimum(
-        MAX_TASK_PANEL_COUNT,
+        job.tile_count == 1 ? MAX_ONE_TILE_TASK_PANEL_COUNT : MAX_TASK_PANEL_COUNT,
         get_maximum(1, job.panel_count * job.row_block_count / (4 * context->thread_count)));
     run_tasks(context->pool, context->instruction_set->pack_input, &job,
               job.tile_count * divide_rounding_up(depth, DEPTH_BLOCK_SIZE));

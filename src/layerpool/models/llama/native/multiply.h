@@ -177,6 +177,30 @@ INLINE const uint8_t *get_weights(const MultiplyJob *job, int64_t panel, int64_t
            get_panel_bytes(job->format, start);
 }
 
+/* Adds one depth block of one panel to the sums of the tiles from first_tile to end_tile. Each pass
+ * over the block prefetches a share of next_weights. */
+INLINE void multiply_depth_block(const MultiplyJob *job, int64_t first_tile, int64_t end_tile,
+                                 int64_t panel, int64_t start, const uint8_t *next_weights,
+                                 float *sums) {
+    int64_t depth = get_minimum(DEPTH_BLOCK_SIZE, job->depth - start);
+    int64_t tile_pass_count = HALF_PANEL / LANE_COUNT;
+    int64_t pass_count = (end_tile - first_tile) * tile_pass_count;
+    int64_t prefetch_step =
+        divide_rounding_up(get_panel_bytes(job->format, DEPTH_BLOCK_SIZE),
+                           count_prefetches(job->format, DEPTH_BLOCK_SIZE) * pass_count);
+    const uint8_t *weights = get_weights(job, panel, start);
+    Tile tile = {NULL, weights, sums, depth, (uintptr_t)next_weights, prefetch_step};
+    for (int64_t index = first_tile; index < end_tile; index++) {
+        int64_t row = get_tile_start(job, index), row_count = get_tile_start(job, index + 1) - row;
+        tile.input = job->packed_input + start * job->row_count + row * depth;
+        if (is_quantized(job->format)) dispatch_quantized_tile(tile, row_count, job->format);
+        else dispatch_tile(tile, row_count, job->format);
+        tile.sums += row_count * PANEL_COLUMN_COUNT;
+        tile.prefetch_address +=
+            prefetch_step * tile_pass_count * count_prefetches(job->format, depth);
+    }
+}
+
 /* One task computes task_panel_count panels for one block of rows. */
 static void multiply_panels(const void *argument, int64_t task_index, int thread_index) {
     const MultiplyJob *job = argument;
@@ -190,31 +214,19 @@ static void multiply_panels(const void *argument, int64_t task_index, int thread
     float *sums = job->scratch + thread_index * MULTIPLY_SCRATCH_SIZE;
     memset(sums, 0, panel_count * row_count * PANEL_COLUMN_COUNT * sizeof(float));
 
-    /* The passes over one weight block each prefetch a share of the next block. */
-    int64_t tile_pass_count = HALF_PANEL / LANE_COUNT;
-    int64_t prefetch_step = divide_rounding_up(
-        get_panel_bytes(job->format, DEPTH_BLOCK_SIZE),
-        count_prefetches(job->format, DEPTH_BLOCK_SIZE) * (end_tile - first_tile) * tile_pass_count);
-    for (int64_t start = 0; start < job->depth; start += DEPTH_BLOCK_SIZE) {
-        int64_t depth = get_minimum(DEPTH_BLOCK_SIZE, job->depth - start);
-        for (int64_t panel = 0; panel < panel_count; panel++) {
-            const uint8_t *weights = get_weights(job, first_panel + panel, start);
-            const uint8_t *next_weights =
-                panel + 1 < panel_count      ? get_weights(job, first_panel + panel + 1, start)
-                : start + depth < job->depth ? get_weights(job, first_panel, start + depth)
-                                             : get_weights(job, first_panel + panel_count, 0);
-            Tile tile = {NULL, weights, NULL, depth, (uintptr_t)next_weights, prefetch_step};
-            for (int64_t index = first_tile; index < end_tile; index++) {
-                int64_t row = get_tile_start(job, index);
-                tile.input = job->packed_input + start * job->row_count + row * depth;
-                tile.sums = sums + (panel * row_count + row - first_row) * PANEL_COLUMN_COUNT;
-                (is_quantized(job->format) ? dispatch_quantized_tile : dispatch_tile)(
-                    tile, get_tile_start(job, index + 1) - row, job->format);
-                tile.prefetch_address +=
-                    prefetch_step * tile_pass_count * count_prefetches(job->format, depth);
+    /* Several tiles reuse their inputs across panels. One tile reads the weights in address order. */
+    int64_t run_size = end_tile - first_tile > 1 ? panel_count : 1;
+    for (int64_t run = first_panel; run < first_panel + panel_count; run += run_size)
+        for (int64_t start = 0; start < job->depth; start += DEPTH_BLOCK_SIZE)
+            for (int64_t panel = run; panel < run + run_size; panel++) {
+                int64_t next_start = start + DEPTH_BLOCK_SIZE;
+                const uint8_t *next_weights =
+                    panel + 1 < run + run_size ? get_weights(job, panel + 1, start)
+                    : next_start < job->depth  ? get_weights(job, run, next_start)
+                                               : get_weights(job, run + run_size, 0);
+                multiply_depth_block(job, first_tile, end_tile, panel, start, next_weights,
+                                     sums + (panel - first_panel) * row_count * PANEL_COLUMN_COUNT);
             }
-        }
-    }
 
     for (int64_t row = 0; row < row_count; row++)
         for (int64_t panel = 0; panel < panel_count; panel++) {

@@ -3,6 +3,14 @@
 
 #ifdef __aarch64__
 #include <arm_neon.h>
+#include <math.h>
+#include <string.h>
+
+#ifdef __clang__
+BEGIN_TARGET("dotprod")
+#else
+BEGIN_TARGET("arch=armv8.2-a+dotprod")
+#endif
 
 #define INSTRUCTION_SET neon_instruction_set
 #define LANE_COUNT 4
@@ -69,20 +77,20 @@ INLINE Vector sum_each_vector(Vector vectors[LANE_COUNT]) {
 #define add_nibble_products add_byte_products
 #define finish_nibble_products(sums) (sums)
 
-/* Assembly, because GCC and Clang enable the intrinsic for one file in different ways. */
+/* Assembly, because Clang before version 16 has the intrinsic only if every file may use it. */
 INLINE IntegerVector add_byte_products(IntegerVector sums, IntegerVector weights,
                                        IntegerVector inputs) {
-    __asm__(".arch armv8.2-a+dotprod\n\tsdot %0.4s, %1.16b, %2.16b"
-            : "+w"(sums)
-            : "w"(weights), "w"(inputs));
+    __asm__("sdot %0.4s, %1.16b, %2.16b" : "+w"(sums) : "w"(weights), "w"(inputs));
     return sums;
 }
 
 INLINE Vector load_unsigned_bytes(const uint8_t *address) {
     uint32_t word;
-    __builtin_memcpy(&word, address, sizeof(word));
+    memcpy(&word, address, sizeof(word));
     return vcvtq_f32_u32(vmovl_u16(vget_low_u16(vmovl_u8(vcreate_u8(word)))));
 }
 
 #include "primitives.h"
+
+END_TARGET
 #endif

@@ -1,4 +1,4 @@
-/* The vector operations of primitives.h in standard C. fmaf is correctly rounded by definition. */
+/* The vector operations of primitives.h in standard C. */
 #include <float.h>
 #include <math.h>
 #include <string.h>
@@ -64,8 +64,26 @@ INLINE Vector divide_vectors(Vector left, Vector right) {
     RETURN_LANES(left.lanes[lane] / right.lanes[lane]);
 }
 
+#ifdef __x86_64__
+/* MinGW's fmaf rounds twice. Here the product is exact in float64 and the sum is rounded to odd,
+ * so that its conversion to float32 is the only rounding that matters. */
+INLINE float fuse_multiply_add(float left, float right, float addend) {
+    double product = (double)left * right, sum = product + addend;
+    double rounded_addend = sum - product;
+    double error = (product - (sum - rounded_addend)) + (addend - rounded_addend);
+    uint64_t bits;
+    memcpy(&bits, &sum, sizeof(bits));
+    uint64_t is_inexact = fabs(error) > 0; /* false for NaN */
+    bits = (bits - (is_inexact & ((error < 0) != (sum < 0)))) | is_inexact;
+    memcpy(&sum, &bits, sizeof(sum));
+    return (float)sum;
+}
+#else
+#define fuse_multiply_add fmaf
+#endif
+
 INLINE Vector multiply_add(Vector left, Vector right, Vector addend) {
-    RETURN_LANES(fmaf(left.lanes[lane], right.lanes[lane], addend.lanes[lane]));
+    RETURN_LANES(fuse_multiply_add(left.lanes[lane], right.lanes[lane], addend.lanes[lane]));
 }
 
 /* As on x86-64, both selections return right when the operands are equal or unordered. */

@@ -39,31 +39,42 @@ INLINE void quantize_input_block(const float *input, MatrixFormat format, InputB
     block->correction = -sum * (format == FORMAT_Q8_0 ? BYTE_WEIGHT_BIAS : 8);
 }
 
-/* row_count and format are compile-time constants, so that the products stay in registers. */
+/* Multiplies by one word of each column. row_count and format are compile-time constants, so that
+ * the products stay in registers. */
+INLINE void multiply_word(const InputBlock *inputs, const uint8_t *weights, int word,
+                          const int row_count, const MatrixFormat format,
+                          IntegerVector products[][2]) {
+#define ADD_PRODUCTS(operation, input_word, low_weights, high_weights)               \
+    do {                                                                             \
+        IntegerVector low = low_weights, high = high_weights;                        \
+        UNROLL for (int row = 0; row < row_count; row++) {                           \
+            IntegerVector values = broadcast_integer(inputs[row].words[input_word]); \
+            products[row][0] = operation(products[row][0], low, values);             \
+            products[row][1] = operation(products[row][1], high, values);            \
+        }                                                                            \
+    } while (0)
+    IntegerVector first = load_integers(weights + word * WORD_ROW_BYTES);
+    IntegerVector second = load_integers(weights + word * WORD_ROW_BYTES + 4 * HALF_PANEL);
+    if (format == FORMAT_Q8_0) {
+        ADD_PRODUCTS(add_byte_products, word, first, second);
+    } else {
+        ADD_PRODUCTS(add_nibble_products, word, get_low_nibbles(first), get_low_nibbles(second));
+        ADD_PRODUCTS(add_nibble_products, word + BLOCK_WORD_COUNT / 2, get_high_nibbles(first),
+                     get_high_nibbles(second));
+    }
+}
+
 INLINE void multiply_block(const InputBlock *inputs, const uint8_t *weights, const int row_count,
                            const MatrixFormat format, IntegerVector products[][2]) {
     UNROLL for (int row = 0; row < row_count; row++)
         products[row][0] = products[row][1] = broadcast_integer(0);
-#define ADD_PRODUCTS(operation, word, low_weights, high_weights)          \
-    do {                                                                  \
-        IntegerVector low = low_weights, high = high_weights;             \
-        UNROLL for (int row = 0; row < row_count; row++) {                \
-            IntegerVector values = broadcast_integer(inputs[row].words[word]); \
-            products[row][0] = operation(products[row][0], low, values);  \
-            products[row][1] = operation(products[row][1], high, values); \
-        }                                                                 \
-    } while (0)
-    int word_count = format == FORMAT_Q8_0 ? BLOCK_WORD_COUNT : BLOCK_WORD_COUNT / 2;
-    _Pragma("GCC unroll 1") for (int word = 0; word < word_count; word++) {
-        IntegerVector first = load_integers(weights + word * WORD_ROW_BYTES);
-        IntegerVector second = load_integers(weights + word * WORD_ROW_BYTES + 4 * HALF_PANEL);
-        if (format == FORMAT_Q8_0) {
-            ADD_PRODUCTS(add_byte_products, word, first, second);
-        } else {
-            ADD_PRODUCTS(add_nibble_products, word, get_low_nibbles(first), get_low_nibbles(second));
-            ADD_PRODUCTS(add_nibble_products, word + word_count, get_high_nibbles(first),
-                         get_high_nibbles(second));
-        }
+    const int word_count = format == FORMAT_Q8_0 ? BLOCK_WORD_COUNT : BLOCK_WORD_COUNT / 2;
+    if (row_count <= 2) { /* larger tiles gain nothing from unrolling, and compile slowly */
+        UNROLL for (int word = 0; word < word_count; word++)
+            multiply_word(inputs, weights, word, row_count, format, products);
+    } else {
+        PRAGMA(GCC unroll 1) for (int word = 0; word < word_count; word++)
+            multiply_word(inputs, weights, word, row_count, format, products);
     }
 }
 
@@ -115,7 +126,7 @@ INLINE void accumulate_quantized_tile(const Tile *tile, const int row_count,
         }
         for (int column = 0; column < HALF_PANEL; column += LANE_COUNT) {
             UNROLL for (int line = 0; line < count_prefetches(format, QUANTIZATION_BLOCK_SIZE); line++) {
-                __builtin_prefetch((const void *)prefetch_address, 0, 2);
+                __builtin_prefetch((const void *)prefetch_address, 0, 3);
                 prefetch_address += prefetch_step;
             }
             accumulate_block(inputs, block, group_scales, column, sums, row_count, format);

@@ -8,7 +8,16 @@
 #define get_low_nibbles(weights) BITWISE(and)(weights, INTRINSIC(set1_epi8)(15))
 #define get_high_nibbles(weights) get_low_nibbles(INTRINSIC(srli_epi32)(weights, 4))
 
-#ifdef add_unsigned_products /* VPDPBUSD */
+#ifdef DOT_PRODUCT_INSTRUCTION
+/* Assembly, because GCC copies and spills the sums around the intrinsic. */
+INLINE IntegerVector add_unsigned_products(IntegerVector sums, IntegerVector weights,
+                                           IntegerVector inputs) {
+    __asm__(DOT_PRODUCT_INSTRUCTION " %2, %1, %0"
+            : "+" VECTOR_CONSTRAINT(sums)
+            : VECTOR_CONSTRAINT(weights), VECTOR_CONSTRAINT(inputs));
+    return sums;
+}
+
 #define BYTE_WEIGHT_BIAS 128
 #define add_byte_products(sums, weights, inputs) \
     add_unsigned_products(sums, BITWISE(xor)(weights, INTRINSIC(set1_epi8)(-128)), inputs)
