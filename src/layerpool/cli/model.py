@@ -163,11 +163,12 @@ def run_reference(model_path: ModelPath) -> None:
     """Generate the correct tokens on this machine alone.
 
     Reads JSON lines from standard input, with prompt (text or token ids), max_tokens and
-    optionally seed, temperature, top_p, top_k and ignore_eos. After the end of the input, writes
-    a JSON line with token_ids for each.
+    optionally the HTTP API's sampling parameters, such as seed, temperature, penalties,
+    response_format and tools. After the end of the input, writes a JSON line with token_ids for
+    each, and with logprobs if it asks for them.
     """
     from layerpool.models.files import read_manifest
-    from layerpool.models.reference import generate_reference
+    from layerpool.models.reference import generate_results
 
     read_manifest(model_path)  # fail before blocking on standard input
     requests = []
@@ -177,8 +178,8 @@ def run_reference(model_path: ModelPath) -> None:
                 requests.append(json.loads(line))
             except ValueError as error:
                 raise LayerpoolError(f"line {line_number} is not valid JSON: {error}") from error
-    for token_ids in generate_reference(model_path, requests):
-        typer.echo(json.dumps({"token_ids": token_ids}))
+    for result in generate_results(model_path, requests):
+        typer.echo(json.dumps(result))
 
 
 def _print_summary(manifest: "ModelManifest") -> None:
