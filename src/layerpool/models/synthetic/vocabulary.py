@@ -7,6 +7,7 @@ import json
 import numpy as np
 from numpy.typing import NDArray
 
+from layerpool.models.byte_symbols import list_byte_symbols
 from layerpool.models.files import (
     CHAT_TEMPLATE_FILE_NAME,
     TOKENIZER_CONFIG_FILE_NAME,
@@ -40,18 +41,9 @@ def build_logit_biases() -> NDArray[np.float32]:
     return biases
 
 
-def _list_byte_symbols() -> list[str]:
-    """Return the character that stands for each byte in a byte-level tokenizer.json."""
-    substitutes = map(chr, range(_BYTE_COUNT, 2 * _BYTE_COUNT))
-    return [
-        symbol if symbol.isprintable() and symbol != " " else next(substitutes)
-        for symbol in map(chr, range(_BYTE_COUNT))
-    ]
-
-
 def build_tokenizer_files() -> dict[str, str]:
     """Return the content of each tokenizer file, by file name."""
-    symbols = _list_byte_symbols()
+    symbols = list_byte_symbols()
     merges = [[syllable[0], syllable[1]] for syllable in _SYLLABLES]
     merges += [[symbols[ord(" ")], syllable] for syllable in _SYLLABLES]
     tokens = symbols + ["".join(merge) for merge in merges]
