@@ -1,0 +1,46 @@
+"""Stored models hold these digests, so a change of one needs a new `config.format_version`."""
+
+import msgspec
+import pytest
+
+from layerpool.models.llama import import_checkpoint
+from layerpool.models.llama.backend import LlamaBackend
+from layerpool.models.llama.kernels import Kernels, list_instruction_sets
+from layerpool.models.llama.settings import create_config, parse_settings
+from tests.models.llama.checkpoints import (
+    QUANTIZABLE_SETTINGS,
+    generate_tensors,
+    select_architecture,
+    write_checkpoint,
+)
+
+KNOWN_ANSWERS = {
+    ("Llama", "BF16"): "e34b9a0175f211d50298676b",  # as in 0.1.0
+    ("Llama", "F16"): "3d5c5ec4dd6aad69727645b8",  # as in 0.1.0
+    ("Llama", "F32"): "23527f7351facf9e65407486",
+    ("Llama", "Q4_0"): "e14dae8fef94aac28699cdf9",
+    ("Qwen2", "Q8_0"): "31a1e390e61fb98361884da7",
+    ("Qwen3", "Q4_K"): "fb2b8e1e425caa81828b1a0f",
+}
+MODEL_DIGESTS = {
+    None: "7360bc6624f75412a96afb20",  # as in 0.1.0
+    "int8": "385673e7d4ce8b6e41a850e2",
+    "int4": "44bb4fc153730853c5f66ebc",
+}
+
+
+@pytest.mark.parametrize(("architecture", "weight_type"), KNOWN_ANSWERS)
+def test_arithmetic_is_unchanged(architecture, weight_type):
+    config = create_config(parse_settings(QUANTIZABLE_SETTINGS | select_architecture(architecture)))
+    config = msgspec.structs.replace(config, weight_type=weight_type)
+    for instruction_set in list_instruction_sets():
+        answer = LlamaBackend(config, Kernels(2, instruction_set)).compute_known_answer()
+        assert answer.startswith(KNOWN_ANSWERS[architecture, weight_type]), instruction_set
+
+
+@pytest.mark.parametrize("quantization", MODEL_DIGESTS)
+def test_import_is_unchanged(tmp_path, quantization):
+    tensors = generate_tensors(QUANTIZABLE_SETTINGS)
+    source = write_checkpoint(tmp_path / "checkpoint", QUANTIZABLE_SETTINGS, tensors)
+    manifest = import_checkpoint(source, tmp_path / "model", quantization=quantization)
+    assert manifest.digest.startswith(MODEL_DIGESTS[quantization])
