@@ -82,7 +82,7 @@ def _get_address(array: NDArray[Any], dtype: DTypeLike, *shape: int) -> int:
 def _get_data_address(array: NDArray[Any]) -> int:
     """`array.ctypes` is several times slower, and a layer needs about 25 addresses."""
     if array.flags.writeable:
-        return ctypes.addressof(_EmptyBuffer.from_buffer(array))
+        return ctypes.addressof(_EmptyBuffer.from_buffer(array))  # type: ignore[arg-type]
     return array.ctypes.data
 
 
