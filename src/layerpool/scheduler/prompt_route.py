@@ -116,10 +116,11 @@ class PromptRoutePolicy:
         """Return the share of the prompt route's backlog that it does not need to stay busy."""
         if not (token_count := backlog.prefill_token_count):
             return 0.0
-        reserved_count = np.interp(running_count, RESERVE_STREAM_COUNTS, RESERVE_PROMPT_COUNTS)
-        reserved_ratio = float(reserved_count) / backlog.waiting_count
-        reserved_ratio = min(reserved_ratio, MAX_RESERVE_S * self._tokens_per_s / token_count)
-        return max(1 - reserved_ratio, 0.0)
+        reserved_count = min(
+            float(np.interp(running_count, RESERVE_STREAM_COUNTS, RESERVE_PROMPT_COUNTS)),
+            backlog.waiting_count * MAX_RESERVE_S * self._tokens_per_s / token_count,
+        )
+        return max(1 - max(reserved_count, 1) / backlog.waiting_count, 0.0)
 
     def is_chunk_due(self, now_s: float, in_flight_s: float) -> bool:
         """Chunks leave at the pace of the slowest stage, so that no queue delays a short prompt.
