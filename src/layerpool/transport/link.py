@@ -51,7 +51,7 @@ class _Request:
     priority: Priority
     size_bytes: int
     decision: asyncio.Future[bool] = field(default_factory=asyncio.Future)
-    time_s: float = field(default_factory=get_time_s)  # of its creation, and then of its grant
+    time_s: float = 0.0  # of its creation, and then of its grant
 
 
 class LinkScheduler:
@@ -98,7 +98,7 @@ class LinkScheduler:
             self.record_bytes(priority.traffic_class, size_bytes)
             yield True
             return
-        request = _Request(priority, size_bytes)
+        request = _Request(priority, size_bytes, time_s=get_time_s())
         bisect.insort(self._waiting, request, key=lambda other: other.priority)
         self._grant_chunks()
         try:

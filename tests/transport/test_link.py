@@ -1,0 +1,82 @@
+"""The link scheduler on a clock that the tests advance."""
+
+import asyncio
+import contextlib
+from types import SimpleNamespace
+
+import pytest
+
+from layerpool.protocol.messages import TrafficClass
+from layerpool.transport import link
+from layerpool.transport.link import LinkScheduler, Priority
+
+LINK_BYTES_PER_S = 100e6
+CHUNK_BYTES = 400_000
+STEP_S = 0.001
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    clock = SimpleNamespace(now_s=0.0)
+    monkeypatch.setattr(link, "get_time_s", lambda: clock.now_s)
+    return clock
+
+
+async def measure_rates(clock, priorities, activation_bytes_per_s):
+    """Return the rate of each sender, which always has a chunk to send, over two seconds."""
+    scheduler, sent_bytes = LinkScheduler(), dict.fromkeys(priorities, 0)
+    scheduler.bytes_per_s = LINK_BYTES_PER_S
+
+    async def send_chunks(priority):
+        while True:
+            async with scheduler.reserve_chunk(priority, CHUNK_BYTES) as is_granted:
+                sent_bytes[priority] += CHUNK_BYTES * is_granted
+
+    tasks = [asyncio.create_task(send_chunks(priority)) for priority in priorities]
+    for _ in range(round(2 / STEP_S)):
+        clock.now_s += STEP_S
+        scheduler.record_bytes(TrafficClass.ACTIVATIONS, int(activation_bytes_per_s * STEP_S))
+        scheduler._grant_chunks()
+        for _ in range(3):
+            await asyncio.sleep(0)
+    for task in tasks:
+        task.cancel()
+    return [size_bytes / 2 for size_bytes in sent_bytes.values()]
+
+
+@pytest.mark.parametrize("traffic_class", link.RATE_SHARES)
+async def test_a_class_gets_its_share_of_what_activations_leave(clock, traffic_class):
+    (rate,) = await measure_rates(clock, [Priority(traffic_class)], 40e6)
+    assert rate == pytest.approx(link.RATE_SHARES[traffic_class] * 60e6, rel=0.03)
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        (Priority(TrafficClass.URGENT, 5), Priority(TrafficClass.REPAIR, 0)),
+        (Priority(TrafficClass.REPAIR, 5), Priority(TrafficClass.PREFETCH, 0)),
+        (Priority(TrafficClass.URGENT, 0), Priority(TrafficClass.URGENT, 1)),
+    ],
+)
+async def test_a_copy_waits_for_one_of_higher_priority(clock, first, second):
+    second_rate, first_rate = await measure_rates(clock, [second, first], 0)
+    expected_rate = link.RATE_SHARES[first.traffic_class] * LINK_BYTES_PER_S
+    assert first_rate == pytest.approx(expected_rate, rel=0.03)
+    assert second_rate <= CHUNK_BYTES
+
+
+async def test_a_full_window_delays_copies_until_its_chunks_are_overdue_and_never_a_tail(clock):
+    scheduler, urgent = LinkScheduler(), Priority(TrafficClass.URGENT)
+    async with contextlib.AsyncExitStack() as stack:
+
+        def reserve_chunk(priority):
+            return stack.enter_async_context(scheduler.reserve_chunk(priority, CHUNK_BYTES))
+
+        for _ in range(link.WINDOW_CHUNK_COUNT):
+            assert await reserve_chunk(urgent)
+        waiting = asyncio.ensure_future(reserve_chunk(urgent))
+        assert await reserve_chunk(Priority(TrafficClass.TAIL))
+        await asyncio.sleep(0.01)
+        assert not waiting.done()
+        clock.now_s += link.OVERDUE_CHUNK_S
+        assert await waiting
