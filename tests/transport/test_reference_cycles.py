@@ -12,7 +12,7 @@ from layerpool.gateway.http import ApiError, convert_errors
 from layerpool.settings import Address
 from layerpool.transport.frame_reader import FrameReader
 from layerpool.transport.frames import MAX_PAYLOAD_BYTES, PREFIX, ProtocolError
-from layerpool.transport.tasks import TaskSet
+from layerpool.transport.tasks import TaskSet, run_concurrently
 from layerpool.worker.links import ActivationLink
 
 
@@ -61,4 +61,26 @@ async def test_refused_http_request_is_freed():
     assert (await convert_errors(request, refuse_request)).status == 401
     reference = weakref.ref(request)
     del request
+    assert reference() is None
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+async def test_arguments_of_concurrent_coroutines_are_freed(is_cancelled):
+    class Connection:
+        async def receive(self, is_failing):
+            await asyncio.sleep(0 if is_failing else 60)
+            raise EOFError
+
+        async def serve(self):
+            with contextlib.suppress(EOFError):
+                await run_concurrently(self.receive(not is_cancelled), self.receive(False))
+
+    connection, tasks = Connection(), TaskSet()
+    task = tasks.start_task(connection.serve())
+    reference = weakref.ref(connection)
+    del connection
+    await asyncio.sleep(0.01)
+    task.cancel()
+    del task
+    await asyncio.sleep(0.01)
     assert reference() is None

@@ -200,6 +200,16 @@ async def test_a_new_replica_pulls_each_entry_from_one_writer(pipeline):
     assert sum(pipeline.count_sent_entries()) == 10_000
 
 
+async def test_an_idle_pull_connection_is_closed_and_opened_again(pipeline, monkeypatch):
+    monkeypatch.setattr(cache_follower, "IDLE_CHECK_INTERVAL_S", 0.05)
+    decode, prompt, _ = pipeline.replicas.values()
+    await pipeline.start_replication(NAMES[:2])
+    for sequence_id in range(2):
+        decode.write_entries(sequence_id, 0, 100, is_published=False)
+        await prompt.wait_for_entries(sequence_id, 100)
+        await wait_until(lambda: len(decode.publisher._connections) == 1)
+
+
 async def test_a_lost_push_is_pulled_without_the_entries_after_it(pipeline):
     decode, prompt, replica = pipeline.replicas.values()
     await pipeline.start_replication(NAMES)

@@ -55,11 +55,9 @@ async def run_concurrently(*coroutines: Coroutine[Any, Any, None]) -> None:
     try:
         await asyncio.gather(*tasks)
     finally:
-        for task in tasks:
-            task.cancel()
-        # An error's traceback refers to this frame, and the cycle would retain TLS buffers.
-        tasks.clear()
-        task = None  # type: ignore[assignment]
+        # An error's traceback refers to this frame, so a remaining task would form a cycle.
+        while tasks:
+            tasks.pop().cancel()
 
 
 async def wait_for_event(event: asyncio.Event, timeout_s: float) -> None:

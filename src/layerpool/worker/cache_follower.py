@@ -7,6 +7,7 @@ answers show the rest: older entries, and those that a broken or congested conne
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import logging
 from collections import deque
 from dataclasses import dataclass, field
@@ -41,8 +42,13 @@ from layerpool.worker.node import WorkerNode
 POLL_INTERVAL_S = 1.0
 """Also the time for which entries that one writer has received from another count as in transit."""
 RETRY_DELAY_S = 0.1
+IDLE_CHECK_INTERVAL_S = 5.0
 
 logger = logging.getLogger(__name__)
+
+
+class _IdleConnectionError(Exception):
+    pass
 
 
 @dataclass(eq=False)
@@ -250,12 +256,22 @@ class CacheFollower:
 
     async def _pull_backlogs(self, source: Source, address: Address) -> None:
         """Pulls have their own connection, so that they and the pushes are paced separately."""
-        await self._wait_for_backlog(source)
-        async with self._endpoint.connect(address, "cache", "worker") as connection:
-            client = ChunkClient(connection)
-            await run_concurrently(
-                *(self._pull_chunks(source, client) for _ in range(PIPELINE_DEPTH))
-            )
+        while True:
+            await self._wait_for_backlog(source)
+            async with self._endpoint.connect(address, "cache", "worker") as connection:
+                client = ChunkClient(connection)
+                with contextlib.suppress(_IdleConnectionError):
+                    await run_concurrently(
+                        self._detect_idleness(source),
+                        *(self._pull_chunks(source, client) for _ in range(PIPELINE_DEPTH)),
+                    )
+
+    async def _detect_idleness(self, source: Source) -> None:
+        """An idle connection would keep TLS buffers of the size of its largest chunk."""
+        while True:
+            await asyncio.sleep(IDLE_CHECK_INTERVAL_S)
+            if all(map(self._pulls.is_complete, source.backlogs.values())):
+                raise _IdleConnectionError
 
     async def _pull_chunks(self, source: Source, client: ChunkClient) -> None:
         link, entry_bytes = self._endpoint.link, self._node.cache.entry_bytes
