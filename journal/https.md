@@ -27,7 +27,7 @@ It must work with a URL and a key alone, on a machine that has no file of the po
 | --- | --- |
 | Trust on first use | The first call, which has the admin key, is unprotected. |
 | The authority's fingerprint inside each key | Works only for new keys. |
-| A proof by the key's digest | Chosen. The store has the SHA-256 of each key, and only its first 48 bits are public as the key id. The server returns `authority.pem` with an HMAC under the whole digest. It works for keys of 0.1.0, and costs one failed handshake and one request for each URL and process. |
+| A proof by the key's digest | Chosen. The store has the SHA-256 of each key, and only its first 48 bits are public as the key id. The server returns `authority.pem` with an HMAC under the whole digest. It works for keys of 0.1.0, and costs one failed handshake and one request for each URL and client. |
 
 A server that relays the real answer gains nothing, since it has no certificate from that authority.
 A mistyped key now fails before the 401, so that error names both causes.
@@ -38,6 +38,32 @@ A plain request to a TLS socket gets only a reset. The listener therefore looks 
 answers plain requests from the network with `https_required`. The same check keeps loopback plain
 on a wildcard address. It polls for that byte with a doubling delay, because the event loop on Windows
 has no `add_reader`.
+
+## Cost
+
+`python -m tests.gateway.measure_throughput 5000 5000 https`, one run each, on a shared machine with a
+load of 35 to 45 on 32 cores, and OpenSSL 3.0:
+
+| Protocol | Admitting 5,000 new connections | Streaming | Resident memory |
+| --- | --- | --- | --- |
+| HTTP | 1.7 s | 0.43 cores | 306 MB |
+| HTTPS | 39 s | 0.46 cores | 536 MB |
+
+Streaming costs little more, but a handshake took 4.0 ms of the server's CPU time, and 4.7 ms of the
+single client process. Without session tickets it took 3.5 ms; they stay, for browsers and proxies.
+A coordinator's failover in a pool of 5,000 streams therefore takes tens of seconds longer than over
+plain HTTP, which remains a limit. A proxy does not remove it unless it speaks plain HTTP to the pool.
+
+The listener accepts 128 connections in each iteration of the event loop, and the leaders share that
+loop. With 2,000 connections, two runs each:
+
+| Handshakes in an iteration | Admission | Longest delay of the loop |
+| --- | --- | --- |
+| Unlimited | 15.2 and 13.9 s | 250 and 522 ms |
+| 8, the newest first (chosen) | 14.1 and 13.6 s | 69 and 94 ms |
+
+The first version of the client let every concurrent request discover the authority by itself, with
+three handshakes each. 5,000 streams were then not admitted within 60 s. They now share one probe.
 
 ## Wrong guess
 

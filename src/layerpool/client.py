@@ -9,6 +9,7 @@ import math
 import random
 import ssl
 import time
+from collections import defaultdict
 from collections.abc import AsyncGenerator, Mapping, Sequence
 from typing import Any, Self
 
@@ -72,19 +73,31 @@ class KeyedRequester:
     def __init__(self, api_key: str) -> None:
         self._api_key = api_key
         self._headers = {"Authorization": f"Bearer {api_key}", "Content-Type": "application/json"}
-        self._pool_contexts: dict[str, ssl.SSLContext] = {}  # by URL
+        self._contexts: dict[str, ssl.SSLContext | bool] = {}  # by URL; True is the session's
+        self._context_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     async def send_request(
         self, session: aiohttp.ClientSession, method: str, url: str, path: str, **options: Any
     ) -> aiohttp.ClientResponse:
-        send = functools.partial(
-            session.request, method, url + path, headers=self._headers, **options
-        )
+        context = await self._get_context(session, url) if url.startswith("https:") else True
         try:
-            return await send(ssl=self._pool_contexts.get(url, True))
-        except aiohttp.ClientConnectorCertificateError as error:
-            self._pool_contexts[url] = await self._fetch_pool_context(session, url, error)
-        return await send(ssl=self._pool_contexts[url])
+            return await session.request(
+                method, url + path, headers=self._headers, ssl=context, **options
+            )
+        except aiohttp.ClientConnectorCertificateError:
+            self._contexts.pop(url, None)  # the server restarted with another certificate
+            raise
+
+    async def _get_context(self, session: aiohttp.ClientSession, url: str) -> ssl.SSLContext | bool:
+        """Concurrent first requests share one probe, instead of three handshakes each."""
+        async with self._context_locks[url]:
+            if url not in self._contexts:
+                try:
+                    async with session.head(url + AUTHORITY_PATH):
+                        self._contexts[url] = True
+                except aiohttp.ClientConnectorCertificateError as error:
+                    self._contexts[url] = await self._fetch_pool_context(session, url, error)
+            return self._contexts[url]
 
     async def _fetch_pool_context(
         self, session: aiohttp.ClientSession, url: str, certificate_error: Exception

@@ -1,6 +1,6 @@
 """Measures the CPU time of one gateway process that streams to many connections.
 
-    python -m tests.gateway.measure_throughput [CONNECTION_COUNT] [TOKENS_PER_S]
+    python -m tests.gateway.measure_throughput [CONNECTION_COUNT] [TOKENS_PER_S] [http|https]
 
 The pool is fake and delivers 50 tokens at a time; the tokenizer, the store and the client are
 real. Every token is checked.
@@ -20,13 +20,13 @@ import uvloop
 
 from layerpool.client import AsyncClient
 from layerpool.gateway.api_keys import ApiKeys
-from layerpool.gateway.https import HttpsSettings
 from layerpool.gateway.server import serve_gateway
 from layerpool.models.directory import open_model
 from layerpool.models.synthetic import SyntheticConfig, create_model
 from layerpool.settings import Address
 from layerpool.store.sqlite import SqliteStore
 from tests.gateway.fakes import FakeBackend, find_free_port, wait_until
+from tests.gateway.test_trust import create_settings
 
 BATCH_SIZE = 50
 DURATION_S = 20
@@ -77,7 +77,7 @@ async def generate_tokens(phase, streams, total_count, tokens_per_s, processes):
     )
 
 
-async def measure(directory, connection_count, tokens_per_s):
+async def measure(directory, connection_count, tokens_per_s, scheme):
     config = SyntheticConfig(layer_count=1, layer_weight_bytes=2**20)
     create_model(directory / "model", config, "synthetic", write_weights=False)
     store = SqliteStore(directory / "state.db")
@@ -85,22 +85,34 @@ async def measure(directory, connection_count, tokens_per_s):
     address = Address("127.0.0.1", find_free_port())
     model = open_model(directory / "model")
     server = asyncio.create_task(
-        serve_gateway(backend, store, model, api_keys, address, HttpsSettings(), 600)
+        serve_gateway(backend, store, model, api_keys, address, create_settings(directory), 600)
     )
     token_count = DURATION_S * tokens_per_s // connection_count
-    arguments = (f"http://{address}", await api_keys.create_key("a"), connection_count, token_count)
+    arguments = (
+        f"{scheme}://{address}",
+        await api_keys.create_key("a"),
+        connection_count,
+        token_count,
+    )
     client = multiprocessing.get_context("spawn").Process(target=run_client, args=arguments)
     client.start()
     await wait_until(lambda: backend.streams)
-    start_s = time.monotonic()
-    await wait_until(lambda: len(backend.streams) >= connection_count, 60)
-    print(f"admitted {connection_count} requests in {time.monotonic() - start_s:.1f} s")
+    poll_times_s = [time.monotonic()]
+    while len(backend.streams) < connection_count and client.is_alive():
+        await asyncio.sleep(0.01)
+        poll_times_s.append(time.monotonic())
+    delay_s = max((end - start for start, end in itertools.pairwise(poll_times_s)), default=0)
+    print(
+        f"admitted {connection_count} requests in {poll_times_s[-1] - poll_times_s[0]:.1f} s;",
+        f"delay {1e3 * delay_s:.0f} ms at most",
+    )
 
     streams = itertools.cycle(backend.streams)
     processes = {"gateway": psutil.Process(), "client": psutil.Process(client.pid)}
     await generate_tokens("first tokens", streams, connection_count, tokens_per_s, processes)
     steady_count = (token_count - 2) * connection_count
     await generate_tokens("steady state", streams, steady_count, tokens_per_s, processes)
+    print(f"gateway: {processes['gateway'].memory_info().rss / 1e6:.0f} MB resident")
     await generate_tokens("last tokens", streams, connection_count, tokens_per_s, processes)
     await asyncio.to_thread(client.join)
     assert client.exitcode == 0
@@ -109,12 +121,12 @@ async def measure(directory, connection_count, tokens_per_s):
     await store.close()
 
 
-def main(connection_count=5000, tokens_per_s=10_000):
+def main(connection_count=5000, tokens_per_s=10_000, scheme="http"):
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     with tempfile.TemporaryDirectory() as directory:
-        uvloop.run(measure(Path(directory), connection_count, tokens_per_s))
+        uvloop.run(measure(Path(directory), connection_count, tokens_per_s, scheme))
 
 
 if __name__ == "__main__":
-    main(*map(int, sys.argv[1:]))
+    main(*map(int, sys.argv[1:3]), *sys.argv[3:])

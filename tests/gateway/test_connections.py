@@ -64,3 +64,19 @@ async def test_other_origins_may_call_only_the_user_api(gateway, session, admin_
     for path in ("/metrics", "/admin/status"):
         async with admin_session.get(gateway.url + path, headers=ORIGIN) as response:
             assert "Access-Control-Allow-Origin" not in response.headers
+
+
+async def test_handshakes_start_in_batches_newest_first(monkeypatch):
+    monkeypatch.setattr(listener, "MAX_HANDSHAKE_COUNT", 2)
+    queue, started_indexes = listener.HandshakeQueue(), []
+
+    async def start_handshake(index):
+        await queue.wait_for_turn()
+        started_indexes.append(index)
+
+    tasks = [asyncio.create_task(start_handshake(index)) for index in range(6)]
+    await asyncio.sleep(0)
+    tasks[0].cancel()
+    await asyncio.wait(tasks)
+    await start_handshake(6)
+    assert started_indexes == [4, 5, 2, 3, 1, 6]

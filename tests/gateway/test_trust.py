@@ -1,10 +1,12 @@
 """Which HTTPS servers the bundled client trusts with its key."""
 
+import asyncio
 import re
 import shlex
 import shutil
 import ssl
 import subprocess
+from unittest.mock import Mock
 
 import aiohttp
 import pytest
@@ -12,6 +14,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
 
 from layerpool.client import AsyncClient, RefusedError
+from layerpool.gateway import https
 from layerpool.gateway.https import HttpsSettings
 from layerpool.security import certificates
 from layerpool.security.authority import create_identity, create_pool_authority
@@ -110,3 +113,17 @@ async def test_strict_verification_error_has_a_working_remedy(start_gateway, api
             "openssl req -x509 -noenc -subj /CN=office -keyout office.key -out office.pem"
         )
     assert await connect_with_authority(re.search("`(openssl .*?)`", str(error.value))[1]) == 2
+
+
+async def test_concurrent_requests_fetch_the_authority_once(
+    start_gateway, api_key, tmp_path, monkeypatch
+):
+    compute_proof = Mock(wraps=https.compute_authority_proof)
+    monkeypatch.setattr(https, "compute_authority_proof", compute_proof)
+    gateway = await start_gateway(https=create_settings(tmp_path))
+    async with AsyncClient(f"https://127.0.0.1:{gateway.port}", api_key) as client:
+        streams = [client.stream_completion(REQUEST) for _ in range(10)]
+        await asyncio.gather(*map(anext, streams))
+        for stream in streams:
+            await stream.aclose()
+    assert compute_proof.call_count == 1

@@ -22,6 +22,7 @@ from layerpool.settings import Address
 
 LISTEN_BACKLOG = 8192
 MAX_ACCEPT_COUNT = 128  # per iteration
+MAX_HANDSHAKE_COUNT = 8  # per iteration; each takes up to 4 ms (journal/https.md)
 ACCEPT_RETRY_DELAY_S = 1.0
 ANONYMOUS_TIMEOUT_S = 10.0  # from the accept to the first request with a valid key
 MAX_ANONYMOUS_COUNT = 8192  # beyond it, the oldest connection without a key is closed
@@ -55,6 +56,31 @@ def open_listeners(address: Address) -> Iterator[list[socket.socket]]:
         yield listeners
 
 
+class HandshakeQueue:
+    """Starts a few TLS handshakes in each iteration of the event loop, the newest first.
+
+    In a backlog the oldest clients have given up, and a handshake with them would be wasted.
+    """
+
+    def __init__(self) -> None:
+        self._waiters: list[asyncio.Future[None]] = []
+
+    async def wait_for_turn(self) -> None:
+        loop = asyncio.get_running_loop()
+        if not self._waiters:
+            loop.call_soon(self._release_waiters)
+        self._waiters.append(loop.create_future())
+        await self._waiters[-1]
+
+    def _release_waiters(self) -> None:
+        for waiter in self._waiters[-MAX_HANDSHAKE_COUNT:]:
+            if not waiter.cancelled():
+                waiter.set_result(None)
+        del self._waiters[-MAX_HANDSHAKE_COUNT:]
+        if self._waiters:
+            asyncio.get_running_loop().call_soon(self._release_waiters)
+
+
 class Connections:
     """Starts the protocol of each connection, and closes those that present no valid key in time.
 
@@ -63,6 +89,7 @@ class Connections:
 
     def __init__(self, ssl_context: ssl.SSLContext | None) -> None:
         self._ssl_context = ssl_context
+        self._handshakes = HandshakeQueue()
         self._anonymous: dict[object, _AnonymousConnection] = {}  # by protocol, oldest first
 
     async def accept_forever(
@@ -109,6 +136,8 @@ class Connections:
             with contextlib.suppress(OSError):  # the timeout, a reset or a failed TLS handshake
                 async with asyncio.timeout(ANONYMOUS_TIMEOUT_S):
                     is_tls = await _peek_first_byte(connection) == TLS_HANDSHAKE_BYTE
+                    if is_tls:
+                        await self._handshakes.wait_for_turn()
                     transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
                         lambda: protocol, connection, ssl=self._ssl_context if is_tls else None
                     )
