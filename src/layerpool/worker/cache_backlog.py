@@ -41,11 +41,10 @@ class PullTracker:
         self._requested: dict[tuple[int, int], list[tuple[int, int]]] = {}  # by layer and sequence
 
     def is_complete(self, backlog: Backlog) -> bool:
-        self._remove_complete_sequences(backlog)
-        return not backlog.lengths
+        return next(self._find_incomplete_sequences(backlog), None) is None
 
     def has_unrequested_entries(self, backlog: Backlog) -> bool:
-        return not self.is_complete(backlog) and any(self._find_missing_ranges(backlog))
+        return any(self._find_missing_ranges(backlog))
 
     def start_pull(self, backlog: Backlog, max_entry_count: int) -> CacheSegment:
         """Return missing entries that no pull has requested. `finish_pull` must follow."""
@@ -69,35 +68,28 @@ class PullTracker:
             if not self._requested[key]:
                 del self._requested[key]
 
-    def _get_present_ranges(self, layer: int, sequence_id: int) -> list[tuple[int, int]]:
-        """The first range is the contiguous prefix."""
-        layer_cache, index = self._cache.layers[layer], self._cache.indexes.get(sequence_id)
-        if index is None:
-            return [(0, 0)]
-        length = int(layer_cache.lengths[index])
-        # A range that this worker's own job has reached is merged by pulling it again.
-        return [
-            (0, length),
-            *(r for r in layer_cache.detached_ranges.get(index, ()) if r[0] > length),
-        ]
-
-    def _remove_complete_sequences(self, backlog: Backlog) -> None:
-        """Pulls go in the order of `backlog.lengths`, so only its start needs a check."""
-        if backlog.layer not in self._cache.layers:
+    def _find_incomplete_sequences(
+        self, backlog: Backlog
+    ) -> Iterator[tuple[int, int, list[tuple[int, int]]]]:
+        """Yield each id with its expected length and its present ranges, and forget the others."""
+        if not (layer_cache := self._cache.layers.get(backlog.layer)):
             backlog.lengths.clear()
-        while backlog.lengths:
-            sequence_id, length = next(iter(backlog.lengths.items()))
-            present_length = self._get_present_ranges(backlog.layer, sequence_id)[0][1]
-            if present_length < length and self._is_live(sequence_id):
-                return
-            del backlog.lengths[sequence_id]
+            return
+        for sequence_id, length in backlog.lengths.copy().items():
+            index = self._cache.indexes.get(sequence_id, -1)
+            present_length = int(layer_cache.lengths[index]) if index >= 0 else 0
+            if present_length >= length or not self._is_live(sequence_id):
+                del backlog.lengths[sequence_id]
+                continue
+            # A range that this worker's own job has reached is merged by pulling it again.
+            ranges = (
+                r for r in layer_cache.detached_ranges.get(index, ()) if r[0] > present_length
+            )
+            yield sequence_id, length, [(0, present_length), *ranges]
 
     def _find_missing_ranges(self, backlog: Backlog) -> Iterator[tuple[int, int, int]]:
         """Yield the id, start and end of each sequence's first unrequested missing range."""
-        if backlog.layer not in self._cache.layers:
-            return
-        for sequence_id, length in backlog.lengths.items():
-            ranges = self._get_present_ranges(backlog.layer, sequence_id)
+        for sequence_id, length, ranges in self._find_incomplete_sequences(backlog):
             ranges += self._requested.get((backlog.layer, sequence_id), ())
             position = 0
             for start, end in sorted(ranges):
@@ -105,5 +97,5 @@ class PullTracker:
                     length = min(length, start)
                     break
                 position = max(position, end)
-            if position < length and self._is_live(sequence_id):
+            if position < length:
                 yield sequence_id, position, length
