@@ -1,5 +1,6 @@
 import pytest
 
+from layerpool.planner.interface import PipelineTiming
 from layerpool.protocol.plans import Stage
 from layerpool.protocol.routes import Route
 from layerpool.scheduler.handover import HANDOVER_TIMEOUT_S
@@ -141,3 +142,13 @@ def test_route_that_is_faster_than_its_timing_is_not_paced_to_the_timing():
         scheduler.commit_results(pipeline.now_s)
     timing = scheduler.prompt_timing
     assert pipeline.now_s - start_s < 0.25 * 8000 * timing.cost.token_s * timing.bottleneck_factor
+
+
+@pytest.mark.parametrize(("slowdown", "expected_route"), [(2, Route.PROMPT), (10, Route.DECODE)])
+def test_long_prompt_slows_streams_only_if_the_prompt_route_is_far_slower(slowdown, expected_route):
+    pipeline = TwoRoutes()
+    cost = pipeline.scheduler.timing.cost
+    pipeline.scheduler.prompt_timing = PipelineTiming(cost, 2 * slowdown, 6 * slowdown, 0, 0, 0)
+    sequence = pipeline.submit_request("a", prompt_length=8000)
+    pipeline.run_step()
+    assert pipeline.get_positions(sequence, expected_route)

@@ -22,8 +22,11 @@ PACING_RATIO = 0.85  # of a chunk's predicted time, which may be too high
 ROUND_TRIP_WEIGHT = 0.2
 PACING_LEAD_S = 0.12  # more than the leader's tick interval
 WINDOW_LATENCY_RATIO = 1.15
-MAX_PROMPT_DURATION_S = 20.0
-"""A prompt that takes longer on the prompt route may slow the running streams instead."""
+MAX_PROMPT_DURATION_S, MAX_PROMPT_DURATION_RATIO = 20.0, 4.0
+"""A prompt may slow the running streams if the prompt route would exceed both for it.
+
+The ratio is to the time of an otherwise idle decode route.
+"""
 MAX_RESERVE_S = 12.0
 RESERVE_STREAM_COUNTS, RESERVE_PROMPT_COUNTS = (0, 8, 400, 4000), (1, 3, 14, 100)
 """A prompt on the decode route delays every running stream, so more streams mean a longer queue."""
@@ -97,7 +100,9 @@ class PromptRoutePolicy:
             demand.prefill_attended_count,
         )
         decode_s += decode_timing.predict_cycle_s(1, count, count * position)
-        limit_s = max(decode_s, MAX_PROMPT_DURATION_S * bool(demand.running_count))
+        limit_s = decode_s
+        if demand.running_count:
+            limit_s = max(MAX_PROMPT_DURATION_RATIO * decode_s, MAX_PROMPT_DURATION_S)
         limit_s -= timing.predict_cycle_s(1, count, count * position)
         self._max_token_count = limit_s * self._tokens_per_s
 
