@@ -30,20 +30,20 @@ class FailoverModel:
         factor_sums = np.array(model.factor_sums, np.float32)
         self._demands = (factor_sums[self._ends] - factor_sums[self._starts]) / factor_sums[-1]
         speeds = np.array([1 / model.node_factors[node] for node in nodes], np.float32)
-        self._speeds = speeds / speeds.sum()
+        self.speeds = speeds / speeds.sum()
         counts = np.zeros((len(nodes), layer_count + 1), np.int16)
         np.cumsum(is_held, axis=1, out=counts[:, 1:])
         overlaps = counts[:, self._ends] > counts[:, self._starts]
-        self._supplies = overlaps * self._speeds[:, None, None]
+        self._supplies = overlaps * self.speeds[:, None, None]
 
     def add_replica(self, node_index: int, layer: int) -> None:
         contains_layer = (self._starts <= layer) & (layer < self._ends)
-        self._supplies[node_index, contains_layer] = self._speeds[node_index]
+        self._supplies[node_index, contains_layer] = self.speeds[node_index]
 
     def compute_losses(self) -> FloatArray:
         """Return for each node the share of the remaining speed that its loss leaves unusable."""
         ratios = self._compute_supply_ratios().min(axis=(1, 2))
-        losses: FloatArray = 1 - np.clip(ratios / np.maximum(1 - self._speeds, 1e-6), 0, 1)
+        losses: FloatArray = 1 - np.clip(ratios / np.maximum(1 - self.speeds, 1e-6), 0, 1)
         return losses
 
     def compute_gains(self) -> FloatArray:
@@ -56,7 +56,7 @@ class FailoverModel:
         gains: FloatArray = np.zeros(tails.shape[:2])
         for offset in range(tails.shape[2]):
             gains[:, offset:] += tails[:, : gains.shape[1] - offset, offset]
-        gains *= self._speeds[:, None]
+        gains *= self.speeds[:, None]
         return gains
 
     def _compute_supply_ratios(self) -> FloatArray:

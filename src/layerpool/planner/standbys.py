@@ -26,15 +26,12 @@ def place_standbys(snapshot: Snapshot, routes: Routes) -> Generator[None, None, 
         return {}
     placements: list[_Placement] = []
     for has_weights in (True, False) if snapshot.standby_mode == "warm" else (True,):
-        for is_sweep in (False, True):
-            placements.append(_Placement(snapshot, routes, has_weights))
-            if is_sweep:
-                placements[-1].sweep_exposed_layers()
-            yield from placements[-1].add_replicas(max_copy_count=2)
-            if not placements[-1].count_exposed_stages():
-                break
-        if not placements[-1].count_exposed_stages():
-            break
+        for prepare in (_Placement.keep_second_copies, None, _Placement.sweep_exposed_layers):
+            if not placements or placements[-1].count_exposed_stages():
+                placements.append(_Placement(snapshot, routes, has_weights))
+                if prepare:
+                    prepare(placements[-1])
+                yield from placements[-1].add_replicas(max_copy_count=2)
     placement = min(placements, key=_Placement.count_exposed_stages)
     placement.add_missing_weights()
     if snapshot.standby_mode == "warm":
@@ -89,6 +86,30 @@ class _Placement:
         has_one_copy = self._is_held.sum(axis=0) < 2
         stages = self._routes.decode
         return sum(bool(has_one_copy[s.start_layer : s.end_layer].any()) for s in stages)
+
+    def keep_second_copies(self) -> None:
+        """Keep the existing replicas that are a layer's second copy, or lead up to one."""
+        is_kept, free_bytes = self._is_held.copy(), self._free_bytes.copy()
+        sizes, layer_count = self._get_replica_bytes(), len(self._full_bytes)
+        added: list[tuple[int, int, int]] = []  # node index, layer, and the step outwards
+        for index in np.argsort(-self._failover.speeds, kind="stable").tolist():
+            held = np.flatnonzero(is_kept[index]).tolist()
+            held = held or np.flatnonzero(self._exists[index])[:1].tolist()
+            frontier = [(held[0] - is_kept[index].any(), -1), (held[-1] + 1, 1)] if held else []
+            while frontier:
+                layer, step = frontier.pop(0)
+                is_present = 0 <= layer < layer_count and self._exists[index, layer]
+                if is_present and sizes[layer] <= free_bytes[index]:
+                    is_kept[index, layer] = True
+                    free_bytes[index] -= sizes[layer]
+                    added.append((index, layer, step))
+                    frontier.append((layer + step, step))
+        for index, layer, step in reversed(added):  # the slowest node's outermost replica first
+            is_outermost = not (0 <= layer + step < layer_count and is_kept[index, layer + step])
+            is_kept[index, layer] = not is_outermost or is_kept[:, layer].sum() <= 2
+        for index, layer, _ in added:
+            if is_kept[index, layer]:
+                self._add_replica(index, int(layer))
 
     def sweep_exposed_layers(self) -> None:
         """From the first layer on, use up the memory of earlier nodes before that of later ones.
