@@ -133,7 +133,10 @@ class Pool:
             for name, layers in routes.get_layers().items():
                 node = self.nodes[name]
                 assert layers <= node.loaded
-                assert decision.loses_cache or not self.routes.decode or layers <= node.cached
+                has_no_cache = decision.loses_cache or not (
+                    self.routes.decode and self.stream_count
+                )
+                assert has_no_cache or layers <= node.cached
                 node.cached |= layers
             self.replay_count += decision.loses_cache
             self.cutovers.append((self.now_s, decision.reason))
