@@ -2,8 +2,10 @@
 
 import tomllib
 from dataclasses import replace
+from itertools import accumulate
 from pathlib import Path
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -40,7 +42,7 @@ def get_memberships(layout):
     return dict(pairs)
 
 
-def converge_layout(layout, nodes, absent_s=1000.0, pipeline_count=None):
+def converge_layout(layout, nodes, absent_s=1000.0, pipeline_count=None, is_idle=True):
     """Vacate leaving nodes and finish dissolving pipelines until the layout is stable."""
     for _ in range(200):
         before = get_memberships(layout)
@@ -48,6 +50,8 @@ def converge_layout(layout, nodes, absent_s=1000.0, pipeline_count=None):
         views = {n: replace(view, owns_layers=n not in vacated) for n, view in nodes.items()}
         absent = dict.fromkeys(before.keys() - nodes.keys(), absent_s)
         idle_ids = frozenset(i for i, members in layout.pipelines.items() if members.is_dissolving)
+        if is_idle and not idle_ids:
+            idle_ids = frozenset(layout.pipelines)
         following = plan_pool(layout, views, absent, idle_ids, MANIFEST, pipeline_count)
         if following is layout:
             return layout
@@ -92,6 +96,49 @@ def test_nodes_that_join_one_by_one_form_new_pipelines():
         nodes[name] = view
         layout = converge_layout(layout, nodes)
     assert len(layout.pipelines) == 4
+
+
+def store_layers(layout, nodes):
+    """Give each node the layers of its stage and of the adjacent stages on disk."""
+    stored = dict(nodes)
+    for members in layout.pipelines.values():
+        speeds = [1 / nodes[name].cost.batch_s for name in members.nodes]
+        bounds = [round(80 * total / sum(speeds)) for total in accumulate(speeds, initial=0)]
+        for index, name in enumerate(members.nodes):
+            layers = range(bounds[max(index - 1, 0)], bounds[min(index + 2, len(speeds))])
+            stored[name] = replace(nodes[name], disk_layers=frozenset(layers))
+    return stored
+
+
+def test_joiners_serve_in_the_present_pipelines_at_once():
+    layout = converge_layout(PoolLayout(), NODES)
+    joiners = {f"new-{n}": replace(view, name=f"new-{n}") for n, view in select_nodes(30).items()}
+    nodes = store_layers(layout, NODES) | joiners
+    joined = plan_pool(layout, nodes, {}, frozenset(), MANIFEST, None)
+    assert joined.pipelines.keys() == layout.pipelines.keys()
+    assert get_memberships(joined).keys() == nodes.keys()
+    assert not any(members.leaving_nodes for members in joined.pipelines.values())
+    assert plan_pool(joined, nodes, {}, frozenset(), MANIFEST, None, is_settled=False) is joined
+
+
+@pytest.mark.parametrize("count", [1, 2, 6])
+def test_a_busy_pool_splits_only_into_a_pipeline_with_its_weights_on_disk(count):
+    nodes = select_nodes((count + 1) * PIPELINE_NODE_COUNT + 1)
+    layout = converge_layout(PoolLayout(), nodes, pipeline_count=count)
+    assert converge_layout(layout, nodes, is_idle=False) is layout
+    nodes = store_layers(layout, nodes)
+    split = converge_layout(layout, nodes, is_idle=False)
+    (new_id,) = split.pipelines.keys() - layout.pipelines.keys()
+    disks = [nodes[name].disk_layers for name in split.pipelines[new_id].nodes]
+    assert frozenset().union(*disks) == frozenset(range(80))
+
+
+def test_drained_nodes_add_no_pipeline():
+    nodes = select_nodes(2 * PIPELINE_NODE_COUNT + 1)
+    layout = converge_layout(PoolLayout(), nodes, pipeline_count=1)
+    arguments = (layout, nodes, {}, frozenset(layout.pipelines), MANIFEST, None)
+    assert plan_pool(*arguments) is not layout
+    assert plan_pool(*arguments, draining_names=list(nodes)[:2]) is layout
 
 
 def test_a_restart_groups_nodes_whose_disks_complement_each_other():

@@ -26,6 +26,8 @@ from layerpool.settings import PoolSettings
 from layerpool.store.interface import Store
 
 MAX_REMOVED_PIPELINE_COUNT = 40  # three keys each; etcd allows 128 operations per commit
+SETTLE_DURATION_S = 120.0
+"""New members get this long to take layers, and a new pipeline to fill, before the next split."""
 
 logger = logging.getLogger(__name__)
 
@@ -47,6 +49,8 @@ class LayoutManager:
         self._workers = workers
         self._router = router
         self._absent_since_s: dict[str, float] = {}
+        self._layout_version = 0
+        self._changed_s = get_time_s()
 
     async def update_layout(self, state: ControlState) -> None:
         now_s, layout = get_time_s(), state.layout
@@ -55,13 +59,23 @@ class LayoutManager:
             for name, session in self._workers.sessions.items()
             if session.is_responsive and session.report and session.report.probe
         }
-        nodes = {
-            name: _create_view(name, report)
+        draining_names = {
+            name
             for name, report in reports.items()
-            if report.owned_layers or not (report.is_paused or name in state.drained_nodes)
+            if report.is_paused or name in state.drained_nodes
         }
-        if not layout.pipelines and len(nodes) < self._settings.min_worker_count:
+        nodes = {
+            name: _create_view(name, report, name in draining_names)
+            for name, report in reports.items()
+        }
+        if (
+            not layout.pipelines
+            and len(nodes) - len(draining_names) < self._settings.min_worker_count
+        ):
             return
+        states = {self._router.get_pipeline_state(key) for key in layout.pipelines}
+        if layout.version != self._layout_version or states != {"serving"}:
+            self._layout_version, self._changed_s = layout.version, now_s
         pipeline_ids = layout.get_pipeline_ids()
         self._absent_since_s = {
             name: self._absent_since_s.get(name, now_s)
@@ -80,6 +94,8 @@ class LayoutManager:
             idle_ids,
             self._manifest,
             self._settings.pipeline_count,
+            draining_names,
+            now_s - self._changed_s >= SETTLE_DURATION_S,
         )
         # After a restore of the store, workers may know later versions, and would refuse this one.
         worker_versions = [
@@ -107,12 +123,13 @@ class LayoutManager:
             logger.info("layout %d: node counts by pipeline %s", version, sizes)
 
 
-def _create_view(name: str, report: WorkerReport) -> PoolNodeView:
+def _create_view(name: str, report: WorkerReport, is_draining: bool) -> PoolNodeView:
     assert report.probe is not None
+    is_drained = is_draining and (report.is_stopped or not report.owned_layers)
     return PoolNodeView(
         name=name,
         cost=scale_cost(report.probe.cost, 1 / report.probe.sustained_ratio),
-        memory_bytes=report.usable_memory_bytes,
+        memory_bytes=0 if is_drained else report.usable_memory_bytes,
         link_bytes_per_s=report.link_bytes_per_s,
         disk_layers=report.disk_layers,
         owns_layers=bool(report.owned_layers),

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from bisect import bisect_left
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from statistics import median
 
@@ -11,6 +11,7 @@ from layerpool.models.interface import ModelManifest
 from layerpool.planner.cost_model import predict_nominal_duration_s
 from layerpool.planner.interface import PoolNodeView
 from layerpool.planner.memory import can_hold_model
+from layerpool.planner.pool_split import select_stored_route
 from layerpool.protocol.plans import PipelineMembers, PoolLayout
 
 PIPELINE_NODE_COUNT = 16
@@ -28,6 +29,7 @@ CACHE_TOKENS_PER_NODE = 22_000  # at peak load, with headroom
 MIN_RELATIVE_RATE = 0.25  # a node with less of the median speed or link rate adds no capacity
 ABSENCE_TIMEOUT_S = 120.0
 RESTART_TIMEOUT_S = 10.0  # wait for absent members before merging pipelines of which none can run
+MAX_SIZE_RATIO = 2.5  # pipelines this much too large are split even if the weights must be fetched
 IMBALANCE_RATIO = 1.6  # of total speeds, above which a node changes pipeline
 
 
@@ -55,9 +57,13 @@ class _Pipeline:
 
 class _PoolPlanner:
     def __init__(
-        self, layout: PoolLayout, nodes: dict[str, PoolNodeView], manifest: ModelManifest
+        self,
+        layout: PoolLayout,
+        nodes: dict[str, PoolNodeView],
+        draining_names: Collection[str],
+        manifest: ModelManifest,
     ) -> None:
-        self.nodes, self.manifest = nodes, manifest
+        self.nodes, self.draining_names, self.manifest = nodes, draining_names, manifest
         self.next_pipeline_id = layout.next_pipeline_id
         self.pipelines = {
             pipeline_id: _Pipeline(list(m.nodes), list(m.leaving_nodes), m.is_dissolving)
@@ -69,7 +75,7 @@ class _PoolPlanner:
         min_link_rate = MIN_RELATIVE_RATE * median(link_rates or [0.0])
         for name, view in nodes.items():
             is_slow = self.speeds[name] < MIN_RELATIVE_RATE * self.median_speed
-            if is_slow or 0 < view.link_bytes_per_s < min_link_rate:
+            if is_slow or 0 < view.link_bytes_per_s < min_link_rate or name in draining_names:
                 self.speeds[name] = 0.0
 
     @property
@@ -80,13 +86,19 @@ class _PoolPlanner:
         memory_bytes = (self.nodes[node].memory_bytes for node in members if node in self.nodes)
         return can_hold_model(self.manifest, memory_bytes, self.manifest.min_context_tokens)
 
+    def can_serve_full_context(self, members: Iterable[str]) -> bool:
+        """The condition for dividing nodes: a division must not shorten the longest request."""
+        names = (n for n in members if n in self.nodes and n not in self.draining_names)
+        memory_bytes = (self.nodes[name].memory_bytes for name in names)
+        return can_hold_model(self.manifest, memory_bytes, self.manifest.max_context_tokens)
+
     def sum_speeds(self, members: Iterable[str]) -> float:
         """Return the total speed. A briefly absent member counts as a typical node."""
         return sum(self.speeds.get(node, self.median_speed) for node in members)
 
     def get_unassigned_nodes(self) -> list[str]:
         assigned = {node for pipeline in self.pipelines.values() for node in pipeline.nodes}
-        return [node for node in self.nodes if node not in assigned]
+        return [n for n in self.nodes if n not in assigned and n not in self.draining_names]
 
     def estimate_capacity(self) -> float:
         """Return how many pipelines the nodes and their memory support, with warm standbys."""
@@ -152,7 +164,7 @@ class _PoolPlanner:
         if not names:
             return
         speeds = [self.sum_speeds(pipeline.staying_nodes) for pipeline in pipelines]
-        is_serving = [self.can_serve(pipeline.staying_nodes) for pipeline in pipelines]
+        is_serving = [self.can_serve_full_context(pipeline.staying_nodes) for pipeline in pipelines]
         stored_layers = [
             set[int]().union(*(self.nodes[n].disk_layers for n in p.nodes if n in self.nodes))
             for p in pipelines
@@ -168,14 +180,18 @@ class _PoolPlanner:
             pipelines[index].nodes.append(name)
             speeds[index] += self.speeds[name]
             stored_layers[index] |= disk_layers
-            is_serving[index] = is_serving[index] or self.can_serve(pipelines[index].staying_nodes)
+            is_serving[index] = is_serving[index] or self.can_serve_full_context(
+                pipelines[index].staying_nodes
+            )
 
     def create_pipelines(self, names: list[str], max_count: int) -> bool:
         """Divide `names` into as many pipelines as can serve, and return whether any can."""
         for count in range(min(max_count, len(names)), 0, -1):
             created = [_Pipeline() for _ in range(count)]
             self.distribute_nodes(names, created)
-            if all(self.can_serve(pipeline.nodes) for pipeline in created):
+            is_only_pipeline = count == 1 and not self.pipelines
+            can_serve = self.can_serve if is_only_pipeline else self.can_serve_full_context
+            if all(can_serve(pipeline.nodes) for pipeline in created):
                 self.release_nodes(names)
                 for pipeline in created:
                     self.add_pipeline(pipeline)
@@ -192,39 +208,68 @@ class _PoolPlanner:
                 pipeline.nodes = [node for node in pipeline.nodes if node not in names]
                 pipeline.leaving_nodes = [n for n in pipeline.leaving_nodes if n not in names]
 
-    def select_donor(self, pipeline: _Pipeline, rank: int) -> str | None:
+    def list_useful_nodes(self, pipeline: _Pipeline) -> list[str]:
+        return [node for node in pipeline.staying_nodes if self.speeds.get(node)]
+
+    def select_leaving_node(self, pipeline: _Pipeline, rank: int) -> str | None:
         """Return the member of about the `rank`-th speed that `pipeline` can serve without."""
-        members = [node for node in pipeline.staying_nodes if self.speeds.get(node)]
-        members.sort(key=lambda node: (self.speeds[node], node))
+        members = sorted(self.list_useful_nodes(pipeline), key=lambda n: (self.speeds[n], n))
         offset = rank % max(len(members), 1)
         for node in members[offset:] + members[:offset]:
-            if self.can_serve(other for other in pipeline.staying_nodes if other != node):
+            if self.can_serve_full_context(n for n in pipeline.staying_nodes if n != node):
                 return node
         return None
 
-    def add_pipelines(self, count: int, free_nodes: list[str]) -> bool:
-        """Add pipelines, or start to vacate nodes for them. Return False if neither is possible."""
-        missing_count = count - len(self.active_pipelines)
-        size = max(1, len(self.nodes) // count)
-        ready_count = min(missing_count, int(len(free_nodes) / (SHRINK_RATIO * size)))
-        if ready_count:
-            by_speed = sorted(free_nodes, key=lambda node: (self.speeds[node], node))
-            taken_count = min(len(by_speed), ready_count * (size + 1))
-            taken = [by_speed[i * len(by_speed) // taken_count] for i in range(taken_count)]
-            if self.create_pipelines(taken, ready_count):
+    def get_pipeline_size(self, count: int) -> int:
+        return max(1, len(self.nodes.keys() - self.draining_names) // count)
+
+    def select_stored_nodes(self, names: list[str], count: int) -> list[str] | None:
+        """Return those of `names` that can start one of `count` pipelines without a download."""
+        size = self.get_pipeline_size(count)
+        pipelines = {node: p for p in self.active_pipelines for node in p.nodes}
+
+        def is_available(name: str, selected: list[str]) -> bool:
+            if (pipeline := pipelines.get(name)) is None:
                 return True
-        donations: list[tuple[_Pipeline, str]] = []
-        names = list(free_nodes)
-        while len(names) < size or not self.can_serve(names):
+            remaining = [node for node in pipeline.nodes if node not in (name, *selected)]
+            return len(remaining) >= size - 1 and self.can_serve_full_context(remaining)
+
+        layers_per_speed = self.manifest.layer_count * count / (sum(self.speeds.values()) or 1.0)
+        shares = {name: layers_per_speed * self.speeds[name] for name in names if self.speeds[name]}
+        candidates = [self.nodes[name] for name in sorted(shares)]
+        selected = select_stored_route(self.manifest, candidates, shares, is_available)
+        return selected if selected and len(selected) <= size + 1 else None
+
+    def group_free_nodes(self, count: int, free_nodes: list[str], may_fetch: bool) -> None:
+        """Form pipelines of nodes that are in none, if they are enough."""
+        size = self.get_pipeline_size(count)
+        missing_count = count - len(self.active_pipelines)
+        if not (ready_count := min(missing_count, int(len(free_nodes) / (SHRINK_RATIO * size)))):
+            return
+        by_speed = sorted(free_nodes, key=lambda node: (self.speeds[node], node))
+        taken_count = min(len(by_speed), ready_count * (size + 1))
+        taken = [by_speed[i * len(by_speed) // taken_count] for i in range(taken_count)]
+        if may_fetch or self.select_stored_nodes(taken, count):
+            self.create_pipelines(taken, ready_count)
+
+    def start_split(self, count: int, may_fetch: bool) -> bool:
+        """Start to vacate the nodes of one more pipeline, and return whether there are any."""
+        members = [node for p in self.active_pipelines for node in self.list_useful_nodes(p)]
+        names = self.select_stored_nodes(members, count)
+        if names is None and not may_fetch:
+            return False
+        names = names or []
+        for pipeline in self.active_pipelines:
+            pipeline.leaving_nodes = [node for node in pipeline.nodes if node in names]
+        while len(names) < self.get_pipeline_size(count) or not self.can_serve_full_context(names):
             pipeline = max(self.active_pipelines, key=lambda p: self.sum_speeds(p.staying_nodes))
-            if (donor := self.select_donor(pipeline, len(donations))) is None:
-                for pipeline, node in donations:
-                    pipeline.leaving_nodes.remove(node)
+            if (node := self.select_leaving_node(pipeline, len(names))) is None:
+                for pipeline in self.active_pipelines:
+                    pipeline.leaving_nodes = []
                 return False
-            pipeline.leaving_nodes.append(donor)
-            donations.append((pipeline, donor))
-            names.append(donor)
-        return bool(donations) or self.create_pipelines(names, 1)
+            pipeline.leaving_nodes.append(node)
+            names.append(node)
+        return True
 
     def dissolve_pipelines(self, count: int) -> None:
         """Dissolve the slowest pipelines, at most a quarter of all at a time."""
@@ -242,29 +287,40 @@ class _PoolPlanner:
             self.active_pipelines, key=lambda pipeline: self.sum_speeds(pipeline.nodes)
         )
         slowest, fastest = by_speed[0], by_speed[-1]
-        has_more_nodes = len(fastest.nodes) >= len(slowest.nodes) + 3
+        has_more_nodes = (
+            len(self.list_useful_nodes(fastest)) >= len(self.list_useful_nodes(slowest)) + 3
+        )
         low_speed, high_speed = self.sum_speeds(slowest.nodes), self.sum_speeds(fastest.nodes)
         if has_more_nodes and high_speed > IMBALANCE_RATIO * low_speed:
-            donor = self.select_donor(fastest, len(fastest.nodes) // 2)
-            if donor is not None and 2 * self.speeds[donor] < high_speed - low_speed:
-                fastest.leaving_nodes.append(donor)
+            node = self.select_leaving_node(fastest, len(fastest.nodes) // 2)
+            if node is not None and 2 * self.speeds[node] < high_speed - low_speed:
+                fastest.leaving_nodes.append(node)
 
-    def adapt_pipelines(self, count: int) -> None:
+    def adapt_pipelines(self, count: int, may_fetch: bool, is_settled: bool) -> None:
+        """Without `may_fetch`, a pipeline is added only if its members have its weights on disk.
+
+        Until then they serve in the present pipelines, and so do nodes that join.
+        """
         for pipeline in self.pipelines.values():
             if pipeline.is_dissolving and len(self.active_pipelines) < count:
                 pipeline.is_dissolving = False
         self.dissolve_pipelines(count)
         leaving = [n for p in self.pipelines.values() for n in p.leaving_nodes if n in self.nodes]
         vacated = [node for node in leaving if not self.nodes[node].owns_layers]
+        if len(self.active_pipelines) < count and vacated:
+            is_complete = len(vacated) == len(leaving)
+            is_enough = len(leaving) >= SHRINK_RATIO * self.get_pipeline_size(count)
+            if is_enough and (not is_complete or self.create_pipelines(vacated, 1)):
+                vacated = []
+        if len(self.active_pipelines) < count:
+            self.group_free_nodes(count, self.get_unassigned_nodes(), may_fetch)
         free_nodes = [*self.get_unassigned_nodes(), *vacated]
-        is_vacating = len(vacated) < len(leaving)
-        if len(self.active_pipelines) < count and (
-            is_vacating or self.add_pipelines(count, free_nodes)
-        ):
-            return
         self.release_nodes(vacated)
         self.distribute_nodes(free_nodes, self.active_pipelines)
-        if not leaving and len(self.active_pipelines) == len(self.pipelines):
+        if leaving or len(self.active_pipelines) < len(self.pipelines):
+            return
+        may_split = len(self.pipelines) < count and (may_fetch or (is_settled and not free_nodes))
+        if not (may_split and self.start_split(count, may_fetch)):
             self.balance_pipelines()
 
 
@@ -275,20 +331,26 @@ def plan_pool(
     idle_pipeline_ids: frozenset[int],
     manifest: ModelManifest,
     pipeline_count: int | None,
+    draining_names: Collection[str] = (),
+    is_settled: bool = True,
 ) -> PoolLayout:
     """Return `layout` itself if nothing should change, and otherwise its next version.
 
     `absent_durations_s` is for the members of `layout` that are not in `nodes`. A fixed
-    `pipeline_count` is reached as far as each pipeline can hold the model.
+    `pipeline_count` is reached as far as each pipeline can hold the model. `draining_names` add no
+    capacity. `is_settled` says that all pipelines have served for a while with these members.
     """
-    planner = _PoolPlanner(layout, nodes, manifest)
+    planner = _PoolPlanner(layout, nodes, draining_names, manifest)
     planner.remove_absent_nodes(absent_durations_s)
     planner.remove_pipelines(idle_pipeline_ids, absent_durations_s)
     count = planner.choose_pipeline_count(pipeline_count)
     if planner.pipelines:
-        planner.adapt_pipelines(count)
-    elif not planner.create_pipelines(sorted(nodes), count):
-        planner.add_pipeline(_Pipeline(sorted(nodes)))
+        is_idle = idle_pipeline_ids >= planner.pipelines.keys()
+        is_oversized = count >= MAX_SIZE_RATIO * len(planner.active_pipelines)
+        may_fetch = is_idle or is_oversized or pipeline_count is not None
+        planner.adapt_pipelines(count, may_fetch, is_settled)
+    elif not planner.create_pipelines(names := sorted(planner.get_unassigned_nodes()), count):
+        planner.add_pipeline(_Pipeline(names))
     pipelines = {
         pipeline_id: PipelineMembers(tuple(p.nodes), tuple(p.leaving_nodes), p.is_dissolving)
         for pipeline_id, p in planner.pipelines.items()
