@@ -118,7 +118,7 @@ def test_joiners_serve_in_the_present_pipelines_at_once():
     assert joined.pipelines.keys() == layout.pipelines.keys()
     assert get_memberships(joined).keys() == nodes.keys()
     assert not any(members.leaving_nodes for members in joined.pipelines.values())
-    assert plan_pool(joined, nodes, {}, frozenset(), MANIFEST, None, is_settled=False) is joined
+    assert plan_pool(joined, nodes, {}, frozenset(), MANIFEST, None, may_split=False) is joined
 
 
 @pytest.mark.parametrize("count", [1, 2, 6])

@@ -28,6 +28,8 @@ from layerpool.store.interface import Store
 MAX_REMOVED_PIPELINE_COUNT = 40  # three keys each; etcd allows 128 operations per commit
 SETTLE_DURATION_S = 120.0
 """New members get this long to take layers, and a new pipeline to fill, before the next split."""
+MIN_BUSY_SPLIT_PIPELINE_COUNT = 15  # a split then takes at most 1/16 of the nodes
+LIGHT_LOAD_STREAMS_PER_NODE = 4  # a quarter of the peak, which half of the nodes can serve
 
 logger = logging.getLogger(__name__)
 
@@ -95,7 +97,7 @@ class LayoutManager:
             self._manifest,
             self._settings.pipeline_count,
             draining_names,
-            now_s - self._changed_s >= SETTLE_DURATION_S,
+            self._may_split(now_s, len(nodes)),
         )
         # After a restore of the store, workers may know later versions, and would refuse this one.
         worker_versions = [
@@ -121,6 +123,16 @@ class LayoutManager:
         ):
             sizes = {key: len(members.nodes) for key, members in new_layout.pipelines.items()}
             logger.info("layout %d: node counts by pipeline %s", version, sizes)
+
+    def _may_split(self, now_s: float, node_count: int) -> bool:
+        """The nodes of a new pipeline serve nothing until all have vacated and loaded layers."""
+        loads = [route.load for route in self._router.routes.values()]
+        stream_count = sum(load.running_count + load.waiting_count for load in loads)
+        is_affordable = (
+            len(loads) >= MIN_BUSY_SPLIT_PIPELINE_COUNT
+            or stream_count <= LIGHT_LOAD_STREAMS_PER_NODE * node_count
+        )
+        return is_affordable and now_s - self._changed_s >= SETTLE_DURATION_S
 
 
 def _create_view(name: str, report: WorkerReport, is_draining: bool) -> PoolNodeView:

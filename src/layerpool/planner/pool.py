@@ -17,10 +17,8 @@ from layerpool.protocol.plans import PipelineMembers, PoolLayout
 PIPELINE_NODE_COUNT = 16
 """The least number of nodes per pipeline for which the pool adds a pipeline.
 
-Short pipelines lose less to whole layers, but their standbys cannot absorb a fault. In the fluid
-model, 300 nodes deliver 6,576 tokens/s with 25 per pipeline, 7,100 with 16, and 7,289 with 12.
-After a crash, every pipeline of 17 or more tested was back at 80% within 10 s; with 12 nodes,
-between 17% and 67% of the crashes took longer. See journal/planner.md.
+By the planner's cost model, 300 nodes deliver 8,354 tokens/s with 10 per pipeline, 8,708 with 16,
+8,139 with 20 and 7,520 with 40. See journal/pool-division.md.
 """
 
 SHRINK_RATIO = 0.75  # pipelines are dissolved below this share of the nodes or memory to add one
@@ -296,7 +294,7 @@ class _PoolPlanner:
             if node is not None and 2 * self.speeds[node] < high_speed - low_speed:
                 fastest.leaving_nodes.append(node)
 
-    def adapt_pipelines(self, count: int, may_fetch: bool, is_settled: bool) -> None:
+    def adapt_pipelines(self, count: int, may_fetch: bool, may_split: bool) -> None:
         """Without `may_fetch`, a pipeline is added only if its members have its weights on disk.
 
         Until then they serve in the present pipelines, and so do nodes that join.
@@ -319,8 +317,8 @@ class _PoolPlanner:
         self.distribute_nodes(free_nodes, self.active_pipelines)
         if leaving or len(self.active_pipelines) < len(self.pipelines):
             return
-        may_split = len(self.pipelines) < count and (may_fetch or (is_settled and not free_nodes))
-        if not (may_split and self.start_split(count, may_fetch)):
+        is_due = len(self.pipelines) < count and (may_fetch or (may_split and not free_nodes))
+        if not (is_due and self.start_split(count, may_fetch)):
             self.balance_pipelines()
 
 
@@ -332,13 +330,13 @@ def plan_pool(
     manifest: ModelManifest,
     pipeline_count: int | None,
     draining_names: Collection[str] = (),
-    is_settled: bool = True,
+    may_split: bool = True,
 ) -> PoolLayout:
     """Return `layout` itself if nothing should change, and otherwise its next version.
 
     `absent_durations_s` is for the members of `layout` that are not in `nodes`. A fixed
     `pipeline_count` is reached as far as each pipeline can hold the model. `draining_names` add no
-    capacity. `is_settled` says that all pipelines have served for a while with these members.
+    capacity. `may_split` says that the pool can spare the nodes of a new pipeline for a minute.
     """
     planner = _PoolPlanner(layout, nodes, draining_names, manifest)
     planner.remove_absent_nodes(absent_durations_s)
@@ -348,7 +346,7 @@ def plan_pool(
         is_idle = idle_pipeline_ids >= planner.pipelines.keys()
         is_oversized = count >= MAX_SIZE_RATIO * len(planner.active_pipelines)
         may_fetch = is_idle or is_oversized or pipeline_count is not None
-        planner.adapt_pipelines(count, may_fetch, is_settled)
+        planner.adapt_pipelines(count, may_fetch, may_split)
     elif not planner.create_pipelines(names := sorted(planner.get_unassigned_nodes()), count):
         planner.add_pipeline(_Pipeline(names))
     pipelines = {
