@@ -55,10 +55,12 @@ def diagnose_outage(
         )
     if pipeline_states and not any(pipeline_states):
         return NO_LEADER
+    absent_names = [node.name for node in nodes if node.state == "unreachable"]
+    absence = f" Not connected: {_join_items(absent_names, ', ')}." if absent_names else ""
     return Diagnosis(
         "loading",
-        "The workers are loading layers.",
-        "Wait; `layerpool status` lists the transfers.",
+        f"The workers are loading layers.{absence}",
+        "`layerpool status` lists the transfers. Without any, start a node that has the weights.",
     )
 
 

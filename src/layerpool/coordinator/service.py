@@ -238,6 +238,12 @@ class Coordinator:
         if isinstance(message, LocateWeights):
             reports = [self._create_report(), *self._peers.get_reports().values()]
             degraded_nodes = {name for report in reports for name in report.degraded_nodes}
+            degraded_nodes |= {
+                name
+                for report in reports
+                for name, health in report.healths.items()
+                if health.is_excluded or health.has_timed_out
+            }
             sources = self._workers.locate_weights(message.layer, degraded_nodes)
             if self._model.has_weights:
                 sources.fallbacks.insert(0, (self._settings.name, self._address))

@@ -25,6 +25,8 @@ EXCLUSION_DURATIONS_S = (0.0, 10.0, 20.0, 40.0, 80.0, 120.0)
 FAILURE_RETENTION_S = 60.0
 """A node's failures are forgotten once it has been in service for this long."""
 
+FROZEN_JOB_DURATION_S = 0.6  # the rest of a prompt chunk that a freeze has interrupted
+
 logger = logging.getLogger(__name__)
 
 
@@ -48,6 +50,12 @@ class Member:
     sent_serial: int = 0
     sent_revocation_epoch: int = 0
     probe_index: int = 0
+    last_freeze_s: float = -math.inf  # when it reported the end of one
+
+    @property
+    def has_frozen_recently(self) -> bool:
+        """Its samples may include the freeze, which is not a slowdown."""
+        return self.last_report_s - self.last_freeze_s < FROZEN_JOB_DURATION_S
 
 
 class Exclusion(Enum):
@@ -86,7 +94,7 @@ class MemberTable:
     def record_report(self, now_s: float, member: Member, report: WorkerReport) -> None:
         interval_s = report.sent_s - member.report.sent_s
         if member.is_following and interval_s > self._failure_timeout_s:
-            member.has_frozen = not member.has_timed_out
+            member.has_frozen, member.last_freeze_s = not member.has_timed_out, now_s
         member.report, member.last_report_s = report, now_s
 
     def remove_member(self, now_s: float, name: str) -> bool:

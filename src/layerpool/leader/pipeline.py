@@ -248,7 +248,7 @@ class PipelineController:
             if is_measuring or not member.probe_index:
                 planner.record_probe(now_s, name, report.probe)
             member.probe_index = report.probe.probe_index
-        if report.samples and is_measuring:
+        if report.samples and is_measuring and not member.has_frozen_recently:
             planner.record_samples(now_s, name, report.samples)
 
     def handle_disconnect(self, now_s: float, name: str) -> None:
