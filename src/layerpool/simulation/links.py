@@ -129,13 +129,11 @@ class Flow:
             return False
         for link in self.links:
             link.transmitted_bytes += size_bytes
-            if link.free_bytes_per_s:
+            if not link.free_bytes_per_s:
+                delay_s += link.get_saturation_delay_s()
+            if size_bytes > PACKET_BYTES:  # so that the order of a broadcast changes no delay
                 link.queued_bytes += size_bytes
-                continue
-            delay_s += link.get_saturation_delay_s()
-            if size_bytes > PACKET_BYTES:
-                link.queued_bytes += size_bytes
-                for flow in link.flows:
+                for flow in () if link.free_bytes_per_s else link.flows:
                     flow.delay_transmission(size_bytes / link.bytes_per_s)
         self._on_transmitted(size_bytes, content, delay_s)
         return True

@@ -70,7 +70,7 @@ class LoadGenerator:
         self._model_name = model_name
         self._workload = workload
         self._task_group = task_group
-        self._tasks: set[asyncio.Task[Any]] = set()
+        self._tasks: dict[asyncio.Task[Any], None] = {}  # ordered, for repeatable simulations
         self._streams: list[_Stream] = []
         self._connections: dict[_Stream, Completion] = {}
         self._is_closed_loop = True
@@ -163,8 +163,8 @@ class LoadGenerator:
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = self._task_group.create_task(coroutine)
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
+        self._tasks[task] = None
+        task.add_done_callback(self._tasks.pop)
         return task
 
     async def _send_request(
