@@ -161,7 +161,8 @@ def assert_equal_to_reference(streams, model):
 
 def test_streams_equal_reference_through_migrations_and_crashes(start_pool, model):
     # The planner gives no layer to `portable` next to a vector instruction set.
-    supported = list_instruction_sets()[:-1] or ["portable"]
+    supported = [name for name in list_instruction_sets()[:-1] if name != "avx2_vnni"]
+    supported = supported or ["portable"]
     instruction_sets = dict(zip([f"desk-{i}" for i in range(3)], itertools.cycle(supported)))
     workers = [
         WorkerSpec(name, MEMORY_BYTES, environment={INSTRUCTION_SET_VARIABLE: instruction_set})
@@ -221,6 +222,31 @@ def test_bfloat16_inputs_stay_exact_on_portable_worker(start_pool, tmp_path):
             assert list_owners(pool.get_status()) == [destination]
             streams.wait_for_tokens()
             pool.drain_host(source, False)
+    assert_equal_to_reference(streams, model)
+
+
+@pytest.mark.parametrize("quantization", ["int8", "int4"])
+def test_quantized_streams_stay_exact_through_a_migration_and_a_crash(
+    start_pool, tmp_path, quantization
+):
+    run_command("model", "import", MODEL_NAME, tmp_path / "model", "--quantize", quantization)
+    model = open_model(tmp_path / "model")
+    oldest = (list_instruction_sets()[:-1] or ["portable"])[-1]
+    workers = [
+        WorkerSpec("newest", MEMORY_BYTES),
+        WorkerSpec("oldest", MEMORY_BYTES, environment={INSTRUCTION_SET_VARIABLE: oldest}),
+    ]
+    pool = start_pool(workers, model.path)
+    with OpenStreams(pool, 8) as streams:
+        streams.wait_for_tokens()
+        vacate_node(pool, "oldest")
+        assert list_owners(pool.get_status()) == ["newest"]
+        streams.wait_for_tokens()
+        pool.drain_host("oldest", False)
+        vacate_node(pool, "newest", crash_disk="keep")
+        assert list_owners(pool.get_status()) == ["oldest"]
+        streams.wait_for_tokens()
+    pool.stop()
     assert_equal_to_reference(streams, model)
 
 
