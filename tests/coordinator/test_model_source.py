@@ -68,9 +68,20 @@ def test_changed_checkpoint_is_imported_again(
     import_checkpoint(str(checkpoint_path), tmp_path / "expected")
     expected = get_identity(open_checkpoint(tmp_path / "expected"))
     assert get_identity(open_checkpoint(checkpoint_path)) == expected != old_identity
-    [previous_path] = set(model.path.parent.iterdir()) - {model.path}
-    assert f"--model {previous_path}" in caplog.text
-    assert get_identity(open_checkpoint(previous_path)) == old_identity
+    assert f"--model {model.path} " in caplog.text
+    assert get_identity(open_checkpoint(model.path)) == old_identity
+
+
+def test_restored_checkpoint_reuses_its_import(checkpoint_path):
+    first_path = open_checkpoint(checkpoint_path).path
+    replace_weights(checkpoint_path)
+    second_path = open_checkpoint(checkpoint_path).path
+    write_safetensors(checkpoint_path / "model.safetensors", TENSORS, "BF16")
+    assert open_checkpoint(checkpoint_path).path == first_path != second_path
+    replace_weights(checkpoint_path)
+    assert open_checkpoint(checkpoint_path).path == second_path
+    shutil.rmtree(checkpoint_path)
+    assert open_checkpoint(checkpoint_path).path == second_path
 
 
 def test_unchanged_content_is_compared_once_and_not_imported(checkpoint_path, monkeypatch):
@@ -91,6 +102,18 @@ def test_damaged_checkpoint_is_refused_and_its_import_is_kept(checkpoint_path, c
     shutil.rmtree(checkpoint_path)
     assert get_identity(open_checkpoint(checkpoint_path)) == expected
     assert f"checkpoint {checkpoint_path} is missing" in caplog.text
+
+
+def test_damaged_layer_file_is_named(checkpoint_path, caplog):
+    model = open_checkpoint(checkpoint_path)
+    model.check_layer_files(reads_content=True)
+    path = model.path / "layers" / f"{model.manifest.layers[1].digest}.bin"
+    path.write_bytes(bytes(path.stat().st_size))
+    with pytest.raises(ModelError, match=f"{path.name} of layer 1 fails its checksum"):
+        model.check_layer_files(reads_content=True)
+    path.unlink()
+    open_checkpoint(checkpoint_path)
+    assert f"cannot supply the weights: file {path} of layer 1 is missing" in caplog.text
 
 
 def test_context_limit_changes_no_digest(checkpoint_path):

@@ -44,11 +44,12 @@ QuantizeOption = Annotated[
 
 def register_commands(app: typer.Typer) -> None:
     model_app = typer.Typer(
-        help="Create, inspect, import and extract models.", no_args_is_help=True
+        help="Create, inspect, import, verify and extract models.", no_args_is_help=True
     )
     model_app.command("create")(create_synthetic_model)
     model_app.command("inspect")(inspect_model)
     model_app.command("import")(import_model)
+    model_app.command("verify")(verify_model)
     model_app.command("extract")(extract_layers)
     app.add_typer(model_app, name="model")
     app.command("reference")(run_reference)
@@ -140,6 +141,15 @@ def import_model(
         source, directory, input_type.value, quantization.value if quantization else None, tokenizer
     )
     _print_summary(manifest)
+
+
+def verify_model(model_path: ModelPath) -> None:
+    """Check every layer file of a model directory against its checksum."""
+    from layerpool.models.directory import open_model
+
+    model = open_model(model_path)
+    model.check_layer_files(reads_content=True)
+    _print_summary(model.manifest)
 
 
 def extract_layers(

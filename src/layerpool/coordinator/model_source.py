@@ -3,12 +3,17 @@
 from __future__ import annotations
 
 import logging
-import shutil
 from hashlib import sha256
+from itertools import chain, count
 from pathlib import Path
 
 from layerpool.models.directory import ModelDirectory, open_model
-from layerpool.models.files import MANIFEST_FILE_NAME, compute_model_digest, report_file_errors
+from layerpool.models.files import (
+    MANIFEST_FILE_NAME,
+    ModelError,
+    compute_model_digest,
+    report_file_errors,
+)
 
 SOURCE_STAMP_FILE_NAME = "source.v1.stamp"
 _CHECKPOINT_SUFFIXES = (".json", ".jinja", ".safetensors", ".gguf")
@@ -22,6 +27,16 @@ def open_or_import_model(
     """Open a model directory, or the import of a checkpoint under `data_directory`."""
     with report_file_errors(f"cannot open --model {source}"):
         model = open_model(_find_model_directory(source, data_directory))
+    if not model.is_synthetic:
+        try:
+            model.check_layer_files(reads_content=False)
+        except ModelError as error:  # the workers or another coordinator may have every layer
+            logger.warning(
+                "this coordinator cannot supply the weights: %s; restore that file, or delete %s "
+                "and import the checkpoint again",
+                error,
+                model.path,
+            )
     if max_context_tokens is not None:
         model.limit_context(max_context_tokens)
     return model
@@ -33,52 +48,65 @@ def _find_model_directory(source: str, data_directory: Path) -> Path:
         return path
     if path.exists():
         source = str(path.resolve())
-    directory = data_directory / "models" / sha256(source.encode()).hexdigest()[:16]
-    if path.exists():
-        _update_import(Path(source), directory)
-    elif not (directory / MANIFEST_FILE_NAME).exists():
-        _import_checkpoint(source, directory)
-    elif path.is_absolute():
-        logger.warning("checkpoint %s is missing; serving its import %s", source, directory)
+    key = sha256(source.encode(errors="surrogateescape")).hexdigest()[:16]
+    return find_current_import(source, data_directory / "models" / key)
+
+
+def find_current_import(source: str, first_directory: Path) -> Path:
+    """Return the import of what `source` holds now, and create it if there is none.
+
+    Further versions are next to `first_directory`. None is modified or deleted: a running
+    coordinator may read it, and it may be the only copy of its version.
+    """
+    paths = [first_directory, *first_directory.parent.glob(f"{first_directory.name}-v*")]
+    imports = [path for path in paths if (path / MANIFEST_FILE_NAME).exists()]
+    imports.sort(key=_get_last_use_ns, reverse=True)
+    if Path(source).exists():
+        return _update_imports(Path(source), first_directory, imports)
+    if not imports:
+        _import_checkpoint(source, first_directory)
+        return first_directory
+    if Path(source).is_absolute():
+        logger.warning("checkpoint %s is missing; serving its import %s", source, imports[0])
     else:
-        _report_revision(source, open_model(directory).manifest.revision)
+        _report_revision(source, open_model(imports[0]).manifest.revision)
+    return imports[0]
+
+
+def _update_imports(source: Path, first_directory: Path, imports: list[Path]) -> Path:
+    from layerpool.models.llama.importer import is_import_current
+
+    stamp = _compute_source_stamp(source)
+    for directory in imports:
+        stamp_path = directory / SOURCE_STAMP_FILE_NAME
+        if stamp_path.exists() and stamp_path.read_bytes() == stamp:
+            return directory
+    for directory in imports:
+        logger.info("comparing checkpoint %s with its import %s", source, directory)
+        if is_import_current(str(source), directory):
+            break
+    else:
+        later_directories = (Path(f"{first_directory}-v{number}") for number in count(2))
+        directory = next(d for d in chain([first_directory], later_directories) if d not in imports)
+        _import_checkpoint(str(source), directory)
+    if imports and directory != imports[0]:
+        logger.warning(
+            "checkpoint %s has changed; pass --model %s for its previous version, or delete that "
+            "directory",
+            source,
+            imports[0],
+        )
+    try:
+        (directory / SOURCE_STAMP_FILE_NAME).write_bytes(stamp)
+    except OSError as error:  # the next start compares again
+        logger.warning("cannot write into %s: %s", directory, error)
     return directory
 
 
-def _update_import(path: Path, directory: Path) -> None:
-    """Import again after a change. The previous import stays, as it may be the only copy."""
-    from layerpool.models.llama.importer import is_import_current
-
-    stamp, stamp_path = _compute_source_stamp(path), directory / SOURCE_STAMP_FILE_NAME
-    if not (directory / MANIFEST_FILE_NAME).exists():
-        _import_checkpoint(str(path), directory)
-    elif stamp_path.exists() and stamp_path.read_bytes() == stamp:
-        return
-    else:
-        logger.info("comparing checkpoint %s with its import %s", path, directory)
-        if not is_import_current(str(path), directory):
-            _replace_import(path, directory)
-    try:
-        stamp_path.write_bytes(stamp)
-    except OSError as error:  # the next start compares again
-        logger.warning("cannot write %s: %s", stamp_path, error)
-
-
-def _replace_import(path: Path, directory: Path) -> None:
-    new_directory = directory.with_suffix(".new")
-    shutil.rmtree(new_directory, ignore_errors=True)
-    _import_checkpoint(str(path), new_directory)
-    previous = open_model(directory)
-    version = compute_model_digest(previous.manifest, previous.tokenizer_digest)[:16]
-    previous_directory = directory.with_name(f"{directory.name}-{version}")
-    shutil.rmtree(previous_directory, ignore_errors=True)  # an identical import
-    directory.rename(previous_directory)
-    new_directory.rename(directory)
-    logger.warning(
-        "checkpoint %s changed, and was imported again; pass --model %s for the previous version, "
-        "or delete that directory",
-        path,
-        previous_directory,
+def _get_last_use_ns(directory: Path) -> int:
+    stamp_path = directory / SOURCE_STAMP_FILE_NAME
+    return (
+        (stamp_path if stamp_path.exists() else directory / MANIFEST_FILE_NAME).stat().st_mtime_ns
     )
 
 

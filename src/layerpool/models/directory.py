@@ -5,7 +5,7 @@ from __future__ import annotations
 import contextlib
 import mmap
 from collections.abc import Iterator
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import BinaryIO
 
@@ -18,6 +18,7 @@ from layerpool.models.files import (
     ModelError,
     compute_tokenizer_digest,
     get_layer_path,
+    hash_layer_blob,
     read_manifest,
     report_file_errors,
     write_layer_blob,
@@ -96,6 +97,14 @@ class ModelDirectory:
                 f"layer {layer_index} of {self.path} has digest {actual.digest}; "
                 f"expected {expected.digest}"
             )
+
+    def check_layer_files(self, reads_content: bool) -> None:
+        """Raise `ModelError` for the first file that is missing or differs from the manifest."""
+        for layer_index, expected in enumerate(self.manifest.layers):
+            with self._open_file(layer_index) as file:
+                chunks = iter(partial(file.read, CHUNK_BYTES), b"")
+                if reads_content and hash_layer_blob(chunks) != expected:
+                    raise ModelError(f"file {file.name} of layer {layer_index} fails its checksum")
 
     def _get_path(self, layer_index: int) -> Path:
         if not 0 <= layer_index < self.manifest.layer_count:

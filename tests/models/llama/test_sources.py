@@ -17,6 +17,8 @@ from layerpool.models.llama import import_checkpoint
 from layerpool.models.llama.conversion import LayerConverter
 from layerpool.models.llama.inspection import describe_model
 from tests.models.llama.checkpoints import DEFAULT_SETTINGS, generate_tensors, write_checkpoint
+from tests.models.llama.test_gguf import SETTINGS as GGUF_SETTINGS
+from tests.models.llama.test_gguf import write_gguf
 
 NAME = "example/tiny"
 OLD_COMMIT, NEW_COMMIT = "1" * 40, "2" * 40
@@ -120,6 +122,17 @@ def test_inspection_downloads_no_weights_and_offline_import_names_them(hub):
     exit_code, output = run_command(hub, "import", NAME, "model", is_offline=True)
     assert exit_code == 1
     assert "cache of example/tiny has no model.safetensors" in output
+
+
+def test_gguf_file_is_imported_by_name(hub, tmp_path):
+    write_gguf(tmp_path / OLD_COMMIT / "tiny.gguf", GGUF_SETTINGS, lambda name: "Q8_0")
+    expected = import_checkpoint(str(tmp_path / OLD_COMMIT / "tiny.gguf"), tmp_path / "expected")
+    source = f"{NAME}/tiny.gguf@{OLD_COMMIT}"
+    assert "Download: 1.0 MB" in " ".join(run_command(hub, "inspect", source)[1].split())
+    assert not hub.downloaded_names
+    exit_code, output = run_command(hub, "import", source, "model")
+    assert exit_code == 0, output
+    assert read_manifest(tmp_path / "model").digest == expected.digest
 
 
 def test_failed_download_names_its_cause(hub, tmp_path):
