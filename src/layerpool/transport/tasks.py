@@ -49,15 +49,30 @@ async def run_in_background(*coroutines: Coroutine[Any, Any, None]) -> AsyncIter
             task.cancel()
 
 
-async def run_concurrently(*coroutines: Coroutine[Any, Any, None]) -> None:
-    """Wait for all of `coroutines`. An error in one cancels the others, and is raised as it is."""
+async def run_concurrently(
+    *coroutines: Coroutine[Any, Any, None], return_when: str = asyncio.FIRST_EXCEPTION
+) -> None:
+    """Wait as `asyncio.wait` does, cancel the rest, and raise the first error as it is.
+
+    `asyncio.gather` would lose the caller's cancellation if a coroutine fails at the same time.
+    """
     tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
     try:
-        await asyncio.gather(*tasks)
+        await asyncio.wait(tasks, return_when=return_when)
+        for index in range(len(tasks)):
+            if tasks[index].done():
+                tasks[index].result()
     finally:
         # An error's traceback refers to this frame, so a remaining task would form a cycle.
         while tasks:
+            tasks[-1].add_done_callback(_retrieve_error)
             tasks.pop().cancel()
+
+
+def _retrieve_error(task: asyncio.Task[None]) -> None:
+    """Keep asyncio from logging an error that another error or a cancellation has superseded."""
+    if not task.cancelled():
+        task.exception()
 
 
 async def wait_for_event(event: asyncio.Event, timeout_s: float) -> None:

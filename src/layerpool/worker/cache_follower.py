@@ -7,7 +7,6 @@ answers show the rest: older entries, and those that a broken or congested conne
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import logging
 from collections import deque
 from dataclasses import dataclass, field
@@ -45,10 +44,6 @@ RETRY_DELAY_S = 0.1
 IDLE_CHECK_INTERVAL_S = 5.0
 
 logger = logging.getLogger(__name__)
-
-
-class _IdleConnectionError(Exception):
-    pass
 
 
 @dataclass(eq=False)
@@ -260,18 +255,17 @@ class CacheFollower:
             await self._wait_for_backlog(source)
             async with self._endpoint.connect(address, "cache", "worker") as connection:
                 client = ChunkClient(connection)
-                with contextlib.suppress(_IdleConnectionError):
-                    await run_concurrently(
-                        self._detect_idleness(source),
-                        *(self._pull_chunks(source, client) for _ in range(PIPELINE_DEPTH)),
-                    )
+                await run_concurrently(
+                    self._wait_until_idle(source),
+                    *(self._pull_chunks(source, client) for _ in range(PIPELINE_DEPTH)),
+                    return_when=asyncio.FIRST_COMPLETED,
+                )
 
-    async def _detect_idleness(self, source: Source) -> None:
+    async def _wait_until_idle(self, source: Source) -> None:
         """An idle connection would keep TLS buffers of the size of its largest chunk."""
-        while True:
+        await asyncio.sleep(IDLE_CHECK_INTERVAL_S)
+        while not all(map(self._pulls.is_complete, source.backlogs.values())):
             await asyncio.sleep(IDLE_CHECK_INTERVAL_S)
-            if all(map(self._pulls.is_complete, source.backlogs.values())):
-                raise _IdleConnectionError
 
     async def _pull_chunks(self, source: Source, client: ChunkClient) -> None:
         link, entry_bytes = self._endpoint.link, self._node.cache.entry_bytes
