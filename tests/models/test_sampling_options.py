@@ -36,6 +36,7 @@ TOOLS = [
     {"type": "function", "function": {"name": "add", "parameters": SCHEMA}},
     {"type": "function", "function": {"name": "add_all"}},
 ]
+SLOW_SCHEMA = {"allOf": [{"type": "string", "pattern": f"x{index}"} for index in range(1500)]}
 TOOL_TEMPLATES = {
     "hermes": "<tool_call>{{ call.function | tojson }}",
     "mistral": "[TOOL_CALLS][{{ call.function | tojson }}]",
@@ -207,6 +208,7 @@ def create_reference_chain(length):
         ({"type": "integer", "minimum": 2, "maximum": 1}, "unsupported_schema"),
         ({"type": "string", "pattern": "("}, "unsupported_schema"),
         ({"type": 7}, "unsupported_schema"),
+        (SLOW_SCHEMA, "unsupported_schema"),
     ],
     ids=lambda value: str(value)[:40],
 )
@@ -215,6 +217,13 @@ def test_schema_is_refused(tmp_path, schema, code):
     with pytest.raises(FieldError, match=r"^response_format: ") as error:
         create_sampler(create_model(tmp_path), fields, SamplingParameters(0))
     assert error.value.code == code
+
+
+def test_slow_tool_schema_behind_a_special_token_is_refused(tmp_path):
+    tool = {"type": "function", "name": "add", "parameters": {"properties": {"a": SLOW_SCHEMA}}}
+    model = create_model(tmp_path, tool_format="mistral")
+    with pytest.raises(FieldError, match=r"^tools: .* does not compile within 1 s"):
+        create_sampler(model, {"tools": [tool]}, SamplingParameters(0))
 
 
 @pytest.mark.parametrize(

@@ -75,6 +75,8 @@ class GenerationRegistry:
         self._idle_token_count = 0
         self._model_change_error: ApiError | None = None
         self._tokenizer_threads = ThreadPoolExecutor(2, thread_name_prefix="tokenizer")
+        # A new schema can take a second, which must not delay requests without one.
+        self._grammar_threads = ThreadPoolExecutor(2, thread_name_prefix="grammar")
 
     async def admit_request(
         self,
@@ -98,8 +100,9 @@ class GenerationRegistry:
             history=history or [],
             echoed_fields=echoed_fields or {},
         )
+        executor = self._grammar_threads if body.needs_grammar else self._tokenizer_threads
         records = await asyncio.get_running_loop().run_in_executor(
-            self._tokenizer_threads, create_records, admission, self._model
+            executor, create_records, admission, self._model
         )
         self._check_model()
         async with self._api_keys.reserve_request(key):
@@ -237,7 +240,8 @@ class GenerationRegistry:
     def close(self) -> None:
         for generation in self._active.values():
             generation.stop()
-        self._tokenizer_threads.shutdown(wait=False, cancel_futures=True)
+        for executor in (self._tokenizer_threads, self._grammar_threads):
+            executor.shutdown(wait=False, cancel_futures=True)
 
     def _check_model(self) -> None:
         if (error := self._model_change_error) is not None:

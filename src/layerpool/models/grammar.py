@@ -70,10 +70,8 @@ class GrammarCompiler:
         return GrammarMatcher(matcher, self._vocabulary_size, final_token_ids)
 
     def _compile_uncached(self, grammar: str) -> llguidance.LLMatcher:
-        # Forcing a tokenization costs time in proportion to the forced text, without a limit.
-        source = '%llguidance {"no_forcing": true}\n' + grammar
         limits = llguidance.LLParserLimits(verbose_errors=False)
-        matcher = llguidance.LLMatcher(self._tokenizer, source, log_level=0, limits=limits)
+        matcher = llguidance.LLMatcher(self._tokenizer, grammar, log_level=0, limits=limits)
         _check_matcher(matcher)
         return matcher
 

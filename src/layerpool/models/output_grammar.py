@@ -16,6 +16,8 @@ MAX_PATTERN_LENGTH = 1024
 MAX_REFERENCE_DEPTH = 600
 """llguidance expands references recursively; a chain of 1,500 overflows a stack of 8 MiB."""
 
+# Forcing a tokenization costs time in proportion to the forced text, without a limit.
+_GRAMMAR_OPTIONS = '%llguidance {"no_forcing": true}\n'
 # Free whitespace would let a model emit nothing else until `max_tokens`.
 _COMPILE_OPTIONS = {"whitespace_flexible": False, "item_separator": ", ", "key_separator": ": "}
 _ENFORCED_FORMATS = frozenset(
@@ -50,7 +52,7 @@ def build_grammar(
     grammar = "\n".join(f"{name}: {expression}" for name, expression in rules.items())
     if (size_bytes := len(grammar.encode())) > MAX_SCHEMA_BYTES:
         raise SchemaError(f"the schemas have {size_bytes} bytes; the limit is {MAX_SCHEMA_BYTES}")
-    return grammar
+    return _GRAMMAR_OPTIONS + grammar
 
 
 def _build_tool_rules(

@@ -10,6 +10,7 @@ from msgspec import Meta
 
 from layerpool.errors import LayerpoolError
 from layerpool.models.grammar import GrammarError
+from layerpool.models.grammar_probe import MAX_COMPILE_CPU_S, compiles_in_time
 from layerpool.models.interface import JsonObject, Model, SamplingOptions
 from layerpool.models.output_grammar import SchemaError, ToolRules, build_grammar
 
@@ -87,6 +88,11 @@ class SamplingFields(msgspec.Struct, kw_only=True):
     def allows_tool_calls(self) -> bool:
         return bool(self.tools) and self.tool_choice != "none"
 
+    @property
+    def needs_grammar(self) -> bool:
+        response_format = self.get_response_format()[1]
+        return self.allows_tool_calls or bool(response_format and response_format.type != "text")
+
     def get_top_logprob_count(self) -> int | None:
         """Return None if the request takes no log probabilities."""
         return None
@@ -134,6 +140,8 @@ class SamplingFields(msgspec.Struct, kw_only=True):
             raise FieldError(name, "needs an end token, so it cannot be used with ignore_eos")
         try:
             grammar = build_grammar(tokenizer, schema, tools)
+            if not compiles_in_time(grammar):
+                raise GrammarError(f"it does not compile within {MAX_COMPILE_CPU_S:g} s")
             compiler = tokenizer.load_grammar_compiler(manifest.vocabulary_size)
             compiler.create_matcher(grammar, final_token_ids).compute_mask()
         except SchemaError as error:
