@@ -35,7 +35,7 @@ class Endpoint:
         self.incarnation = get_random().getrandbits(62) + 1
         self.link = Link()
         self._credentials = credentials
-        self._connections: set[Connection] = set()
+        self._connections: dict[Connection, None] = {}  # ordered, for repeatable simulations
         self._revoked_certificates = RevokedCertificates()
 
     def set_revoked_certificates(self, revoked_certificates: RevokedCertificates) -> None:
@@ -109,11 +109,11 @@ class Endpoint:
     ) -> Iterator[Connection]:
         certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
         connection = Connection(reader, transport, self._credentials.identify_peer(certificate))
-        self._connections.add(connection)
+        self._connections[connection] = None
         try:
             yield connection
         finally:
-            self._connections.discard(connection)
+            del self._connections[connection]
             connection.close()
 
     def _is_revoked(self, peer: PeerIdentity) -> bool:

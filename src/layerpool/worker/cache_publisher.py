@@ -77,7 +77,7 @@ class CachePublisher:
         self.sent_bytes = 0
         self._node = node
         self._link = link
-        self._connections: set[Connection] = set()
+        self._connections: dict[Connection, None] = {}  # ordered, for repeatable simulations
         self._subscriptions: dict[str, Subscription] = {}
 
     def close_connections(self) -> None:
@@ -104,7 +104,7 @@ class CachePublisher:
 
     async def serve_follower(self, connection: Connection) -> None:
         """A connection carries either a subscription or pulls."""
-        self._connections.add(connection)
+        self._connections[connection] = None
         try:
             request, _ = await connection.receive()
             if isinstance(request, Subscribe):
@@ -115,7 +115,7 @@ class CachePublisher:
                 name = connection.peer.name
                 raise ProtocolError(f"unexpected {type(request).__name__} from {name!r}")
         finally:
-            self._connections.remove(connection)
+            del self._connections[connection]
 
     async def _validate_follower(self, connection: Connection, stamp: Stamp) -> None:
         verdict = await wait_for_verdict(
