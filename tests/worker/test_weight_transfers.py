@@ -9,6 +9,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from layerpool.errors import LayerpoolError
 from layerpool.models.directory import open_model
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.messages import Assignment, WeightSources
@@ -153,6 +154,21 @@ async def test_a_corrupt_source_among_several_is_identified(pool):
     worker.assign_holdings(Holding(3, is_urgent=True))
     await worker.wait_for_layer(3)
     assert pool.origin.server.sent_bytes == 0
+
+
+async def test_a_layer_that_no_source_supplies_is_reported_with_its_causes(
+    pool, monkeypatch, caplog
+):
+    monkeypatch.setattr("layerpool.worker.weight_loader.MAX_FAILURE_DURATION_S", 1.0)
+    worker, corrupt, _ = pool.peers
+    corrupt.get_path(3).write_bytes(bytes(pool.layer_bytes))
+    corrupt.runtime.files.scan_directory()
+    error = LayerpoolError("layer-3.bin is missing")
+    monkeypatch.setattr(type(pool.model), "read_weights", mock.Mock(side_effect=error))
+    worker.assign_holdings(Holding(3, is_urgent=True))
+    await wait_until(lambda: worker.create_report().error and "cannot serve" in caplog.text)
+    assert "layer 3 (the copy from 'desk-1' failed its checksum)" in worker.create_report().error
+    assert caplog.messages.count("cannot serve layer 3: layer-3.bin is missing") == 1
 
 
 async def test_cache_only_holding_keeps_its_weights_on_disk_until_it_needs_them(pool):

@@ -26,7 +26,7 @@ REPEAT_COUNT = 3
 REPEAT_DELAY_S = 0.013
 # Of the expected rate. A shaper's burst makes a short download faster than a long one.
 MIN_CONFIRMING_RATIO = 0.8
-MAX_CONFIRMING_RATIO = 1.4
+MAX_CONFIRMING_RATIO = 1.2
 
 PROBE_INTERVAL_S = 6.0
 IDLE_PROBE_INTERVAL_S = 60.0

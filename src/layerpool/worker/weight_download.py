@@ -133,6 +133,9 @@ class WeightClient:
         self._unreachable_until_s: dict[str, float] = {}
         self._single_source_layers: set[int] = set()
 
+    def get_corrupt_sources(self, layer: int) -> list[str]:
+        return [name for name, key in self._corrupt_until_s if key == layer]
+
     def record_corruption(self, layer: int, download: Download) -> None:
         """With several sources, the next download uses one, to identify the corrupt source."""
         names = list(download.sources)

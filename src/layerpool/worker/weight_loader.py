@@ -66,7 +66,12 @@ class WeightLoader:
     def error(self) -> str:
         for layer, since_s in self._failing_since_s.items():
             if get_time_s() - since_s > MAX_FAILURE_DURATION_S and self._lacks_weights(layer):
-                return f"no reachable node supplies valid weights of layer {layer}"
+                names = ", ".join(map(repr, self.client.get_corrupt_sources(layer)))
+                cause = f" (the copy from {names} failed its checksum)" if names else ""
+                return (
+                    f"no reachable node supplies valid weights of layer {layer}{cause}; the "
+                    "origin's log and `layerpool model verify MODEL` name a damaged file"
+                )
         return self._files.error
 
     def get_transfers(self) -> list[Transfer]:

@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 import asyncio
+import logging
 from collections.abc import Callable
 
 import numpy as np
 
 from layerpool.environment import get_time_s
+from layerpool.errors import LayerpoolError
 from layerpool.models.interface import ByteArray, Model
 from layerpool.protocol.messages import LINK_PROBE_LAYER, TrafficClass, WeightChunk, WeightRequest
 from layerpool.transport.chunks import wait_for_egress
@@ -19,6 +21,8 @@ from layerpool.worker.weight_files import WeightFiles
 MAX_PEER_UPLOAD_COUNT = 3  # in one traffic class
 UPLOAD_TIMEOUT_S = 1.0  # an upload without a request for this long no longer counts
 ORIGIN_EXCLUSION_S = 3.0
+
+logger = logging.getLogger(__name__)
 
 
 class WeightServer:
@@ -34,6 +38,7 @@ class WeightServer:
         self._origin_model = origin_model
         self._uploads: dict[Connection, tuple[TrafficClass, float]] = {}  # with the last request
         self._origin_recipients: dict[int, tuple[str, TrafficClass, float]] = {}  # by layer
+        self._unreadable_layers: set[int] = set()  # of the origin; each is logged once
 
     async def serve_weights(self, connection: Connection) -> None:
         connection.select_reno()
@@ -79,6 +84,15 @@ class WeightServer:
         self._uploads[connection] = (request.traffic_class, now_s)
         return True
 
+    def _read_model(self, model: Model, request: WeightRequest) -> Buffer | None:
+        try:
+            return model.read_weights(request.layer, request.offset, request.size_bytes)
+        except (LayerpoolError, OSError) as error:
+            if request.layer not in self._unreadable_layers:
+                self._unreadable_layers.add(request.layer)
+                logger.error("cannot serve layer %d: %s", request.layer, error)
+            return None
+
     async def _read_chunk(self, request: WeightRequest) -> Buffer | None:
         """Data from the disk is not verified; the recipient checks the whole layer."""
         model, files = self._origin_model, self.files
@@ -89,7 +103,7 @@ class WeightServer:
         if offset + size_bytes > layer_files[layer].size_bytes:
             raise ProtocolError(f"invalid range in {request}")
         if model:
-            return await asyncio.to_thread(model.read_weights, layer, offset, size_bytes)
+            return await asyncio.to_thread(self._read_model, model, request)
         if (weights := self._get_weights(layer)) is not None:
             return weights[offset : offset + size_bytes].data
         if files and layer in files.layers:
