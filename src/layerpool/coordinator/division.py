@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import logging
+from collections.abc import Collection
 
 import msgspec
 
@@ -54,7 +55,8 @@ class LayoutManager:
         self._layout_version = 0
         self._changed_s = get_time_s()
 
-    async def update_layout(self, state: ControlState) -> None:
+    async def update_layout(self, state: ControlState, isolated_names: Collection[str]) -> None:
+        """`isolated_names` cannot reach their peers, so they count for no pipeline's memory."""
         now_s, layout = get_time_s(), state.layout
         reports = {
             name: session.report
@@ -66,8 +68,13 @@ class LayoutManager:
             for name, report in reports.items()
             if report.is_paused or name in state.drained_nodes
         }
+        unusable_names = {
+            name
+            for name in draining_names
+            if reports[name].is_stopped or not reports[name].owned_layers
+        }.union(isolated_names)
         nodes = {
-            name: _create_view(name, report, name in draining_names)
+            name: _create_view(name, report, name in unusable_names)
             for name, report in reports.items()
         }
         if (
@@ -96,7 +103,7 @@ class LayoutManager:
             idle_ids,
             self._manifest,
             self._settings.pipeline_count,
-            draining_names,
+            draining_names | unusable_names,
             self._may_split(now_s, len(nodes)),
         )
         # After a restore of the store, workers may know later versions, and would refuse this one.
@@ -135,13 +142,12 @@ class LayoutManager:
         return is_affordable and now_s - self._changed_s >= SETTLE_DURATION_S
 
 
-def _create_view(name: str, report: WorkerReport, is_draining: bool) -> PoolNodeView:
+def _create_view(name: str, report: WorkerReport, is_unusable: bool) -> PoolNodeView:
     assert report.probe is not None
-    is_drained = is_draining and (report.is_stopped or not report.owned_layers)
     return PoolNodeView(
         name=name,
         cost=scale_cost(report.probe.cost, 1 / report.probe.sustained_ratio),
-        memory_bytes=0 if is_drained else report.usable_memory_bytes,
+        memory_bytes=0 if is_unusable else report.usable_memory_bytes,
         link_bytes_per_s=report.link_bytes_per_s,
         disk_layers=report.disk_layers,
         owns_layers=bool(report.owned_layers),

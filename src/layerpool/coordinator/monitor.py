@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import logging
-from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -53,12 +52,12 @@ class PoolMonitor:
     def describe_pool(
         self,
         state: ControlState,
-        reports: Iterable[CoordinatorReport],
+        reports: list[CoordinatorReport],
         members: dict[str, MemberStatus],
     ) -> tuple[list[NodeStatus], Diagnosis | None, list[Diagnosis]]:
         """Return the nodes, the cause of an outage if there is one, and warnings."""
         healths = {name: health for report in reports for name, health in report.healths.items()}
-        isolated_names = {name for name, health in healths.items() if health.is_isolated}
+        isolated_names = get_isolated_names(reports)
         records = self._directory.records
         nodes = describe_nodes(state, self._workers.sessions, records, healths, members)
         if not self._lease.is_valid(self._lease.lease_id):
@@ -82,6 +81,10 @@ class PoolMonitor:
             else:
                 level = logging.INFO if outage.cause == "loading" else logging.WARNING
                 logger.log(level, "the pool does not serve: %s", outage)
+
+
+def get_isolated_names(reports: list[CoordinatorReport]) -> set[str]:
+    return {name for r in reports for name, health in r.healths.items() if health.is_isolated}
 
 
 def refine_pipeline_state(pipeline: PipelineStatus, nodes: list[NodeStatus]) -> PipelineStatus:

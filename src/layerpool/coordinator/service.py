@@ -20,7 +20,7 @@ from layerpool.coordinator.control_state import (
 from layerpool.coordinator.division import LayoutManager
 from layerpool.coordinator.leadership import Gateway, PipelineLeader
 from layerpool.coordinator.lease import Lease
-from layerpool.coordinator.monitor import PoolMonitor, refine_pipeline_state
+from layerpool.coordinator.monitor import PoolMonitor, get_isolated_names, refine_pipeline_state
 from layerpool.coordinator.node_directory import NodeDirectory
 from layerpool.coordinator.peers import PeerLinks
 from layerpool.coordinator.workers import WorkerRegistry, WorkerSession
@@ -207,8 +207,10 @@ class Coordinator:
     def _describe_pool(
         self, members: dict[str, MemberStatus]
     ) -> tuple[list[NodeStatus], Diagnosis | None, list[Diagnosis]]:
-        reports = [*self._peers.get_reports().values(), self._create_report()]
-        return self._monitor.describe_pool(self._state, reports, members)
+        return self._monitor.describe_pool(self._state, self._list_reports(), members)
+
+    def _list_reports(self) -> list[CoordinatorReport]:
+        return [*self._peers.get_reports().values(), self._create_report()]
 
     async def _monitor_pool(self) -> None:
         while True:
@@ -236,7 +238,7 @@ class Coordinator:
     def _handle_worker_message(self, session: WorkerSession, message: Message) -> None:
         leader, now_s = self._get_leader(session.name), get_time_s()
         if isinstance(message, LocateWeights):
-            reports = [self._create_report(), *self._peers.get_reports().values()]
+            reports = self._list_reports()
             degraded_nodes = {name for report in reports for name in report.degraded_nodes}
             degraded_nodes |= {
                 name
@@ -441,4 +443,6 @@ class Coordinator:
             is_manager = self._get_eligible_coordinators()[:1] == [self._settings.name]
             if is_manager and (is_settled or not self._state.layout.pipelines):
                 with contextlib.suppress(StoreUnavailableError):
-                    await manager.update_layout(self._state)
+                    await manager.update_layout(
+                        self._state, get_isolated_names(self._list_reports())
+                    )
