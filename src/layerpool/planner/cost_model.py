@@ -36,6 +36,13 @@ class Routes(NamedTuple):
             layers[stage.node] = layers.get(stage.node, frozenset()).union(stage.layers)
         return layers
 
+    def describe(self) -> str:
+        return "; prompts on ".join(
+            " ".join(f"{s.node}:{s.start_layer}-{s.end_layer - 1}" for s in stages)
+            for stages in self
+            if stages
+        )
+
 
 class Load(NamedTuple):
     stream_count: float  # at least 1

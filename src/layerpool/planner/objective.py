@@ -83,11 +83,26 @@ def estimate_risk(snapshot: Snapshot, routes: Routes) -> float:
     return float((losses**LOSS_NORM_ORDER).mean() ** (1 / LOSS_NORM_ORDER))
 
 
-def compute_score(snapshot: Snapshot, candidate: Candidate) -> float:
-    risk = estimate_risk(snapshot, candidate.routes)
-    return candidate.value / (1 + snapshot.model.parameters.risk_price * risk)
+class Objective:
+    """Scores plans against the running one.
 
+    The risk is only an estimate, so a plan gets little credit for lowering it, and while a fault
+    lasts, throughput comes first. Otherwise a plan pays the full price for raising it.
+    """
 
-def score_routes(snapshot: Snapshot, routes: Routes) -> float:
-    """Return the score of `routes` once they run."""
-    return compute_score(snapshot, Candidate(routes, snapshot.model.predict_value(routes), 0.0))
+    def __init__(self, snapshot: Snapshot) -> None:
+        self._snapshot = snapshot
+        parameters, routes = snapshot.model.parameters, snapshot.routes
+        is_running = not snapshot.view.needs_recovery and snapshot.is_sustainable(routes)
+        self._running_risk = estimate_risk(snapshot, routes) if is_running else 0.0
+        has_fault = snapshot.model.degraded_nodes or (routes.decode and not is_running)
+        self._credit = parameters.risk_credit
+        self._price = parameters.risk_credit if has_fault else parameters.risk_price
+
+    def compute_score(self, candidate: Candidate) -> float:
+        change = estimate_risk(self._snapshot, candidate.routes) - self._running_risk
+        return candidate.value / (1 + change * (self._price if change > 0 else self._credit))
+
+    def score_routes(self, routes: Routes) -> float:
+        """Return the score of `routes` once they run."""
+        return self.compute_score(Candidate(routes, self._snapshot.model.predict_value(routes), 0))

@@ -26,6 +26,7 @@ class PlannerParameters:
     copy_price_per_s: float = 2e-5  # of one second of one node's transfers
     exposure_price: float = 0.01  # of evicting the last standby of one layer
     risk_price: float = 0.6  # of the loss of throughput that one node's failure would cause
+    risk_credit: float = 0.12  # the same during a fault, and for a plan that lowers the loss
     min_gain: float = 0.015  # below which the plan stays
     noise_gain_ratio: float = 0.9  # added to `min_gain` per unit of speed noise, once settled
     settling_s: float = 240.0  # after a change of nodes or load, noise does not raise `min_gain`
@@ -47,5 +48,6 @@ class PlannerParameters:
     vacate_timeout_s: float = 8.0  # a leaving node waits this long for a balanced plan
     vacate_tolerance: float = 0.12  # the loss at which a plan counts as balanced
     return_timeout_s: float = 4.0  # a recovery waits this long for an owner or a stalled copy
+    repair_delay_s: float = 40.0  # without a cutover, before copies beyond the second are made
     search_interval_s: float = 15.0
     search_steps_per_tick: int = 2  # each takes a few milliseconds

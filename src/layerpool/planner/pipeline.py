@@ -23,7 +23,7 @@ from layerpool.planner.immediate import find_immediate_plan, find_unblocking_ste
 from layerpool.planner.interface import Decision, PipelineTiming, PipelineView
 from layerpool.planner.load import LoadEstimator
 from layerpool.planner.memory import CacheReserve, select_usable_nodes
-from layerpool.planner.objective import compute_score, score_routes
+from layerpool.planner.objective import Objective
 from layerpool.planner.parameters import PlannerParameters
 from layerpool.planner.search import TargetSearch
 from layerpool.planner.snapshot import Snapshot, is_reachable
@@ -66,6 +66,7 @@ class PipelinePlanner:
         self._stream_count: int | None = None
         self._cause = ""
         self._settled_at_s = -math.inf
+        self._changed_at_s = -math.inf  # of the last cutover
 
         self._target = Routes()
         self._standbys: Standbys = {}
@@ -245,6 +246,7 @@ class PipelinePlanner:
         holdings = self._plan_holdings(now_s, snapshot, cutover)
         if not cutover.decode:
             return Decision(True, holdings)
+        self._changed_at_s = now_s
         return Decision(True, holdings, cutover.decode, reason, loses_cache, (), cutover.prompt)
 
     def _describe_cutover(self, now_s: float, snapshot: Snapshot, cutover: Routes) -> str:
@@ -270,7 +272,10 @@ class PipelinePlanner:
         view = snapshot.view
         modes = (is_forced, view.needs_recovery, view.is_rebalancing_enabled)
         key = (snapshot.routes, snapshot.slot_counts, snapshot.usable_nodes, modes)
-        is_active = is_forced or now_s < self._settled_at_s or self._target != snapshot.routes
+        is_recent = now_s < max(
+            self._settled_at_s, self._changed_at_s + 2 * self._parameters.repair_delay_s
+        )
+        is_active = is_forced or is_recent or self._target != snapshot.routes
         interval_s = self._parameters.search_interval_s * (1 if is_active else 4)
         is_due = self._search is None and now_s - self._searched_at_s > interval_s
         if (
@@ -296,19 +301,20 @@ class PipelinePlanner:
             self._set_target(target)
         snapshot = self._snapshot or snapshot
         model = snapshot.model
-        key = (
-            target,
-            snapshot.usable_nodes,
-            snapshot.slot_counts,
-            model.degraded_nodes,
-            model.load[:2],
+        is_calm = (
+            not view.running_count or now_s - self._changed_at_s > self._parameters.repair_delay_s
         )
+        adds_copies = not view.stages or (is_calm and target == snapshot.routes)
+        nodes = (snapshot.usable_nodes, snapshot.slot_counts, model.degraded_nodes)
+        key = (target, nodes, model.load[:2], adds_copies)
         if target.decode and key != self._placement_key:
-            self._standbys = yield from place_standbys(snapshot, target)
+            self._standbys = yield from place_standbys(snapshot, target, adds_copies)
             self._placement_key = key
         self._set_target(target)
 
     def _set_target(self, target: Routes) -> None:
+        if self._snapshot and target not in (self._target, self._snapshot.routes):
+            logger.info("preparing the plan %s", target.describe())
         self._target, self._is_target_current, self._evaluate_at_s = target, True, -math.inf
 
     def _advance_search(self, view: PipelineView) -> None:
@@ -333,11 +339,12 @@ class PipelinePlanner:
         if not is_forced and not view.is_rebalancing_enabled:
             return Routes()
 
+        objective = Objective(snapshot)
         is_ready = target != current and is_reachable(target, snapshot.warm_layers)
         if (
             is_ready
             and not event
-            and (is_forced or score_routes(snapshot, target) > score_routes(snapshot, current))
+            and (is_forced or objective.score_routes(target) > objective.score_routes(current))
         ):
             return target
         is_overdue = now_s - self._forced_since_s > self._parameters.vacate_timeout_s
@@ -362,7 +369,7 @@ class PipelinePlanner:
         if step and not (event or is_forced):  # the transfers to the target must go on
             view = replace(view, stages=step.routes.decode, prompt_stages=step.routes.prompt)
             step = None if is_blocked(replace(snapshot, view=view), target) else step
-        if step and compute_score(snapshot, step) > min_ratio * score_routes(snapshot, current):
+        if step and objective.compute_score(step) > min_ratio * objective.score_routes(current):
             self._adopt_step(snapshot, step.routes)
             return step.routes
         return Routes()

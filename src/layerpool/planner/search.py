@@ -18,7 +18,7 @@ from layerpool.planner.cost_model import Routes
 from layerpool.planner.immediate import is_blocked
 from layerpool.planner.memory import sort_by_memory
 from layerpool.planner.mutations import mutate_arrangement, mutate_routes
-from layerpool.planner.objective import compute_score, score_routes
+from layerpool.planner.objective import Objective
 from layerpool.planner.partition import FloatArray
 from layerpool.planner.positions import (
     arrange_by_order,
@@ -35,7 +35,7 @@ MIN_VALUE_RATIO = 0.95  # of a mutation, to the plan that it changes
 MIN_EFFORT_NODE_COUNT = 12  # the effort grows with the nodes, and is cheap for few
 NEAR_OPTIMUM_RATIO = 0.88
 MUTATIONS_PER_STEP = 12
-INCUMBENT_PREFERENCE = 1.15  # on the gain of the target whose transfers are running
+INCUMBENT_PREFERENCE = 1.5  # on the gain of the target whose transfers are running
 
 
 class _Result(NamedTuple):
@@ -66,6 +66,7 @@ class TargetSearch:
 
     def __init__(self, snapshot: Snapshot, min_gain: float, generator: random.Random) -> None:
         self._snapshot = snapshot
+        self._objective = Objective(snapshot)
         self._min_gain = min_gain
         self._generator = generator
         view, parameters = snapshot.view, snapshot.model.parameters
@@ -80,7 +81,7 @@ class TargetSearch:
             self._horizon_s = parameters.idle_horizon_s
         self._base_score = self._interim_loss = 0.0
         if not self._is_forced:
-            self._base_score = score_routes(snapshot, snapshot.routes)
+            self._base_score = self._objective.score_routes(snapshot.routes)
             predict_value = snapshot.model.predict_value
             decode_only = Routes(snapshot.routes.decode)
             self._interim_loss = max(predict_value(snapshot.routes) - predict_value(decode_only), 0)
@@ -165,7 +166,10 @@ class TargetSearch:
         best = max(results, key=lambda result: result.gain)
         if self._is_cold_start:
             # With little memory, the fastest plan may leave no room for standbys in any order.
-            starts = [best, *sorted(seen, key=lambda r: -score_routes(snapshot, r.routes))[:2]]
+            starts = [
+                best,
+                *sorted(seen, key=lambda r: -self._objective.score_routes(r.routes))[:2],
+            ]
             for index, start in enumerate(starts):
                 starts[index] = yield from self._refine_routes(start, mutation_count // 4)
             best, mutation_count = max(starts, key=lambda result: result.gain), mutation_count // 2
@@ -214,7 +218,7 @@ class TargetSearch:
         return _Result(self._compute_gain(candidate), candidate.routes, arrangement, solver)
 
     def _compute_gain(self, candidate: Candidate) -> float:
-        gain = compute_score(self._snapshot, candidate) - self._base_score
+        gain = self._objective.compute_score(candidate) - self._base_score
         if self._interim_loss and is_blocked(self._snapshot, candidate.routes):
             gain -= self._interim_loss * candidate.ready_s / self._horizon_s
         return gain * self._horizon_s / (self._horizon_s + candidate.ready_s) if gain > 0 else gain
@@ -223,7 +227,7 @@ class TargetSearch:
         candidate = result.solver.evaluate_routes(result.routes)
         min_gain = self._min_gain / (3 if result.routes == incumbent else 1)
         return candidate is not None and (
-            compute_score(self._snapshot, candidate) > (1 + min_gain) * self._base_score
+            self._objective.compute_score(candidate) > (1 + min_gain) * self._base_score
         )
 
     def _refine_routes(self, result: _Result, step_count: int) -> Generator[None, None, _Result]:

@@ -20,8 +20,13 @@ REPLICAS_PER_STEP = 8
 REPLICAS_PER_GAIN_UPDATE = 2
 
 
-def place_standbys(snapshot: Snapshot, routes: Routes) -> Generator[None, None, Standbys]:
-    """Give every layer a second copy, without its weights if only that fits, then further ones."""
+def place_standbys(
+    snapshot: Snapshot, routes: Routes, adds_copies: bool
+) -> Generator[None, None, Standbys]:
+    """Give every layer a second copy, without its weights if only that fits, then further ones.
+
+    Without `adds_copies`, the further ones are only those that exist.
+    """
     if snapshot.standby_mode == "off":
         return {}
     placements: list[_Placement] = []
@@ -35,7 +40,7 @@ def place_standbys(snapshot: Snapshot, routes: Routes) -> Generator[None, None, 
     placement = min(placements, key=_Placement.count_exposed_stages)
     placement.add_missing_weights()
     if snapshot.standby_mode == "warm":
-        yield from placement.add_replicas(snapshot.model.parameters.max_copy_count)
+        yield from placement.add_replicas(snapshot.model.parameters.max_copy_count, adds_copies)
     placement.add_weight_replicas()
     return placement.standbys
 
@@ -125,7 +130,9 @@ class _Placement:
                         if is_allowed.any():
                             self._add_replica(int((is_allowed * self._free_bytes).argmax()), layer)
 
-    def add_replicas(self, max_copy_count: int) -> Generator[None, None, None]:
+    def add_replicas(
+        self, max_copy_count: int, adds_copies: bool = True
+    ) -> Generator[None, None, None]:
         """Add the replica that helps the failovers most, until none is allowed."""
         gains = np.zeros(self._is_held.shape)
         for count in range(self._is_held.size):
@@ -137,6 +144,7 @@ class _Placement:
             if max_copy_count > 2:
                 # A throttled node needs its replicas again when its slowdown ends.
                 is_needed = copy_counts < max_copy_count + (self._exists & self._is_degraded)
+                is_needed &= self._exists | (adds_copies & ~self._is_degraded)
                 is_needed |= is_in_one_domain & adds_domain
                 is_allowed &= is_needed & (self._has_link_capacity() | is_in_one_domain)
             else:
