@@ -123,3 +123,31 @@ Final figures, one run each, against the first design: steady 90.9% (92.8%), ren
 small-render 86.9% on another machine than before. It also cost something. The first token in render-peak takes 12.5 s at the median (6.9), and
 cheap-layers.toml, where the coordinator and not the pipeline is the limit, fell from 9,541 to 8,916 tokens/s in one pair of runs, with
 a first token after 7.2 s (4.4). I did not separate the differences in steady and cheap-layers from noise.
+
+## The pause at a slowdown
+
+A stream's pause when a stage drops to 30% is that stage's work per cycle, divided by 0.3. Prompts could fill a cycle up to 1.3 s, so
+two workers with 30 queued prompts paused their streams for 3.5 to 5.3 s. queued-prompts.toml with `--standby-mode off`, longest pause in six throttles:
+
+| Change, cumulative | Simulator | Real processes |
+| --- | --- | --- |
+| Prompts fill a stage's cycle to at most 0.78 s | 3.36 s | 3.58 s |
+| A slow worker splits off prompt rows; a stream that waits 0.25 s for a microbatch gets an extra one; prefill is at most 15 decode gaps | 6.26 s | |
+| Split and decode-only microbatches do not calibrate the gap; deferred rows get half of the time once the decodes have no backlog | 2.6 to 2.8 s | 2.49 s |
+
+The limit alone missed because a stream can also wait for a free microbatch, a third of a cycle with three of them. **The 6.26 s** came from the measured
+gap: decode-only microbatches returned fast, the ratio of measured to predicted fell to 0.07, and the budget then allowed 4 s of work. Also, a
+single stage holds every microbatch, which looked like a slowdown until the threshold became 1.4 cycles.
+
+Dropping the prompt rows instead of splitting them off was rejected: later chunks of the same prompt are already in flight, and would wait for a prefix that never comes.
+
+The limit has a price on one route: steady.toml's first token at p99 went from 33 to 44 s in the queue model of [routes.md](routes.md), at equal throughput.
+
+## Long prompts, short prompts and batches
+
+- A prompt that lacked memory blocked the queue. Smaller requests now pass it while the sequences older than its wait exclude it anyway. Backfilling by
+  predicted end time was rejected, because `max_tokens` is usually the whole context.
+- A prompt four times shorter gets up to half of the prefill beside an older long one. On one route that moved the median first token from 7.9 to 5.5 s, and p99 not at all.
+- One prompt at most doubles the gap. The first cap, the ratio of waiting to running requests, gave eight prompts beside 12 streams the rate of one.
+- Batch requests get 0.9 times the interactive decode gap. With a fixed cost that dominates, 1.0 would leave the stream exactly half of its speed and the batch
+  a little more; 0.9 splits that margin.

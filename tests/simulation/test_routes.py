@@ -5,14 +5,18 @@ import random
 
 import pytest
 
+from layerpool.leader.epochs import EpochManager
 from layerpool.leader.placement import PlannerAdapter
 from layerpool.protocol.plans import Stage
 from layerpool.scheduler import prompt_route
 from layerpool.scheduler.handover import HandoverTable
+from layerpool.simulation.clock import InvariantError
 from layerpool.worker.deferral import SlowdownDetector
 from tests.simulation.pool import SimulatedPool
 
 SEED_COUNT = 40
+REGRESSION_SEEDS = (265, 315)
+MAX_DETECTION_SEED_COUNT = 100
 CHANGE_PROBABILITY = 0.05  # per decision
 
 
@@ -101,3 +105,26 @@ def test_invariants_hold_while_routes_change(monkeypatch, first_seed):
     pools = [run_with_random_routes(monkeypatch, first_seed + offset) for offset in range(10)]
     assert sum(pool.counts["handover"] for pool in pools)
     assert sum(pool.counts["deferred_microbatch"] for pool in pools)
+
+
+@pytest.mark.parametrize("seed", REGRESSION_SEEDS)
+def test_pipeline_that_cannot_run_frees_the_cache_of_its_lost_microbatches(monkeypatch, seed):
+    assert run_with_random_routes(monkeypatch, seed).counts["token"]
+
+
+def retire_prompt_route_before_handoff(monkeypatch):
+    settle_plans = EpochManager.settle_plans
+
+    def settle_early(manager, scheduler, *arguments):
+        settle_plans(manager, scheduler, *arguments)
+        if manager.handoff_serial:
+            manager.live_plans = manager.live_plans[-1:]
+
+    monkeypatch.setattr(EpochManager, "settle_plans", settle_early)
+
+
+def test_retiring_an_owner_before_its_cache_is_copied_is_detected(monkeypatch):
+    retire_prompt_route_before_handoff(monkeypatch)
+    with pytest.raises(InvariantError, match=r"^make-before-break:"):
+        for seed in range(MAX_DETECTION_SEED_COUNT):
+            run_with_random_routes(monkeypatch, seed)

@@ -391,10 +391,11 @@ class PipelineController:
             self._release_drained_members(keeps_stopped_owners=is_recovering and decision.fits)
             self._apply_decision(now_s, decision, healthy)
             is_overdue = now_s - self._phase_start_s > PREEMPTION_DELAY_S
-            if self.phase is Phase.RECOVERING and decision.fits and is_overdue:
+            if self.phase is Phase.RECOVERING and is_overdue:
+                self.scheduler.discard_microbatches()  # they keep their sequences' cache allocated
                 # Only preemption frees the memory that the lost layers need, if cache fills it.
-                self.scheduler.discard_microbatches()
-                self.placement.update_scheduler(now_s, healthy, is_pinned=False)
+                if decision.fits:
+                    self.placement.update_scheduler(now_s, healthy, is_pinned=False)
         if self.phase is Phase.RUNNING:
             self.placement.update_scheduler(now_s, healthy)
         if not self.epochs.pending_plan:
