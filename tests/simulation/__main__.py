@@ -58,7 +58,7 @@ def main():
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
     totals, failure_count, start_s = Counter(), 0, time.monotonic()
     gc.freeze()
-    with multiprocessing.Pool(arguments.jobs) as processes:
+    with multiprocessing.get_context("fork").Pool(arguments.jobs) as processes:
         for seed, failure, counts in processes.imap_unordered(run_seed, seeds):
             totals.update(counts)
             if failure:
