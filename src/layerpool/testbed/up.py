@@ -10,6 +10,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import NoReturn
 
+from layerpool.coordinator.model_source import find_current_import
 from layerpool.errors import LayerpoolError
 from layerpool.models.files import MANIFEST_FILE_NAME, read_manifest
 from layerpool.settings import DEFAULT_HTTP_PORT
@@ -65,11 +66,9 @@ def create_up_spec(
 
 
 def _import_model(source: str, state_directory: Path) -> Path:
-    """Return `source` if it is a model directory; else import that checkpoint, once."""
+    """Return `source` if it is a model directory; else the import of that checkpoint."""
     if (Path(source) / MANIFEST_FILE_NAME).is_file():
         return Path(source)
-    from layerpool.models.llama import import_checkpoint
-
     identity = str(Path(source).resolve()) if Path(source).exists() else source
     directory, source_path = state_directory / "model", state_directory / "model-source.txt"
     if (directory / MANIFEST_FILE_NAME).is_file() and source_path.is_file():
@@ -82,8 +81,7 @@ def _import_model(source: str, state_directory: Path) -> Path:
         if source_path.is_file():  # an earlier import was interrupted
             shutil.rmtree(directory, ignore_errors=True)
         source_path.write_text(identity)
-        import_checkpoint(source, directory)
-    return directory
+    return find_current_import(identity, directory)
 
 
 def _check_same_model(model_path: Path, state_directory: Path) -> None:
