@@ -22,9 +22,9 @@ def clock(monkeypatch):
     return clock
 
 
-async def measure_rates(clock, priorities, activation_bytes_per_s):
+async def measure_rates(clock, priorities, activation_bytes_per_s, is_cpu_limited=False):
     """Return the rate of each sender, which always has a chunk to send, over two seconds."""
-    scheduler, sent_bytes = LinkScheduler(), dict.fromkeys(priorities, 0)
+    scheduler, sent_bytes = LinkScheduler(lambda: is_cpu_limited), dict.fromkeys(priorities, 0)
     scheduler.bytes_per_s = LINK_BYTES_PER_S
 
     async def send_chunks(priority):
@@ -63,6 +63,15 @@ async def test_a_copy_waits_for_one_of_higher_priority(clock, first, second):
     expected_rate = link.RATE_SHARES[first.traffic_class] * LINK_BYTES_PER_S
     assert first_rate == pytest.approx(expected_rate, rel=0.03)
     assert second_rate <= CHUNK_BYTES
+
+
+async def test_a_throttled_node_that_computes_limits_copies_and_not_live_replication(clock):
+    priorities = [Priority(TrafficClass.URGENT), Priority(TrafficClass.LIVE)]
+    rates = [await measure_rates(clock, [p], 0, is_cpu_limited=True) for p in priorities]
+    assert rates == [
+        [pytest.approx(link.CPU_LIMITED_COPY_BYTES_PER_S, rel=0.03)],
+        [pytest.approx(0.9 * LINK_BYTES_PER_S, rel=0.03)],
+    ]
 
 
 async def test_a_full_window_delays_copies_until_its_chunks_are_overdue_and_never_a_tail(clock):

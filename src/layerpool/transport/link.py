@@ -9,7 +9,7 @@ import asyncio
 import bisect
 import contextlib
 import math
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -23,6 +23,9 @@ RATE_SHARES = {
     TrafficClass.PREFETCH: 0.3,
 }
 """Of the rate that the higher classes leave. The other classes never wait."""
+
+CPU_LIMITED_COPY_BYTES_PER_S = 30e6
+"""Takes about 0.07 cores. At the link's rate, a copy leaves a throttled node no time to compute."""
 
 PREEMPTION_DURATION_S = 0.2  # after a chunk of a copy, copies of lower classes wait this long
 GRANT_TIMEOUT_S = 0.25
@@ -61,10 +64,11 @@ class LinkScheduler:
     the link. A chunk waits for its class's clock, and for room in the window of chunks in flight.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, is_cpu_limited: Callable[[], bool] = lambda: False) -> None:
         self.bytes_per_s = 0.0  # 0 while it is not measured; only the window applies then
         self.copied_bytes = 0
         self.credit_s = CHUNK_DURATION_S  # idle time that a late chunk may make up for
+        self._is_cpu_limited = is_cpu_limited
         self._clocks_s = dict.fromkeys(RATE_SHARES, -math.inf)
         self._preempted_until_s = dict.fromkeys(RATE_SHARES, -math.inf)
         self._waiting: list[_Request] = []
@@ -73,17 +77,20 @@ class LinkScheduler:
 
     def record_bytes(self, traffic_class: TrafficClass, size_bytes: int) -> None:
         """Account for traffic that did not wait for a grant."""
-        self.copied_bytes += size_bytes * (traffic_class >= TrafficClass.URGENT)
+        is_copy = traffic_class >= TrafficClass.URGENT
+        self.copied_bytes += size_bytes * is_copy
+        is_limited = is_copy and self._is_cpu_limited()
+        min_duration_s = size_bytes / CPU_LIMITED_COPY_BYTES_PER_S * is_limited
         now_s = get_time_s()
         duration_s = size_bytes / self.bytes_per_s if self.bytes_per_s else 0.0
         for other, share in RATE_SHARES.items():
             clock_s = max(self._clocks_s[other], now_s - self.credit_s)
             if other == traffic_class:
-                self._clocks_s[other] = clock_s + duration_s / share
+                self._clocks_s[other] = clock_s + max(duration_s / share, min_duration_s)
             elif other > traffic_class:
                 self._clocks_s[other] = max(clock_s, min(clock_s + duration_s, now_s + MAX_DEBT_S))
-                if traffic_class >= TrafficClass.URGENT:
-                    self._preempted_until_s[other] = now_s + PREEMPTION_DURATION_S
+                if is_copy:
+                    self._preempted_until_s[other] = now_s + min_duration_s + PREEMPTION_DURATION_S
 
     def is_preempted(self, traffic_class: TrafficClass) -> bool:
         return get_time_s() < self._preempted_until_s.get(traffic_class, -math.inf)
@@ -147,8 +154,10 @@ class Link:
     """A process's link. Senders wait for `egress`; receivers wait for `ingress` to request."""
 
     def __init__(self) -> None:
-        self.ingress = LinkScheduler()
-        self.egress = LinkScheduler()
+        # Whether tokens wait for the CPU time that copies would take.
+        self.is_cpu_limited: Callable[[], bool] = lambda: False
+        self.ingress = LinkScheduler(lambda: self.is_cpu_limited())
+        self.egress = LinkScheduler(lambda: self.is_cpu_limited())
         self.round_trip_s = 0.0  # typical, to other workers
         self._allows_queueing = False
 

@@ -96,6 +96,7 @@ class WorkerRuntime:
         self._activation_bytes = 0
         self._resident_bytes = 0
         self._peak_resident_bytes = 0
+        endpoint.link.is_cpu_limited = self._is_cpu_limited
         self.executor.start_probe()
         tasks.start_task(self.loader.load_layers_forever())
         tasks.start_task(self._maintain_memory())
@@ -234,6 +235,11 @@ class WorkerRuntime:
 
     def _get_addresses(self) -> dict[str, Address]:
         return self.node.assignment.addresses if self.node.assignment else {}
+
+    def _is_cpu_limited(self) -> bool:
+        assignment = self.node.assignment
+        is_degraded = assignment is not None and self.node.name in assignment.degraded_nodes
+        return is_degraded and any(job.microbatch.route is Route.DECODE for job in self.node.jobs)
 
     def _get_peers(self) -> list[Address]:
         return [a for name, a in self._get_addresses().items() if name != self.node.name]
