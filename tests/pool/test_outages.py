@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import time
 
 import openai
 import pytest
@@ -135,3 +136,20 @@ def test_history_of_moves_survives_a_restart_of_the_coordinator(local_pool):
     restart_coordinator(pool)
     pool.wait_until_ready()
     assert pool.get_status().pipelines[0].cutovers[: len(cutovers)] == cutovers
+
+
+def test_worker_that_cannot_run_the_model_is_listed_with_the_reason(start_pool, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(
+        "from layerpool.models.synthetic.backend import SyntheticBackend\n"
+        "SyntheticBackend.compute_known_answer = lambda self: 'wrong'\n"
+    )
+    faulty = WorkerSpec("faulty", is_online=False, environment={"PYTHONPATH": str(tmp_path)})
+    pool = start_pool(workers=[WorkerSpec("desk-0", 400_000_000), faulty])
+    pool.start_host("faulty")
+    deadline_s = time.monotonic() + 120
+    while (node := get_node(pool.get_status(), "faulty")) is None:  # `wait_until` fails at its exit
+        assert time.monotonic() < deadline_s
+        time.sleep(0.1)
+    assert node.state == "incompatible"
+    assert "fails the known-answer test" in node.explanation
+    assert [warning.cause for warning in pool.get_status().warnings] == ["workers_incompatible"]
