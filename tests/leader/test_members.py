@@ -25,12 +25,13 @@ class ScriptedPipeline:
             name: {
                 "owned_layers": frozenset(),
                 "loaded_layers": frozenset(),
+                "usable_memory_bytes": 10**9,
                 "is_paused": False,
                 "is_stopped": False,
             }
             for name in names
         }
-        self.table = MemberTable(0.7, lambda member: frozenset())
+        self.table = MemberTable(0.7, lambda sizes: len(sizes) > 1, lambda member: frozenset())
         self.table.token_gap_s = 0.7
         self._requests = []
         self._policy = ExclusionPolicy(self.table, lambda *item: self._requests.append(item))
@@ -160,6 +161,10 @@ def test_freeze_of_one_second_is_waited_out(pipeline):
 def test_freeze_is_not_waited_out_if_the_pause_would_exceed_its_limit(pipeline):
     pipeline.table.token_gap_s = 1.2
     assert pipeline.freeze_nodes({"desk-03"}, 1.0) == {"desk-03"}
+
+
+def test_freeze_is_not_waited_out_if_the_others_cannot_hold_the_model():
+    assert ScriptedPipeline(NAMES[:2]).freeze_nodes({"desk-01"}, 0.9) == {"desk-01"}
 
 
 def test_node_that_freezes_every_other_second_stays_excluded(pipeline):

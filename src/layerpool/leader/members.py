@@ -80,13 +80,17 @@ class FailureRecord:
 
 class MemberTable:
     def __init__(
-        self, failure_timeout_s: float, get_pinned_layers: Callable[[Member], frozenset[int]]
+        self,
+        failure_timeout_s: float,
+        can_hold_model: Callable[[list[int]], bool],
+        get_pinned_layers: Callable[[Member], frozenset[int]],
     ) -> None:
         self.connected: dict[str, Member] = {}
         self.records: dict[str, FailureRecord] = {}
         self.drained_names: Collection[str] = ()  # by an administrator
         self.token_gap_s = 0.0
         self._failure_timeout_s = failure_timeout_s
+        self._can_hold_model = can_hold_model
         self._get_pinned_layers = get_pinned_layers
 
     # Heartbeats.
@@ -128,7 +132,10 @@ class MemberTable:
 
     def _check_timeout(self, now_s: float, member: Member) -> None:
         timeout_s = self._get_timeout_s(member)
-        if not self._count_failures(now_s, member.name):
+        others = [m for m in self.connected.values() if m.last_silence_s < now_s]
+        memory_bytes = [m.report.usable_memory_bytes for m in others if self._is_healthy(m)]
+        # If no failover is possible, waiting saves nothing, and delays the refusal of requests.
+        if not self._count_failures(now_s, member.name) and self._can_hold_model(memory_bytes):
             # A failover adds two token gaps: the discarded one, and the first of the new plan.
             spare_s = MAX_PAUSE_S - 2 * self.token_gap_s
             timeout_s = max(timeout_s, min(spare_s, MAX_FREEZE_TIMEOUT_S))

@@ -18,6 +18,7 @@ from layerpool.leader.sequence_log import SequenceLogWriter
 from layerpool.leader.stalls import StallDetector
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.interface import Decision
+from layerpool.planner.memory import can_hold_model
 from layerpool.protocol import epochs
 from layerpool.protocol.epochs import Stamp, Verdict
 from layerpool.protocol.messages import (
@@ -98,7 +99,11 @@ class PipelineController:
         self.scheduler = Scheduler(manifest)
         self.sampling = SamplerTable()
         self.epochs = EpochManager(identity, stored_plan)
-        self.members = MemberTable(settings.failure_timeout_s, self.epochs.get_pinned_layers)
+        self.members = MemberTable(
+            settings.failure_timeout_s,
+            lambda sizes: can_hold_model(manifest, sizes, manifest.min_context_tokens),
+            self.epochs.get_pinned_layers,
+        )
         self._exclusions = ExclusionPolicy(self.members, port.send_to_worker)
         self.placement = PlannerAdapter(manifest, settings, self.scheduler, self.epochs)
         self._identity = identity
