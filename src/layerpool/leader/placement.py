@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import statistics
 from collections import deque
 from collections.abc import Collection
 
@@ -170,13 +169,14 @@ class PlannerAdapter:
         """Report one steady rate for all ordinary links, because probes compete with traffic."""
         rates = {name: member.report.link_bytes_per_s for name, member in healthy.items()}
         if measured_rates := [rate for rate in rates.values() if rate]:
-            median_rate = statistics.median(measured_rates)
+            # Traffic only ever lowers a measurement.
+            upper_rate = sorted(measured_rates)[len(measured_rates) * 3 // 4]
             if (
                 not 1 / TYPICAL_LINK_RATIO
-                < self._typical_link_rate / median_rate
+                < self._typical_link_rate / upper_rate
                 < TYPICAL_LINK_RATIO
             ):
-                self._typical_link_rate = median_rate
+                self._typical_link_rate = upper_rate
         return {
             name: rate
             if rate * SLOW_LINK_RATIO < self._typical_link_rate
