@@ -45,11 +45,13 @@ def compose_holdings(
     standbys: Standbys,
     keeps_surplus_cache: bool,
     releases_owned: bool,
+    keeps_only_copies: bool,
 ) -> Holdings:
     """Return each node's holdings in transfer order: owned, the target's, standbys, the rest.
 
     `keeps_surplus_cache` keeps following the cache of replicas that are no longer standbys.
     `releases_owned` lets the layers of the running plan compete for memory with the target's.
+    `keeps_only_copies` ranks the only copy of a layer's cache above the target's layers.
     """
     view = snapshot.view
     next_layers, target_layers = cutover.get_layers(), target.get_layers()
@@ -70,7 +72,7 @@ def compose_holdings(
         expected = target_layers.get(name, frozenset())
         anchors = expected & warm or required[name] or expected
         candidates = []
-        if view.needs_recovery:  # whatever else a node gives up, the only copy of a cache stays
+        if keeps_only_copies:
             only_copies = (layer for layer in sorted(cached) if snapshot.copy_counts[layer] <= 1)
             candidates += [Holding(layer, has_weights=False) for layer in only_copies]
         candidates += [Holding(i, is_urgent=True) for i in _sort_by_distance(expected, anchors)]

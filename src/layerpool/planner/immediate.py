@@ -43,16 +43,18 @@ def find_immediate_plan(
 ) -> Candidate | None:
     """Return the best plan in which each node owns only its `available_layers`.
 
-    `prices` are by node and layer, as fractions of the throughput.
+    `prices` are by node and layer, as fractions of the throughput; by default, of the lag.
     """
     layer_bytes = get_layer_bytes(snapshot.manifest, token_count)
+    lag_price = snapshot.model.parameters.lag_price_per_s
+    prices = prices or {node: lag_price * lags_s for node, lags_s in snapshot.lags_s.items()}
     ready_s = {
-        node: np.where(snapshot.create_mask(layers), prices[node] if prices else 0.0, np.inf)
+        node: np.where(snapshot.create_mask(layers), prices[node], np.inf)
         for node, layers in available_layers.items()
     }
     allows_prompt_route = snapshot.standby_mode == "warm"
     solver = RouteSolver(
-        snapshot, Constraints(ready_s, np.inf, {}, layer_bytes, 1.0, allows_prompt_route)
+        snapshot, Constraints(ready_s, np.inf, {}, layer_bytes, 1.0, allows_prompt_route, True)
     )
     by_replicas = arrange_by_replicas(snapshot, available_layers)
     arrangements = [arrange_by_routes(snapshot.routes, by_replicas), by_replicas]

@@ -24,6 +24,7 @@ class PlannerParameters:
     idle_horizon_s: float = 3600.0  # the same while no request waits for the transfers
     move_price: float = 0.004  # of giving all layers of a route new owners
     copy_price_per_s: float = 2e-5  # of one second of one node's transfers
+    lag_price_per_s: float = 0.04  # of the entries that a new owner must pull after a cutover
     exposure_price: float = 0.01  # of evicting the last standby of one layer
     risk_price: float = 0.6  # of the loss of throughput that one node's failure would cause
     risk_credit: float = 0.12  # the same during a fault, and for a plan that lowers the loss
@@ -48,6 +49,7 @@ class PlannerParameters:
     vacate_timeout_s: float = 8.0  # a leaving node waits this long for a balanced plan
     vacate_tolerance: float = 0.12  # the loss at which a plan counts as balanced
     return_timeout_s: float = 4.0  # a recovery waits this long for an owner or a stalled copy
+    loading_timeout_s: float = 20.0  # the same for weights that make no progress
     repair_delay_s: float = 40.0  # without a cutover, before copies beyond the second are made
     search_interval_s: float = 15.0
     search_steps_per_tick: int = 2  # each takes a few milliseconds

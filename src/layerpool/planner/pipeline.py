@@ -34,6 +34,7 @@ from layerpool.settings import StandbyMode
 
 MOVING_INTERVAL_S = 0.5  # between evaluations while the target is not reached
 SETTLED_INTERVAL_S = 2.0
+MAX_LAG_S = 0.6  # for which a cutover that can wait may pause the streams
 RECOVERY_STEP_FACTOR = 10  # on the search's steps while no commit can be delayed
 
 logger = logging.getLogger(__name__)
@@ -341,6 +342,8 @@ class PipelinePlanner:
 
         objective = Objective(snapshot)
         is_ready = target != current and is_reachable(target, snapshot.warm_layers)
+        if is_ready and not (event or is_forced) and snapshot.get_lag_s(target) > MAX_LAG_S:
+            return Routes()
         if (
             is_ready
             and not event
@@ -368,7 +371,9 @@ class PipelinePlanner:
             step = find_immediate_plan(snapshot, warm, max(snapshot.count_capacity(current), 0))
         if step and not (event or is_forced):  # the transfers to the target must go on
             view = replace(view, stages=step.routes.decode, prompt_stages=step.routes.prompt)
-            step = None if is_blocked(replace(snapshot, view=view), target) else step
+            is_late = snapshot.get_lag_s(step.routes) > MAX_LAG_S
+            if is_late or is_blocked(replace(snapshot, view=view), target):
+                step, self._step_key = None, None if is_late else step_key
         if step and objective.compute_score(step) > min_ratio * objective.score_routes(current):
             self._adopt_step(snapshot, step.routes)
             return step.routes
@@ -396,11 +401,12 @@ class PipelinePlanner:
             snapshot.ready_s[node][list(layers)].sum()
             for node, layers in target.get_layers().items()
         )
-        if remaining_s != self._progress[0] or not self._is_target_current:
+        if remaining_s != self._progress[0] or not (self._is_target_current or target.decode):
             self._progress = (remaining_s, now_s)
         # Copying the surviving cache, or loading the weights beside it, is faster than a replay.
+        parameters = self._parameters
         is_loading = not is_reachable(target, snapshot.loaded_layers)
-        timeout_s = self._parameters.return_timeout_s * (5 if is_loading else 1)
+        timeout_s = parameters.loading_timeout_s if is_loading else parameters.return_timeout_s
         if snapshot.copy_counts.all() and now_s - self._progress[1] < timeout_s:
             return Routes(), False
         failover = recovery.find_cold_failover(snapshot)
@@ -426,6 +432,8 @@ class PipelinePlanner:
             self._target,
             self._standbys,
             keeps_surplus_cache=keeps_cache,
+            keeps_only_copies=view.needs_recovery
+            and now_s - self._progress[1] < self._parameters.loading_timeout_s,
             releases_owned=view.needs_recovery
             and now_s - self._forced_since_s >= self._parameters.return_timeout_s,
         )

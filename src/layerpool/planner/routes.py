@@ -38,6 +38,7 @@ class Constraints:
     layer_bytes: FloatArray
     copy_price_per_s: float
     allows_prompt_route: bool
+    allows_gaps: bool = False  # between the two stages of a node that needs a transfer
 
 
 class Candidate(NamedTuple):
@@ -92,7 +93,7 @@ class RouteSolver:
             held = layers | constraints.retained_layers.get(node, frozenset())
             free_bytes = snapshot.view.nodes[node].memory_bytes
             free_bytes -= constraints.layer_bytes[list(held)].sum()
-            has_gap = max(layers) - min(layers) >= len(layers)
+            has_gap = max(layers) - min(layers) >= len(layers) and not constraints.allows_gaps
             if ready_s == np.inf or free_bytes < 0 or (has_gap and ready_s):
                 return None
             if ready_s and (standbys := snapshot.last_standbys[node] - held):
@@ -260,7 +261,7 @@ class RouteSolver:
             # Only a node whose layers are contiguous can shift its stages in a failover.
             ends = stages.first_end + np.arange(stages.starts.shape[1])
             has_gap = (stages.starts > end) | (ends < start)
-            is_feasible &= ~has_gap | (stages.ready_s + ready_s == 0)
+            is_feasible &= ~has_gap | (stages.ready_s + ready_s == 0) | constraints.allows_gaps
             values = np.where(is_feasible, stages.factors / share, np.inf)
             tables.append(StageTable(node, stages.first_end, stages.starts, values))
         return tables

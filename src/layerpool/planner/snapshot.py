@@ -129,6 +129,24 @@ class Snapshot:
         return times_s
 
     @cached_property
+    def lags_s(self) -> dict[str, FloatArray]:
+        """For each node and layer, the time for which tokens would wait for its missing entries."""
+        lags_s = {name: np.zeros(self.layer_count) for name in self.view.nodes}
+        for name, node in self.view.nodes.items():
+            entry_s = self.manifest.cache_bytes_per_token / self.get_link_rate(name)
+            for layer, backlog in node.cache_backlogs.items():
+                lags_s[name][layer] = backlog * entry_s
+        return lags_s
+
+    def get_lag_s(self, routes: Routes) -> float:
+        """Return the longest lag of a new decode owner; they all pull at the same time."""
+        current = {stage.node: stage.layers for stage in self.routes.decode}
+        return max(
+            sum(self.lags_s[s.node][i] for i in s.layers if i not in current.get(s.node, ()))
+            for s in routes.decode
+        )
+
+    @cached_property
     def copy_duration_s(self) -> float:
         """Of one typical layer with its cache, on a typical link."""
         rates = sorted(map(self.get_link_rate, self.view.nodes))
