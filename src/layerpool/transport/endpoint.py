@@ -26,6 +26,10 @@ Handler = Callable[[Connection], Awaitable[None]]
 logger = logging.getLogger(__name__)
 
 
+class ProtocolVersionError(PeerRefusedError):
+    """The peer runs a release with another `PROTOCOL_VERSION`."""
+
+
 class Endpoint:
     """One process's identity on the network. Its incarnation is new at each start."""
 
@@ -63,7 +67,12 @@ class Endpoint:
             yield connection
 
     @contextlib.asynccontextmanager
-    async def listen(self, address: Address, handlers: Mapping[str, Handler]) -> AsyncIterator[int]:
+    async def listen(
+        self,
+        address: Address,
+        handlers: Mapping[str, Handler],
+        on_version_error: Callable[[PeerIdentity, str], None] | None = None,
+    ) -> AsyncIterator[int]:
         """Serve each channel with its handler, and yield the bound port."""
         tasks: set[asyncio.Task[None]] = set()
 
@@ -83,6 +92,8 @@ class Endpoint:
                 except PeerRefusedError as error:
                     logger.warning("refused %r: %s", connection.peer.name, error)
                     connection.refuse(str(error))
+                    if on_version_error and isinstance(error, ProtocolVersionError):
+                        on_version_error(connection.peer, str(error))
                 except CONNECTION_ERRORS as error:
                     logger.debug("connection from %r ended: %r", connection.peer.name, error)
 
@@ -128,7 +139,7 @@ class Endpoint:
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
             hello, _ = await connection.receive_expected(Hello)
         if hello.protocol_version != PROTOCOL_VERSION:
-            raise PeerRefusedError(
+            raise ProtocolVersionError(
                 f"{hello.node!r} runs layerpool {hello.software_version} with protocol "
                 f"{hello.protocol_version}, but {self.name!r} runs layerpool {__version__} with "
                 f"protocol {PROTOCOL_VERSION}"
