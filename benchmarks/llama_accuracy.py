@@ -15,10 +15,12 @@ from pathlib import Path
 
 import numpy as np
 
-# For the default input_type F32. Nearly all of the error comes from the float16 cache.
+# For unquantized weights and the default input_type F32. Nearly all of the error comes from the
+# float16 cache.
 MAX_LOGIT_ERROR = 0.15
 MAX_MEAN_LOGIT_ERROR = 0.005
 MAX_RELATIVE_PERPLEXITY_ERROR = 0.005
+MAX_QUANTIZED_PERPLEXITY_ERRORS = {"Q8_0": 0.005, "Q4_0": 0.08, "Q4_K": 0.08}
 
 
 def list_prompts():
@@ -101,11 +103,15 @@ def compare_logits(model_directory, expected_path, thread_count):
     }
     print(json.dumps(report))
     perplexity_error = abs(report["perplexity"] / report["expected_perplexity"] - 1)
-    if not (
-        report["max_logit_error"] <= MAX_LOGIT_ERROR
-        and report["mean_logit_error"] <= MAX_MEAN_LOGIT_ERROR
-        and perplexity_error <= MAX_RELATIVE_PERPLEXITY_ERROR
-    ):
+    if tolerance := MAX_QUANTIZED_PERPLEXITY_ERRORS.get(backend.config.weight_type):
+        is_accurate = perplexity_error <= tolerance
+    else:
+        is_accurate = (
+            report["max_logit_error"] <= MAX_LOGIT_ERROR
+            and report["mean_logit_error"] <= MAX_MEAN_LOGIT_ERROR
+            and perplexity_error <= MAX_RELATIVE_PERPLEXITY_ERROR
+        )
+    if not is_accurate:
         raise SystemExit("an error exceeds its tolerance")
 
 

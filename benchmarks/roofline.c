@@ -1,4 +1,4 @@
-/* Measures the float32 FMA rate and the memory read rate of the cores it runs on.
+/* Measures the rates of float32 FMA, of 8-bit dot products and of memory reads on its cores.
  *
  * gcc -O2 -march=native -fopenmp benchmarks/roofline.c -o roofline && taskset -c 0-7 ./roofline
  */
@@ -37,12 +37,31 @@ static double measure_fma_rate(void) {
     return operation_count * omp_get_max_threads() / (omp_get_wtime() - start_s);
 }
 
+/* Returns 0 without AVX-512 VNNI. */
+static double measure_dot_product_rate(void) {
+#ifdef __AVX512VNNI__
+    double start_s = omp_get_wtime();
+#pragma omp parallel
+    {
+        Vector sums[CHAIN_COUNT] = {0}, factor = (Vector){0} + sink;
+        for (long iteration = 0; iteration < ITERATION_COUNT; iteration++)
+#pragma GCC unroll 12
+            for (int chain = 0; chain < CHAIN_COUNT; chain++)
+                __asm__ volatile("vpdpbusd %1, %1, %0" : "+v"(sums[chain]) : "v"(factor));
+    }
+    double operation_count = 2.0 * VECTOR_BYTES * CHAIN_COUNT * ITERATION_COUNT;
+    return operation_count * omp_get_max_threads() / (omp_get_wtime() - start_s);
+#else
+    return 0;
+#endif
+}
+
 static double measure_read_rate(const Vector *buffer) {
     double start_s = omp_get_wtime();
 #pragma omp parallel
     {
         Vector sum = {0};
-#pragma omp for
+#pragma omp for schedule(dynamic, 16384)
         for (size_t index = 0; index < BUFFER_BYTES / VECTOR_BYTES; index++) {
             __builtin_prefetch((const char *)&buffer[index] + PREFETCH_DISTANCE_BYTES, 0, 2);
             sum += buffer[index];
@@ -57,6 +76,7 @@ int main(void) {
     if (!buffer) return 1;
     memset(buffer, 1, BUFFER_BYTES);
     for (int run = 0; run < 3; run++)
-        printf("%d threads: %.0f GFLOP/s, %.1f GB/s\n", omp_get_max_threads(),
-               measure_fma_rate() / 1e9, measure_read_rate(buffer) / 1e9);
+        printf("%d threads: %.0f GFLOP/s, %.0f GOP/s in 8 bits, %.1f GB/s\n", omp_get_max_threads(),
+               measure_fma_rate() / 1e9, measure_dot_product_rate() / 1e9,
+               measure_read_rate(buffer) / 1e9);
 }
