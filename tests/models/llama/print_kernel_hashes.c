@@ -4,10 +4,14 @@
 #include <stdio.h>
 #include <string.h>
 
+typedef struct {
+    const void *panels;
+    int64_t column_count, depth, stored_panel_count, format;
+} Matrix;
+
 void *create_context(const char *, int64_t);
 void destroy_context(void *);
-int multiply_matrix(void *, const float *, const void *, const float *, float *, int64_t, int64_t,
-                    int64_t, int64_t, int64_t);
+int multiply_matrix(void *, const float *, const Matrix *, const float *, float *, int64_t, int64_t);
 int normalize_rows(void *, const float *, const float *, float *, int64_t, int64_t, float);
 int gate_rows(void *, const float *, float *, int64_t, int64_t);
 int fit_blocks(void *, const float *, float *, int64_t);
@@ -46,10 +50,11 @@ int main(int argument_count, char **arguments) {
     }
     for (int format = 0; format < FORMAT_COUNT; format++) {
         float *output = outputs;
+        Matrix matrix = {weights, COLUMN_COUNT, DEPTH, 3, format};
         int status = 0;
         for (int row_count = 1; row_count <= 13; output += row_count++ * COLUMN_COUNT)
-            status |= multiply_matrix(context, inputs, weights, row_count % 2 ? inputs : NULL, output,
-                                      row_count, COLUMN_COUNT, DEPTH, 3, format);
+            status |= multiply_matrix(context, inputs, &matrix, row_count % 2 ? inputs : NULL, output,
+                                      row_count, COLUMN_COUNT);
         print_hash("multiply", format, status, outputs, (output - outputs) * sizeof(float));
     }
     size_t matrix_bytes = ROW_COUNT * DEPTH * sizeof(float);

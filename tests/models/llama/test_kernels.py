@@ -19,6 +19,20 @@ def kernels(request):
     return Kernels(3, request.param)
 
 
+def attend_with_one_head(kernels, projections, frequencies, layout, cache):
+    output = np.empty((len(projections), 2 * len(frequencies)), np.float32)
+    arrays = (projections, cache, frequencies, layout.token_rows, layout.token_positions)
+    addresses = [array.ctypes.data for array in (*arrays, layout.block_tables, output)]
+    sizes = (len(output), len(cache) // BLOCK_TOKEN_COUNT, layout.block_tables.shape[1])
+    kernels.call_kernel("attend_tokens", *addresses, *sizes, 1, 1, output.shape[1])
+
+
+def gate_rows(kernels, gates, values):
+    inputs, output = np.hstack([gates, values]), np.empty_like(gates)
+    kernels.call_kernel("gate_rows", inputs.ctypes.data, output.ctypes.data, *output.shape)
+    return output
+
+
 def store_tokens(kernels, keys, values, frequencies, start_position=0):
     """Run attention with one head and zero queries, and return the new cache entries."""
     token_count, head_size = keys.shape
@@ -27,7 +41,7 @@ def store_tokens(kernels, keys, values, frequencies, start_position=0):
     layout = BatchLayout(np.array([start_position]), np.array([token_count]), tables)
     cache = np.zeros((block_count * BLOCK_TOKEN_COUNT, 4 * head_size), np.uint8)
     projections = np.hstack([np.zeros_like(keys), keys, values])
-    kernels.attend_tokens(projections, frequencies, layout, cache, 1, 1)
+    attend_with_one_head(kernels, projections, frequencies, layout, cache)
     return projections[:, head_size:-head_size], cache[layout.token_slots].view(np.float16)
 
 
@@ -86,7 +100,7 @@ def test_multiply_add_rounds_once(kernels):
 
 def test_silu_matches_float64(kernels):
     gates = np.linspace(-200, 200, 1 << 16, dtype=np.float32)[None]
-    actual = kernels.gate_rows(np.hstack([gates, np.ones_like(gates)]))
+    actual = gate_rows(kernels, gates, np.ones_like(gates))
     np.testing.assert_allclose(actual, gates / (1 + np.exp(-np.float64(gates))), 3e-7, 1e-32)
 
 
@@ -114,7 +128,7 @@ def test_position_outside_cache_is_refused(position, block):
     cache = np.zeros((BLOCK_TOKEN_COUNT, 64), np.uint8)
     projections, frequencies = np.ones((1, 48), np.float32), np.ones(8, np.float32)
     with pytest.raises(ValueError, match="block_tables"):
-        Kernels(1).attend_tokens(projections, frequencies, layout, cache, 1, 1)
+        attend_with_one_head(Kernels(1), projections, frequencies, layout, cache)
     assert not cache.any()
 
 
@@ -137,7 +151,7 @@ def test_missing_library_error_names_compiler(monkeypatch):
 
 def test_idle_threads_use_no_cpu():
     kernels = Kernels(4)
-    kernels.gate_rows(np.ones((64, 8192), np.float32))
+    gate_rows(kernels, *np.ones((2, 64, 4096), np.float32))
     time.sleep(0.3)
     start_s = time.process_time()
     time.sleep(0.3)

@@ -16,8 +16,8 @@ from blake3 import blake3
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout, ByteArray
 from layerpool.models.llama.blobs import Section
 from layerpool.models.llama.config import LlamaConfig
+from layerpool.models.llama.decoder import Decoder
 from layerpool.models.llama.kernels import Kernels
-from layerpool.models.llama.layer import LlamaLayer
 from layerpool.models.llama.weights import FloatArray
 
 SEQUENCE_COUNT = 2
@@ -48,24 +48,12 @@ def list_calibration_tokens(vocabulary_size: int) -> list[int]:
     return [first_id + int(word) % id_count for word in np.frombuffer(words, "<u4")]
 
 
-class _RecordingLayer(LlamaLayer):
-    input_mean_squares: dict[str, FloatArray]
-
-    def project_rows(
-        self, inputs: FloatArray, section_name: str, addend: FloatArray | None = None
-    ) -> FloatArray:
-        # The first token of a sequence has activations far larger than all others.
-        rows = np.delete(inputs, slice(None, None, SEQUENCE_LENGTH), axis=0)
-        self.input_mean_squares[section_name] = _sum_rows(rows * rows) / np.float32(len(rows))
-        return super().project_rows(inputs, section_name, addend)
-
-
 class Calibrator:
     """Passes the embeddings of the calibration tokens through the layers, in ascending order."""
 
     def __init__(self, config: LlamaConfig, kernels: Kernels, embeddings: FloatArray) -> None:
         self._config, self._kernels = config, kernels
-        self._activations = embeddings.view(np.uint8)
+        self._hidden = embeddings
 
     def calibrate_layer(
         self, layer_index: int, sections: dict[Section, ByteArray]
@@ -104,10 +92,14 @@ class Calibrator:
             np.arange(token_count // BLOCK_TOKEN_COUNT, dtype=np.int32).reshape(SEQUENCE_COUNT, -1),
         )
         cache = np.zeros((token_count, self._config.cache_bytes_per_token), np.uint8)
-        layer = _RecordingLayer(self._config, self._kernels, sections)
-        layer.input_mean_squares = {}
-        self._activations = layer.forward(self._activations, layout, cache)
-        return layer.input_mean_squares
+        decoder = Decoder(self._config, self._kernels, sections)
+        self._hidden, buffer = decoder.run_forward(self._hidden, layout, cache)
+        mean_squares = {}
+        for name, inputs in decoder.split_inputs(buffer).items():
+            # The first token of a sequence has activations far larger than all others.
+            rows = np.delete(inputs, slice(None, None, SEQUENCE_LENGTH), axis=0)
+            mean_squares[name] = _sum_rows(rows * rows) / np.float32(len(rows))
+        return mean_squares
 
 
 def _sum_rows(rows: FloatArray) -> FloatArray:

@@ -6,6 +6,7 @@ two bfloat16 formats, it is the first field of all 32 rows, then their second fi
 
 from __future__ import annotations
 
+import ctypes
 from dataclasses import dataclass
 from enum import IntEnum
 from functools import cache, cached_property
@@ -43,6 +44,13 @@ class MatrixFormat(IntEnum):
 _WEIGHT_TYPES: tuple[WeightType, ...] = ("BF16", "F16", "BF16", "F32", "Q8_0", "Q4_0", "Q4_K")
 
 
+class NativeMatrix(ctypes.Structure):
+    _fields_ = (
+        ("panels", ctypes.c_void_p),
+        *((name, ctypes.c_int64) for name in ("column_count", "depth", "panel_count", "format")),
+    )
+
+
 @dataclass(frozen=True)
 class PackedMatrix:
     """Maps `depth` inputs to `column_count` outputs. Missing panels repeat the stored ones."""
@@ -65,8 +73,9 @@ class PackedMatrix:
             )
 
     @cached_property
-    def address(self) -> int:
-        return self.panels.ctypes.data
+    def native(self) -> NativeMatrix:
+        sizes = (self.column_count, self.depth, len(self.panels))
+        return NativeMatrix(self.panels.ctypes.data, *sizes, self.matrix_format)
 
 
 def count_panels(column_count: int) -> int:

@@ -37,11 +37,11 @@ typedef enum {
 typedef struct {
     const float *input;      /* [row, depth] */
     const uint8_t *panels;   /* [stored panel, bytes of a panel] */
-    const float *addend;     /* [row, column], or NULL */
-    float *output;           /* [row, column] */
+    const float *addend;     /* [row, row_stride], or NULL; may equal output */
+    float *output;           /* [row, row_stride] */
     float *packed_input;     /* [depth block][tile][depth index][row of the tile] */
     float *scratch;          /* [thread, MULTIPLY_SCRATCH_SIZE] */
-    int64_t row_count, column_count, depth, panel_count, stored_panel_count;
+    int64_t row_count, column_count, row_stride, depth, panel_count, stored_panel_count;
     int64_t tile_count, row_block_count, task_panel_count;
     MatrixFormat format;
 } MultiplyJob;

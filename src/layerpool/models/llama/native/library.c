@@ -1,30 +1,12 @@
-/* The functions that kernels.py calls. They divide each primitive into tasks.
- *
- * kernels.py validates shapes and serializes the calls on one context.
- */
+/* Divides each primitive into tasks. */
+#include "library.h"
+
 #include <stdlib.h>
 
-#include "jobs.h"
-
-#ifdef _WIN32
-#define EXPORT __declspec(dllexport)
-#else
-#define EXPORT __attribute__((visibility("default")))
-#endif
 #define WORKSPACE_ALIGNMENT_BYTES 4096
 #define TASK_ELEMENT_COUNT 16384 /* of normalization and SiLU */
 #define TASK_TOKEN_COUNT 16      /* of attention */
 #define TASK_QUERY_COUNT 16      /* of attention, unless one key-value head has more */
-
-typedef enum { STATUS_OK, STATUS_OUT_OF_MEMORY, STATUS_INVALID_BLOCK } Status;
-
-typedef struct {
-    const InstructionSet *instruction_set;
-    ThreadPool *pool;
-    int64_t thread_count;
-    void *workspace;
-    size_t workspace_bytes;
-} Context;
 
 static void *reserve_workspace(Context *context, size_t size_bytes) {
     if (size_bytes > context->workspace_bytes) {
@@ -55,11 +37,11 @@ EXPORT void destroy_context(Context *context) {
     free(context);
 }
 
-EXPORT Status multiply_matrix(Context *context, const float *input, const uint8_t *panels,
+EXPORT Status multiply_matrix(Context *context, const float *input, const Matrix *matrix,
                               const float *addend, float *output, int64_t row_count,
-                              int64_t column_count, int64_t depth, int64_t stored_panel_count,
-                              int64_t format) {
+                              int64_t row_stride) {
     if (!row_count) return STATUS_OK;
+    int64_t column_count = matrix->column_count, depth = matrix->depth, format = matrix->format;
     int64_t scratch_size = context->thread_count * MULTIPLY_SCRATCH_SIZE;
     float *scratch = reserve_workspace(context, (scratch_size + row_count * depth) * sizeof(float));
     if (!scratch) return STATUS_OUT_OF_MEMORY;
@@ -67,11 +49,12 @@ EXPORT Status multiply_matrix(Context *context, const float *input, const uint8_
                                  ? context->instruction_set->quantized_tile_row_count
                                  : context->instruction_set->tile_row_count;
     MultiplyJob job = {
-        .input = input, .panels = panels, .addend = addend, .output = output,
+        .input = input, .panels = matrix->panels, .addend = addend, .output = output,
         .packed_input = scratch + scratch_size, .scratch = scratch,
         .row_count = row_count, .column_count = column_count, .depth = depth,
+        .row_stride = row_stride,
         .panel_count = divide_rounding_up(column_count, PANEL_COLUMN_COUNT),
-        .stored_panel_count = stored_panel_count, .format = format,
+        .stored_panel_count = matrix->stored_panel_count, .format = format,
         .tile_count = divide_rounding_up(row_count, tile_row_count),
     };
     job.row_block_count = divide_rounding_up(job.tile_count, MAX_TASK_ROW_COUNT / tile_row_count);

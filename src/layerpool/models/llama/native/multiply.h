@@ -232,7 +232,7 @@ static void multiply_panels(const void *argument, int64_t task_index, int thread
         for (int64_t panel = 0; panel < panel_count; panel++) {
             int64_t column = (first_panel + panel) * PANEL_COLUMN_COUNT;
             int64_t width = get_minimum(PANEL_COLUMN_COUNT, job->column_count - column);
-            int64_t offset = (first_row + row) * job->column_count + column;
+            int64_t offset = (first_row + row) * job->row_stride + column;
             const float *source = sums + (panel * row_count + row) * PANEL_COLUMN_COUNT;
             for (int64_t index = 0; index < width; index++)
                 job->output[offset + index] =

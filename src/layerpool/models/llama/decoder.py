@@ -1,0 +1,99 @@
+"""Describes a decoder layer's weights to native/decoder.c, which runs its forward pass."""
+
+from __future__ import annotations
+
+import ctypes
+
+import numpy as np
+
+from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout, ByteArray
+from layerpool.models.llama.blobs import Section
+from layerpool.models.llama.config import MAX_HEAD_SIZE, LlamaConfig
+from layerpool.models.llama.kernels import Kernels, get_address
+from layerpool.models.llama.matrices import NativeMatrix
+from layerpool.models.llama.weights import FloatArray, decode_rows
+
+PROJECTION_NAMES = ("query_key_value", "attention_output", "gate_up", "down")
+_VECTOR_NAMES = ("attention_norm", "mlp_norm", "projection_bias", "query_norm", "key_norm")
+_BIAS_NAMES = ("query_bias", "key_bias", "value_bias")
+_MAX_PART_COUNT = 3
+
+
+class _NativeDecoder(ctypes.Structure):
+    _fields_ = (
+        *((name, NativeMatrix * _MAX_PART_COUNT) for name in PROJECTION_NAMES),
+        *((name, ctypes.c_void_p) for name in (*_VECTOR_NAMES, "frequencies")),
+        *((name, ctypes.c_int64) for name in ("query_head_count", "key_head_count", "head_size")),
+        ("epsilon", ctypes.c_float),
+    )
+
+
+class Decoder:
+    def __init__(
+        self, config: LlamaConfig, kernels: Kernels, sections: dict[Section, ByteArray]
+    ) -> None:
+        head_size, query_head_count = config.head_size, config.query_head_count
+        if head_size % 16 or head_size > MAX_HEAD_SIZE or query_head_count % config.key_head_count:
+            raise ValueError(f"unsupported {head_size=} or {query_head_count=}")
+        self._config, self._kernels = config, kernels
+        self._sections = sections  # the native structure holds only addresses
+        self._vectors = {
+            section.name: decode_rows(data, section.weight_type)[0]
+            for section, data in sections.items()
+            if section.name in _VECTOR_NAMES + _BIAS_NAMES
+        }
+        if config.has_projection_bias:
+            biases = [self._vectors.pop(name) for name in _BIAS_NAMES]
+            self._vectors["projection_bias"] = np.concatenate(biases)
+        frequencies = np.array(config.rope_frequencies, np.float32)
+        self._vectors["frequencies"] = frequencies.reshape(head_size // 2)
+        self._native = _NativeDecoder(
+            query_head_count=query_head_count,
+            key_head_count=config.key_head_count,
+            head_size=head_size,
+            epsilon=config.normalization_epsilon,
+            **{name: vector.ctypes.data for name, vector in self._vectors.items()},
+        )
+        self._input_sizes, output_sizes = [], []
+        for name in PROJECTION_NAMES:
+            parts = [key.wrap_panels(data) for key, data in sections.items() if key.name == name]
+            getattr(self._native, name)[: len(parts)] = [part.native for part in parts]
+            self._input_sizes.append(parts[0].depth)
+            output_sizes.append(sum(part.column_count for part in parts))
+        self._buffer_size = sum(self._input_sizes) + max(output_sizes)  # per token
+
+    def run_forward(
+        self, hidden: FloatArray, layout: BatchLayout, cache: ByteArray
+    ) -> tuple[FloatArray, FloatArray]:
+        """Write `cache`, and return the new residual stream and the buffer of native/decoder.c."""
+        if not cache.flags.writeable:
+            raise ValueError("cache is read-only")
+        token_count = len(layout.token_rows)
+        block_tables = np.ascontiguousarray(layout.block_tables)
+        table_width = block_tables.shape[1]
+        output = np.empty((token_count, self._config.hidden_size), np.float32)
+        buffer = np.empty(token_count * self._buffer_size, np.float32)
+        self._kernels.call_kernel(
+            "run_decoder",
+            ctypes.addressof(self._native),
+            get_address(hidden, np.float32, *output.shape),
+            output.ctypes.data,
+            buffer.ctypes.data,
+            get_address(cache, np.uint8, len(cache), self._config.cache_bytes_per_token),
+            get_address(layout.token_rows, np.int64, token_count),
+            get_address(layout.token_positions, np.int64, token_count),
+            get_address(block_tables, np.int32, len(layout.token_counts), table_width),
+            token_count,
+            len(cache) // BLOCK_TOKEN_COUNT,
+            table_width,
+        )
+        return output, buffer
+
+    def split_inputs(self, buffer: FloatArray) -> dict[str, FloatArray]:
+        """Return the `[token, depth]` inputs of each projection from `run_forward`'s buffer."""
+        token_count = len(buffer) // self._buffer_size
+        inputs = np.split(buffer, token_count * np.cumsum(self._input_sizes))[:-1]
+        return {
+            name: values.reshape(token_count, -1)
+            for name, values in zip(PROJECTION_NAMES, inputs, strict=True)
+        }

@@ -1,0 +1,50 @@
+/* The functions that Python calls. It validates shapes, and serializes the calls on a context. */
+#ifndef LAYERPOOL_LIBRARY_H
+#define LAYERPOOL_LIBRARY_H
+
+#include <stddef.h>
+
+#include "jobs.h"
+
+#ifdef _WIN32
+#define EXPORT __declspec(dllexport)
+#else
+#define EXPORT __attribute__((visibility("default")))
+#endif
+
+typedef enum { STATUS_OK, STATUS_OUT_OF_MEMORY, STATUS_INVALID_BLOCK } Status;
+
+typedef struct {
+    const InstructionSet *instruction_set;
+    ThreadPool *pool;
+    int64_t thread_count;
+    void *workspace;
+    size_t workspace_bytes;
+} Context;
+
+/* As NativeMatrix in matrices.py. */
+typedef struct {
+    const uint8_t *panels;
+    int64_t column_count, depth, stored_panel_count, format;
+} Matrix;
+
+/* Writes addend + input * matrix. Rows of addend and output are row_stride values apart. */
+EXPORT Status multiply_matrix(Context *context, const float *input, const Matrix *matrix,
+                              const float *addend, float *output, int64_t row_count,
+                              int64_t row_stride);
+
+EXPORT Status normalize_rows(Context *context, const float *input, const float *scale,
+                             float *output, int64_t row_count, int64_t column_count, float epsilon);
+
+EXPORT Status gate_rows(Context *context, const float *input, float *output, int64_t row_count,
+                        int64_t column_count);
+
+/* Applies RoPE to projections in place, writes cache, and computes causal attention. */
+EXPORT Status attend_tokens(Context *context, float *projections, uint16_t *cache,
+                            const float *frequencies, const int64_t *token_rows,
+                            const int64_t *token_positions, const int32_t *block_tables,
+                            float *output, int64_t token_count, int64_t block_count,
+                            int64_t table_width, int64_t query_head_count, int64_t key_head_count,
+                            int64_t head_size);
+
+#endif
