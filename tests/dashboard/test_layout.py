@@ -115,3 +115,10 @@ async def test_refresh_of_a_large_pool_changes_only_what_differs(dashboard, stat
     next(node for node in status.nodes if node.name == "desk-295").is_degraded = True
     await dashboard.get_by_label("Needs attention").check()
     await expect(dashboard.locator("#nodes strong")).to_have_text(["desk-295"])
+
+
+async def test_desktop_on_both_routes(dashboard, status):
+    status.pipelines[0].prompt_stages = [Stage(MARKUP_NODE_NAME, 0, 3), Stage("desk-1", 3, 8)]
+    status.nodes[0].owned_layers = list(range(8))
+    computes = get_node_row(dashboard, "desk-1").locator(".computes")
+    await expect(computes).to_have_text("0\u20134 prompts 3\u20137")

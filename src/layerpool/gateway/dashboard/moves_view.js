@@ -8,7 +8,7 @@ const MAX_ROW_COUNT = 100;
 
 function describeMoves({ moves, moved_layer_count: movedLayerCount }) {
   if (!moves.length) return movedLayerCount ? formatCount(movedLayerCount, "layer") : "no layers";
-  return moves.map((move) => describe("div", {},
+  return moves.map((move) => describe("div", { class: "layer-move" },
     describeText("unbroken", formatNamedRange([move.start_layer, move.end_layer])),
     move.route === "prompt" ? " (prompts): " : ": ",
     describeText("unbroken", move.source), " → ", describeText("unbroken", move.destination)));
