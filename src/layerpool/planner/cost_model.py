@@ -101,6 +101,12 @@ class CostModel:
         """Of a typical microbatch on the decode route."""
         return max(self.load.stream_count / (len(self.node_factors) / 2 + 1), 1.0)
 
+    @cached_property
+    def stall_s(self) -> float:
+        """The latency that a throttled stage adds. A short cycle meets a stall only at times."""
+        layer_s = self.cost.batch_s + self.token_s * self.microbatch_tokens
+        return min(self.parameters.throttle_stall_s, layer_s * self.factor_sums[-1] / 2)
+
     def get_compute_factor(self, stage: Stage) -> float:
         layer_sum = self.factor_sums[stage.end_layer] - self.factor_sums[stage.start_layer]
         return layer_sum * self.node_factors.get(stage.node, 1.0)
@@ -121,7 +127,7 @@ class CostModel:
     def get_overhead_s(self, node: str) -> float:
         """Return the latency that a decode stage on `node` adds, whatever its size."""
         is_degraded = node in self.degraded_nodes
-        return self.parameters.hop_overhead_s + self.parameters.throttle_stall_s * is_degraded
+        return self.parameters.hop_overhead_s + self.stall_s * is_degraded
 
     def get_blocking_s(self, node: str) -> float:
         """Return the mean wait of a decode for the layer of a prompt that `node` is computing."""
@@ -143,8 +149,7 @@ class CostModel:
             total_factor=sum(factors) or 1.0,
             slowest_hop_token_s=max(hops, default=0.0),
             total_hop_token_s=sum(hops),
-            hop_overhead_s=MIN_HOP_OVERHEAD_S * (len(stages) + 1)
-            + self.parameters.throttle_stall_s * degraded_count,
+            hop_overhead_s=MIN_HOP_OVERHEAD_S * (len(stages) + 1) + self.stall_s * degraded_count,
         )
 
     def get_prompt_timing(self, routes: Routes) -> PipelineTiming:
