@@ -89,3 +89,11 @@ async def test_a_full_window_delays_copies_until_its_chunks_are_overdue_and_neve
         assert not waiting.done()
         clock.now_s += link.OVERDUE_CHUNK_S
         assert await waiting
+
+
+def test_only_recent_recipients_of_urgent_chunks_divide_the_window(clock):
+    source = link.Link()
+    assert [source.count_recipients(name, TrafficClass.URGENT) for name in "aab"] == [1, 1, 2]
+    assert source.count_recipients("c", TrafficClass.REPAIR) == 1
+    clock.now_s += link.OVERDUE_CHUNK_S
+    assert source.count_recipients("a", TrafficClass.URGENT) == 1

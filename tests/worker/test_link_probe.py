@@ -68,3 +68,17 @@ def test_burst_queues_for_at_most_32_ms(measure_link, bytes_per_s, round_trip_s)
 def test_rate_is_exact_with_jitter(measure_link, bytes_per_s, round_trip_s):
     link = FakeLink(bytes_per_s, round_trip_s, jitter_s=0.02)
     assert measure_link(link) == pytest.approx((bytes_per_s, round_trip_s))
+
+
+async def test_capacity_is_at_least_the_recent_traffic(monkeypatch):
+    link = FakeLink(40e6, 0.001)
+    monkeypatch.setattr(link_probe, "get_time_s", lambda: link.time_s)
+    monitor = link_probe.LinkMonitor(link)
+    await monitor.probe_peers([Address("peer", 1)])
+    link.link.egress.total_bytes, link.time_s = 400e6, 4.0
+    monitor.record_traffic()
+    assert monitor.bytes_per_s == 100e6
+    for _ in range(link_probe.TRAFFIC_SAMPLE_COUNT):
+        link.time_s += link_probe.TRAFFIC_INTERVAL_S
+        monitor.record_traffic()
+    assert monitor.bytes_per_s == pytest.approx(40e6)

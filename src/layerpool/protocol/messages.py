@@ -334,6 +334,7 @@ class Subscribe(Message, frozen=True):
     stamp: Stamp
     layers: list[int]
     live_layers: frozenset[int]  # the subset of which the owner pushes all that it writes
+    is_late: bool = False  # the last answer waited long behind pushes
 
 
 class CacheLengths(Message, frozen=True):
@@ -376,6 +377,7 @@ class CacheUpdate(Message, frozen=True):
     stamp: Stamp
     segments: list[CacheSegment]
     is_busy: bool = False  # traffic of a higher class occupies the owner's link
+    recipient_count: int = 1  # of the owner's urgent copies, which divide its queue
 
 
 # Between a worker and a holder of weights.
@@ -390,6 +392,7 @@ class WeightRequest(Message, frozen=True):
 
 class WeightChunk(Message, frozen=True):
     status: Literal["ok", "busy", "absent"]
+    recipient_count: int = 1  # as in `CacheUpdate`
 
 
 # Between any two workers.

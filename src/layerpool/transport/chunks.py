@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import asyncio
+import math
+from typing import TypeVar
 
-from layerpool.protocol.messages import Message, TrafficClass
-from layerpool.transport.connection import Connection, MessageType
+from layerpool.protocol.messages import CacheUpdate, Message, TrafficClass, WeightChunk
+from layerpool.transport.connection import Connection
 from layerpool.transport.frames import Buffer
 from layerpool.transport.link import WINDOW_CHUNK_COUNT, Link, Priority
 
@@ -13,6 +15,9 @@ PIPELINE_DEPTH = WINDOW_CHUNK_COUNT - 1
 """Requests in flight on one connection. A slow source leaves room in the window for another."""
 
 BUSY_RETRY_DELAY_S = 0.25
+DEPTH_POLL_INTERVAL_S = 0.1
+
+Answer = TypeVar("Answer", CacheUpdate, WeightChunk)
 
 
 class ChunkClient:
@@ -21,13 +26,23 @@ class ChunkClient:
     def __init__(self, connection: Connection) -> None:
         self._connection = connection
         self._receive_lock = asyncio.Lock()  # first in, first out, like the answers
+        self._depth = PIPELINE_DEPTH
+
+    async def wait_for_turn(self, task_index: int) -> bool:
+        """Return whether the task may request now. A source's recipients share one window."""
+        if task_index >= self._depth:
+            await asyncio.sleep(DEPTH_POLL_INTERVAL_S)
+            return False
+        return True
 
     async def request_chunk(
-        self, request: Message, expected: type[MessageType]
-    ) -> tuple[MessageType, Buffer]:
+        self, request: Message, expected: type[Answer]
+    ) -> tuple[Answer, Buffer]:
         self._connection.send(request)
         async with self._receive_lock:
-            return await self._connection.receive_expected(expected)
+            answer, payload = await self._connection.receive_expected(expected)
+        self._depth = math.ceil(PIPELINE_DEPTH / max(answer.recipient_count, 1))
+        return answer, payload
 
 
 async def wait_for_egress(

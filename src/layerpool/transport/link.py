@@ -18,11 +18,14 @@ from layerpool.protocol.messages import TrafficClass
 
 RATE_SHARES = {
     TrafficClass.LIVE: 0.9,
-    TrafficClass.URGENT: 1.1,  # above 1, as the measured rate may be low; the window also limits it
-    TrafficClass.REPAIR: 0.6,
-    TrafficClass.PREFETCH: 0.3,
+    TrafficClass.URGENT: 1.5,  # the window limits it, since the measured rate may be far too low
+    TrafficClass.REPAIR: 0.7,
+    TrafficClass.PREFETCH: 0.35,
 }
 """Of the rate that the higher classes leave. The other classes never wait."""
+
+DECODE_RATE_SHARES = RATE_SHARES | {TrafficClass.REPAIR: 0.35, TrafficClass.PREFETCH: 0.15}
+"""For a node of the decode route, where a copy lengthens each hop in proportion to its share."""
 
 CPU_LIMITED_COPY_BYTES_PER_S = 30e6
 """Takes about 0.07 cores. At the link's rate, a copy leaves a throttled node no time to compute."""
@@ -66,7 +69,8 @@ class LinkScheduler:
 
     def __init__(self, is_cpu_limited: Callable[[], bool] = lambda: False) -> None:
         self.bytes_per_s = 0.0  # 0 while it is not measured; only the window applies then
-        self.copied_bytes = 0
+        self.shares = RATE_SHARES
+        self.total_bytes = 0
         self.credit_s = CHUNK_DURATION_S  # idle time that a late chunk may make up for
         self._is_cpu_limited = is_cpu_limited
         self._clocks_s = dict.fromkeys(RATE_SHARES, -math.inf)
@@ -78,12 +82,12 @@ class LinkScheduler:
     def record_bytes(self, traffic_class: TrafficClass, size_bytes: int) -> None:
         """Account for traffic that did not wait for a grant."""
         is_copy = traffic_class >= TrafficClass.URGENT
-        self.copied_bytes += size_bytes * is_copy
+        self.total_bytes += size_bytes
         is_limited = is_copy and self._is_cpu_limited()
         min_duration_s = size_bytes / CPU_LIMITED_COPY_BYTES_PER_S * is_limited
         now_s = get_time_s()
         duration_s = size_bytes / self.bytes_per_s if self.bytes_per_s else 0.0
-        for other, share in RATE_SHARES.items():
+        for other, share in self.shares.items():
             clock_s = max(self._clocks_s[other], now_s - self.credit_s)
             if other == traffic_class:
                 self._clocks_s[other] = clock_s + max(duration_s / share, min_duration_s)
@@ -91,6 +95,13 @@ class LinkScheduler:
                 self._clocks_s[other] = max(clock_s, min(clock_s + duration_s, now_s + MAX_DEBT_S))
                 if is_copy:
                     self._preempted_until_s[other] = now_s + min_duration_s + PREEMPTION_DURATION_S
+
+    def delay_copies(self, duration_s: float) -> None:
+        """Let the link's queue drain, for a higher class that waits in it."""
+        for traffic_class in RATE_SHARES:
+            if traffic_class >= TrafficClass.URGENT:
+                clock_s = max(self._clocks_s[traffic_class], get_time_s() + duration_s)
+                self._clocks_s[traffic_class] = clock_s
 
     def is_preempted(self, traffic_class: TrafficClass) -> bool:
         return get_time_s() < self._preempted_until_s.get(traffic_class, -math.inf)
@@ -160,17 +171,33 @@ class Link:
         self.egress = LinkScheduler(lambda: self.is_cpu_limited())
         self.round_trip_s = 0.0  # typical, to other workers
         self._allows_queueing = False
+        self._recipients_s: dict[str, float] = {}  # by peer: its last urgent chunk
 
     @property
     def bytes_per_s(self) -> float:
         return self.egress.bytes_per_s
 
-    def set_conditions(self, bytes_per_s: float, allows_queueing: bool) -> None:
+    def set_conditions(
+        self, bytes_per_s: float, allows_queueing: bool, is_decoding: bool = False
+    ) -> None:
         """`allows_queueing` is set while this node is throttled or its pipeline is stopped."""
         self._allows_queueing = allows_queueing
         for scheduler in (self.ingress, self.egress):
             scheduler.bytes_per_s = bytes_per_s
+            scheduler.shares = DECODE_RATE_SHARES if is_decoding else RATE_SHARES
             scheduler.credit_s = MAX_DEBT_S if allows_queueing else CHUNK_DURATION_S
+
+    def count_recipients(self, peer: str, traffic_class: TrafficClass) -> int:
+        """Record a chunk for `peer`, and return how many peers have windows of urgent chunks."""
+        if traffic_class is not TrafficClass.URGENT or self._allows_queueing:
+            return 1
+        now_s = self._recipients_s[peer] = get_time_s()
+        self._recipients_s = {
+            name: time_s
+            for name, time_s in self._recipients_s.items()
+            if now_s - time_s < OVERDUE_CHUNK_S
+        }
+        return len(self._recipients_s)
 
     def get_chunk_bytes(self, traffic_class: TrafficClass, is_source_throttled: bool) -> int:
         if not self.bytes_per_s:
@@ -183,7 +210,10 @@ class Link:
         return int(min(max(self.bytes_per_s * duration_s, MIN_CHUNK_BYTES), MAX_CHUNK_BYTES))
 
     def get_pacing_rate(self, traffic_class: TrafficClass) -> float:
-        """Return the rate at which the kernel should space the packets of a copy."""
+        """Return the rate at which the kernel should space the packets of a copy.
+
+        The recipient may be on the decode route. If it is not, it can use two sources.
+        """
         if traffic_class <= TrafficClass.URGENT or not self.bytes_per_s:
             return math.inf
-        return RATE_SHARES[traffic_class] * self.bytes_per_s
+        return DECODE_RATE_SHARES[traffic_class] * self.bytes_per_s

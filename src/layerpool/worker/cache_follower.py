@@ -14,6 +14,7 @@ from functools import partial
 
 import numpy as np
 
+from layerpool.environment import get_time_s
 from layerpool.protocol.epochs import Verdict
 from layerpool.protocol.messages import (
     CacheLengths,
@@ -34,13 +35,18 @@ from layerpool.transport.frames import Buffer, ProtocolError
 from layerpool.transport.link import Priority
 from layerpool.transport.tasks import TaskSet, run_concurrently, wait_for_event
 from layerpool.worker.cache_backlog import Backlog, PullTracker
-from layerpool.worker.cache_publisher import wait_for_verdict
+from layerpool.worker.cache_publisher import (
+    HANDOFF_COPY_DELAY_S,
+    LATE_COPY_DELAY_S,
+    wait_for_verdict,
+)
 from layerpool.worker.cache_updates import decode_lengths
 from layerpool.worker.node import WorkerNode
 
 POLL_INTERVAL_S = 1.0
 """Also the time for which entries that one writer has received from another count as in transit."""
 RETRY_DELAY_S = 0.1
+LATE_ANSWER_S = 0.6
 IDLE_CHECK_INTERVAL_S = 5.0
 
 logger = logging.getLogger(__name__)
@@ -58,8 +64,9 @@ class Source:
     last_lengths: CacheLengths | None = None
     # Layers of which pushes may have been missed, so that the next lengths apply without delay.
     interrupted_layers: set[int] = field(default_factory=set)
-    # For each unanswered `Subscribe`: the assignment's serial, and `interrupted_layers`.
-    requests: deque[tuple[int, set[int]]] = field(default_factory=deque)
+    # For each unanswered `Subscribe`: its time, the assignment's serial, and `interrupted_layers`.
+    requests: deque[tuple[float, int, set[int]]] = field(default_factory=deque)
+    is_late: bool = False  # the last answer was, so copies must yield to the pushes
     needs_request: asyncio.Event = field(default_factory=asyncio.Event)
     has_backlog: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -81,6 +88,7 @@ class CacheFollower:
         self._writers: dict[int, list[str]] = {}  # by layer, without this worker
         # Pushes of a layer would waste the link while its copy waits for its turn.
         self._live_layers: set[int] = set()
+        self._owned_layers: frozenset[int] = frozenset()
 
     def get_handoff_serial(self, assignment_serial: int) -> int:
         """Return the assignment as of which this worker has all that former owners wrote."""
@@ -132,6 +140,9 @@ class CacheFollower:
             source.layers = layers
             if needs_request or self._get_handoff_layers(source):
                 source.needs_request.set()
+        if node.owned_layers - self._owned_layers:
+            self._endpoint.link.ingress.delay_copies(HANDOFF_COPY_DELAY_S)
+        self._owned_layers = node.owned_layers
 
     def _get_handoff_layers(self, source: Source) -> list[int]:
         """Return the layers that this worker owns in the newest plan, and `source` no longer."""
@@ -169,9 +180,9 @@ class CacheFollower:
         while assignment := self._node.assignment:
             source.needs_request.clear()
             live_layers = frozenset(self._live_layers.intersection(source.layers))
-            connection.send(Subscribe(self._node.stamp, source.layers, live_layers))
+            connection.send(Subscribe(self._node.stamp, source.layers, live_layers, source.is_late))
             layers = source.interrupted_layers.union(self._get_handoff_layers(source))
-            source.requests.append((assignment.serial, layers))
+            source.requests.append((get_time_s(), assignment.serial, layers))
             source.interrupted_layers = set()
             await wait_for_event(source.needs_request, POLL_INTERVAL_S)
 
@@ -195,7 +206,10 @@ class CacheFollower:
     def _update_backlogs(self, source: Source, newest: CacheLengths) -> None:
         """The newest lengths may include another writer's pushes that are still in transit."""
         cache = self._node.cache
-        serial, interrupted_layers = source.requests.popleft()
+        request_s, serial, interrupted_layers = source.requests.popleft()
+        source.is_late = get_time_s() - request_s > LATE_ANSWER_S
+        if source.is_late:
+            self._endpoint.link.ingress.delay_copies(LATE_COPY_DELAY_S)
         previous, source.last_lengths = source.last_lengths, newest
         layers = {key for key in source.layers if key in newest.lengths and key in cache.layers}
         delayed_layers = set()
@@ -257,7 +271,7 @@ class CacheFollower:
                 client = ChunkClient(connection)
                 await run_concurrently(
                     self._wait_until_idle(source),
-                    *(self._pull_chunks(source, client) for _ in range(PIPELINE_DEPTH)),
+                    *(self._pull_chunks(source, client, i) for i in range(PIPELINE_DEPTH)),
                     return_when=asyncio.FIRST_COMPLETED,
                 )
 
@@ -267,10 +281,12 @@ class CacheFollower:
         while not all(map(self._pulls.is_complete, source.backlogs.values())):
             await asyncio.sleep(IDLE_CHECK_INTERVAL_S)
 
-    async def _pull_chunks(self, source: Source, client: ChunkClient) -> None:
+    async def _pull_chunks(self, source: Source, client: ChunkClient, task_index: int) -> None:
         link, entry_bytes = self._endpoint.link, self._node.cache.entry_bytes
         while True:
             priority, backlog = await self._wait_for_backlog(source)
+            if not await client.wait_for_turn(task_index):
+                continue
             assignment, is_busy = self._node.assignment, False
             is_throttled = bool(assignment and source.name in assignment.degraded_nodes)
             size_bytes = link.get_chunk_bytes(priority.traffic_class, is_throttled)

@@ -44,6 +44,8 @@ STANDBY_UPDATE_INTERVAL_S = 0.16
 MAX_UPDATE_BYTES = 2 * 2**20  # unless one job wrote more to one layer
 MAX_UNSENT_BYTES = 2 * 2**20
 DRAIN_POLL_INTERVAL_S = 0.01
+HANDOFF_COPY_DELAY_S = 0.2
+LATE_COPY_DELAY_S = 0.5  # half of the time between two `Subscribe`s, so that copies never starve
 MAX_LAG_S = 2.0  # older entries are not pushed; the follower pulls them when it can
 
 
@@ -143,6 +145,8 @@ class CachePublisher:
         while True:
             await self._validate_follower(subscription.connection, request.stamp)
             subscription.request = request
+            if request.is_late:
+                self._link.egress.delay_copies(LATE_COPY_DELAY_S)
             self._update_handoff(subscription)
             lengths = encode_lengths(cache, request.layers)
             answer = CacheLengths(self._node.stamp, list(cache.indexes), lengths)
@@ -156,7 +160,10 @@ class CachePublisher:
         subscription.is_owner = not request.live_layers.isdisjoint(
             get_owned_layers(plans[-1:], request.stamp.node, request.stamp.incarnation)
         )
+        was_handoff = subscription.is_handoff
         subscription.is_handoff = subscription.is_owner and len(plans) > 1
+        if subscription.is_handoff and not was_handoff:
+            self._link.egress.delay_copies(HANDOFF_COPY_DELAY_S)
         if subscription.is_handoff:  # the kernel may still hold a part of the last update
             subscription.connection.set_pacing_rate(math.inf)
             subscription.needs_flush.set()
@@ -213,14 +220,19 @@ class CachePublisher:
             if not pull.segment.is_well_formed or size_bytes > max(MAX_CHUNK_BYTES, entry_bytes):
                 raise ProtocolError(f"invalid cache pull of {size_bytes} bytes")
             if await wait_for_egress(self._link, connection, pull.traffic_class, size_bytes):
-                self._send_entries(connection, [pull.segment])
+                count = self._link.count_recipients(connection.peer.name, pull.traffic_class)
+                self._send_entries(connection, [pull.segment], count)
             else:
                 connection.send(CacheUpdate(self._node.stamp, [], is_busy=True))
             pull, _ = await connection.receive_expected(CachePull)
 
-    def _send_entries(self, connection: Connection, segments: list[CacheSegment]) -> None:
+    def _send_entries(
+        self, connection: Connection, segments: list[CacheSegment], recipient_count: int = 1
+    ) -> None:
         if not connection.is_closed:  # a revocation closes it, and voids the positions
             segments, arrays = read_segments(self._node.cache, segments)
             payloads = [array.data.cast("B") for array in arrays]
             self.sent_bytes += sum(map(len, payloads))
-            connection.send(CacheUpdate(self._node.stamp, segments), payloads)
+            connection.send(
+                CacheUpdate(self._node.stamp, segments, False, recipient_count), payloads
+            )

@@ -31,6 +31,8 @@ MAX_CONFIRMING_RATIO = 1.2
 PROBE_INTERVAL_S = 6.0
 IDLE_PROBE_INTERVAL_S = 60.0
 SAMPLE_COUNT = 3
+TRAFFIC_INTERVAL_S = 2.0  # much longer than a burst waits in the socket buffers
+TRAFFIC_SAMPLE_COUNT = 3
 SLOWDOWN_RATIO = 0.5  # of the reported rate; other peers are probed at once after such a sample
 
 
@@ -39,11 +41,26 @@ class LinkMonitor:
         self._endpoint = endpoint
         self._rates: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self._round_trips_s: deque[float] = deque(maxlen=5)
+        self._traffic_rates: deque[float] = deque(maxlen=TRAFFIC_SAMPLE_COUNT)
+        self._traffic_start = (get_time_s(), 0, 0)
 
     @property
     def bytes_per_s(self) -> float:
+        """The link's capacity: at least what it has just carried; 0 before the first probe."""
+        return max(self._probed_rate, *self._traffic_rates, 0.0) if self._rates else 0.0
+
+    @property
+    def _probed_rate(self) -> float:
         """Another node's slow link or a busy moment lowers one sample, but not the best."""
         return max(self._rates, default=0.0)
+
+    def record_traffic(self) -> None:
+        link, (start_s, received_bytes, sent_bytes) = self._endpoint.link, self._traffic_start
+        if (duration_s := get_time_s() - start_s) >= TRAFFIC_INTERVAL_S:
+            received_bytes = link.ingress.total_bytes - received_bytes
+            sent_bytes = link.egress.total_bytes - sent_bytes
+            self._traffic_rates.append(max(received_bytes, sent_bytes) / duration_s)
+            self._traffic_start = (get_time_s(), link.ingress.total_bytes, link.egress.total_bytes)
 
     async def probe_forever(
         self, get_peers: Callable[[], list[Address]], is_idle: Callable[[], bool]
@@ -60,16 +77,17 @@ class LinkMonitor:
         for address in get_random().sample(peers, min(len(peers), SAMPLE_COUNT)):
             with contextlib.suppress(*CONNECTION_ERRORS):
                 await self._probe_peer(address)
-            if not self._rates or self._rates[-1] >= SLOWDOWN_RATIO * self.bytes_per_s:
+            if not self._rates or self._rates[-1] >= SLOWDOWN_RATIO * self._probed_rate:
                 return
 
     async def _probe_peer(self, address: Address) -> None:
-        """This worker's own copies may explain a low sample, but raise no estimate."""
+        """Other traffic may explain a low sample, up to the rate that is known already."""
         link, start_s = self._endpoint.link, get_time_s()
-        start_bytes = link.ingress.copied_bytes
-        rate, round_trip_s = await measure_link(self._endpoint, address, self.bytes_per_s)
-        copy_rate = (link.ingress.copied_bytes - start_bytes) / (get_time_s() - start_s)
-        self._rates.append(max(rate, min(rate + copy_rate, self.bytes_per_s)))
+        start_bytes = link.ingress.total_bytes
+        rate, round_trip_s = await measure_link(self._endpoint, address, self._probed_rate)
+        other_rate = (link.ingress.total_bytes - start_bytes) / (get_time_s() - start_s)
+        known_rate = max(self.bytes_per_s, link.bytes_per_s)
+        self._rates.append(max(rate, min(rate + other_rate, known_rate)))
         self._round_trips_s.append(round_trip_s)
         link.round_trip_s = min(self._round_trips_s)
 

@@ -193,7 +193,10 @@ class WorkerRuntime:
     def handle_assignment(self, is_new_revocation: bool) -> None:
         if assignment := self.node.assignment:
             allows_queueing = assignment.is_stopped or self.node.name in assignment.degraded_nodes
-            self._endpoint.link.set_conditions(assignment.link_bytes_per_s, allows_queueing)
+            is_decoding = any(stage.node == self.node.name for stage in self.node.plans[-1].stages)
+            self._endpoint.link.set_conditions(
+                assignment.link_bytes_per_s, allows_queueing, is_decoding
+            )
         if is_new_revocation:
             self.publisher.close_connections()
         self.publisher.handle_assignment()
@@ -263,6 +266,7 @@ class WorkerRuntime:
                 self._follow_layers()
             self.loader.is_prefetch_enabled = self._host.is_prefetch_enabled()
             self._prepare_pages()
+            self._link_monitor.record_traffic()
             self._resident_bytes = self._host.get_resident_bytes()
             self._peak_resident_bytes = max(self._peak_resident_bytes, self._resident_bytes)
             self._memory.limit_runtime_memory(get_time_s(), self._resident_bytes)

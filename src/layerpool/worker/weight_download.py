@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import heapq
 import logging
+import math
 from collections import deque
 from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import Executor
@@ -17,7 +18,7 @@ from layerpool.environment import get_time_s
 from layerpool.models.interface import ByteArray
 from layerpool.protocol.messages import TrafficClass, WeightChunk, WeightRequest, WeightSources
 from layerpool.settings import Address
-from layerpool.transport.chunks import PIPELINE_DEPTH, ChunkClient
+from layerpool.transport.chunks import BUSY_RETRY_DELAY_S, PIPELINE_DEPTH, ChunkClient
 from layerpool.transport.connection import CONNECTION_ERRORS
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.frames import Buffer
@@ -27,6 +28,7 @@ from layerpool.worker.host import DigestVerifier
 
 SOURCE_COUNTS = {TrafficClass.URGENT: 3, TrafficClass.REPAIR: 2, TrafficClass.PREFETCH: 1}
 MAX_PENDING_WRITE_COUNT = 8
+BUSY_SOURCE_TIMEOUT_S = 1.0
 CORRUPT_SOURCE_DELAY_S = 60.0
 UNREACHABLE_SOURCE_DELAY_S = 60.0
 
@@ -184,10 +186,13 @@ class WeightClient:
     ) -> Outcome:
         """COMPLETE means that no range was left to request."""
         link, outcome = self._endpoint.link, Outcome.COMPLETE
+        busy_until_s = -math.inf  # a source that has sent a chunk is waited for until then
 
-        async def request_chunks(client: ChunkClient) -> None:
-            nonlocal outcome
+        async def request_chunks(client: ChunkClient, task_index: int) -> None:
+            nonlocal outcome, busy_until_s
             while outcome is Outcome.COMPLETE and download.has_unrequested_range:
+                if not await client.wait_for_turn(task_index):
+                    continue
                 traffic_class, rank = get_priority()
                 priority = Priority(traffic_class, rank + (name in self.decode_nodes) / 8)
                 size_bytes = link.get_chunk_bytes(traffic_class, name in self.degraded_nodes)
@@ -204,15 +209,19 @@ class WeightClient:
                 if chunk.status == "ok" and len(payload) == end - start:
                     download.store_chunk(name, start, payload)
                     self.received_bytes[traffic_class] += len(payload)
+                    busy_until_s = get_time_s() + BUSY_SOURCE_TIMEOUT_S
                     await download.wait_for_writes()
+                    continue
+                download.return_range(start, end)
+                if chunk.status == "busy" and get_time_s() < busy_until_s:
+                    await asyncio.sleep(BUSY_RETRY_DELAY_S)
                 else:
-                    download.return_range(start, end)
                     outcome = Outcome.BUSY if chunk.status == "busy" else Outcome.FAILED
 
         try:
             async with self._endpoint.connect(address, "weights") as connection:
                 client = ChunkClient(connection)
-                await run_concurrently(*(request_chunks(client) for _ in range(PIPELINE_DEPTH)))
+                await run_concurrently(*(request_chunks(client, i) for i in range(PIPELINE_DEPTH)))
         except CONNECTION_ERRORS as error:
             logger.info("transfer of layer %d from %r failed: %r", layer, name, error)
             self._unreachable_until_s[name] = get_time_s() + UNREACHABLE_SOURCE_DELAY_S

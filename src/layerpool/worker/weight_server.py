@@ -63,7 +63,8 @@ class WeightServer:
             connection.send(WeightChunk("absent"))
         else:
             self.sent_bytes += len(chunk)
-            connection.send(WeightChunk("ok"), [chunk])
+            count = self._link.count_recipients(connection.peer.name, request.traffic_class)
+            connection.send(WeightChunk("ok", count), [chunk])
 
     def _admit_upload(self, connection: Connection, request: WeightRequest) -> bool:
         now_s = get_time_s()
