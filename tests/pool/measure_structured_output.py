@@ -13,9 +13,8 @@ from tests.pool.test_structured_output import check_langchain, check_openai_sdk
 def test_answers_stay_valid_and_exact(start_pool, model):  # noqa: F811
     pool = start_pool([WorkerSpec(f"desk-{i}", MEMORY_BYTES) for i in range(3)], model.path)
     with StructuredLoad(pool, stream_count=24) as load:
-        run_faults(pool, load, crash_count=5, move_count=20)
+        run_faults(pool, load, crash_count=5, move_count=20, answers_per_fault=8)
         fault_answer_count = len(load.answers)
-        load.wait_until(lambda: len(load.answers) >= 200)
     pool.stop()
     check_answers(model.path, load.answers)
     print(

@@ -70,6 +70,9 @@ class StructuredLoad:
 
         self._pool.wait_until(is_met, "answers", timeout_s=600)
 
+    def wait_for_answers(self, expected_count):
+        self.wait_until(lambda: len(self.answers) >= expected_count)
+
     def wait_for_tokens(self):
         expected_count = self.chunk_count + 2 * self._stream_count
         self.wait_until(lambda: self.chunk_count >= expected_count)
@@ -102,7 +105,7 @@ class StructuredLoad:
             self.answers.append((body | {"seed": body["seed"] + choice_index}, chunks))
 
 
-def run_faults(pool, load, crash_count, move_count):
+def run_faults(pool, load, crash_count, move_count, answers_per_fault=0):
     """Every second crash is the coordinator's, and the others are an owner's."""
 
     def select_owner(index):
@@ -112,6 +115,7 @@ def run_faults(pool, load, crash_count, move_count):
 
     crash_index = move_index = 0
     while move_index < move_count or crash_index < crash_count:
+        load.wait_for_answers((crash_index + move_index + 1) * answers_per_fault)
         load.wait_for_tokens()
         if crash_index * move_count > move_index * crash_count or crash_index == crash_count:
             source = select_owner(move_index)

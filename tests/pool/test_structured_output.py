@@ -89,3 +89,14 @@ def test_clients(local_pool, tiny_model_path):
         with pytest.raises(openai.InternalServerError, match="cannot be enforced at token 1"):
             client.responses.create(model=model_name, input="a", text=text_options)
     check_langchain(url, local_pool.api_key, model_name)
+
+
+def test_answers_stay_exact_when_the_leader_dies(start_pool, tiny_model_path):
+    """The next leader adopts tokens from the sequence log, which has no log probabilities."""
+    pool = start_pool(coordinator_count=3)
+    with StructuredLoad(pool, stream_count=15) as load:
+        load.wait_for_answers(5)
+        pool.kill_host(pool.get_status().pipelines[0].leader)
+        load.wait_for_answers(len(load.answers) + 30)
+    assert load.resume_count > 0
+    check_answers(tiny_model_path, load.answers)
