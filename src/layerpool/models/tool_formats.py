@@ -39,14 +39,13 @@ TOOL_CALL_FORMATS = {
 }
 
 _INSTRUCTIONS = """\
-These functions are available:
+Answer the user in plain text. When a question needs one of these functions, call it first:
 {functions}
 
-To call a function, answer in this form:
+A call has this form:
 <tool_call>
 {{"name": "function name", "arguments": {{"parameter name": "value"}}}}
-</tool_call>
-Its result follows in <tool_response> tags. If no function is needed, answer in plain text."""
+</tool_call>"""
 
 
 def describe_tools_as_text(
