@@ -14,9 +14,11 @@ NORMAL_GAP_LIMIT_S = 1.3
 """Leaves room below a 3 s pause for detecting a failure and repeating one cycle."""
 STAGE_WORK_LIMIT_S = 0.78
 """Per cycle. A stage that drops to 30% speed then still pauses no stream for 3 s."""
-MAX_GAP_LIMIT_S = 2.2
+MAX_GAP_LIMIT_S = 2.0
 """Applies to pools whose decode alone is slow."""
 REPLAY_GAP_LIMIT_S = 1.8
+GAP_RISE_PER_S = 0.1
+"""Above `NORMAL_GAP_LIMIT_S`, so that the measured gap can correct the predicted one in time."""
 
 RUNNING_STREAM_COUNTS, RUNNING_STREAM_WEIGHTS = (30, 400), (0.3, 0.8)
 """The cost of delaying a running stream, relative to that of delaying a first token.
@@ -173,6 +175,13 @@ class BudgetPolicy:
                 timing, running_count + max_count, attended_count + max_count * position
             )
             backlog_s = max(full_gap_s - decode_gap_s, 0.0)
+            limit_s = min(
+                limit_s,
+                max(
+                    NORMAL_GAP_LIMIT_S, 1.5 * single_gap_s, decode_gap_s + max(self._prefill_s, 0.0)
+                )
+                + GAP_RISE_PER_S * min(elapsed_s, 1.0),
+            )
             self._prefill_s = max(
                 self._prefill_s * math.exp(-elapsed_s / decode_gap_s / PREFILL_DECAY_CYCLE_COUNT),
                 compute_prefill_duration_s(timing, demand, backlog_s, decode_gap_s),

@@ -234,8 +234,10 @@ class Scheduler:
             return
         # Only in a full pipeline does a round trip equal the predicted gap.
         is_saturated = self._awaited_count >= batch.budget.microbatch_count - 1
-        if end_layer == self._manifest.layer_count and is_saturated and batch.is_regular:
-            self._policy.record_round_trip(now_s - batch.issued_s, batch.budget)
+        duration_s = now_s - batch.issued_s
+        is_informative = batch.is_regular or duration_s > batch.budget.predicted_gap_s
+        if end_layer == self._manifest.layer_count and is_saturated and is_informative:
+            self._policy.record_round_trip(duration_s, batch.budget)
         self._awaited_count -= 1
 
     def commit_results(self, now_s: float) -> tuple[list[TokenRun], list[Sequence]]:
@@ -311,9 +313,13 @@ class Scheduler:
         self._divide_prefill(now_s, pending, interactive, batch)
         if not (interactive.running_count or interactive.waiting_count):
             interactive, batch = batch, interactive
+        allows_prefill = now_s >= self._prefill_resume_s and not self._has_deferred_rows()
         self.budget = self._policy.compute_budget(
-            self.timing, interactive, batch, elapsed_s, now_s >= self._prefill_resume_s
+            self.timing, interactive, batch, elapsed_s, allows_prefill
         )
+
+    def _has_deferred_rows(self) -> bool:
+        return any(batch.is_deferred for batch in self.in_flight.values())
 
     def _refresh_memory(self, now_s: float) -> None:
         admission, capacity = self._admission, self.admission_capacity
@@ -355,7 +361,7 @@ class Scheduler:
         if self.timing is None or (is_full and not is_overdue):
             return None
         batch = IssuedMicrobatch(self.next_microbatch_id, Route.DECODE, now_s, self.budget)
-        batch.is_regular = not is_full and not any(b.is_deferred for b in self.in_flight.values())
+        batch.is_regular = not is_full and not self._has_deferred_rows()
         self._builder.fill_decode_microbatch(batch, self.timing)
         if not batch.rows:
             return None

@@ -9,7 +9,8 @@ from layerpool.worker.jobs import Job
 
 MIN_PROMPT_SHARE = 0.15
 DEFERRED_PROMPT_SHARE = 0.5
-"""Applies once the decodes have no backlog, because the leader issues no prefill meanwhile."""
+"""Applies if the decodes can afford it, because the leader issues no prefill meanwhile."""
+MAX_SLACK_GAP_S = 1.0
 SLICE_DURATION_S = 0.01
 
 
@@ -32,7 +33,9 @@ class RouteSharing:
             return stage_end_layer
         if any(job.microbatch.is_background or self._prompt_credit_s <= 0 for job in jobs):
             return None
-        layer_count = max(1, int(SLICE_DURATION_S / self._prompt_layer_s))
+        layer_count = max(
+            1, int(max(SLICE_DURATION_S, self._prompt_credit_s) / self._prompt_layer_s)
+        )
         return min(microbatch.next_layer + layer_count, stage_end_layer)
 
     def record_job(self, job: Job, queued: list[Microbatch], has_backlog: bool) -> None:
@@ -42,7 +45,8 @@ class RouteSharing:
             self._prompt_credit_s = max(self._prompt_credit_s, 0.0) - duration_s
         elif any(microbatch.is_background for microbatch in queued):
             is_deferred = any(microbatch.is_deferred for microbatch in queued)
-            share = DEFERRED_PROMPT_SHARE if is_deferred and not has_backlog else MIN_PROMPT_SHARE
+            has_slack = not has_backlog and job.microbatch.expected_gap_s < MAX_SLACK_GAP_S
+            share = DEFERRED_PROMPT_SHARE if is_deferred and has_slack else MIN_PROMPT_SHARE
             self._prompt_credit_s += duration_s * share / (1 - share)
         else:
             self._prompt_credit_s = min(self._prompt_credit_s, 0.0)
