@@ -33,7 +33,8 @@ class ScriptedPipeline:
         }
         self.table = MemberTable(0.7, lambda sizes: len(sizes) > 1, lambda member: frozenset())
         self.table.token_gap_s = 0.7
-        self._requests = []
+        self.round_trips_s = {}
+        self._requests, self._results = [], []
         self._policy = ExclusionPolicy(self.table, lambda *item: self._requests.append(item))
         for name in names:
             self.table.connected[name] = Member(
@@ -66,13 +67,19 @@ class ScriptedPipeline:
         return unhealthy_names
 
     def _answer_requests(self):
-        requests, self._requests = self._requests, []
-        for source, request in requests:
-            for peer in request.addresses:
+        for source, request in self._requests:
+            for peer in (source, *request.addresses):
                 if (source, peer) not in self.blocked_pairs and not (
                     self.frozen_names & {source, peer}
                 ):
-                    self._policy.record_result(source, PeerTestResult(request.test_id, peer, ""))
+                    round_trip_s = max(self.round_trips_s.get(name, 0) for name in (source, peer))
+                    due_s = self.now_s + round_trip_s * (1 if peer == source else 6)
+                    self._results.append((due_s, source, PeerTestResult(request.test_id, peer, "")))
+        self._requests = []
+        for due_s, source, result in self._results:
+            if due_s <= self.now_s:
+                self._policy.record_result(source, result)
+        self._results = [item for item in self._results if item[0] > self.now_s]
 
     def freeze_nodes(self, names, duration_s):
         self.frozen_names = set(names)
@@ -106,7 +113,7 @@ def test_isolated_node_is_excluded_at_either_end_of_the_hop(pipeline, suspects):
 
 @pytest.mark.parametrize("direction", [1, -1])
 def test_one_way_partition_excludes_its_node(pipeline, direction):
-    pipeline.blocked_pairs = {("desk-03", name)[::direction] for name in NAMES}
+    pipeline.blocked_pairs = {("desk-03", name)[::direction] for name in NAMES[:3] + NAMES[4:]}
     pipeline.suspects = ["desk-03", "desk-04"][::direction]
     assert pipeline.run_for(1.3) == {"desk-03"}
 
@@ -127,6 +134,19 @@ def test_cut_link_excludes_the_end_with_fewer_layers_until_it_is_repaired(pipeli
     assert not pipeline.table.end_avoidable_exclusions(pipeline.now_s)
     pipeline.blocked_pairs = set()
     assert pipeline.measure_exclusion_s("desk-03") < 5
+
+
+def test_congested_link_is_slow_and_not_cut(pipeline):
+    pipeline.round_trips_s = {"desk-03": 0.3}
+    pipeline.suspects = ["desk-03", "desk-04"]
+    assert pipeline.run_for(2.5) == set()
+    assert pipeline.reasons == []
+
+
+def test_single_failures_off_the_stalled_hop_exclude_no_node(pipeline):
+    pipeline.blocked_pairs = {("desk-03", name) for name in NAMES[8:11]}
+    pipeline.suspects = ["desk-03", "desk-04"]
+    assert pipeline.run_for(4) == set()
 
 
 def test_isolated_spare_is_found_without_a_stall():

@@ -15,7 +15,7 @@ PEER_COUNT = 8
 """Enough for a majority to mean something; each peer costs a subject two TLS handshakes."""
 
 STALL_TEST_TIMEOUT_S = 1.0  # streams pause meanwhile
-MAX_DIAGNOSIS_DURATION_S = 5.0  # if late heartbeats keep invalidating the test
+MAX_DIAGNOSIS_DURATION_S = 6.0  # if congestion or late heartbeats leave each test inconclusive
 BACKGROUND_TEST_TIMEOUT_S = 4.0  # survives two lost SYN packets on a saturated link
 BACKGROUND_TEST_INTERVAL_S = 2.0
 STALL_RETENTION_S = 15.0
@@ -70,7 +70,8 @@ class ExclusionPolicy:
                 for blame in blames:
                     self._exclude_isolated_node(now_s, blame)
                 return blames[0].explanation
-            return self._handle_unexplained_stall(now_s, suspects)
+            if not test.get_failed_pairs(connected):  # otherwise a link is congested: test again
+                return self._handle_unexplained_stall(now_s, suspects)
         return None
 
     def _handle_unexplained_stall(self, now_s: float, suspects: list[str]) -> str:

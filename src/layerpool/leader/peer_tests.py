@@ -13,6 +13,9 @@ Pair = tuple[str, str]
 """The node that connects, and the node that accepts."""
 
 PENDING = "no answer"
+MAX_TEST_DURATION_S = 5.0
+ROUND_TRIP_COUNT = 10
+"""A test takes five round trips, and twice as many if a congested link drops a packet."""
 
 
 @dataclass(frozen=True)
@@ -38,6 +41,7 @@ class PeerTest:
         self._test_id = test_id
         self._start_s = start_s
         self._timeout_s = timeout_s
+        self._unacknowledged_names = set(self.subjects) if peers or len(subjects) > 1 else set()
         self._members = {member.name: member for member in (*subjects, *peers)}
         self._errors: dict[Pair, str] = {  # empty after a success
             pair: PENDING
@@ -50,17 +54,23 @@ class PeerTest:
     def create_requests(self) -> dict[str, PeerTestRequest]:
         requests: dict[str, PeerTestRequest] = {}
         for source, destination in self._errors:
-            request = PeerTestRequest(self._test_id, {}, self._timeout_s)
+            request = PeerTestRequest(self._test_id, {}, MAX_TEST_DURATION_S)
             addresses = requests.setdefault(source, request).addresses
             addresses[destination] = self._members[destination].address
         return requests
 
     def record_result(self, source: str, result: PeerTestResult) -> None:
-        if result.test_id == self._test_id and (source, result.peer) in self._errors:
-            self._errors[source, result.peer] = result.error
+        if result.test_id == self._test_id:
+            self._unacknowledged_names.discard(source)
+            if (source, result.peer) in self._errors:
+                self._errors[source, result.peer] = result.error
 
     def has_expired(self, now_s: float) -> bool:
-        return now_s - self._start_s >= self._timeout_s
+        """Call this on each tick. A subject's slow acknowledgement shows a congested link."""
+        age_s = now_s - self._start_s
+        if self._unacknowledged_names:
+            self._timeout_s = max(self._timeout_s, ROUND_TRIP_COUNT * age_s)
+        return age_s >= min(self._timeout_s, MAX_TEST_DURATION_S)
 
     def is_finished(self, now_s: float) -> bool:
         return self.has_expired(now_s) or PENDING not in self._errors.values()
@@ -76,25 +86,33 @@ class PeerTest:
         return self._create_blame(self.subjects[0], self._get_valid_pairs(connected))
 
     def blame_nodes(self, connected: dict[str, Member]) -> list[Blame]:
-        """Return few nodes without which no pair fails: the minority's side of a partition."""
-        pairs, blames = self._get_valid_pairs(connected), []
-        while failed_pairs := [pair for pair in pairs if self._errors[pair]]:
-            inbound_counts = Counter(destination for _, destination in failed_pairs)
-            candidates = filter(None, (self._create_blame(n, pairs) for n in self._members))
-            blame = max(
-                candidates,
-                # A subject has the most evidence. If only one link is cut, the cheaper end goes.
-                key=lambda blame: (
-                    blame.name in self.subjects and blame.failed_share > 0.5,
-                    blame.failed_share,
-                    len(blame.failed_peers),
-                    inbound_counts[blame.name],
-                    -len(self._members[blame.name].report.owned_layers),
-                ),
+        """Return the nodes that explain a stall at the subjects: a partition's smaller side.
+
+        Single failures occur on congested links, so they count only on the stalled hop itself.
+        """
+        pairs = self._get_valid_pairs(connected)
+        blames = list(filter(None, (self._create_blame(name, pairs) for name in self._members)))
+        inbound_counts = Counter(pair[1] for pair in pairs if self._errors[pair])
+        # If only one link is cut, its end with fewer layers goes.
+        blames.sort(
+            key=lambda blame: (
+                -blame.failed_share,
+                -inbound_counts[blame.name],
+                len(self._members[blame.name].report.owned_layers),
             )
-            blames.append(blame)
-            pairs = [pair for pair in pairs if blame.name not in pair]
-        return blames
+        )
+        subjects = [blame for blame in blames if blame.name in self.subjects]
+        peers = [blame for blame in blames if blame.name not in self.subjects]
+        if subjects and (subject := subjects[0]).failed_share > 0.5:
+            return [subject, *(peer for peer in peers if subject.name not in peer.failed_peers)]
+        if hop_ends := [blame for blame in subjects if blame.failed_peers & set(self.subjects)]:
+            return hop_ends[:1]
+        return [
+            peer
+            for peer in peers
+            if peer.failed_share == 1
+            and sum(peer.name in p and self._errors[p] != "" for p in pairs) > 1
+        ]
 
     def _is_valid(self, name: str, connected: dict[str, Member]) -> bool:
         """A node that froze or disconnected meanwhile says nothing about its peers."""

@@ -23,7 +23,7 @@ async def serve_echo(connection: Connection) -> None:
 async def run_peer_test(
     endpoint: Endpoint, request: PeerTestRequest, send_result: Callable[[PeerTestResult], None]
 ) -> None:
-    """Send each peer's result as soon as it is known."""
+    """Acknowledge with a result for this worker itself; then send each peer's once it is known."""
 
     async def test_peer(name: str) -> None:
         error_text = ""
@@ -40,6 +40,7 @@ async def run_peer_test(
             error_text = _describe_error(error)
         send_result(PeerTestResult(request.test_id, name, error_text))
 
+    send_result(PeerTestResult(request.test_id, endpoint.name, ""))
     await asyncio.gather(*map(test_peer, request.addresses))
 
 
