@@ -138,11 +138,21 @@ def test_history_of_moves_survives_a_restart_of_the_coordinator(local_pool):
     assert pool.get_status().pipelines[0].cutovers[: len(cutovers)] == cutovers
 
 
-def test_worker_that_cannot_run_the_model_is_listed_with_the_reason(start_pool, tmp_path):
-    (tmp_path / "sitecustomize.py").write_text(
-        "from layerpool.models.synthetic.backend import SyntheticBackend\n"
-        "SyntheticBackend.compute_known_answer = lambda self: 'wrong'\n"
-    )
+@pytest.mark.parametrize(
+    ("module", "statement", "reason"),
+    [
+        (
+            "models.synthetic.backend",
+            "module.SyntheticBackend.compute_known_answer = lambda self: 'wrong'",
+            "fails the known-answer test",
+        ),
+        ("protocol.messages", "module.PROTOCOL_VERSION = 1", "with protocol 1"),
+    ],
+)
+def test_worker_that_cannot_run_the_model_is_listed_with_the_reason(
+    start_pool, tmp_path, module, statement, reason
+):
+    (tmp_path / "sitecustomize.py").write_text(f"import layerpool.{module} as module\n{statement}")
     faulty = WorkerSpec("faulty", is_online=False, environment={"PYTHONPATH": str(tmp_path)})
     pool = start_pool(workers=[WorkerSpec("desk-0", 400_000_000), faulty])
     pool.start_host("faulty")
@@ -151,5 +161,5 @@ def test_worker_that_cannot_run_the_model_is_listed_with_the_reason(start_pool, 
         assert time.monotonic() < deadline_s
         time.sleep(0.1)
     assert node.state == "incompatible"
-    assert "fails the known-answer test" in node.explanation
+    assert reason in node.explanation
     assert [warning.cause for warning in pool.get_status().warnings] == ["workers_incompatible"]

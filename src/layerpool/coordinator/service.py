@@ -49,7 +49,7 @@ from layerpool.protocol.messages import (
 )
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.protocol.status import Diagnosis, NodeStatus, PoolStatus
-from layerpool.security.interface import Credentials
+from layerpool.security.interface import Credentials, PeerIdentity
 from layerpool.settings import Address, CoordinatorSettings
 from layerpool.store.interface import Store, StoreUnavailableError
 from layerpool.transport.connection import Connection, PeerRefusedError
@@ -129,7 +129,9 @@ class Coordinator:
             ).serve_weights,
         }
         self._apply_revoked_certificates()
-        async with self._endpoint.listen(self._settings.listen_address, handlers):
+        async with self._endpoint.listen(
+            self._settings.listen_address, handlers, self._handle_version_error
+        ):
             self._started_s = get_time_s()
             self._tasks.start_task(self._lease.maintain_forever())
             self._tasks.start_task(self._follow_control_state())
@@ -257,6 +259,10 @@ class Coordinator:
             leader.controller.handle_peer_test_result(session.name, message)
         elif leader and isinstance(message, WorkerMessage):
             leader.controller.handle_worker_message(now_s, message)
+
+    def _handle_version_error(self, peer: PeerIdentity, reason: str) -> None:
+        if peer.role == "worker" and peer.name not in self._workers.sessions:
+            self._directory.record_incompatibility(peer.name, reason)
 
     def _handle_disconnect(self, session: WorkerSession) -> None:
         self._directory.record_session(session)
