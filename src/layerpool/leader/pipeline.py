@@ -5,7 +5,6 @@ from __future__ import annotations
 import math
 from collections.abc import Collection
 from enum import Enum
-from itertools import chain
 from typing import Protocol
 
 from layerpool.leader.assignments import AssignmentSender
@@ -13,6 +12,7 @@ from layerpool.leader.epochs import MAX_LIVE_PLAN_COUNT, EpochManager
 from layerpool.leader.exclusions import ExclusionPolicy
 from layerpool.leader.members import Member, MemberTable
 from layerpool.leader.placement import PREEMPTION_DELAY_S, PlannerAdapter
+from layerpool.leader.requests import RequestTable
 from layerpool.leader.sampling import SamplerTable
 from layerpool.leader.sequence_log import SequenceLogWriter
 from layerpool.leader.stalls import StallDetector
@@ -56,7 +56,6 @@ STOPPED_OWNER_DELAY_S = 60.0
 """Instead, if the owner has only stopped computing: the time in which its cache is copied."""
 FENCE_TIMEOUT_S = 30.0
 SETTLE_TIMEOUT_S = 30.0
-FINISHED_RETENTION_S = 60.0
 BARRIER_MICROBATCH_OFFSET = 10_000
 
 WorkerMessage = MicrobatchResult | PrefixReport | FenceReport | SequenceLog
@@ -107,7 +106,6 @@ class PipelineController:
         self._exclusions = ExclusionPolicy(self.members, port.send_to_worker)
         self.placement = PlannerAdapter(manifest, settings, self.scheduler, self.epochs)
         self._identity = identity
-        self._manifest = manifest
         self._settings = settings
         self._port = port
         self._start_deadline_s = start_deadline_s
@@ -131,8 +129,13 @@ class PipelineController:
         self._last_tick_s = math.inf
         self._freed_count = 0  # of sequence ids, as last sent to the workers
         self._needs_live_sequences = True
-        self._early_requests: dict[str, list[tuple[GenerationRequest, list[int]]]] = {}
-        self._finished_outputs: dict[str, tuple[float, list[int]]] = {}
+        self._requests = RequestTable(
+            self.scheduler,
+            self.sampling,
+            manifest.end_token_ids,
+            port.publish_tokens,
+            port.publish_failure,
+        )
 
     # Configuration and status.
 
@@ -149,7 +152,7 @@ class PipelineController:
             del self.members.connected[name]
 
     def get_load(self) -> PipelineLoad:
-        scheduler, timing = self.scheduler, self.scheduler.timing
+        scheduler = self.scheduler
         state: PipelineState = "serving"
         if not self._fits:
             state = "insufficient_memory"
@@ -158,12 +161,14 @@ class PipelineController:
         return PipelineLoad(
             state=state,
             running_count=scheduler.demand.running_count,
-            waiting_count=scheduler.demand.waiting_count + len(self._early_requests),
+            waiting_count=scheduler.demand.waiting_count + len(self._requests.early_requests),
             cache_token_count=scheduler.cache_token_count,
             cache_token_capacity=scheduler.admission_capacity,
             predicted_gap_s=scheduler.budget.predicted_gap_s,
-            capacity_tokens_per_s=(
-                1 / max(timing.cost.token_s * timing.bottleneck_factor, 1e-9) if timing else 0.0
+            capacity_tokens_per_s=sum(
+                1 / max(timing.cost.token_s * timing.bottleneck_factor, 1e-9)
+                for timing in (scheduler.timing, scheduler.prompt_timing)
+                if timing
             ),
         )
 
@@ -192,30 +197,14 @@ class PipelineController:
 
         A request with `sampling_options` needs its entry in `sampling.samplers` first.
         """
-        request_id, known_count = request.request_id, len(known_token_ids)
         if self.phase is Phase.STARTING:
-            self._early_requests.setdefault(request_id, []).append((request, known_token_ids))
-            return
-        if request.has_logprobs:
-            if (usable_count := self.sampling.follow_logprobs(request_id, known_count)) is None:
-                self.scheduler.discard_request(request_id)
-                self._finished_outputs.pop(request_id, None)
-            known_token_ids = known_token_ids[:usable_count]
-        sequence = self.scheduler.sequences.get(request_id)
-        output = sequence.output_token_ids if sequence else []
-        output = self._finished_outputs.get(request_id, (0.0, output))[1]
-        first_index = min(known_count, len(output))
-        output = max(output, known_token_ids, key=len)
-        if not request.is_finished(output, self._manifest.end_token_ids):
-            self.scheduler.attach_request(now_s, request, known_token_ids)
-        if first_index < len(output):
-            self._publish_tokens([TokenRun(request_id, first_index, output[first_index:])])
-        self._advance_microbatches(now_s)
+            self._requests.queue_early_request(request, known_token_ids)
+        else:
+            self._requests.attach_request(now_s, request, known_token_ids)
+            self._advance_microbatches(now_s)
 
     def detach_request(self, now_s: float, request_id: str, is_gateway_lost: bool = False) -> None:
-        self._early_requests.pop(request_id, None)
-        self.sampling.remove_request(request_id)
-        self.scheduler.detach_request(now_s, request_id, is_gateway_lost)
+        self._requests.detach_request(now_s, request_id, is_gateway_lost)
 
     # Messages from workers.
 
@@ -319,12 +308,7 @@ class PipelineController:
         if self.phase is Phase.STARTING:
             self._continue_start(now_s)
             return
-        for failure in self.scheduler.expire_sequences(now_s, self._is_capacity_settled()):
-            self._fail_request(failure)
-        for request_id, (finished_s, _) in list(self._finished_outputs.items()):
-            if now_s - finished_s < FINISHED_RETENTION_S:
-                break
-            del self._finished_outputs[request_id]
+        self._requests.expire_requests(now_s, self._is_capacity_settled())
         if self.phase is not Phase.RUNNING:
             self.scheduler.refresh_budget(now_s)
         else:
@@ -366,9 +350,7 @@ class PipelineController:
         for member in self.members.connected.values():
             member.has_valid_cache &= member.report.revocation_epoch >= self._base.epoch
         self._renew_plan(now_s, f"{self._identity.node} became the leader")
-        requests, self._early_requests = self._early_requests, {}
-        for request, known_token_ids in chain.from_iterable(requests.values()):
-            self.attach_request(now_s, request, known_token_ids)
+        self._requests.attach_early_requests(now_s)
 
     # Epochs.
 
@@ -547,15 +529,13 @@ class PipelineController:
         """Commit what has returned, and keep the pipeline full. Both need a valid lease."""
         if self.phase in (Phase.STARTING, Phase.FENCING) or not self._port.is_lease_valid():
             return
-        runs, finished = self.scheduler.commit_results(now_s)
-        for sequence in finished:
-            self._finished_outputs[sequence.request_id] = (now_s, sequence.output_token_ids)
+        runs = self._requests.commit_results(now_s)
         if self.phase is Phase.RUNNING:
             self._advance_handovers(now_s)
         while self.phase is Phase.RUNNING and (batch := self.scheduler.create_microbatch(now_s)):
             if self.sampling.samplers:
                 for failure in self.sampling.apply_samplers(batch):
-                    self._fail_request(failure)
+                    self._requests.fail_request(failure)
             stage = epochs.find_stage(self.epochs.live_plans, batch.microbatch_id, 0, batch.route)
             assert stage is not None
             stamp = self._create_stamp()
@@ -571,17 +551,7 @@ class PipelineController:
             )
             self._port.send_to_worker(stage.node, microbatch)
         if runs:
-            self._publish_tokens(runs)
-
-    def _publish_tokens(self, runs: list[TokenRun]) -> None:
-        if self.sampling.samplers:
-            runs = list(map(self.sampling.add_logprobs, runs))
-        self._port.publish_tokens(runs)
-
-    def _fail_request(self, failure: RequestFailure) -> None:
-        self.scheduler.discard_request(failure.request_id)
-        self.sampling.remove_request(failure.request_id)
-        self._port.publish_failure(failure)
+            self._requests.publish_runs(runs)
 
     def _advance_handovers(self, now_s: float) -> None:
         stages = self.epochs.stages
