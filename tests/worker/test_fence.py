@@ -1,6 +1,7 @@
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.messages import Assignment, Fence, Revocation, TrustedCache
@@ -54,3 +55,14 @@ def test_a_lost_layer_does_not_hide_the_entries_of_the_other_layers_of_its_stage
     node.handle_leader_message(create_assignment(5, 100, Revocation(4, 100), layer_count=3))
     (report,) = port.send_to_leader.call_args.args
     assert report.lengths == ([(1, {SEQUENCE_ID: 0}), (3, {SEQUENCE_ID: 5})], [])
+
+
+@pytest.mark.parametrize(("is_stopped", "expected_layers"), [(False, [0]), (True, [])])
+def test_owner_releases_weights_only_while_its_pipeline_is_stopped(is_stopped, expected_layers):
+    node = WorkerNode("pool", "worker", 1, mock.Mock(), PagedCache(8, 64, 2**20), mock.Mock())
+    assignment = create_assignment(4, 100, Revocation(0, 0))
+    node.handle_leader_message(assignment)
+    node.add_layer(0, mock.Mock())
+    holdings = (Holding(0, has_weights=False),)
+    node.handle_leader_message(replace(assignment, holdings=holdings, is_stopped=is_stopped))
+    assert (list(node.layers), list(node.cache.layers)) == (expected_layers, [0])
