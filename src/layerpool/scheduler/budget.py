@@ -16,7 +16,7 @@ STAGE_WORK_LIMIT_S = 0.78
 """Per cycle. A stage that drops to 30% speed then still pauses no stream for 3 s."""
 MAX_GAP_LIMIT_S = 2.0
 """Applies to pools whose decode alone is slow."""
-REPLAY_GAP_LIMIT_S = 1.8
+REPLAY_GAP_LIMIT_S = 1.6
 GAP_RISE_PER_S = 0.1
 """Above `NORMAL_GAP_LIMIT_S`, so that the measured gap can correct the predicted one in time."""
 
