@@ -26,7 +26,7 @@ class LoadEstimator:
     def __init__(self, parameters: PlannerParameters) -> None:
         self.stream_count: int | None = None
         self._parameters = parameters
-        self._prompt_ratio = 1.0
+        self._prompt_ratio = parameters.nominal_prompt_ratio
         self._summed_s = 0.0  # the duration that the token sums include
         self._previous: tuple[float, PipelineView] | None = None
         self._measured_s = 0.0

@@ -14,10 +14,10 @@ class PlannerParameters:
     throttle_stall_s: float = 0.12  # a throttled node waits for its next quota period twice
     throttle_margin: float = 1.2  # on a throttled node's time, whose stalls its mean speed hides
     prompt_chunk_tokens: int = 200  # of a typical microbatch on the prompt route
-    max_utilization: float = 0.92  # of the prompt route, whose queue must stay short
+    max_utilization: float = 0.98  # of the prompt route, whose queue must stay short
     shared_decode_share: float = 0.9  # of a node on both routes, since prompts delay its decodes
     link_share: float = 0.75  # of a link's measured rate that traffic can use
-    prompt_capacity_bonus: float = 0.02  # for a prompt route that carries all prompts
+    prompt_capacity_bonus: float = 0.008  # for earlier first tokens from a faster prompt route
 
     # The objective.
     horizon_s: float = 90.0  # a gain that starts after this time counts half
@@ -41,6 +41,7 @@ class PlannerParameters:
     # The load.
     nominal_streams_per_node: int = 16  # assumed until the load is measured
     nominal_cache_tokens_per_node: int = 20_000  # that the cache reserve holds for a peak load
+    nominal_prompt_ratio: float = 0.85  # prompt tokens per generated token, likewise
     load_average_s: float = 120.0
     idle_copy_count: float = 2.3  # copies of the model that the cache reserve leaves room for
     queue_tolerance: float = 0.07  # share of streams that may wait for cache before layers move

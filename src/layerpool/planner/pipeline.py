@@ -307,7 +307,8 @@ class PipelinePlanner:
         )
         adds_copies = not view.stages or (is_calm and target == snapshot.routes)
         nodes = (snapshot.usable_nodes, snapshot.slot_counts, model.degraded_nodes)
-        key = (target, nodes, model.load[:2], adds_copies)
+        link_rates = [node.link_bytes_per_s for node in snapshot.view.nodes.values()]
+        key = (target, nodes, link_rates, model.load[:2], adds_copies)
         if target.decode and key != self._placement_key:
             self._standbys = yield from place_standbys(snapshot, target, adds_copies)
             self._placement_key = key
