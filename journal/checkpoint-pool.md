@@ -51,7 +51,7 @@ In both rounds the planner took all layers from it. Its stalls of 70 ms are near
 ## The 1.7B model
 
 Commit 422811e, two virtual cores per worker, on an idle machine with 32 Zen 3 virtual cores (AVX2).
-[checkpoints.md](../docs/checkpoints.md#throughput-of-a-pool) has the command and every run. Ten minutes
+The last section has the command and every run. Ten minutes
 held four runs of one worker, but only two rounds of each pool.
 
 One worker made 32.6 tokens/s: 2.8x conda-forge's llama.cpp, and 1.6x a native build. The native build
@@ -94,3 +94,43 @@ gap is now 0.7 s. The other three made 89% of the throughput of four, which also
 offline with the weights cached: a mirror's 404 for the optional `chat_template.jinja` is not cached, so
 the importer cannot know that the file is absent. Guessing could select the wrong template, so the import
 still fails, and now names the underlying error.
+
+## Every run of the 1.7B model
+
+SmolLM2-1.7B-Instruct with BF16 weights, over HTTP: 64 streams of 16 prompt and 48 output tokens, with
+two virtual cores for each worker or server. The machine is otherwise idle, and has 32 virtual AMD EPYC
+cores (Zen 3: AVX2, no AVX-512).
+
+```sh
+layerpool model import HuggingFaceTB/SmolLM2-1.7B-Instruct f32
+layerpool model import HuggingFaceTB/SmolLM2-1.7B-Instruct bf16 --input-type BF16
+python benchmarks/llama_gguf.py HuggingFaceTB/SmolLM2-1.7B-Instruct model.gguf  # needs gguf
+python benchmarks/llama_pool.py --cores 0-31 --duration-s 600 --model f32=f32 --model bf16=bf16 \
+  --gguf model.gguf --llama-server native=NATIVE_SERVER --slow-llama-server conda=CONDA_SERVER
+```
+
+All configurations run at the same time, so they share memory bandwidth. The single servers exchange
+cores after each run, except conda-forge's. In each round, all pools of a model generated the same text.
+
+| Output tokens per second | Median | Runs | With bfloat16 inputs |
+| --- | --- | --- | --- |
+| llama.cpp 9222 from conda-forge | 11.8 | 12.2, 11.3 | |
+| llama.cpp of llama-cpp-python 0.3.38, built for this processor | 20.9 | 22.4, 20.2, 20.2, 21.6 | |
+| One worker | 32.6 | 34.4, 28.8, 33.1, 32.0 | 34.4, 31.4, 32.0, 31.0 |
+| Four workers | 78.2 | 85.2, 71.3 | 88.2, 74.8 |
+| One of the four at 30% speed, fixed boundaries | 31.1 | 30.9, 31.3 | 31.2, 30.2 |
+| The same, while layers move | 59.3 | 58.0, 60.6 | 56.8, 60.7 |
+| The same, rebalanced | 69.5 | 67.6, 71.4 | 64.1, 72.5 |
+
+| Ratio of the medians | Goal | Measured | Result |
+| --- | --- | --- | --- |
+| One worker to conda-forge's llama.cpp | 1x | 2.8x (1.6x the native build) | Met |
+| Four workers to one | 3x | 2.4x | **Missed** |
+| Rebalanced to fixed boundaries | 2x | 2.2x | Met |
+
+The four stages are busy 82% of the time, and together need 1.2 to 1.5 times the compute time of one
+worker. Microbatches read the weights several times per token gap, and these workers share one
+machine's memory bandwidth and physical cores. Workers on separate machines are not measured.
+
+One worker limits the prefill in each microbatch. Its longest token gap is 3.0 to 3.8 s, against 31 to
+37 s for the native build, but its slowest first token arrives after 43 to 50 s, against 32 to 38 s.

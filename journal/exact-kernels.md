@@ -67,6 +67,82 @@ and would pay that without a gain, so `input_type="BF16"` is off by default.
 
 ## Not tried
 
-Huge pages for mapped weights, int8 weights, a faster exact FMA for x86-64 without that instruction,
-and a prefill attention kernel with transposed keys. At 1 to 8 rows the matmul reaches only 66 to 75%
-of its roofline, which is the next loss to examine.
+Huge pages for mapped weights, and a prefill attention kernel with transposed keys. At 1 to 8 rows the
+matmul reached only 66 to 75% of its roofline; [quantization.md](quantization.md) examines that loss.
+
+## Other platforms
+
+A C program calls each primitive on fixed inputs and prints hashes; it is cross-compiled with the
+arguments of setup.py, and its output must equal that of the installed library.
+
+- **NEON** matched on its first run under qemu-user. FMIN and FMAX order zeros and NaN unlike x86-64, so the
+  selections are a comparison and a blend. A processor without SDOT uses the portable code. Clang 14 rejected
+  `.arch` and `.arch_extension` in inline assembly, and has the intrinsic only with a global flag; a target
+  attribute with a bare instruction works in both compilers.
+- **Windows** matched on four vector instruction sets and failed on `portable`: MinGW's `fmaf` is not
+  correctly rounded, although the C standard requires it. x86-64's portable code now multiplies in float64 and
+  rounds the sum to odd. The worker's known-answer test would have refused such a machine.
+- GCC for Windows aligns the stack to 16 bytes only, so the assembler makes every vector move unaligned.
+- Once, CPython 3.11 for Windows ran 195 of the backend's tests under Wine 8 with the cross-compiled library,
+  including the digests of quantized imports. It needed Microsoft's ucrtbase.dll and a stand-in for
+  bcryptprimitives.dll, so it is not in the suite. setup.py's Windows branch has not run.
+
+## The figures of release 0.1.0
+
+On a shared virtual machine with AMD EPYC (Zen 5) processors, where timings of one command differed by up
+to 1.6x between runs.
+
+### Accuracy
+
+`benchmarks/llama_accuracy.py` compares every logit at 3,171 positions of 56 prompts with
+transformers 5.27 in float32. Perplexity is over a text of 1,212 tokens. The tolerances for the
+default input type are 0.15 for the largest logit error, 0.005 for the mean and 0.5% for perplexity.
+
+| Model | Largest error | Mean error | Different greedy tokens | Perplexity | In transformers |
+| --- | --- | --- | --- | --- | --- |
+| SmolLM2-135M-Instruct | 0.045 | 0.0023 | 0 | 16.1753 | 16.1742 |
+| SmolLM2-1.7B-Instruct | 0.104 | 0.0017 | 4 | 8.0808 | 8.0811 |
+| 135M, bfloat16 inputs | 0.73 | 0.042 | 12 | 16.1861 | 16.1742 |
+
+The float16 cache causes the default's error: with its own cache rounded to float16, transformers
+deviates by 0.103 (mean 0.0017) on the 1.7B model.
+
+### Distance from the rooflines
+
+`benchmarks/llama_kernels.py` multiplies by every matrix of the 1.7B model, with AVX-512 and float32
+inputs. `benchmarks/roofline.c` measures the limits on the same cores. Medians of three runs, with
+other load on the machine:
+
+| | 1 thread | Share of the lower roofline | 8 threads | Share of the lower roofline |
+| --- | --- | --- | --- | --- |
+| Memory roofline | 23.9 GB/s | | 94 GB/s | |
+| FMA roofline | 159 GFLOP/s (154 to 188) | | 803 GFLOP/s (775 to 864) | |
+| 1 row | 16.0 GB/s | 67% | 70 GB/s | 75% |
+| 8 rows | 116 GFLOP/s | 73% | 62 GB/s | 66% |
+| 16 rows | 135 GFLOP/s | 85% | 678 GFLOP/s | 84% |
+| 64 rows | 178 GFLOP/s | within its range | 815 GFLOP/s | within its range |
+
+With AVX2 and two threads on the idle Zen 3 machine, the rooflines are 204 GFLOP/s and 22 to 28 GB/s.
+One row reaches 26 GB/s; 8, 16 and 64 rows reach 75%, 85% and 86% of the FMA roofline.
+
+### Against llama.cpp with AVX-512
+
+SmolLM2-1.7B-Instruct, BF16 weights, float16 cache, 8 threads on the same 8 virtual cores, 128 prompt
+tokens and 16 output tokens per stream, in tokens per second. Both sides run without HTTP:
+
+```sh
+python benchmarks/llama_kernels.py MODEL_DIRECTORY --threads 8
+llama-batched-bench -m MODEL.gguf -t 8 -c 16384 -npp 128 -ntg 16 -npl 8,16,64
+```
+
+| | Prefill | Decode, batch of 64 | Batch of 16 | Batch of 8 |
+| --- | --- | --- | --- | --- |
+| layerpool, two runs | 226, 297 | 171, 249 | 148, 239 | 125, 142 |
+| layerpool with bfloat16 inputs, one run | 421 | 347 | not measured | not measured |
+| llama.cpp 9222 from conda-forge, one run | 86 | 36 | 4.1 | 4.2 |
+| llama.cpp of llama-cpp-python 0.3.38, built for this processor, one or two runs | 374, 368 | 288, 250 | 167 | 143 |
+
+The CPU library of the conda-forge build contains no AVX instructions, so the native build is the
+meaningful baseline. On this processor, at a batch of 64, the default input type is slower than that
+build, and bfloat16 inputs are faster. The runs are too few and too noisy for precise ratios.
+`benchmarks/llama_throughput.py URL` applies such a load to any OpenAI-compatible server.

@@ -1,0 +1,78 @@
+# 8-bit and 4-bit weights
+
+## Problem
+
+One stream reads every weight for each token, so its speed is memory bandwidth over model size. Smaller layers
+also make standbys and moves cheaper. The goals on SmolLM2-1.7B: 1.7x and 2.7x for one stream, no loss at 64
+streams, perplexity up by at most 0.5% and 8%, and equal bits on every processor. The byte ratios are only 1.88
+and 3.30, so each millisecond outside the multiplication counts.
+
+All timings are from four virtual Zen 5 cores of a machine with a load average of 20 to 35 on 32 cores. Other
+processes shared those cores, and the rounds of one run differ by up to 2x. Variants ran alternately.
+
+## Integer products
+
+Widening the weights to float32 would keep the inputs exact, but adds work to a kernel that is already at the FMA
+roofline at 64 rows. I did not build it. Rounding the inputs to 8 bits in blocks of 32 makes each block's product
+an exact integer, whatever instruction computes it: VPDPBUSD with biased weights, VPMADDUBSW with the weight's
+sign moved to the input so that it cannot saturate, or SDOT. Only the chain over blocks needs a fixed order.
+
+There are three formats, so that GGUF's Q8_0, Q4_0 and Q4_K import without rounding. Q4_K's 6-bit scales are
+widened to bytes: 4.625 bits instead of 4.5, with no unpacking in the kernel. Its last group may be short, so
+rows of 576 weights need no other type. Q6_K has no kernel and becomes Q8_0, whose step is a quarter of its own;
+a Q4_K_M file of the 1.7B model then gives 1.27 GB of layers, with the tied embedding stored twice.
+
+## Accuracy
+
+The first version fitted each block's scale and offset by least squares from 16 clipped ranges. It passed at 8
+bits (+0.16%) and **missed at 4 bits (+9.8%)**. I compared remedies in torch on two other texts of 400 tokens, so
+as not to tune on the benchmark's text. Each row is one change to the first version:
+
+| Change | KL divergence | Perplexity | Cost |
+| --- | --- | --- | --- |
+| None | 0.158 | +9.0% | |
+| Queries and keys unrounded | 0.141 | +8.9% | 10% more bytes at 8 bits |
+| Values unrounded | 0.117 | +7.0% | 5% |
+| `down` unrounded | 0.103 | +6.2% | 21% |
+| First two layers, last two layers unrounded | 0.121, 0.122 | +7.1%, +6.6% | 7% each |
+| Columns scaled by the root of the norm's weight | 0.148 | +9.0% | None |
+| By the root of the inverse column norm | 0.122 | +8.0% | None |
+| By the root of the activations of 256 tokens of text | 0.085 | +6.8% | A forward pass, and a text |
+| **By the root of the activations of 256 random tokens** | **0.076** | **+3.9%** | A forward pass |
+| Random tokens and column norms | 0.067 | +3.5% | Another pass over the weights |
+| Text and column norms | 0.056 | +3.5% | Both |
+
+I had expected the norms' weights to reveal the large channels, and random tokens to be useless. Both guesses were
+wrong. The scales fold into the preceding norm or matrix, so they cost nothing at run time and need no format. The
+exact kernels compute the activations, so two coordinators that quantize independently get one digest. Column
+norms are not built: their gain was measured for each matrix alone, while fused matrices must share their scales.
+
+| Perplexity | Benchmark text, before | After | Four further texts of 1,024 tokens, after |
+| --- | --- | --- | --- |
+| `int8` | +0.16% | -0.03% | +0.17% (+0.11 to +0.21%) |
+| `int4` | +9.8% | +5.5% | +5.9% (+3.2 to **+13%**) |
+
+The worst text is a licence that the model has largely memorized (perplexity 3.69).
+
+## Speed
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| VPDPBUSD as inline assembly; GCC 12 copied and spilled the sums around the intrinsic | Q4_K at 64 rows, one thread, relative to BF16 in the same run | 1.9x | 2.2x |
+| The same | Q8_0 | 1.5x | 2.3x |
+| One tile reads its panels in address order | Q4_K at one row, GB/s | 29 | 35 |
+| Tasks of 16 panels instead of 4, since nothing prefetches a task's first weights | BF16 at one row, GB/s | 49 | 54 |
+| Prefetch into the first-level cache | Q8_0 at one row, GB/s | 35 | 42 |
+| Addresses from the buffer protocol instead of `ndarray.ctypes` (removed by the next change) | Python's time per token | 6.3 ms | 5.1 ms |
+| One native call for a layer instead of eight | The same | 4.1 ms | 1.9 ms |
+| The same | One stream over HTTP, `int8` and `int4` to BF16 | 1.62x, 2.66x | 2.02x, 3.25x |
+
+The last row's two runs were minutes apart, and 2.02x exceeds the byte ratio, so noise favoured the second.
+Unrolling a block for every tile size doubled the compile time with no gain beyond the noise; only tiles of one and
+two rows are unrolled. I moved the forward pass to C reluctantly, since it read better in Python. It now also takes
+the GIL once for a layer instead of eight times.
+
+## Not tried
+
+Error feedback between columns (GPTQ), a Q6_K kernel, a 4-bit head, huge pages, and AMX. At 64 rows the quantized
+kernels reach half of the dot product roofline: each block of 8 dot products needs 3 or 4 float32 operations.
