@@ -32,8 +32,8 @@ class PlannerState(msgspec.Struct, frozen=True, kw_only=True):
     nodes: dict[str, NodeState]
 
     def restore_estimator(self, estimator: Estimator) -> None:
-        estimator.layer_factors = self.layer_factors
-        estimator.measured_layers = set(self.measured_layers)
+        estimator.layer_factors[:] = self.layer_factors
+        estimator.measured_layers.update(self.measured_layers)
         estimator.scale = self.scale
         estimator.sampled_duration_s = self.sampled_duration_s
 
