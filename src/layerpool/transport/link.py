@@ -33,6 +33,7 @@ CPU_LIMITED_COPY_BYTES_PER_S = 30e6
 PREEMPTION_DURATION_S = 0.2  # after a chunk of a copy, copies of lower classes wait this long
 GRANT_TIMEOUT_S = 0.25
 MAX_DEBT_S = 0.1
+MAX_RATE_CORRECTION = 2.0
 WINDOW_CHUNK_COUNT = 4
 OVERDUE_CHUNK_S = 0.15  # the source of an older request is stalled, and does not use the link
 
@@ -171,6 +172,8 @@ class Link:
         self.egress = LinkScheduler(lambda: self.is_cpu_limited())
         self.round_trip_s = 0.0  # typical, to other workers
         self._allows_queueing = False
+        self._assigned_bytes_per_s = 0.0
+        self._carried_bytes_per_s = 0.0
         self._recipients_s: dict[str, float] = {}  # by peer: its last urgent chunk
 
     @property
@@ -182,10 +185,18 @@ class Link:
     ) -> None:
         """`allows_queueing` is set while this node is throttled or its pipeline is stopped."""
         self._allows_queueing = allows_queueing
+        self._assigned_bytes_per_s = bytes_per_s
+        self.set_carried_rate(self._carried_bytes_per_s)
         for scheduler in (self.ingress, self.egress):
-            scheduler.bytes_per_s = bytes_per_s
             scheduler.shares = DECODE_RATE_SHARES if is_decoding else RATE_SHARES
             scheduler.credit_s = MAX_DEBT_S if allows_queueing else CHUNK_DURATION_S
+
+    def set_carried_rate(self, bytes_per_s: float) -> None:
+        """A probe measures one flow. If several carry more, chunks grow until the link is full."""
+        self._carried_bytes_per_s = bytes_per_s
+        assigned_rate = self._assigned_bytes_per_s
+        rate = min(max(assigned_rate, bytes_per_s), MAX_RATE_CORRECTION * assigned_rate)
+        self.ingress.bytes_per_s = self.egress.bytes_per_s = rate
 
     def count_recipients(self, peer: str, traffic_class: TrafficClass) -> int:
         """Record a chunk for `peer`, and return how many peers have windows of urgent chunks."""

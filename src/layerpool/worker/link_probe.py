@@ -60,6 +60,7 @@ class LinkMonitor:
             received_bytes = link.ingress.total_bytes - received_bytes
             sent_bytes = link.egress.total_bytes - sent_bytes
             self._traffic_rates.append(max(received_bytes, sent_bytes) / duration_s)
+            link.set_carried_rate(max(self._traffic_rates))
             self._traffic_start = (get_time_s(), link.ingress.total_bytes, link.egress.total_bytes)
 
     async def probe_forever(
