@@ -11,20 +11,23 @@ from layerpool.worker import link_probe
 class FakeLink:
     """An endpoint and its connection, on a virtual clock. Every second response has jitter."""
 
-    def __init__(self, bytes_per_s, round_trip_s, jitter_s=0.0):
+    def __init__(self, bytes_per_s, round_trip_s, jitter_s=0.0, burst_s=0.0):
         self.link = Link()
         self.time_s = 0.0
         self.transfer_durations_s = []
         self._bytes_per_s = bytes_per_s
         self._round_trip_s = round_trip_s
         self._jitter_s = jitter_s
+        self._burst_s = burst_s
 
     @contextlib.asynccontextmanager
     async def connect(self, address, channel):
         yield self
 
     def send(self, request):
-        self.transfer_durations_s.append(request.size_bytes / self._bytes_per_s)
+        self.transfer_durations_s.append(
+            max(request.size_bytes / self._bytes_per_s - self._burst_s, 0)
+        )
 
     async def receive_expected(self, message_type):
         jitter_s = 0.0 if len(self.transfer_durations_s) % 2 else self._jitter_s
@@ -35,7 +38,7 @@ class FakeLink:
 def measure_link(monkeypatch):
     def run_probe(link):
         monkeypatch.setattr(link_probe, "get_time_s", lambda: link.time_s)
-        return asyncio.run(link_probe.measure_link(link, Address("peer", 1)))
+        return asyncio.run(link_probe.measure_link(link, Address("peer", 1)))[:2]
 
     return run_probe
 
@@ -83,3 +86,9 @@ async def test_capacity_is_at_least_the_recent_traffic(monkeypatch):
         link.time_s += link_probe.TRAFFIC_INTERVAL_S
         monitor.record_traffic()
     assert monitor.bytes_per_s == pytest.approx(40e6)
+
+
+@pytest.mark.parametrize("bytes_per_s", [7.8e6, 125e6])
+def test_a_shapers_burst_does_not_raise_the_rate(measure_link, bytes_per_s):
+    rate, _ = measure_link(FakeLink(bytes_per_s, 0.0005, burst_s=0.002))
+    assert rate == pytest.approx(bytes_per_s)

@@ -210,6 +210,19 @@ async def test_an_idle_pull_connection_is_closed_and_opened_again(pipeline, monk
         await wait_until(lambda: len(decode.publisher._connections) == 1)
 
 
+async def test_late_answers_suspend_only_a_third_copy_which_then_catches_up(pipeline, monkeypatch):
+    decode, prompt, replica = pipeline.replicas.values()
+    await pipeline.start_replication(NAMES)
+    monkeypatch.setattr(cache_follower, "SUSPENSION_DURATION_S", 3.0)
+    with monkeypatch.context() as context:
+        context.setattr(cache_follower, "LATE_ANSWER_S", 0)
+        await wait_until(lambda: len(prompt.get_subscriptions()) == 1)
+    assert [s.connection.peer.name for s in prompt.get_subscriptions()] == ["decode"]
+    prompt.write_entries(1, 0, 100)
+    await decode.wait_for_entries(1, 100)
+    await replica.wait_for_entries(1, 100)
+
+
 async def test_a_lost_push_is_pulled_without_the_entries_after_it(pipeline):
     decode, prompt, replica = pipeline.replicas.values()
     await pipeline.start_replication(NAMES)

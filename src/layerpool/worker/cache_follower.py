@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import math
 from collections import deque
 from dataclasses import dataclass, field
 from functools import partial
@@ -47,6 +48,7 @@ POLL_INTERVAL_S = 1.0
 """Also the time for which entries that one writer has received from another count as in transit."""
 RETRY_DELAY_S = 0.1
 LATE_ANSWER_S = 0.6
+SUSPENSION_DURATION_S = 8.0
 IDLE_CHECK_INTERVAL_S = 5.0
 
 logger = logging.getLogger(__name__)
@@ -89,6 +91,7 @@ class CacheFollower:
         # Pushes of a layer would waste the link while its copy waits for its turn.
         self._live_layers: set[int] = set()
         self._owned_layers: frozenset[int] = frozenset()
+        self._suspended_until_s: dict[int, float] = {}  # by layer
 
     def get_handoff_serial(self, assignment_serial: int) -> int:
         """Return the assignment as of which this worker has all that former owners wrote."""
@@ -138,6 +141,7 @@ class CacheFollower:
             source.interrupted_layers |= changed.intersection(layers)
             needs_request = set(layers) != set(source.layers) or source.interrupted_layers
             source.layers = layers
+            source.backlogs = {k: v for k, v in source.backlogs.items() if k in layers}
             if needs_request or self._get_handoff_layers(source):
                 source.needs_request.set()
         if node.owned_layers - self._owned_layers:
@@ -151,8 +155,27 @@ class CacheFollower:
         owners = {layer: get_writers(self._node.plans[-1], layer) for layer in source.layers}
         return [k for k, n in owners.items() if self._node.name in n and source.name not in n]
 
+    def _is_dispensable(self, layer: int) -> bool:
+        """Whether two healthy owners have the layer, and nothing waits for this third copy."""
+        node, writers = self._node, self._writers[layer]
+        degraded_nodes = node.assignment.degraded_nodes if node.assignment else frozenset()
+        is_needed = layer in node.owned_layers or node.holdings[layer].is_urgent
+        return not is_needed and len(set(writers) - degraded_nodes) > 1
+
+    def _is_suspended(self, layer: int) -> bool:
+        until_s = self._suspended_until_s.get(layer, -math.inf)
+        return get_time_s() < until_s and self._is_dispensable(layer)
+
+    def _suspend_layers(self, source: Source) -> None:
+        """Relieve an overloaded link, on which the owners' pushes and activations wait too."""
+        layers = [k for k in source.layers if k in self._live_layers and self._is_dispensable(k)]
+        for layer in layers[len(layers) // 2 :]:
+            self._live_layers.remove(layer)
+            self._suspended_until_s[layer] = get_time_s() + SUSPENSION_DURATION_S
+            source.needs_request.set()
+
     def _subscribe_layer(self, layer: int) -> None:
-        if layer not in self._live_layers:
+        if layer not in self._live_layers and not self._is_suspended(layer):
             self._live_layers.add(layer)
             for source in map(self._sources.__getitem__, self._writers[layer]):
                 source.interrupted_layers.add(layer)
@@ -207,9 +230,11 @@ class CacheFollower:
         """The newest lengths may include another writer's pushes that are still in transit."""
         cache = self._node.cache
         request_s, serial, interrupted_layers = source.requests.popleft()
-        source.is_late = get_time_s() - request_s > LATE_ANSWER_S
+        was_late, source.is_late = source.is_late, get_time_s() - request_s > LATE_ANSWER_S
         if source.is_late:
             self._endpoint.link.ingress.delay_copies(LATE_COPY_DELAY_S)
+            if was_late:  # one late answer may be a brief freeze
+                self._suspend_layers(source)
         previous, source.last_lengths = source.last_lengths, newest
         layers = {key for key in source.layers if key in newest.lengths and key in cache.layers}
         delayed_layers = set()
@@ -241,7 +266,8 @@ class CacheFollower:
         is_decoding = any(stage.node == source.name for stage in node.plans[-1].stages)
         candidates = []
         for rank, (layer, holding) in enumerate(node.holdings.items()):
-            if not (backlog := source.backlogs.get(layer)) or not backlog.lengths:
+            backlog = source.backlogs.get(layer)
+            if not backlog or not backlog.lengths or self._is_suspended(layer):
                 continue
             if source.name in degraded_nodes and layer not in node.owned_layers:
                 others = (s for s in self._sources.values() if s.name not in degraded_nodes)

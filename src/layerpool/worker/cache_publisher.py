@@ -43,6 +43,7 @@ OWNER_UPDATE_INTERVAL_S = 0.08
 STANDBY_UPDATE_INTERVAL_S = 0.16
 MAX_UPDATE_BYTES = 2 * 2**20  # unless one job wrote more to one layer
 MAX_UNSENT_BYTES = 2 * 2**20
+MAX_UNSENT_DURATION_S = 0.03  # of the link; the rest of a queue stays visible to MAX_LAG_S
 DRAIN_POLL_INTERVAL_S = 0.01
 HANDOFF_COPY_DELAY_S = 0.2
 LATE_COPY_DELAY_S = 0.5  # half of the time between two `Subscribe`s, so that copies never starve
@@ -179,7 +180,7 @@ class CachePublisher:
                     queue.popleft()
                 elif get_time_s() - written_s > MAX_LAG_S:
                     queue.popleft()
-                elif connection.unsent_bytes > MAX_UNSENT_BYTES:
+                elif connection.unsent_bytes > self._get_max_unsent_bytes():
                     await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
                 else:
                     await self._send_next_update(subscription, pacer)
@@ -189,6 +190,9 @@ class CachePublisher:
                 OWNER_UPDATE_INTERVAL_S if subscription.is_owner else STANDBY_UPDATE_INTERVAL_S
             )
             await wait_for_event(subscription.needs_flush, delay_s)
+
+    def _get_max_unsent_bytes(self) -> float:
+        return min(self._link.bytes_per_s * MAX_UNSENT_DURATION_S or math.inf, MAX_UNSENT_BYTES)
 
     async def _send_next_update(self, subscription: Subscription, pacer: UpdatePacer) -> None:
         segments: list[CacheSegment] = []
@@ -203,7 +207,8 @@ class CachePublisher:
             size_bytes += item_bytes
         traffic_class = TrafficClass.TAIL if subscription.is_handoff else TrafficClass.LIVE
         egress, connection = self._link.egress, subscription.connection
-        async with egress.reserve_chunk(Priority(traffic_class), size_bytes) as is_granted:
+        priority = Priority(traffic_class, rank=not subscription.is_owner)
+        async with egress.reserve_chunk(priority, size_bytes) as is_granted:
             if is_granted:
                 for _ in segments:
                     subscription.queue.popleft()

@@ -8,6 +8,7 @@ import math
 import statistics
 from collections import deque
 from collections.abc import Callable
+from typing import NamedTuple
 
 from layerpool.environment import get_random, get_time_s
 from layerpool.protocol.messages import LINK_PROBE_LAYER, TrafficClass, WeightChunk, WeightRequest
@@ -24,9 +25,7 @@ MIN_PROBE_ROUND_TRIP_COUNT = 4  # so that jitter does not pass for transfer time
 MAX_JITTER_MARGIN_S = 0.016
 REPEAT_COUNT = 3
 REPEAT_DELAY_S = 0.013
-# Of the expected rate. A shaper's burst makes a short download faster than a long one.
-MIN_CONFIRMING_RATIO = 0.8
-MAX_CONFIRMING_RATIO = 1.2
+MAX_CONFIRMING_RATIO = 1.2  # between the durations of a download and of the one that it repeats
 
 PROBE_INTERVAL_S = 6.0
 IDLE_PROBE_INTERVAL_S = 60.0
@@ -36,11 +35,19 @@ TRAFFIC_SAMPLE_COUNT = 3
 SLOWDOWN_RATIO = 0.5  # of the reported rate; other peers are probed at once after such a sample
 
 
+class LinkSample(NamedTuple):
+    bytes_per_s: float
+    round_trip_s: float
+    size_bytes: int  # of the largest download
+    transfer_s: float  # its duration without the round trip
+
+
 class LinkMonitor:
     def __init__(self, endpoint: Endpoint) -> None:
         self._endpoint = endpoint
         self._rates: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self._round_trips_s: deque[float] = deque(maxlen=5)
+        self._last_sample: LinkSample | None = None
         self._traffic_rates: deque[float] = deque(maxlen=TRAFFIC_SAMPLE_COUNT)
         self._traffic_start = (get_time_s(), 0, 0)
 
@@ -85,7 +92,8 @@ class LinkMonitor:
         """Other traffic may explain a low sample, up to the rate that is known already."""
         link, start_s = self._endpoint.link, get_time_s()
         start_bytes = link.ingress.total_bytes
-        rate, round_trip_s = await measure_link(self._endpoint, address, self._probed_rate)
+        sample = self._last_sample = await measure_link(self._endpoint, address, self._last_sample)
+        rate, round_trip_s = sample.bytes_per_s, sample.round_trip_s
         other_rate = (link.ingress.total_bytes - start_bytes) / (get_time_s() - start_s)
         known_rate = max(self.bytes_per_s, link.bytes_per_s)
         self._rates.append(max(rate, min(rate + other_rate, known_rate)))
@@ -94,11 +102,11 @@ class LinkMonitor:
 
 
 async def measure_link(
-    endpoint: Endpoint, address: Address, expected_bytes_per_s: float = 0.0
-) -> tuple[float, float]:
-    """Return bytes per second and the round trip, from downloads of increasing size.
+    endpoint: Endpoint, address: Address, previous: LinkSample | None = None
+) -> LinkSample:
+    """Time downloads of increasing size.
 
-    Each download delays activations, so one suffices if it confirms `expected_bytes_per_s`.
+    Each download delays activations, so one suffices if it confirms `previous`.
     """
     async with endpoint.connect(address, "weights") as connection:
 
@@ -111,12 +119,11 @@ async def measure_link(
         round_trip_s = statistics.median([await time_download(0) for _ in range(3)])
         jitter_margin_s = min(MIN_PROBE_ROUND_TRIP_COUNT * round_trip_s, MAX_JITTER_MARGIN_S)
         min_duration_s = max(MIN_PROBE_DURATION_S, jitter_margin_s, round_trip_s)
-        if expected_bytes_per_s:
-            size_bytes = min(int(expected_bytes_per_s * min_duration_s), MAX_PROBE_BYTES)
-            rate = _get_rate(size_bytes, await time_download(size_bytes), round_trip_s)
-            if MIN_CONFIRMING_RATIO <= rate / expected_bytes_per_s <= MAX_CONFIRMING_RATIO:
-                return expected_bytes_per_s, round_trip_s
-        size_bytes = MIN_PROBE_BYTES
+        if previous:
+            transfer_s = await time_download(previous.size_bytes) - round_trip_s
+            if 1 / MAX_CONFIRMING_RATIO <= transfer_s / previous.transfer_s <= MAX_CONFIRMING_RATIO:
+                return previous._replace(round_trip_s=round_trip_s)
+        size_bytes, half_duration_s = MIN_PROBE_BYTES, None
         while True:
             duration_s = math.inf
             for _ in range(REPEAT_COUNT):  # the fastest repetition met the least other traffic
@@ -125,9 +132,12 @@ async def measure_link(
                     break
                 await asyncio.sleep(REPEAT_DELAY_S)
             if duration_s - round_trip_s >= min_duration_s or size_bytes >= MAX_PROBE_BYTES:
-                return _get_rate(size_bytes, duration_s, round_trip_s), round_trip_s
-            size_bytes *= 2
-
-
-def _get_rate(size_bytes: int, duration_s: float, round_trip_s: float) -> float:
-    return size_bytes / max(duration_s - round_trip_s, duration_s / 2)
+                break
+            size_bytes, half_duration_s = 2 * size_bytes, duration_s
+            await asyncio.sleep(REPEAT_DELAY_S)  # so that a shaper allows each the same burst
+    transfer_s = max(duration_s - round_trip_s, duration_s / 2)
+    # The difference to the previous download excludes that burst.
+    burst_free_s = 2 * (duration_s - half_duration_s) if half_duration_s else 0.0
+    return LinkSample(
+        size_bytes / max(transfer_s, burst_free_s), round_trip_s, size_bytes, transfer_s
+    )
