@@ -47,7 +47,7 @@ async def test_one_download_confirms_a_link_and_one_round_detects_its_slowdown(m
     link, peers = FakeLink(125e6, 0.001), [Address("peer", port) for port in range(5)]
     monkeypatch.setattr(link_probe, "get_time_s", lambda: link.time_s)
     monitor = link_probe.LinkMonitor(link)
-    for _ in range(link_probe.SAMPLE_COUNT):
+    for _ in range(link_probe.SAMPLE_COUNT + 1):
         link.transfer_durations_s.clear()
         await monitor.probe_peers(peers)
     assert monitor.bytes_per_s == pytest.approx(125e6)

@@ -45,9 +45,9 @@ class LinkSample(NamedTuple):
 class LinkMonitor:
     def __init__(self, endpoint: Endpoint) -> None:
         self._endpoint = endpoint
-        self._rates: deque[float] = deque(maxlen=SAMPLE_COUNT)
+        self._rates: deque[float] = deque(maxlen=SAMPLE_COUNT)  # with other traffic added
         self._round_trips_s: deque[float] = deque(maxlen=5)
-        self._last_sample: LinkSample | None = None
+        self._samples: deque[LinkSample] = deque(maxlen=SAMPLE_COUNT)
         self._traffic_rates: deque[float] = deque(maxlen=TRAFFIC_SAMPLE_COUNT)
         self._traffic_start = (get_time_s(), 0, 0)
 
@@ -92,7 +92,9 @@ class LinkMonitor:
         """Other traffic may explain a low sample, up to the rate that is known already."""
         link, start_s = self._endpoint.link, get_time_s()
         start_bytes = link.ingress.total_bytes
-        sample = self._last_sample = await measure_link(self._endpoint, address, self._last_sample)
+        best_sample = max(self._samples) if len(self._samples) == SAMPLE_COUNT else None
+        sample = await measure_link(self._endpoint, address, best_sample)
+        self._samples.append(sample)
         rate, round_trip_s = sample.bytes_per_s, sample.round_trip_s
         other_rate = (link.ingress.total_bytes - start_bytes) / (get_time_s() - start_s)
         known_rate = max(self.bytes_per_s, link.bytes_per_s)
