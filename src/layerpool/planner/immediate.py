@@ -20,6 +20,7 @@ from layerpool.planner.routes import Arrangement, Candidate, Constraints, RouteS
 from layerpool.planner.snapshot import LayerSets, Snapshot
 
 RESERVATION_ROUND_COUNT = 2
+OBSTACLE_PRICE = 100.0  # of a layer that blocks a transfer: more than any loss of throughput
 
 
 def reserve_prompt_time(
@@ -123,7 +124,7 @@ def find_unblocking_step(snapshot: Snapshot, target: Routes) -> Routes:
             kept & (expected[node] | owned.get(node, frozenset())) if is_tight else kept
         )
     prices = {
-        node: np.where(snapshot.create_mask(obstacles.get(node, ())), 1.0, 0.0)
+        node: np.where(snapshot.create_mask(obstacles.get(node, ())), OBSTACLE_PRICE, 0.0)
         for node in available
     }
     step = find_immediate_plan(snapshot, available, 0, prices)

@@ -357,7 +357,12 @@ class PipelinePlanner:
             return Routes()
         self._step_key = step_key
         if not event and (unblocking := find_unblocking_step(snapshot, target)).decode:
-            return unblocking
+            predict_value = snapshot.model.predict_value
+            min_value = predict_value(Routes(current.decode)) * (
+                1 - self._parameters.vacate_tolerance
+            )
+            if is_forced or predict_value(unblocking) >= min_value:
+                return unblocking
         warm = {node: snapshot.warm_layers[node] for node in snapshot.usable_nodes}
         step = find_immediate_plan(snapshot, warm, snapshot.token_count)
         min_ratio = 1 + self._get_min_gain(now_s)

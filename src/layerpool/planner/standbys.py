@@ -204,11 +204,12 @@ class _Placement:
         received = (self._is_held * (layer_rates - self._write_rates)).sum(axis=1)
         sent = self._write_rates @ (self._is_held.sum(axis=0) - 1)
         # A replica that exists stays a little longer, so that noise in the load moves none.
-        link_rates = self._link_rates[:, None] * np.where(self._exists, 1.2, 1.0)
+        tolerances = np.where(self._exists, 1.12, 1.0)
+        link_rates = self._link_rates[:, None] * tolerances
         can_receive = received[:, None] + layer_rates <= link_rates
         excess = (sent[:, None] + self._write_rates) / np.maximum(self._link_rates[:, None], 1e-9)
         excess = np.where(self._write_rates > 0, excess, 0).max(axis=0)
-        has_capacity: BoolArray = can_receive & (excess <= np.where(self._exists, 1.2, 1.0))
+        has_capacity: BoolArray = can_receive & (excess <= tolerances)
         return has_capacity
 
     def _add_replica(self, index: int, layer: int) -> None:
