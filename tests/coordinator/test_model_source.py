@@ -104,6 +104,28 @@ def test_damaged_checkpoint_is_refused_and_its_import_is_kept(checkpoint_path, c
     assert f"checkpoint {checkpoint_path} is missing" in caplog.text
 
 
+def test_name_stays_at_its_first_revision(tmp_path, checkpoint_path, monkeypatch, caplog):
+    monkeypatch.setattr("huggingface_hub.constants.HF_HUB_OFFLINE", True)
+    monkeypatch.setattr("huggingface_hub.constants.HF_HUB_CACHE", str(tmp_path / "cache"))
+    repository_path = tmp_path / "cache" / "models--example--tiny"
+    (repository_path / "refs").mkdir(parents=True)
+    old_commit, new_commit = "1" * 40, "2" * 40
+
+    def open_name(source, branch_commit):
+        (repository_path / "refs" / "main").write_text(branch_commit)
+        return open_or_import_model(source, tmp_path / "data")
+
+    shutil.copytree(checkpoint_path, repository_path / "snapshots" / old_commit)
+    replace_weights(checkpoint_path)
+    shutil.copytree(checkpoint_path, repository_path / "snapshots" / new_commit)
+    first = open_name("example/tiny", old_commit)
+    assert open_name("example/tiny", new_commit).manifest == first.manifest
+    assert f"is now at revision {new_commit}" in caplog.text
+    assert open_name(f"example/tiny@{old_commit}", new_commit).path == first.path
+    second = open_name(f"example/tiny@{new_commit}", new_commit).manifest
+    assert (second.revision, second.digest != first.manifest.digest) == (new_commit, True)
+
+
 def test_damaged_layer_file_is_named(checkpoint_path, caplog):
     model = open_checkpoint(checkpoint_path)
     model.check_layer_files(reads_content=True)

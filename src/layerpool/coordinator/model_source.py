@@ -48,8 +48,18 @@ def _find_model_directory(source: str, data_directory: Path) -> Path:
         return path
     if path.exists():
         source = str(path.resolve())
+    elif "@" in source:  # the import of NAME may be at that revision
+        name, _, revision = source.partition("@")
+        directory = _get_import_directory(name, data_directory)
+        is_imported = (directory / MANIFEST_FILE_NAME).exists()
+        if is_imported and open_model(directory).manifest.revision == revision:
+            return directory
+    return find_current_import(source, _get_import_directory(source, data_directory))
+
+
+def _get_import_directory(source: str, data_directory: Path) -> Path:
     key = sha256(source.encode(errors="surrogateescape")).hexdigest()[:16]
-    return find_current_import(source, data_directory / "models" / key)
+    return data_directory / "models" / key
 
 
 def find_current_import(source: str, first_directory: Path) -> Path:

@@ -8,9 +8,9 @@ from types import SimpleNamespace
 
 import llguidance
 import numpy as np
+from numpy.typing import NDArray
 
 from layerpool.errors import LayerpoolError
-from layerpool.models.interface import ByteArray
 
 CACHED_GRAMMAR_COUNT = 32
 MAX_ERROR_LENGTH = 300
@@ -34,7 +34,7 @@ class GrammarMatcher:
         self._matcher.consume_tokens(token_ids)
         _check_matcher(self._matcher)
 
-    def compute_mask(self) -> ByteArray:
+    def compute_mask(self) -> NDArray[np.uint8]:
         """Return one bit for each token id. A final token is allowed where the output may end."""
         mask = np.frombuffer(bytearray(self._matcher.compute_bitmask()), np.uint8)
         _check_matcher(self._matcher)

@@ -83,19 +83,24 @@ class HubRepository(Repository):
 
         self.source = source
         self.name, _, revision = source.partition("@")
-        with self.report_errors("finding it"):
-            resolved = huggingface_hub.resolve_revision(self.name, revision=revision or None)
-        self.revision = resolved.resolved
         self._file_sizes: dict[str, int] = {}
         self._listing_error = ""
-        try:
-            listing = huggingface_hub.model_info(
-                self.name, revision=self.revision, files_metadata=True, timeout=HUB_TIMEOUT_S
-            )
-            self._file_sizes = {file.rfilename: file.size or 0 for file in listing.siblings or ()}
-        except Exception as error:
-            self._listing_error = _describe_error(error)
-            logger.warning("using only the cached files of %s: %s", source, self._listing_error)
+        self.revision = find_cached_revision(source) or ""
+        with self.report_errors("finding it"):
+            try:
+                # This also records the branch's commit in the cache, for a later offline import.
+                commit = huggingface_hub.resolve_revision(self.name, revision=revision or None)
+                self.revision = commit.resolved
+                listing = huggingface_hub.model_info(
+                    self.name, revision=self.revision, files_metadata=True, timeout=HUB_TIMEOUT_S
+                )
+                files = listing.siblings or ()
+                self._file_sizes = {file.rfilename: file.size or 0 for file in files}
+            except Exception as error:
+                if not self.revision:
+                    raise
+                self._listing_error = _describe_error(error)
+                logger.warning("using only the cached files of %s: %s", source, self._listing_error)
 
     def has_file(self, file_name: str) -> bool:
         return file_name in self._file_sizes or self._find_cached_file(file_name) is not None
