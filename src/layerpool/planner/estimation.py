@@ -14,11 +14,12 @@ from __future__ import annotations
 import math
 from collections import deque
 from dataclasses import dataclass, field
-from statistics import median, median_low
+from statistics import median
 
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.batch_sizes import AVERAGE_BLOCK_COUNT, BatchMix, CostRatio, get_size_class
 from layerpool.planner.cost_model import predict_nominal_duration_s, scale_cost
+from layerpool.planner.layer_factors import LayerFactors
 from layerpool.protocol.measurements import LayerCost, ProbeResult, StageSample
 
 BLOCK_DURATION_S = 1.0  # wall-clock time that one term of a long average covers
@@ -35,8 +36,6 @@ FLAP_HOLD_S = 20.0  # the same after it has flapped once; doubles with each furt
 MAX_HOLD_S = 320.0
 FLAP_WINDOW_S = 60.0
 FULL_SHARE_RATIO = 0.9  # of a core, sustained during a probe
-FACTOR_SAMPLE_COUNT = 15
-FACTOR_TOLERANCE = 0.06
 MIN_MEDIAN_NODE_COUNT = 3  # with fewer, one slow node cannot be told from a slow pool
 
 
@@ -78,6 +77,10 @@ class NodeEstimate:
     def slowdown(self) -> float:
         return self.layer_s / (self.healthy_layer_s or self.layer_s)
 
+    def predict_probe_s(self, sample: StageSample) -> float:
+        cost = self.reference_cost
+        return max(cost.predict_duration_s(sample.token_count, sample.attended_token_count), 1e-9)
+
     def is_flapping(self, now_s: float) -> bool:
         return now_s - self.restored_at_s < FLAP_WINDOW_S + self.hold_down_s
 
@@ -100,8 +103,9 @@ class Estimator:
         self.nodes: dict[str, NodeEstimate] = {}
         self.shape = LayerCost(1.0, 0.0, 0.0)  # the nominal microbatch takes 1
         self.scale = 1.0
-        self.layer_factors = [1.0] * manifest.layer_count
-        self.measured_layers: set[int] = set()
+        self._layers = LayerFactors(manifest.layer_count)
+        self.layer_factors = self._layers.factors
+        self.measured_layers = self._layers.measured_layers
         self.event_count = 0  # abrupt changes of an estimate
         self.last_event = ""
         self.sampled_duration_s = 0.0  # wall-clock time during which samples arrived
@@ -109,7 +113,6 @@ class Estimator:
         self._probe_shape = self.shape  # the median over the nodes
         self._average_scale = 1.0
         self._common_slowdown = 1.0  # of the whole pool, against the long averages
-        self._factor_samples: list[list[float]] = [[] for _ in manifest.layers]
         self._sampled_at_s = -math.inf
         self._compared_at_s = -math.inf
 
@@ -153,7 +156,8 @@ class Estimator:
             self._mix.record_sample(sample)
             size_class = get_size_class(sample.token_count)
             duration_s = sum(sample.layer_durations_s)
-            predicted_s = duration_s / self._compare_with_probe(estimate, sample)
+            layer_count = duration_s / self._layers.get_typical_layer_s(sample)
+            predicted_s = layer_count * estimate.predict_probe_s(sample)
             if baseline := self._find_baseline(estimate, size_class):
                 measured_s += duration_s
                 expected_s += predicted_s * baseline.ratio
@@ -269,49 +273,10 @@ class Estimator:
             squared = min(deviation**2, 0.1)
             estimate.variance += (squared - estimate.variance) / (estimate.block_count - 1)
 
-    def _select_comparable_layers(self, sample: StageSample) -> range:
-        """Leave out embedding and sampling, whose cost depends on the requests."""
-        layers = range(sample.start_layer, sample.start_layer + len(sample.layer_durations_s))
-        return range(max(layers.start, 1), min(layers.stop, len(self.layer_factors) - 1)) or layers
-
-    def _compare_with_probe(self, estimate: NodeEstimate, sample: StageSample) -> float:
-        layers, offset = self._select_comparable_layers(sample), sample.start_layer
-        measured_s = sum(sample.layer_durations_s[layers.start - offset : layers.stop - offset])
-        if _has_clock_ticks(sample):
-            layers = range(offset, offset + len(sample.layer_durations_s))
-            measured_s = sum(sample.layer_durations_s)
-        cost = estimate.reference_cost
-        layer_s = cost.predict_duration_s(sample.token_count, sample.attended_token_count)
-        return measured_s / max(layer_s * sum(self.layer_factors[layers.start : layers.stop]), 1e-9)
-
     def _learn_layer_factors(self, estimate: NodeEstimate, sample: StageSample) -> None:
-        durations_s = sample.layer_durations_s
-        if _has_clock_ticks(sample):
-            return
-        if len(durations_s) > 1:
-            typical_s = median_low(durations_s)
-        elif sample.start_layer in {0, len(self.layer_factors) - 1} - self.measured_layers:
-            # Without a second layer to compare with, the probe prices embedding and sampling.
-            cost = scale_cost(estimate.reference_cost, self.scale)
-            typical_s = cost.predict_duration_s(sample.token_count, sample.attended_token_count)
-        else:
-            return
-        layers = self._select_comparable_layers(sample)
-        previous_sum = sum(self.layer_factors[layers.start : layers.stop])
-        for layer, duration_s in enumerate(durations_s, sample.start_layer):
-            ratios = self._factor_samples[layer]
-            ratios.append(duration_s / max(typical_s, 1e-9))
-            if len(ratios) < FACTOR_SAMPLE_COUNT // (1 if layer in self.measured_layers else 3):
-                continue
-            factor = max(median(ratios), 0.05 if len(durations_s) > 1 else 1.0)
-            ratios.clear()
-            if abs(factor - 1) < FACTOR_TOLERANCE:
-                factor = 1.0
-            if abs(factor / self.layer_factors[layer] - 1) > FACTOR_TOLERANCE / 2:
-                self.layer_factors[layer] = factor
-            self.measured_layers.add(layer)
-        if (new_sum := sum(self.layer_factors[layers.start : layers.stop])) != previous_sum:
-            estimate.scale_ratios(previous_sum / new_sum)  # factors divide a stage's time anew
+        predicted_s = estimate.predict_probe_s(sample) * self.scale
+        if (change := self._layers.record_sample(sample, predicted_s)) != 1:
+            estimate.scale_ratios(change)  # factors divide a stage's time anew, and add none
 
     # Slowdowns.
 
@@ -418,8 +383,3 @@ class Estimator:
 
 def _normalize_cost(cost: LayerCost) -> LayerCost:
     return scale_cost(cost, 1 / predict_nominal_duration_s(cost))
-
-
-def _has_clock_ticks(sample: StageSample) -> bool:
-    """Whether a coarse thread clock, as on Windows, gave some layers none of the stage's time."""
-    return min(sample.layer_durations_s) < 1e-3 * max(sample.layer_durations_s)
