@@ -225,6 +225,7 @@ def test_unreliable_owner_keeps_running_until_its_layers_have_moved(pipeline):
     assert pipeline.table.get_unreliable_names() == {"desk-03"}
     pipeline.fields["desk-03"]["owned_layers"] = frozenset()
     assert pipeline.run_for(2) == {"desk-03"}
+    assert pipeline.table.get_unreliable_names() == set()
 
 
 def test_silence_of_all_nodes_counts_against_none(pipeline):

@@ -210,8 +210,15 @@ class MemberTable:
         ]
 
     def get_unreliable_names(self) -> set[str]:
-        """Return the nodes that have failed repeatedly, and should hand their layers over."""
-        return {m.name for m, record in self.list_excluded_members() if record.failure_count > 1}
+        """Return the owners that have failed repeatedly, and should hand their layers over.
+
+        A node that owns nothing is left out: as a leaving node, it would lose its copies.
+        """
+        return {
+            member.name
+            for member, record in self.list_excluded_members()
+            if record.failure_count > 1 and self._runs_layers(member)
+        }
 
     def _count_failures(self, now_s: float, name: str) -> int:
         record = self.records.get(name)
