@@ -117,9 +117,9 @@ class CacheReserve:
 
         tolerance = parameters.queue_tolerance
         is_full = view.cache_token_count >= (1 - tolerance) * self._capacity
-        if not is_full or view.waiting_count <= tolerance * view.running_count:
+        if not is_full or view.waiting_count <= tolerance / 2 * view.running_count:
             self._sufficient_at_s = now_s
-        self._is_capacity_sufficient = now_s - self._sufficient_at_s < SHRINK_DELAY_S / 3
+        self._is_capacity_sufficient = now_s - self._sufficient_at_s < SHRINK_DELAY_S
 
     def limit_token_count(self, view: PipelineView, nodes: list[str]) -> int:
         """Return the largest count up to `token_count` that fits into `nodes`.

@@ -44,7 +44,7 @@ class PlannerParameters:
     nominal_prompt_ratio: float = 0.85  # prompt tokens per generated token, likewise
     load_average_s: float = 120.0
     idle_copy_count: float = 2.3  # copies of the model that the cache reserve leaves room for
-    queue_tolerance: float = 0.07  # share of streams that may wait for cache before layers move
+    queue_tolerance: float = 0.07  # share of the requests that may wait; half of it for cache
 
     # Timeouts.
     vacate_timeout_s: float = 8.0  # a leaving node waits this long for a balanced plan

@@ -367,7 +367,9 @@ class PipelinePlanner:
         step = find_immediate_plan(snapshot, warm, snapshot.token_count)
         min_ratio = 1 + self._get_min_gain(now_s)
         if is_forced and step:
-            is_urgent = is_overdue or snapshot.count_capacity(current) < view.cache_token_count
+            is_leaving = not snapshot.owned_layers.keys() <= warm.keys()
+            is_urgent = is_overdue and is_leaving
+            is_urgent |= snapshot.count_capacity(current) < view.cache_token_count
             min_ratio = 0.0 if is_urgent else 1 - self._parameters.vacate_tolerance
         elif is_forced:
             if not event:
