@@ -14,7 +14,7 @@ NORMAL_GAP_LIMIT_S = 1.3
 """Leaves room below a 3 s pause for detecting a failure and repeating one cycle."""
 STAGE_WORK_LIMIT_S = 0.78
 """Per cycle. A stage that drops to 30% speed then still pauses no stream for 3 s."""
-MAX_GAP_LIMIT_S = 2.0
+MAX_GAP_LIMIT_S = 1.8
 """Applies to pools whose decode alone is slow."""
 REPLAY_GAP_LIMIT_S = 1.6
 GAP_RISE_PER_S = 0.1

@@ -23,21 +23,23 @@ class SlowdownDetector:
         if not job.microbatch.is_background:
             self._durations_s.append(sum(job.layer_durations_s))
 
-    def has_backlog(self, microbatches: list[Microbatch]) -> bool:
-        """Whether `microbatches` take much longer here than the leader expects of a whole cycle."""
-        gaps_s = [m.expected_gap_s for m in microbatches if not m.is_background]
-        if len(gaps_s) < 2 or not self._durations_s:
-            return False
-        backlog_s = len(gaps_s) * sum(self._durations_s) / len(self._durations_s)
-        return backlog_s > max(MIN_BACKLOG_S, BACKLOG_GAP_RATIO * min(gaps_s))
+    def estimate_backlog_s(self, microbatches: list[Microbatch]) -> float:
+        """Return the time that `microbatches` take here, without those in the background."""
+        count = sum(not microbatch.is_background for microbatch in microbatches)
+        return count * sum(self._durations_s) / max(len(self._durations_s), 1)
 
     def requires_deferral(self, microbatches: list[Microbatch]) -> bool:
         """Whether the worker that holds `microbatches`, queued or running, must defer prompt rows.
 
-        It must also behind deferred rows, because later rows may need their cache entries.
+        It must if they take much longer than the leader expects of a whole cycle. It must also
+        behind deferred rows, because later rows may need their cache entries.
         """
-        has_deferred_rows = any(microbatch.is_deferred for microbatch in microbatches)
-        return has_deferred_rows or self.has_backlog(microbatches)
+        if any(microbatch.is_deferred for microbatch in microbatches):
+            return True
+        gaps_s = [m.expected_gap_s for m in microbatches if not m.is_background]
+        return len(gaps_s) > 1 and self.estimate_backlog_s(microbatches) > max(
+            MIN_BACKLOG_S, BACKLOG_GAP_RATIO * min(gaps_s)
+        )
 
 
 def defer_prompt_rows(

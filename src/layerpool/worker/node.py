@@ -317,7 +317,7 @@ class WorkerNode:
             self._port.publish_entries(job)
             queued = [microbatch for microbatch, _ in self._queue.values()]
             self._slowdown.record_job(job)
-            self._sharing.record_job(job, queued, self._slowdown.has_backlog(queued))
+            self._sharing.record_job(job, queued, self._slowdown.estimate_backlog_s(queued))
         self._process_queue()
 
     def _validate_microbatch(self, microbatch: Microbatch) -> Verdict:

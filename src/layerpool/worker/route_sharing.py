@@ -4,13 +4,14 @@ from __future__ import annotations
 
 import math
 
+import numpy as np
+
 from layerpool.protocol.messages import Microbatch
 from layerpool.worker.jobs import Job
 
 MIN_PROMPT_SHARE = 0.15
-DEFERRED_PROMPT_SHARE = 0.5
-"""Applies if the decodes can afford it, because the leader issues no prefill meanwhile."""
-MAX_SLACK_GAP_S = 1.0
+DECODE_BACKLOGS_S, DEFERRED_SHARES = (0.1, 0.3, 1.0, 1.3), (0.5, 0.15, 0.15, 0.05)
+"""Deferred rows get what the decodes can afford, because the leader issues no prefill meanwhile."""
 SLICE_DURATION_S = 0.01
 
 
@@ -38,15 +39,16 @@ class RouteSharing:
         )
         return min(microbatch.next_layer + layer_count, stage_end_layer)
 
-    def record_job(self, job: Job, queued: list[Microbatch], has_backlog: bool) -> None:
+    def record_job(self, job: Job, queued: list[Microbatch], backlog_s: float) -> None:
+        """`backlog_s` is the time that the decodes among `queued` will take."""
         duration_s = max(sum(job.layer_durations_s), 1e-9)
         if job.microbatch.is_background:
             self._prompt_layer_s = duration_s / len(job.layers)
             self._prompt_credit_s = max(self._prompt_credit_s, 0.0) - duration_s
         elif any(microbatch.is_background for microbatch in queued):
-            is_deferred = any(microbatch.is_deferred for microbatch in queued)
-            has_slack = not has_backlog and job.microbatch.expected_gap_s < MAX_SLACK_GAP_S
-            share = DEFERRED_PROMPT_SHARE if is_deferred and has_slack else MIN_PROMPT_SHARE
+            share = MIN_PROMPT_SHARE
+            if any(microbatch.is_deferred for microbatch in queued):
+                share = float(np.interp(backlog_s, DECODE_BACKLOGS_S, DEFERRED_SHARES))
             self._prompt_credit_s += duration_s * share / (1 - share)
         else:
             self._prompt_credit_s = min(self._prompt_credit_s, 0.0)
