@@ -22,8 +22,8 @@ class PlannerParameters:
     # The objective.
     horizon_s: float = 90.0  # a gain that starts after this time counts half
     idle_horizon_s: float = 3600.0  # the same while no request waits for the transfers
-    move_price: float = 0.004  # of giving all layers of a route new owners
-    copy_price_per_s: float = 2e-5  # of one second of one node's transfers
+    move_price: float = 0.015  # of giving all layers of a route new owners
+    copy_price_per_s: float = 5e-5  # of one second of one node's transfers
     lag_price_per_s: float = 0.04  # of the entries that a new owner must pull after a cutover
     exposure_price: float = 0.01  # of evicting the last standby of one layer
     risk_price: float = 0.6  # of the loss of throughput that one node's failure would cause
