@@ -95,6 +95,8 @@ def test_only_probes_restore_a_node_and_a_flapping_node_takes_longer():
 
 def test_a_slower_core_without_throttling_becomes_the_normal_speed():
     feed = Feed()
+    feed.run(1, speeds={"c": 0.5})
+    feed.estimator.record_probe(feed.now_s, "c", ProbeResult(0, scale_cost(COST, 2), 1.0))
     feed.run(3, speeds={"c": 0.5})
     assert feed.get_degraded_nodes() == ["c"]
     for _ in range(12):
@@ -227,14 +229,24 @@ def test_a_quota_is_detected_from_its_stalls_at_light_load():
     assert feed.estimator.nodes["b"].slowdown == pytest.approx(1 / 0.3, rel=0.05)
 
 
-def test_a_slowdown_that_probes_cannot_see_becomes_the_estimate():
+def test_half_speed_for_two_seconds_degrades_no_node():
+    feed = Feed()
+    feed.run(1, speeds={"c": 0.5})
+    feed.probe_node("c", 0.5)
+    feed.run(1, speeds={"c": 0.5})
+    feed.run(10)
+    assert feed.estimator.event_count == 0
+
+
+@pytest.mark.parametrize(("slowdown", "event_count"), [(1.8, 0), (3.0, 2)])
+def test_a_slowdown_that_probes_cannot_see_becomes_the_estimate(slowdown, event_count):
     feed = KernelFeed(dict.fromkeys("abc", 4))
     feed.run(30)
-    feed.slowdowns = {"b": 1.8}
+    feed.slowdowns = {"b": slowdown}
     feed.run(300)
     nodes = feed.estimator.nodes
-    assert feed.estimator.event_count == 2
-    assert nodes["b"].layer_s == pytest.approx(1.8 * nodes["a"].layer_s, rel=0.05)
+    assert feed.estimator.event_count == event_count
+    assert nodes["b"].layer_s == pytest.approx(slowdown * nodes["a"].layer_s, rel=0.05)
 
 
 def test_nodes_are_compared_at_the_sizes_that_the_pipeline_computes():

@@ -25,6 +25,10 @@ from layerpool.protocol.measurements import LayerCost, ProbeResult, StageSample
 BLOCK_DURATION_S = 1.0  # wall-clock time that one term of a long average covers
 RECENT_WINDOW_S = 0.3  # compute time
 LOST_TIME_THRESHOLD_S = 0.55  # CUSUM limit; a busy node reaches it in 0.8 s at 30% speed
+SEVERE_SLOWDOWN = 2.3
+MODERATE_LOST_TIME_THRESHOLD_S = 1.5
+"""A node's own copies can halve its speed for seconds. A slowdown that is not severe therefore
+needs this much lost time, and a probe that shows it too."""
 SUSPECT_LOST_TIME_S = 0.1  # two stalls of a 30% quota; from here on, a probe checks the node
 SPEED_TOLERANCE = 1.25  # smaller changes are left to the long average
 PROBE_TOLERANCE = 2.0  # single probes on a shared machine differ by up to 1.5
@@ -57,6 +61,7 @@ class NodeEstimate:
     lost_s: float = 0.0  # the CUSUM statistic
     excursion_measured_s: float = 0.0  # since `lost_s` was last 0
     excursion_expected_s: float = 0.0
+    probe_slowdown: float = 1.0  # of its last probe against its healthy speed
     is_suspect: bool = False  # its samples or its last probe call for another probe
     healthy_layer_s: float | None = None  # set while the node is degraded
     is_confirmed: bool = True  # a probe showed its last slowdown too
@@ -127,13 +132,16 @@ class Estimator:
         estimate.probed_at_s = now_s
         was_suspect, estimate.is_suspect = estimate.is_suspect, False
         change = nominal_s / estimate.probe_layer_s
+        healthy_s = estimate.layer_s / estimate.slowdown
+        expected_s = max(self._convert_cost(estimate.reference_cost), healthy_s)
+        estimate.probe_slowdown = self._convert_cost(cost) / expected_s
         if estimate.is_degraded:
             if sustained_ratio < FULL_SHARE_RATIO:
                 estimate.throttled_at_s = now_s
             self._record_degraded_probe(now_s, node, cost)
         elif now_s - estimate.sampled_at_s < MAX_PROBE_INTERVAL_S / 2:
-            if was_suspect and change > PROBE_TOLERANCE:
-                self._degrade_node(now_s, node, max(self._convert_cost(cost), estimate.layer_s))
+            if was_suspect and estimate.probe_slowdown > SEVERE_SLOWDOWN:
+                self._degrade_node(now_s, node, self._convert_cost(cost))
                 estimate.is_confirmed = True
         elif not 1 / SPEED_TOLERANCE**2 < change < SPEED_TOLERANCE**2:
             estimate.is_suspect = not was_suspect and 1 / PROBE_TOLERANCE < change < PROBE_TOLERANCE
@@ -310,12 +318,16 @@ class Estimator:
         if estimate.lost_s < LOST_TIME_THRESHOLD_S:
             return
         change = estimate.excursion_measured_s / estimate.excursion_expected_s
-        estimate.reset_excursion()
         self.update_scale(now_s)
         recent_slowdown = estimate.recent_measured_s / estimate.recent_expected_s
         recent_change = recent_slowdown / self._common_slowdown / estimate.slowdown
         min_change = max(SPEED_TOLERANCE, 1 + MIN_SLOWDOWN_DEVIATIONS * self.get_noise())
-        if min(change, recent_change) < min_change:
+        is_severe = max(change, recent_change) >= SEVERE_SLOWDOWN
+        if not is_severe and estimate.lost_s < MODERATE_LOST_TIME_THRESHOLD_S:
+            return
+        estimate.reset_excursion()
+        is_probed = is_severe or estimate.probe_slowdown >= SPEED_TOLERANCE
+        if min(change, recent_change) < min_change or not is_probed:
             return
         if estimate.is_degraded:
             estimate.overestimated_at_s = now_s
@@ -348,14 +360,12 @@ class Estimator:
     def _record_degraded_probe(self, now_s: float, node: str, cost: LayerCost) -> None:
         """Only probes raise the estimate: a throttled node runs short bursts at full speed."""
         estimate, layer_s = self.nodes[node], self._convert_cost(cost)
-        assert estimate.healthy_layer_s is not None
-        expected_s = max(self._convert_cost(estimate.reference_cost), estimate.healthy_layer_s)
         full_share_s = now_s - max(estimate.throttled_at_s, estimate.degraded_at_s)
         if full_share_s > MAX_PROBE_INTERVAL_S + estimate.hold_down_s:
             # It has a whole core and does not stall, so the core itself has become slower.
             self._restore_node(now_s, node, "measured a new speed")
             self._adopt_probe(estimate, cost)
-        elif layer_s > expected_s * max(SPEED_TOLERANCE, 1 + 2 * math.sqrt(estimate.variance)):
+        elif estimate.probe_slowdown > max(SPEED_TOLERANCE, 1 + 2 * math.sqrt(estimate.variance)):
             estimate.healthy_since_s, estimate.is_confirmed = None, True
             estimate.degraded_probes.append(layer_s)
             slowest_s, fastest_s = max(estimate.degraded_probes), min(estimate.degraded_probes)
