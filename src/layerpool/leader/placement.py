@@ -76,6 +76,7 @@ class PlannerAdapter:
                 running_count=scheduler.demand.running_count,
                 is_rebalancing_enabled=self.is_rebalancing_enabled,
                 prompt_stages=self._epochs.prompt_stages,
+                context_token_count=scheduler.demand.running_token_count,
                 waiting_count=scheduler.demand.waiting_count,
                 computed_token_count=scheduler.committed_token_count,
                 generated_token_count=scheduler.generated_token_count,
@@ -107,17 +108,28 @@ class PlannerAdapter:
     def get_link_rate(self, member: Member) -> float:
         return view.link_bytes_per_s if (view := self._views.get(member.name)) else 0.0
 
-    def update_scheduler(
-        self, now_s: float, healthy: dict[str, Member], is_pinned: bool = True
-    ) -> None:
-        """Give the scheduler the timing of the current stages and the cache that memory allows."""
+    def count_capacity(self, healthy: dict[str, Member], is_pinned: bool) -> int:
+        """Return the cache entries per layer that fit beside every member's holdings."""
         capacities = []
         for member in healthy.values():
             holdings = self.get_holdings(member, is_pinned)
             if any(holding.has_cache for holding in holdings):
                 memory_bytes = member.report.usable_memory_bytes
                 capacities.append(count_cache_capacity(self._manifest, memory_bytes, holdings))
-        capacity = max(min(capacities, default=0), 0)
+        return max(min(capacities, default=0), 0)
+
+    def is_prompt_route_warm(self, healthy: dict[str, Member]) -> bool:
+        return all(
+            stage.node in healthy
+            and self._get_warm_layers(healthy[stage.node]).issuperset(stage.layers)
+            for stage in self._epochs.prompt_stages
+        )
+
+    def update_scheduler(
+        self, now_s: float, healthy: dict[str, Member], is_pinned: bool = True
+    ) -> None:
+        """Give the scheduler the timing of the current stages and the cache that memory allows."""
+        capacity = self.count_capacity(healthy, is_pinned)
         self._capacities.append((now_s, capacity))
         while self._capacities[0][0] < now_s - PREEMPTION_DELAY_S:
             self._capacities.popleft()

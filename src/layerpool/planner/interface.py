@@ -38,6 +38,7 @@ class PipelineView:
     waiting_count: int = 0
     computed_token_count: int = 0  # cumulative, prompts included
     generated_token_count: int = 0  # cumulative
+    context_token_count: int = 0  # of the running streams; each counts the blocks that they share
 
 
 @dataclass(frozen=True)

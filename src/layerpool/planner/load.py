@@ -55,7 +55,7 @@ class LoadEstimator:
         is_changed = _is_changed(prompt_ratio + 0.3, self._prompt_ratio + 0.3)
         if is_changed and self._summed_s >= MIN_RATIO_MEASURED_S:
             self._prompt_ratio = prompt_ratio
-        context_tokens = view.cache_token_count / view.running_count
+        context_tokens = max(view.cache_token_count, view.context_token_count) / view.running_count
         self._context_tokens = context_tokens + (self._context_tokens - context_tokens) * decay
 
         # A long queue says little about the number of streams that will run at once.
