@@ -25,7 +25,7 @@ PREEMPTION_DELAY_S = 6.0
 """A lower capacity preempts only after this time, in which layers can leave instead."""
 
 TYPICAL_LINK_RATIO = 1.3
-SLOW_LINK_RATIO = 3.0
+SLOW_LINK_RATIO = 2.0
 
 
 class PlannerAdapter:
