@@ -73,7 +73,10 @@ class Connection:
             self._set_linux_option(socket.SOL_SOCKET, SO_MAX_PACING_RATE, rate)
 
     def select_reno(self) -> None:
-        """Select Reno, which every user may. A default of BBR would delay each burst."""
+        """Select Reno, which every user may.
+
+        A default of BBR would delay each burst, and starve the flow while a copy queues its ACKs.
+        """
         if sys.platform == "linux":
             self._set_linux_option(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
 

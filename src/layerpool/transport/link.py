@@ -42,6 +42,7 @@ MAX_CHUNK_BYTES = 4 * 2**20
 UNMEASURED_CHUNK_BYTES = 256 * 2**10
 CHUNK_DURATION_S = 0.004
 MAX_ROUND_TRIP_S = 0.02
+PROCESSING_S_PER_BYTE = 3e-9  # at both ends; a chunk in flight spends this time off the link
 BACKGROUND_CHUNK_DURATION_S = 0.012  # the kernel paces these chunks
 # While no tokens flow, a queue delays nothing. A throttled node runs for a part of each scheduler
 # period, and its requests in flight must keep the link busy for the rest.
@@ -214,6 +215,7 @@ class Link:
         if not self.bytes_per_s:
             return UNMEASURED_CHUNK_BYTES
         duration_s = CHUNK_DURATION_S + min(self.round_trip_s, MAX_ROUND_TRIP_S) / 3
+        duration_s *= 1 + min(self.bytes_per_s * PROCESSING_S_PER_BYTE, 1)
         if traffic_class > TrafficClass.URGENT:
             duration_s = max(duration_s, BACKGROUND_CHUNK_DURATION_S)
         elif is_source_throttled or self._allows_queueing:
@@ -221,10 +223,7 @@ class Link:
         return int(min(max(self.bytes_per_s * duration_s, MIN_CHUNK_BYTES), MAX_CHUNK_BYTES))
 
     def get_pacing_rate(self, traffic_class: TrafficClass) -> float:
-        """Return the rate at which the kernel should space the packets of a copy.
-
-        The recipient may be on the decode route. If it is not, it can use two sources.
-        """
+        """Return the rate at which the kernel should space the packets of a copy."""
         if traffic_class <= TrafficClass.URGENT or not self.bytes_per_s:
             return math.inf
-        return DECODE_RATE_SHARES[traffic_class] * self.bytes_per_s
+        return self.egress.shares[traffic_class] * self.bytes_per_s

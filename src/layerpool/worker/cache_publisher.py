@@ -108,6 +108,7 @@ class CachePublisher:
     async def serve_follower(self, connection: Connection) -> None:
         """A connection carries either a subscription or pulls."""
         self._connections[connection] = None
+        connection.select_reno()
         try:
             request, _ = await connection.receive()
             if isinstance(request, Subscribe):
@@ -217,7 +218,6 @@ class CachePublisher:
                 self._send_entries(connection, merge_segments(segments))
 
     async def _serve_pulls(self, connection: Connection, pull: CachePull) -> None:
-        connection.select_reno()
         entry_bytes = self._node.cache.entry_bytes
         while True:
             await self._validate_follower(connection, pull.stamp)

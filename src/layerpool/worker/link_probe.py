@@ -137,6 +137,10 @@ async def measure_link(
                 break
             size_bytes, half_duration_s = 2 * size_bytes, duration_s
             await asyncio.sleep(REPEAT_DELAY_S)  # so that a shaper allows each the same burst
+        for _ in range(REPEAT_COUNT - 1):
+            if half_duration_s:
+                await asyncio.sleep(REPEAT_DELAY_S)
+                half_duration_s = min(half_duration_s, await time_download(size_bytes // 2))
     transfer_s = max(duration_s - round_trip_s, duration_s / 2)
     # The difference to the previous download excludes that burst.
     burst_free_s = 2 * (duration_s - half_duration_s) if half_duration_s else 0.0
