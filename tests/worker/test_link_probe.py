@@ -79,7 +79,7 @@ async def test_capacity_is_at_least_the_recent_traffic(monkeypatch):
     monitor = link_probe.LinkMonitor(link)
     await monitor.probe_peers([Address("peer", 1)])
     link.link.set_conditions(60e6, allows_queueing=False)
-    link.link.egress.total_bytes, link.time_s = 400e6, 4.0
+    link.link.sent_bytes, link.time_s = 400e6, 4.0
     monitor.record_traffic()
     assert monitor.bytes_per_s == link.link.bytes_per_s == 100e6
     for _ in range(link_probe.TRAFFIC_SAMPLE_COUNT):

@@ -14,6 +14,7 @@ from layerpool.protocol.messages import Message, Refusal
 from layerpool.security.interface import PeerIdentity
 from layerpool.transport.frame_reader import FrameReader
 from layerpool.transport.frames import PREFIX, Buffer, ProtocolError, decode_header, encode_frame
+from layerpool.transport.link import Link
 
 KEEP_ALIVE_INTERVAL_S = 1.0
 MAX_SILENT_INTERVAL_COUNT = 6
@@ -34,10 +35,11 @@ CONNECTION_ERRORS = (OSError, EOFError, ProtocolError, PeerRefusedError)
 
 class Connection:
     def __init__(
-        self, reader: FrameReader, transport: asyncio.Transport, peer: PeerIdentity
+        self, reader: FrameReader, transport: asyncio.Transport, peer: PeerIdentity, link: Link
     ) -> None:
         self.peer = peer
         self.peer_incarnation = 0
+        self._link = link
         self._reader = reader
         self._transport = transport
         self._has_sent = False
@@ -63,6 +65,7 @@ class Connection:
             self.close()
         if not self.is_closed:
             self._has_sent = True
+            self._link.sent_bytes += sum(map(len, payloads))
             self._transport.writelines(encode_frame(message, payloads))
 
     def set_pacing_rate(self, bytes_per_s: float) -> None:
@@ -90,6 +93,7 @@ class Connection:
         if (frame := await self._reader.read_frame()) is None:
             raise EOFError(f"connection with {self.peer.name!r} closed")
         header, payload = frame
+        self._link.received_bytes += len(payload)
         message = decode_header(header)
         if isinstance(message, Refusal):
             raise PeerRefusedError(message.reason)

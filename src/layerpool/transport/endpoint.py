@@ -119,7 +119,9 @@ class Endpoint:
         self, reader: FrameReader, transport: asyncio.Transport
     ) -> Iterator[Connection]:
         certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
-        connection = Connection(reader, transport, self._credentials.identify_peer(certificate))
+        connection = Connection(
+            reader, transport, self._credentials.identify_peer(certificate), self.link
+        )
         self._connections[connection] = None
         try:
             yield connection

@@ -72,7 +72,6 @@ class LinkScheduler:
     def __init__(self, is_cpu_limited: Callable[[], bool] = lambda: False) -> None:
         self.bytes_per_s = 0.0  # 0 while it is not measured; only the window applies then
         self.shares = RATE_SHARES
-        self.total_bytes = 0
         self.credit_s = CHUNK_DURATION_S  # idle time that a late chunk may make up for
         self._is_cpu_limited = is_cpu_limited
         self._clocks_s = dict.fromkeys(RATE_SHARES, -math.inf)
@@ -84,7 +83,6 @@ class LinkScheduler:
     def record_bytes(self, traffic_class: TrafficClass, size_bytes: int) -> None:
         """Account for traffic that did not wait for a grant."""
         is_copy = traffic_class >= TrafficClass.URGENT
-        self.total_bytes += size_bytes
         is_limited = is_copy and self._is_cpu_limited()
         min_duration_s = size_bytes / CPU_LIMITED_COPY_BYTES_PER_S * is_limited
         now_s = get_time_s()
@@ -171,6 +169,8 @@ class Link:
         self.is_cpu_limited: Callable[[], bool] = lambda: False
         self.ingress = LinkScheduler(lambda: self.is_cpu_limited())
         self.egress = LinkScheduler(lambda: self.is_cpu_limited())
+        self.sent_bytes = 0  # of payloads, on all connections
+        self.received_bytes = 0
         self.round_trip_s = 0.0  # typical, to other workers
         self._allows_queueing = False
         self._assigned_bytes_per_s = 0.0

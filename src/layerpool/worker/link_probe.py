@@ -45,7 +45,6 @@ class LinkSample(NamedTuple):
 class LinkMonitor:
     def __init__(self, endpoint: Endpoint) -> None:
         self._endpoint = endpoint
-        self._rates: deque[float] = deque(maxlen=SAMPLE_COUNT)  # with other traffic added
         self._round_trips_s: deque[float] = deque(maxlen=5)
         self._samples: deque[LinkSample] = deque(maxlen=SAMPLE_COUNT)
         self._traffic_rates: deque[float] = deque(maxlen=TRAFFIC_SAMPLE_COUNT)
@@ -54,21 +53,21 @@ class LinkMonitor:
     @property
     def bytes_per_s(self) -> float:
         """The link's capacity: at least what it has just carried; 0 before the first probe."""
-        return max(self._probed_rate, *self._traffic_rates, 0.0) if self._rates else 0.0
+        return max(self._probed_rate, *self._traffic_rates, 0.0) if self._samples else 0.0
 
     @property
     def _probed_rate(self) -> float:
         """Another node's slow link or a busy moment lowers one sample, but not the best."""
-        return max(self._rates, default=0.0)
+        return max(self._samples).bytes_per_s if self._samples else 0.0
 
     def record_traffic(self) -> None:
         link, (start_s, received_bytes, sent_bytes) = self._endpoint.link, self._traffic_start
         if (duration_s := get_time_s() - start_s) >= TRAFFIC_INTERVAL_S:
-            received_bytes = link.ingress.total_bytes - received_bytes
-            sent_bytes = link.egress.total_bytes - sent_bytes
+            received_bytes = link.received_bytes - received_bytes
+            sent_bytes = link.sent_bytes - sent_bytes
             self._traffic_rates.append(max(received_bytes, sent_bytes) / duration_s)
             link.set_carried_rate(max(self._traffic_rates))
-            self._traffic_start = (get_time_s(), link.ingress.total_bytes, link.egress.total_bytes)
+            self._traffic_start = (get_time_s(), link.received_bytes, link.sent_bytes)
 
     async def probe_forever(
         self, get_peers: Callable[[], list[Address]], is_idle: Callable[[], bool]
@@ -77,7 +76,7 @@ class LinkMonitor:
         while True:
             await asyncio.sleep(PROBE_INTERVAL_S * get_random().uniform(0.5, 1.5))
             is_due = get_time_s() - last_probe_s > IDLE_PROBE_INTERVAL_S
-            if is_due or not is_idle() or len(self._rates) < SAMPLE_COUNT:
+            if is_due or not is_idle() or len(self._samples) < SAMPLE_COUNT:
                 last_probe_s = get_time_s()
                 await self.probe_peers(get_peers())
 
@@ -85,22 +84,17 @@ class LinkMonitor:
         for address in get_random().sample(peers, min(len(peers), SAMPLE_COUNT)):
             with contextlib.suppress(*CONNECTION_ERRORS):
                 await self._probe_peer(address)
-            if not self._rates or self._rates[-1] >= SLOWDOWN_RATIO * self._probed_rate:
+            if (
+                not self._samples
+                or self._samples[-1].bytes_per_s >= SLOWDOWN_RATIO * self._probed_rate
+            ):
                 return
 
     async def _probe_peer(self, address: Address) -> None:
-        """Other traffic may explain a low sample, up to the rate that is known already."""
-        link, start_s = self._endpoint.link, get_time_s()
-        start_bytes = link.ingress.total_bytes
         best_sample = max(self._samples) if len(self._samples) == SAMPLE_COUNT else None
-        sample = await measure_link(self._endpoint, address, best_sample)
-        self._samples.append(sample)
-        rate, round_trip_s = sample.bytes_per_s, sample.round_trip_s
-        other_rate = (link.ingress.total_bytes - start_bytes) / (get_time_s() - start_s)
-        known_rate = max(self.bytes_per_s, link.bytes_per_s)
-        self._rates.append(max(rate, min(rate + other_rate, known_rate)))
-        self._round_trips_s.append(round_trip_s)
-        link.round_trip_s = min(self._round_trips_s)
+        self._samples.append(await measure_link(self._endpoint, address, best_sample))
+        self._round_trips_s.append(self._samples[-1].round_trip_s)
+        self._endpoint.link.round_trip_s = min(self._round_trips_s)
 
 
 async def measure_link(
