@@ -215,5 +215,6 @@ class PlannerAdapter:
                 t.layer: t.completed_bytes for t in report.transfers if t.kind == "weights"
             },
             disk_bytes_per_s=report.disk_bytes_per_s,
+            is_paused=report.is_paused,
             failure_domain=report.failure_domain,
         )

@@ -22,6 +22,7 @@ class NodeView:
     received_weight_bytes: dict[int, int] = field(default_factory=dict)  # of running downloads
     disk_bytes_per_s: float = 0.0  # measured; 0 until the first read
     failure_domain: str = ""
+    is_paused: bool = False  # leaving by its owner's wish, so it stops computing soon
 
 
 @dataclass(frozen=True)

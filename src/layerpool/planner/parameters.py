@@ -23,7 +23,7 @@ class PlannerParameters:
     horizon_s: float = 90.0  # a gain that starts after this time counts half
     idle_horizon_s: float = 3600.0  # the same while no request waits for the transfers
     move_price: float = 0.015  # of giving all layers of a route new owners
-    copy_price_per_s: float = 5e-5  # of one second of one node's transfers
+    copy_price_per_s: float = 8e-5  # of one second of one node's transfers
     lag_price_per_s: float = 0.04  # of the entries that a new owner must pull after a cutover
     exposure_price: float = 0.01  # of evicting the last standby of one layer
     risk_price: float = 0.6  # of the loss of throughput that one node's failure would cause
@@ -47,7 +47,8 @@ class PlannerParameters:
     queue_tolerance: float = 0.07  # share of the requests that may wait; half of it for cache
 
     # Timeouts.
-    vacate_timeout_s: float = 8.0  # a leaving node waits this long for a balanced plan
+    pause_timeout_s: float = 8.0  # a paused node waits this long for a balanced plan
+    drain_timeout_s: float = 120.0  # the same for a drained one
     vacate_tolerance: float = 0.12  # the loss at which a plan counts as balanced
     return_timeout_s: float = 4.0  # a recovery waits this long for an owner or a stalled copy
     loading_timeout_s: float = 20.0  # the same for weights that make no progress

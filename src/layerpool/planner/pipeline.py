@@ -351,7 +351,10 @@ class PipelinePlanner:
             and (is_forced or objective.score_routes(target) > objective.score_routes(current))
         ):
             return target
-        is_overdue = now_s - self._forced_since_s > self._parameters.vacate_timeout_s
+        parameters = self._parameters
+        is_paused = any(view.nodes[node].is_paused for node in snapshot.owned_layers)
+        timeout_s = parameters.pause_timeout_s if is_paused else parameters.drain_timeout_s
+        is_overdue = now_s - self._forced_since_s > timeout_s
         step_key = (current, target, snapshot.warm_layers, is_forced, is_overdue)
         if not event and (target == current or step_key == self._step_key):
             return Routes()

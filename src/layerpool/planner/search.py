@@ -24,6 +24,7 @@ from layerpool.planner.positions import (
     arrange_by_order,
     arrange_by_replicas,
     arrange_by_routes,
+    search_complete_order,
 )
 from layerpool.planner.routes import Arrangement, Candidate, Constraints, RouteSolver
 from layerpool.planner.snapshot import Snapshot
@@ -111,7 +112,11 @@ class TargetSearch:
         base = arrange_by_replicas(snapshot, snapshot.cached_layers)
         arrangement = arrange_by_routes(snapshot.routes, base)
         results = yield from self._solve_all_limits(arrangement)
-        if snapshot.routes.prompt and not snapshot.view.needs_recovery:
+        if snapshot.view.needs_recovery:  # the surviving caches may fit only another order
+            cached = {node: snapshot.cached_layers[node] for node in snapshot.usable_nodes}
+            if order := search_complete_order(cached, snapshot.slot_counts, snapshot.layer_count):
+                results += yield from self._solve_all_limits(arrange_by_order(order, base))
+        elif snapshot.routes.prompt:
             # The prompt route may give up its memory first, and be missing during the transfers.
             decode_layers = Routes(snapshot.routes.decode).get_layers()
             retained = {

@@ -108,13 +108,32 @@ class Snapshot:
         }
 
     @cached_property
+    def copy_rates(self) -> dict[str, float]:
+        """The bytes per second that activations and replication leave for copies to each node."""
+        view, manifest, model = self.view, self.manifest, self.model
+        token_rate = 0.0
+        if view.running_count and not view.needs_recovery:
+            token_rate = model.predict_routes(self.routes).generated_per_s
+            token_rate *= (
+                (1 + model.load.prompt_ratio) * view.running_count / model.load.stream_count
+            )
+        rates = {}
+        for name, cached in self.cached_layers.items():
+            # An owner writes about half of its layers' entries, and a source is as busy as it.
+            layer_count = len(cached) - len(self.owned_layers.get(name, ())) / 2
+            token_bytes = layer_count * manifest.cache_bytes_per_token + manifest.activation_bytes
+            link_rate = self.get_link_rate(name) * model.parameters.link_share
+            rates[name] = max(link_rate - token_rate * token_bytes / 1.5, link_rate / 3)
+        return rates
+
+    @cached_property
     def ready_s(self) -> dict[str, FloatArray]:
         """For each node and layer, the transfer time that remains before it can own the layer."""
         manifest, view = self.manifest, self.view
         sizes = get_layer_bytes(manifest, 0)
         times_s = {}
         for name, node in view.nodes.items():
-            link_rate = self.get_link_rate(name) * self.model.parameters.link_share
+            link_rate = self.copy_rates[name]
             weights_s = sizes / link_rate
             for layer, completed_bytes in node.received_weight_bytes.items():
                 weights_s[layer] -= completed_bytes / link_rate
@@ -149,9 +168,9 @@ class Snapshot:
     @cached_property
     def copy_duration_s(self) -> float:
         """Of one typical layer with its cache, on a typical link."""
-        rates = sorted(map(self.get_link_rate, self.view.nodes))
+        rates = sorted(self.copy_rates.values())
         size = get_layer_bytes(self.manifest, self.view.cache_token_count).mean()
-        return float(size / rates[len(rates) // 2] / self.model.parameters.link_share)
+        return float(size / rates[len(rates) // 2])
 
     def get_link_rate(self, node: str) -> float:
         return self.view.nodes[node].link_bytes_per_s or DEFAULT_LINK_BYTES_PER_S
