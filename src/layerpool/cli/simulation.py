@@ -1,5 +1,6 @@
 """The commands that run pools in virtual time: `simulate` and `sweep`."""
 
+import dataclasses
 import os
 from pathlib import Path
 from typing import Annotated, Literal
@@ -15,15 +16,23 @@ from layerpool.cli.testbed import (
     print_result,
 )
 from layerpool.errors import LayerpoolError
-from layerpool.simulation.hardware import HARDWARE_BY_NAME
+from layerpool.simulation.hardware import HARDWARE_BY_NAME, Hardware
 from layerpool.testbed.options import PoolOptions
 
 DEFAULT_MEMORY_RATIO = 2.5
 
 HardwareOption = Annotated[
     Literal["one-machine", "separate-machines"],
-    typer.Option(help="one-machine: as `bench --scale 16`. separate-machines: the real size."),
+    typer.Option(help="The delays and CPU costs that the scenario leaves open."),
 ]
+ScaleOption = Annotated[
+    int | None, typer.Option(min=1, help="As for bench. Default: 16, or 1 on separate machines.")
+]
+
+
+def _select_hardware(name: str, scale: int | None) -> Hardware:
+    hardware = HARDWARE_BY_NAME[name]
+    return dataclasses.replace(hardware, scale=scale or hardware.scale)
 
 
 def simulate_run(
@@ -31,6 +40,7 @@ def simulate_run(
     output_directory: Annotated[Path, typer.Option(help="The run directory to write.")],
     seed: Annotated[int | None, typer.Option(min=0, help="Replace the scenario's seed.")] = None,
     hardware: HardwareOption = "one-machine",
+    scale: ScaleOption = None,
     rebalancing: Annotated[bool, typer.Option(help="Let the planner move layers.")] = True,
     pipeline_count: PipelineCountOption = None,
     standby_mode: StandbyOption = None,
@@ -47,7 +57,7 @@ def simulate_run(
         simulate_scenario(
             scenario_path,
             output_directory,
-            HARDWARE_BY_NAME[hardware],
+            _select_hardware(hardware, scale),
             options,
             RunOptions(rebalancing),
             seed,
@@ -84,6 +94,7 @@ def sweep_pools(
         Path | None, typer.Option(help="For each case's scenario file and log.")
     ] = None,
     hardware: HardwareOption = "one-machine",
+    scale: ScaleOption = None,
     standby_mode: StandbyOption = None,
     cutover_mode: CutoverOption = None,
 ) -> None:
@@ -112,7 +123,7 @@ def sweep_pools(
         fault,
         victim_count,
         stop_early,
-        HARDWARE_BY_NAME[hardware],
+        _select_hardware(hardware, scale),
         PoolOptions(standby_mode=standby_mode, cutover_mode=cutover_mode),
         output_directory,
     )

@@ -12,6 +12,7 @@ class Hardware:
     delay_s: float = 0.0  # one way, between two processes
     jitter_s: float = 0.0  # mean of an exponential addition to each frame's delay
     delay_spread: float = 0.0  # each connection multiplies both by 1 +- `delay_spread`
+    unlimited_delay_factor: float = 1.0  # on all delays while a warm-up lifts the link limits
     queue_delay_s: float = 0.0  # longest wait behind other flows at a saturated link
     payload_ratio: float = 1.0  # of a link's rate
     window_s: float = 0.0  # longest queue that a frame joins at once, without sharing the rate
@@ -23,6 +24,7 @@ class Hardware:
     interference_ratio: float = 0.0  # time that computation loses for a second of event loop time
     steal_ratio: float = 0.0  # time that computation loses to the hypervisor, for a second of it
     steal_duration_s: float = 0.005  # mean of one such loss
+    min_cost_scale: float = 0.0  # in a warm-up; below it, replication falls behind the decodes
     store_delay_s: float = 0.002  # one way
     start_delay_s: float = 0.0  # from the start of a process to its first connection
 
@@ -46,6 +48,7 @@ SEPARATE_MACHINES = Hardware(
     delay_s=0.0017,
     jitter_s=0.0035,
     delay_spread=0.2,
+    unlimited_delay_factor=0.1,
     queue_delay_s=0.005,
     window_s=0.01,
     payload_ratio=0.98,
@@ -55,6 +58,7 @@ SEPARATE_MACHINES = Hardware(
     disk_byte_cpu_s=0.7e-9,
     interference_ratio=0.2,
     steal_ratio=0.04,
+    min_cost_scale=0.12,
     store_delay_s=0.005,
     start_delay_s=1.0,
 )

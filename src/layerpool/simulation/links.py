@@ -24,6 +24,7 @@ class Link:
         self.bytes_per_s = bytes_per_s
         self.share_bytes_per_s = bytes_per_s  # the highest rate of one flow
         self.free_bytes_per_s = bytes_per_s  # that the flows leave; 0 if they saturate the link
+        self.flow_bytes_per_s = hardware.flow_bytes_per_s  # limit of one outgoing flow
         self.transmitted_bytes = 0
         self.flows: dict[Flow, None] = {}
         self.queued_bytes = 0.0  # at `_updated_s`; negative for the credit of a token bucket
@@ -79,7 +80,8 @@ class Flow:
         on_transmitted: Callable[[int, Any, float], None],
     ) -> None:
         self.links = links
-        self.limit_bytes_per_s = hardware.flow_bytes_per_s
+        self.limit_bytes_per_s = math.inf  # valid while it has segments
+        self._pacing_bytes_per_s = math.inf
         self._is_paced = False
         self._hardware = hardware
         self._driver = driver
@@ -119,7 +121,7 @@ class Flow:
         delay_s = max(
             (uplink.drain_queue(now_s) + size_bytes) / uplink.bytes_per_s,
             (downlink.drain_queue(now_s) + size_bytes) / downlink.bytes_per_s,
-            size_bytes / self._hardware.flow_bytes_per_s,
+            size_bytes / uplink.flow_bytes_per_s,
         )
         if size_bytes > PACKET_BYTES and (
             delay_s > self._hardware.window_s
@@ -139,7 +141,7 @@ class Flow:
         return True
 
     def set_pacing_rate(self, bytes_per_s: float) -> None:
-        self.limit_bytes_per_s = min(bytes_per_s, self._hardware.flow_bytes_per_s)
+        self._pacing_bytes_per_s = bytes_per_s
         self._is_paced = bytes_per_s < self.links[0].bytes_per_s
         if self._segments:
             self._update_links()
@@ -172,6 +174,7 @@ class Flow:
         self._timer = self._driver.call_at(self._finish_s, self._finish_segment)
 
     def _update_links(self) -> None:
+        self.limit_bytes_per_s = min(self._pacing_bytes_per_s, self.links[0].flow_bytes_per_s)
         changed_links = []
         for link in self.links:
             share_bytes_per_s = link.share_bytes_per_s

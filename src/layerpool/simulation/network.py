@@ -38,6 +38,7 @@ class Network:
         self.hardware = hardware
         self.has_payload_bytes = has_payload_bytes
         self.spike_probability = 0.0
+        self.delay_factor = 1.0
         self.blocked_pairs: Counter[HostPair] = Counter()
         self.blocked_pipes: dict[Pipe, None] = {}
         self.links: dict[str, tuple[Link, Link]] = {}  # by host: outgoing and incoming
@@ -130,7 +131,9 @@ class Pipe:
     def _propagate_segment(self, size_bytes: int, segment: Segment, queue_delay_s: float) -> None:
         network, hardware, sample = self._network, self._hardware, self._generator.random()
         delay_s = (hardware.delay_s - hardware.jitter_s * math.log(1 - sample)) * self._delay_factor
-        delay_s += queue_delay_s + size_bytes * hardware.byte_cpu_s
+        delay_s = (
+            delay_s + size_bytes * hardware.byte_cpu_s
+        ) * network.delay_factor + queue_delay_s
         if sample < network.spike_probability:
             delay_s += MAX_DELAY_SPIKE_S * self._generator.random() ** 2
         self._arrival_s = max(self._arrival_s, network.clock.now_s + delay_s)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import dataclasses
+import math
 from collections.abc import Callable, Coroutine
 from pathlib import Path
 from typing import Any, Literal, TypeVar
@@ -78,6 +79,7 @@ class SimulatedPool(Pool):
         )
 
     def start(self) -> None:
+        self.set_links_limited(False)
         offline_names = {worker.name for worker in self.spec.workers if not worker.is_online}
         for name in self.machines:
             if name not in offline_names:
@@ -100,11 +102,15 @@ class SimulatedPool(Pool):
 
     def set_cost_scale(self, cost_scale: float) -> None:
         for processor in self.processors.values():
-            processor.cost_scale = cost_scale
+            processor.cost_scale = max(cost_scale, self.world.hardware.min_cost_scale)
 
     def set_links_limited(self, is_limited: bool) -> None:
         for host in self.machines:
             self.limit_link(host, None if is_limited else UNLIMITED_BYTES_PER_S)
+        network, hardware = self.world.network, self.world.hardware
+        network.delay_factor = 1.0 if is_limited else hardware.unlimited_delay_factor
+        for outgoing, _ in network.links.values():
+            outgoing.flow_bytes_per_s = hardware.flow_bytes_per_s if is_limited else math.inf
 
     def set_prefetch_enabled(self, is_enabled: bool) -> None:
         for machine in self.workers.values():
