@@ -97,3 +97,14 @@ def test_only_recent_recipients_of_urgent_chunks_divide_the_window(clock):
     assert source.count_recipients("c", TrafficClass.REPAIR) == 1
     clock.now_s += link.OVERDUE_CHUNK_S
     assert source.count_recipients("a", TrafficClass.URGENT) == 1
+
+
+def test_only_a_throttled_source_or_a_stopped_pipeline_lengthens_chunks():
+    recipient, urgent = link.Link(), TrafficClass.URGENT
+    recipient.set_conditions(1e7)
+    short_bytes = recipient.get_chunk_bytes(urgent, is_source_throttled=False)
+    recipient.set_conditions(1e7, is_throttled=True)
+    assert recipient.get_chunk_bytes(urgent, is_source_throttled=False) == short_bytes
+    assert recipient.get_chunk_bytes(urgent, is_source_throttled=True) == 300_000
+    recipient.set_conditions(1e7, is_stopped=True)
+    assert recipient.get_chunk_bytes(urgent, is_source_throttled=False) == 300_000

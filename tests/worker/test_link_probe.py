@@ -78,7 +78,7 @@ async def test_capacity_is_at_least_the_recent_traffic(monkeypatch):
     monkeypatch.setattr(link_probe, "get_time_s", lambda: link.time_s)
     monitor = link_probe.LinkMonitor(link)
     await monitor.probe_peers([Address("peer", 1)])
-    link.link.set_conditions(60e6, allows_queueing=False)
+    link.link.set_conditions(60e6)
     link.link.sent_bytes, link.time_s = 400e6, 4.0
     monitor.record_traffic()
     assert monitor.bytes_per_s == link.link.bytes_per_s == 100e6

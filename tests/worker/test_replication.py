@@ -55,7 +55,7 @@ async def wait_until(condition):
 class Replica:
     def __init__(self, endpoint, tasks):
         self.endpoint, self.address = endpoint, None
-        endpoint.link.set_conditions(1e8, allows_queueing=False)
+        endpoint.link.set_conditions(1e8)
         self.cache = PagedCache(ENTRY_BYTES, 4096, 2**26)
         port = mock.Mock(handle_assignment=self._handle_assignment)
         self.node = WorkerNode(

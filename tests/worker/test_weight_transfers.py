@@ -137,7 +137,7 @@ async def test_weights_come_from_the_disks_of_several_peers_and_not_from_the_ori
     worker, *sources = pool.peers
     for source in sources:
         source.store_layers([3])
-        source.endpoint.link.set_conditions(LINK_BYTES_PER_S / 10, allows_queueing=False)
+        source.endpoint.link.set_conditions(LINK_BYTES_PER_S / 10)
     worker.assign_holdings(Holding(3, is_urgent=True))
     await worker.wait_for_layer(3)
     sent_bytes = [source.server.sent_bytes for source in sources]
@@ -213,6 +213,16 @@ async def test_prefetch_fills_the_disk_from_peers_around_the_holdings(pool, monk
     monkeypatch.setattr(Directory, "get_free_bytes", lambda self: 10**9)
     await wait_until(lambda: not worker.get_path(3).exists() and not worker.get_path(5).exists())
     assert worker.get_path(4).exists()
+
+
+async def test_a_busy_worker_prefetches_only_nearby_layers(pool, monkeypatch):
+    monkeypatch.setattr(weight_disk, "PREFETCH_DELAY_S", 0)
+    worker = pool.peers[0]
+    worker.store_layers(range(4))
+    worker.assign_holdings(Holding(0))
+    select_layer = worker.runtime._disk.select_prefetch_layer
+    assert select_layer(lambda layer: True, is_busy=True) is None
+    assert select_layer(lambda layer: True, is_busy=False) == 4
 
 
 async def test_a_full_disk_is_reported_and_costs_no_layer(pool, monkeypatch, caplog):

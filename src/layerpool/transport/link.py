@@ -44,8 +44,8 @@ CHUNK_DURATION_S = 0.004
 MAX_ROUND_TRIP_S = 0.02
 PROCESSING_S_PER_BYTE = 3e-9  # at both ends; a chunk in flight spends this time off the link
 BACKGROUND_CHUNK_DURATION_S = 0.012  # the kernel paces these chunks
-# While no tokens flow, a queue delays nothing. A throttled node runs for a part of each scheduler
-# period, and its requests in flight must keep the link busy for the rest.
+# While no tokens flow, a queue delays nothing. A throttled source runs for a part of each scheduler
+# period, and its chunks in flight must keep the link busy for the rest.
 LONG_CHUNK_DURATION_S = 0.03
 
 
@@ -173,6 +173,7 @@ class Link:
         self.received_bytes = 0
         self.round_trip_s = 0.0  # typical, to other workers
         self._allows_queueing = False
+        self._is_stopped = False
         self._assigned_bytes_per_s = 0.0
         self._carried_bytes_per_s = 0.0
         self._recipients_s: dict[str, float] = {}  # by peer: its last urgent chunk
@@ -182,10 +183,16 @@ class Link:
         return self.egress.bytes_per_s
 
     def set_conditions(
-        self, bytes_per_s: float, allows_queueing: bool, is_decoding: bool = False
+        self,
+        bytes_per_s: float,
+        is_stopped: bool = False,
+        is_throttled: bool = False,
+        is_decoding: bool = False,
     ) -> None:
-        """`allows_queueing` is set while this node is throttled or its pipeline is stopped."""
-        self._allows_queueing = allows_queueing
+        """`is_stopped` describes the pipeline; the other flags describe this node."""
+        self._is_stopped = is_stopped
+        self._allows_queueing = allows_queueing = is_stopped or is_throttled
+        is_decoding &= not is_stopped
         self._assigned_bytes_per_s = bytes_per_s
         self.set_carried_rate(self._carried_bytes_per_s)
         for scheduler in (self.ingress, self.egress):
@@ -218,12 +225,12 @@ class Link:
         duration_s *= 1 + min(self.bytes_per_s * PROCESSING_S_PER_BYTE, 1)
         if traffic_class > TrafficClass.URGENT:
             duration_s = max(duration_s, BACKGROUND_CHUNK_DURATION_S)
-        elif is_source_throttled or self._allows_queueing:
+        elif is_source_throttled or self._is_stopped:
             duration_s = LONG_CHUNK_DURATION_S
         return int(min(max(self.bytes_per_s * duration_s, MIN_CHUNK_BYTES), MAX_CHUNK_BYTES))
 
     def get_pacing_rate(self, traffic_class: TrafficClass) -> float:
         """Return the rate at which the kernel should space the packets of a copy."""
-        if traffic_class <= TrafficClass.URGENT or not self.bytes_per_s:
-            return math.inf
-        return self.egress.shares[traffic_class] * self.bytes_per_s
+        share = self.egress.shares.get(traffic_class, math.inf)
+        is_paced = traffic_class >= TrafficClass.URGENT and share < 1 and self.bytes_per_s
+        return share * self.bytes_per_s if is_paced else math.inf

@@ -192,10 +192,10 @@ class WorkerRuntime:
 
     def handle_assignment(self, is_new_revocation: bool) -> None:
         if assignment := self.node.assignment:
-            allows_queueing = assignment.is_stopped or self.node.name in assignment.degraded_nodes
+            is_throttled = self.node.name in assignment.degraded_nodes
             is_decoding = any(stage.node == self.node.name for stage in self.node.plans[-1].stages)
             self._endpoint.link.set_conditions(
-                assignment.link_bytes_per_s, allows_queueing, is_decoding
+                assignment.link_bytes_per_s, assignment.is_stopped, is_throttled, is_decoding
             )
         if is_new_revocation:
             self.publisher.close_connections()

@@ -23,6 +23,7 @@ HELD_LAYER_RESERVE_BYTES = 500 * 10**6
 PREFETCH_RESERVE_BYTES = 10 * 10**9
 MIN_FREE_BYTES = 5 * 10**9  # below it, prefetched files are deleted
 PREFETCH_DELAY_S = 10.0  # after the holdings change
+MAX_BUSY_PREFETCH_RANK = 3  # prefetching all layers under load costs 2% of the throughput
 SCAN_INTERVAL_S = 10.0
 WRITE_STEP_BYTES = 16 * 2**20
 
@@ -57,11 +58,16 @@ class WeightDisk:
             return False
         return layer in self.downloads or self._select_evictions(layer) is not None
 
-    def select_prefetch_layer(self, is_available: Callable[[int], bool]) -> int | None:
+    def select_prefetch_layer(
+        self, is_available: Callable[[int], bool], is_busy: bool
+    ) -> int | None:
         if get_time_s() - self._changed_s < PREFETCH_DELAY_S:
             return None
         for layer in (*self.downloads, *self._ranks):
-            is_missing = self._ranks[layer] > LOADED_RANK and layer not in self.files.layers
+            max_rank = MAX_BUSY_PREFETCH_RANK if is_busy else math.inf
+            is_missing = (
+                LOADED_RANK < self._ranks[layer] <= max_rank and layer not in self.files.layers
+            )
             if is_missing and is_available(layer):
                 return layer if self.accepts_layer(layer) else None
         return None

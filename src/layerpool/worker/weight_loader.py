@@ -24,6 +24,7 @@ MAX_RETRY_DELAY_S = 3.0  # reached by a layer that keeps failing
 PREEMPTION_DELAY_S = 3.0  # added before a retry may interrupt another download
 PREFETCH_RETRY_DELAY_S = 20.0
 PREFETCH_PAUSE_S = 2.0  # for all layers, after a failure
+BUSY_SEQUENCE_COUNT = 32  # from here on, only layers near the holdings are prefetched
 MAX_FAILURE_DURATION_S = 30.0  # then the worker reports an error
 READ_STEP_BYTES = 16 * 2**20
 MIN_RESUMED_FILE_RATIO = 0.15  # below it, a new download is faster than reading the file afterwards
@@ -197,7 +198,8 @@ class WeightLoader:
             or self._node.name in assignment.degraded_nodes
         ):
             return None
-        prefetch_layer = self._disk.select_prefetch_layer(is_available)
+        is_busy = len(self._node.cache.indexes) >= BUSY_SEQUENCE_COUNT
+        prefetch_layer = self._disk.select_prefetch_layer(is_available, is_busy)
         return None if prefetch_layer is None else (prefetch_layer, True)
 
     async def _download_layers_forever(self) -> None:
