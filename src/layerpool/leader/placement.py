@@ -216,5 +216,6 @@ class PlannerAdapter:
             },
             disk_bytes_per_s=report.disk_bytes_per_s,
             is_paused=report.is_paused,
+            round_trip_s=report.round_trip_s,
             failure_domain=report.failure_domain,
         )

@@ -79,6 +79,7 @@ class CostModel:
     hop_token_s: dict[str, float]  # time of one token's activations on the node's link
     replication_ratio: float  # bytes of one replicated cache entry per byte of activations
     degraded_nodes: frozenset[str] = frozenset()
+    round_trip_s: float = 0.0  # typical, between workers
 
     @cached_property
     def factor_sums(self) -> list[float]:
@@ -127,7 +128,8 @@ class CostModel:
     def get_overhead_s(self, node: str) -> float:
         """Return the latency that a decode stage on `node` adds, whatever its size."""
         is_degraded = node in self.degraded_nodes
-        return self.parameters.hop_overhead_s + self.stall_s * is_degraded
+        network_s = self.parameters.hop_round_trip_ratio * self.round_trip_s
+        return self.parameters.hop_overhead_s + network_s + self.stall_s * is_degraded
 
     def get_blocking_s(self, node: str) -> float:
         """Return the mean wait of a decode for the layer of a prompt that `node` is computing."""

@@ -21,6 +21,7 @@ class NodeView:
     cache_backlogs: dict[int, int]  # layer -> cache entries that it lacks; absent: all
     received_weight_bytes: dict[int, int] = field(default_factory=dict)  # of running downloads
     disk_bytes_per_s: float = 0.0  # measured; 0 until the first read
+    round_trip_s: float = 0.0  # to other workers; 0 until the first measurement
     failure_domain: str = ""
     is_paused: bool = False  # leaving by its owner's wish, so it stops computing soon
 

@@ -11,6 +11,7 @@ class PlannerParameters:
 
     # The cost model.
     hop_overhead_s: float = 0.002  # latency that a decode stage adds besides its bytes
+    hop_round_trip_ratio: float = 1.5  # and so many round trips, since jitter grows with them
     throttle_stall_s: float = 0.12  # a throttled node waits for its next quota period twice
     throttle_margin: float = 1.2  # on a throttled node's time, whose stalls its mean speed hides
     prompt_chunk_tokens: int = 200  # of a typical microbatch on the prompt route

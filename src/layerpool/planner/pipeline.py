@@ -34,6 +34,7 @@ from layerpool.settings import StandbyMode
 
 MOVING_INTERVAL_S = 0.5  # between evaluations while the target is not reached
 SETTLED_INTERVAL_S = 2.0
+MAX_ROUND_TRIP_S = 0.05
 MAX_LAG_S = 0.6  # for which a cutover that can wait may pause the streams
 RECOVERY_STEP_FACTOR = 10  # on the search's steps while no commit can be delayed
 
@@ -56,6 +57,8 @@ class PipelinePlanner:
         self._generator = random.Random(0)
         self._imported_nodes: dict[str, NodeState] = {}
         self._link_rates: dict[str, float] = {}
+        self._round_trip_s = 0.0
+        self._slowest_layer_s: dict[str, float] = {}  # of each degraded node, in this slowdown
         self._snapshot: Snapshot | None = None
         self._decision = Decision(fits=False, holdings={})
         self._view_key: object = None
@@ -93,15 +96,15 @@ class PipelinePlanner:
         self._view_key = None
 
     def get_timing(self, stages: Stages) -> PipelineTiming:
-        return self._create_model(throttle_margin=1.0).get_timing(stages)
+        return self._create_model(is_cautious=False).get_timing(stages)
 
     def get_prompt_timing(self, routes: Routes) -> PipelineTiming | None:
         if not routes.prompt or not routes.get_layers().keys() <= self._estimator.nodes.keys():
             return None
-        return self._create_model(throttle_margin=1.0).get_prompt_timing(routes)
+        return self._create_model(is_cautious=False).get_prompt_timing(routes)
 
     def get_speeds(self) -> dict[str, float]:
-        factors = self._create_model(throttle_margin=1.0).node_factors
+        factors = self._create_model(is_cautious=False).node_factors
         return {node: 1 / factor for node, factor in factors.items()}
 
     def is_degraded(self, node: str) -> bool:
@@ -162,7 +165,15 @@ class PipelinePlanner:
         for node in self._imported_nodes.keys() & self._estimator.nodes.keys():
             self._imported_nodes.pop(node).restore_estimate(now_s, self._estimator.nodes[node])
 
-    def _create_model(self, throttle_margin: float) -> CostModel:
+    def _get_cautious_layer_s(self, node: str) -> float:
+        """A throttled node probes faster without layers than it runs with their traffic."""
+        estimate = self._estimator.nodes[node]
+        if not estimate.is_degraded:
+            return estimate.layer_s
+        slowest_s = min(self._slowest_layer_s.get(node, 0.0), 4 * estimate.layer_s)
+        return max(estimate.layer_s, slowest_s) * self._parameters.throttle_margin
+
+    def _create_model(self, is_cautious: bool) -> CostModel:
         estimator, manifest = self._estimator, self._manifest
         fastest_s = min((estimate.layer_s for estimate in estimator.nodes.values()), default=1e-3)
         measured_rates = [rate for rate in self._link_rates.values() if rate > 0]
@@ -174,9 +185,8 @@ class PipelinePlanner:
             load=self._load.get_load(len(estimator.nodes)),
             layer_factors=tuple(estimator.layer_factors),
             node_factors={
-                node: estimate.layer_s
+                node: (self._get_cautious_layer_s(node) if is_cautious else estimate.layer_s)
                 / fastest_s
-                * (throttle_margin if estimate.is_degraded else 1)
                 for node, estimate in estimator.nodes.items()
             },
             hop_token_s={
@@ -185,6 +195,7 @@ class PipelinePlanner:
             },
             replication_ratio=entry_bytes / max(manifest.activation_bytes, 1),
             degraded_nodes=frozenset(filter(self.is_degraded, estimator.nodes)),
+            round_trip_s=self._round_trip_s,
         )
 
     def _describe_event(self, members: dict[str, tuple[int, bool]]) -> str:
@@ -208,11 +219,18 @@ class PipelinePlanner:
 
     def _evaluate_view(self, now_s: float, view: PipelineView, event: str) -> Decision:
         self._link_rates = {name: node.link_bytes_per_s for name, node in view.nodes.items()}
+        round_trips_s = [node.round_trip_s for node in view.nodes.values() if node.round_trip_s]
+        self._round_trip_s = min(median(round_trips_s or [0.0]), MAX_ROUND_TRIP_S)
+        self._slowest_layer_s = {
+            node: max(estimate.layer_s, self._slowest_layer_s.get(node, 0.0))
+            for node, estimate in self._estimator.nodes.items()
+            if estimate.is_degraded
+        }
         usable_nodes, fits = select_usable_nodes(self._manifest, view)
         self._snapshot = snapshot = Snapshot(
             self._manifest,
             view,
-            self._create_model(self._parameters.throttle_margin),
+            self._create_model(is_cautious=True),
             self._standby_mode,
             usable_nodes,
             self._reserve.limit_token_count(view, usable_nodes),

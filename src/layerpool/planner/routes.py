@@ -38,7 +38,7 @@ class Constraints:
     layer_bytes: FloatArray
     copy_price_per_s: float
     allows_prompt_route: bool
-    allows_gaps: bool = False  # between the two stages of a node that needs a transfer
+    is_immediate: bool = False  # nothing is copied, so `ready_s` holds only prices
 
 
 class Candidate(NamedTuple):
@@ -86,14 +86,15 @@ class RouteSolver:
         """Return None if `routes` violates the constraints, except the one on the ready time."""
         snapshot, constraints = self._snapshot, self._constraints
         price = max_ready_s = 0.0
-        for node, layers in routes.get_layers().items():
+        layers_by_node = routes.get_layers()
+        for node, layers in layers_by_node.items():
             if node not in constraints.ready_s:
                 return None
             ready_s = float(constraints.ready_s[node][list(layers)].sum())
             held = layers | constraints.retained_layers.get(node, frozenset())
             free_bytes = snapshot.view.nodes[node].memory_bytes
             free_bytes -= constraints.layer_bytes[list(held)].sum()
-            has_gap = max(layers) - min(layers) >= len(layers) and not constraints.allows_gaps
+            has_gap = max(layers) - min(layers) >= len(layers) and not constraints.is_immediate
             if ready_s == np.inf or free_bytes < 0 or (has_gap and ready_s):
                 return None
             if ready_s and (standbys := snapshot.last_standbys[node] - held):
@@ -101,6 +102,8 @@ class RouteSolver:
                 price += self._model.parameters.exposure_price * max(len(standbys) - kept_count, 0)
             price += constraints.copy_price_per_s * ready_s
             max_ready_s = max(max_ready_s, ready_s)
+        if not constraints.is_immediate:
+            max_ready_s = max(max_ready_s, snapshot.predict_upload_s(layers_by_node))
         for stages, current in zip(routes, self._current_layers, strict=True):
             for stage in stages if current else ():
                 moved_layers = set(stage.layers).difference(current.get(stage.node, ()))
@@ -261,7 +264,7 @@ class RouteSolver:
             # Only a node whose layers are contiguous can shift its stages in a failover.
             ends = stages.first_end + np.arange(stages.starts.shape[1])
             has_gap = (stages.starts > end) | (ends < start)
-            is_feasible &= ~has_gap | (stages.ready_s + ready_s == 0) | constraints.allows_gaps
+            is_feasible &= ~has_gap | (stages.ready_s + ready_s == 0) | constraints.is_immediate
             values = np.where(is_feasible, stages.factors / share, np.inf)
             tables.append(StageTable(node, stages.first_end, stages.starts, values))
         return tables

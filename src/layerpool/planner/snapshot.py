@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
@@ -146,6 +147,28 @@ class Snapshot:
             times_s[name] = weights_s + backlogs * manifest.cache_bytes_per_token / link_rate
             times_s[name][list(self.warm_layers[name])] = 0.0
         return times_s
+
+    @cached_property
+    def _sources(self) -> list[list[str]]:
+        """By layer: the owners that send a copy; throttled ones only if there is no other."""
+        sources: list[list[str]] = [[] for _ in range(self.layer_count)]
+        for stage in (*self.routes.decode, *self.routes.prompt):
+            for layer in stage.layers if stage.node in self.view.nodes else ():
+                sources[layer].append(stage.node)
+        degraded = self.model.degraded_nodes
+        return [
+            [n for n in dict.fromkeys(nodes) if n not in degraded] or nodes for nodes in sources
+        ]
+
+    def predict_upload_s(self, layers_by_node: LayerSets) -> float:
+        """Return the time for which the busiest owner sends what the nodes lack of these layers."""
+        times_s: dict[str, float] = defaultdict(float)
+        for node, layers in layers_by_node.items():
+            for layer in layers - self.warm_layers[node]:
+                size_bytes = self.ready_s[node].item(layer) * self.copy_rates[node]
+                for source in (sources := self._sources[layer]):
+                    times_s[source] += size_bytes / len(sources) / self.copy_rates[source]
+        return max(times_s.values(), default=0.0)
 
     @cached_property
     def lags_s(self) -> dict[str, FloatArray]:

@@ -256,6 +256,7 @@ class WorkerReport(Message, frozen=True):
     error: str = ""  # a persistent fault, such as a full disk or a download that keeps failing
     disk_bytes_per_s: float = 0.0  # of reading and verifying a layer; 0 until it is measured
     sent_s: float = 0.0  # by its own clock: a gap shows that the worker froze, not the network
+    round_trip_s: float = 0.0  # to other workers; 0 until the first link probe
 
     @property
     def usable_memory_bytes(self) -> int:

@@ -162,6 +162,7 @@ class WorkerRuntime:
             freed_sequence_count=node.freed_sequence_count,
             failure_domain=self._failure_domain,
             error=self.loader.error,
+            round_trip_s=self._endpoint.link.round_trip_s,
             disk_bytes_per_s=self.files.read_bytes_per_s,
             pause_reason=self._limits.pause_reason,
             is_stopped=get_time_s() >= self._stop_s,
