@@ -9,6 +9,7 @@ from pathlib import Path
 
 from layerpool.models.directory import ModelDirectory, open_model
 from layerpool.models.files import (
+    LAYERS_DIRECTORY_NAME,
     MANIFEST_FILE_NAME,
     ModelError,
     compute_model_digest,
@@ -27,7 +28,8 @@ def open_or_import_model(
     """Open a model directory, or the import of a checkpoint under `data_directory`."""
     with report_file_errors(f"cannot open --model {source}"):
         model = open_model(_find_model_directory(source, data_directory))
-    if not model.is_synthetic:
+    # Without that directory, an origin supplies the weights.
+    if not model.is_synthetic and (model.path / LAYERS_DIRECTORY_NAME).exists():
         try:
             model.check_layer_files(reads_content=False)
         except ModelError as error:  # the workers or another coordinator may have every layer
