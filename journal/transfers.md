@@ -46,7 +46,7 @@ copy. Each row is one run, and cycles vary by 10% or more between idle phases.
 | Repair, real size | 32 | 34% | 206, 185 |
 | Prefetch, `--scale 16` | 14 | 15% | not separable from the noise |
 
-No run used separate machines. In the simulator's model of them (a round trip of 3.4 ms, 77 MB/s for one flow), a
+None of these used separate machines. In the simulator's model of them (a round trip of 3.4 ms, 77 MB/s for one flow), a
 single-source urgent copy filled this much of a link:
 
 | Change, each added to the previous | Share of the link |
@@ -80,9 +80,30 @@ One run each. The planner changed between them too, so no row isolates one chang
 | Repairs at 60%, a window for each recipient | 85.5% | 4.4 s | -36% |
 | Lower shares on the decode route, shared windows, pauses for tails and late pushes | 90.8% | 0.9 s | -12% |
 | Third copies suspended when late; the rate 56% too high | 93.7% | 1.1 s | -32% |
+| **The rate from probes and delivered bytes** | 102.5% | 0.7 s | -8% |
 
 In the first row, pushes alone held most decode links above 90%. A cutover's tail waited behind them, and
 hand-overs timed out, which rested the prompt route for 30 s.
+
+### Urgent copies on the decode route
+
+The first 140 s of office-day.toml in the simulator, one run each, with the same planner:
+
+| Share of the free rate at a decode node | Tokens/s after the first render | The plan that waited for copies starts at |
+| --- | --- | --- |
+| Window only, as in the runs above | 414 | 54 s |
+| 87%, paced by the kernel | 436 | 57 s |
+| 60%, paced | 447 | 61 s |
+
+The share is 88%. A lower one gains more throughput here, but a recovery that waits for a copy needs the rate. Unlike
+the window, this share follows the probe down where one flow cannot fill a link.
+
+### A real-size run on separate machines
+
+In a run before the last changes, a receiver took 35 MB/s of cache from a throttled owner, and only 20 MB/s of weights from
+a healthy peer: the throttled source's requests held three of the window's four chunks. They no longer count. The throttled
+worker also missed heartbeats while it freed 13 GB, and three times while it loaded layers from disk. It now reads at
+100 MB/s and populates no pages ahead, and every worker frees pages at a fifth of a core. None of these changes has been measured.
 
 ## Event loop time
 

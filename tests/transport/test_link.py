@@ -108,3 +108,11 @@ def test_only_a_throttled_source_or_a_stopped_pipeline_lengthens_chunks():
     assert recipient.get_chunk_bytes(urgent, is_source_throttled=True) == 300_000
     recipient.set_conditions(1e7, is_stopped=True)
     assert recipient.get_chunk_bytes(urgent, is_source_throttled=False) == 300_000
+
+
+async def test_chunks_of_a_throttled_source_leave_the_window_to_others(clock):
+    scheduler, urgent = LinkScheduler(), Priority(TrafficClass.URGENT)
+    async with contextlib.AsyncExitStack() as stack, asyncio.timeout(20):
+        for uses_window in [False] * 3 + [True] * link.WINDOW_CHUNK_COUNT:
+            reservation = scheduler.reserve_chunk(urgent, CHUNK_BYTES, uses_window)
+            assert await stack.enter_async_context(reservation)

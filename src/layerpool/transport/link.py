@@ -24,7 +24,11 @@ RATE_SHARES = {
 }
 """Of the rate that the higher classes leave. The other classes never wait."""
 
-DECODE_RATE_SHARES = RATE_SHARES | {TrafficClass.REPAIR: 0.35, TrafficClass.PREFETCH: 0.15}
+DECODE_RATE_SHARES = RATE_SHARES | {
+    TrafficClass.URGENT: 0.88,
+    TrafficClass.REPAIR: 0.35,
+    TrafficClass.PREFETCH: 0.15,
+}
 """For a node of the decode route, where a copy lengthens each hop in proportion to its share."""
 
 CPU_LIMITED_COPY_BYTES_PER_S = 30e6
@@ -58,6 +62,7 @@ class Priority(NamedTuple):
 class _Request:
     priority: Priority
     size_bytes: int
+    uses_window: bool
     decision: asyncio.Future[bool] = field(default_factory=asyncio.Future)
     time_s: float = 0.0  # of its creation, and then of its grant
 
@@ -107,16 +112,19 @@ class LinkScheduler:
         return get_time_s() < self._preempted_until_s.get(traffic_class, -math.inf)
 
     @contextlib.asynccontextmanager
-    async def reserve_chunk(self, priority: Priority, size_bytes: int) -> AsyncIterator[bool]:
+    async def reserve_chunk(
+        self, priority: Priority, size_bytes: int, uses_window: bool = True
+    ) -> AsyncIterator[bool]:
         """Yield whether the chunk was granted within GRANT_TIMEOUT_S.
 
-        A granted chunk is in flight until the block ends.
+        A granted chunk is in flight until the block ends. A throttled source's chunks spend that
+        time at the source, so they must not use the window.
         """
         if priority.traffic_class not in RATE_SHARES:
             self.record_bytes(priority.traffic_class, size_bytes)
             yield True
             return
-        request = _Request(priority, size_bytes, time_s=get_time_s())
+        request = _Request(priority, size_bytes, uses_window, time_s=get_time_s())
         bisect.insort(self._waiting, request, key=lambda other: other.priority)
         self._grant_chunks()
         try:
@@ -155,7 +163,11 @@ class LinkScheduler:
     def _get_grant_time_s(self, request: _Request) -> float:
         traffic_class = request.priority.traffic_class
         grant_s = max(self._clocks_s[traffic_class], self._preempted_until_s[traffic_class])
-        window = [r for r in self._in_flight if r.priority.traffic_class <= traffic_class]
+        window = [
+            r
+            for r in self._in_flight
+            if r.uses_window and r.priority.traffic_class <= traffic_class
+        ]
         if len(window) >= WINDOW_CHUNK_COUNT:
             return max(grant_s, window[-WINDOW_CHUNK_COUNT].time_s + OVERDUE_CHUNK_S)
         return grant_s

@@ -316,7 +316,9 @@ class CacheFollower:
             assignment, is_busy = self._node.assignment, False
             is_throttled = bool(assignment and source.name in assignment.degraded_nodes)
             size_bytes = link.get_chunk_bytes(priority.traffic_class, is_throttled)
-            async with link.ingress.reserve_chunk(priority, size_bytes) as is_granted:
+            async with link.ingress.reserve_chunk(
+                priority, size_bytes, not is_throttled
+            ) as is_granted:
                 if not is_granted or backlog.layer not in source.layers:
                     continue
                 self._subscribe_layer(backlog.layer)

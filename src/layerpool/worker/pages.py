@@ -9,6 +9,7 @@ import mmap
 import queue
 import sys
 import threading
+import time
 import weakref
 from collections.abc import Callable
 
@@ -23,6 +24,7 @@ HUGE_PAGE_BYTES = 2 * 2**20
 MADV_POPULATE_WRITE = 23  # Linux 5.14 and later
 POPULATE_CHUNK_BYTES = 2 * 2**20  # a call holds the process's memory map lock
 RELEASE_CHUNK_BYTES = 16 * 2**20
+RELEASE_IDLE_RATIO = 4  # so that releasing takes a fifth of a core, which a CPU quota allows
 MAP_FIXED = 0x10
 MEM_COMMIT, MEM_RESERVE, MEM_DECOMMIT, MEM_RELEASE = 0x1000, 0x2000, 0x4000, 0x8000
 PAGE_READWRITE = 4
@@ -55,7 +57,9 @@ class _LinuxMapping(mmap.mmap):
         address = np.frombuffer(self, np.uint8).ctypes.data
         for offset in range(0, len(self), RELEASE_CHUNK_BYTES):
             size_bytes = min(RELEASE_CHUNK_BYTES, len(self) - offset)
+            start_s = time.thread_time()
             _load_libc().madvise(address + offset, size_bytes, mmap.MADV_DONTNEED)
+            time.sleep(RELEASE_IDLE_RATIO * (time.thread_time() - start_s))
         self.close()
 
 

@@ -229,6 +229,9 @@ class WorkerRuntime:
         self._follower.update_sources(is_new_revocation)
 
     def _populate_pages(self, layer_cache: LayerCache, byte_ranges: list[tuple[int, int]]) -> None:
+        """A throttled worker lets pages fault one by one, so that its heartbeats get CPU time."""
+        if self.node.assignment and self.node.name in self.node.assignment.degraded_nodes:
+            return
         get_memory = weakref.ref(layer_cache.memory)
         self._page_populator.submit(self._host.populate_pages, get_memory, byte_ranges)
 

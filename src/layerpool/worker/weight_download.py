@@ -195,8 +195,11 @@ class WeightClient:
                     continue
                 traffic_class, rank = get_priority()
                 priority = Priority(traffic_class, rank + (name in self.decode_nodes) / 8)
-                size_bytes = link.get_chunk_bytes(traffic_class, name in self.degraded_nodes)
-                async with link.ingress.reserve_chunk(priority, size_bytes) as is_granted:
+                is_throttled = name in self.degraded_nodes
+                size_bytes = link.get_chunk_bytes(traffic_class, is_throttled)
+                async with link.ingress.reserve_chunk(
+                    priority, size_bytes, not is_throttled
+                ) as is_granted:
                     if not is_granted or not download.has_unrequested_range:
                         continue
                     start, end = download.take_range(size_bytes)

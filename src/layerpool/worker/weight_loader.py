@@ -27,6 +27,7 @@ PREFETCH_PAUSE_S = 2.0  # for all layers, after a failure
 BUSY_SEQUENCE_COUNT = 32  # from here on, only layers near the holdings are prefetched
 MAX_FAILURE_DURATION_S = 30.0  # then the worker reports an error
 READ_STEP_BYTES = 16 * 2**20
+THROTTLED_READ_BYTES_PER_S = 100e6  # at the disk's rate, page faults take a whole CPU quota
 MIN_RESUMED_FILE_RATIO = 0.15  # below it, a new download is faster than reading the file afterwards
 WEIGHTS_RANK_OFFSET = 0.75  # a layer's cache goes first: without a copy of it, a crash is a replay
 
@@ -158,6 +159,8 @@ class WeightLoader:
             if not is_read or self.downloads.get(layer) is not download:
                 break
             self._thread.submit(sink.record_range, offset, offset + len(destination))
+            if self._node.name in self.client.degraded_nodes:
+                await asyncio.sleep(len(destination) / THROTTLED_READ_BYTES_PER_S)
         else:
             if await download.finish():
                 self._files.record_read(layer, get_time_s() - start_s)
