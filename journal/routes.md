@@ -99,3 +99,7 @@ loss is still the fixed cost, 27% of the decode route, and only fewer and faster
 
 Both routes replay at once, shortest first, and each row exits after layer 45. The rest of the distance is placement: nodes past that layer
 idle, and resumed streams take a growing share of the decode route.
+
+In the simulator, crash-cold.toml killed all seven holders of layers 34 to 45, which had 29% of the speed. The first stream resumed after 91 s, when the lost weights
+had arrived, and half of them after 259 s. 35 of 387 had not resumed after 555 s; resumed streams paused at most 2.95 s. The plan had one route, and its nodes past layer 53 were 25% busy.
+Planning with the layers past the last lost one at 0.3 times their cost gained nothing (278 s for half): with empty disks, that plan's transfers took 390 s.
