@@ -25,7 +25,8 @@ Two staggered full routes and two independent pipelines are the same queues; the
 as before. Only prompts can be batched beyond that. They were therefore not built: `Route` and the per-route checks leave room for them,
 but the scheduler has one decode budget.
 
-In the simulator, with fixed routes and ample memory, one route gave 89.5% of the ceiling and 12 + 12 gave 112.2%.
+In the simulator, with fixed routes and ample memory, one route gave 89.5% of the ceiling and 12 + 12 gave 112.2%. With the scenario's
+memory and the planner's 10 + 14 it gave 109.0% over 300 s, and 97.8% with `--hardware separate-machines` (95.4% with a cap of 1.4 on the latency weight).
 
 ## The handover
 
