@@ -35,6 +35,7 @@ class PoolSettings:
     pipeline_count: int | None = None  # None: chosen from the measurements
     standby_mode: StandbyMode = "warm"
     cutover_mode: CutoverMode = "reroute"
+    prefix_reuse: bool = True
     min_worker_count: int = 1  # the first plan waits for this many workers
     failure_timeout_s: float = 0.7  # heartbeat silence after which a worker counts as failed
     stall_timeout_s: float = 600.0  # time without a token after which a stream gets an error

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import random
 from types import SimpleNamespace
 
 from layerpool.errors import LayerpoolError
@@ -28,13 +29,26 @@ class Client:
         self._key = SimpleNamespace(id=key_id, cache_scope=key_id, priority="interactive")
         prompt_length = generator.randint(1, generator.choice([10, 35, MAX_PROMPT_TOKEN_COUNT]))
         prompt = [generator.randrange(VOCABULARY_SIZE) for _ in range(prompt_length)]
+        if pool.has_conversations:
+            prompt = self._continue_history(key_id, prompt)
         seed, layer_count = generator.getrandbits(32), pool.model.manifest.layer_count
         self._body = CompletionBody(
             prompt=prompt, seed=seed, max_tokens=max_tokens, stream=True, return_token_ids=True
         )
         self.expected_token_ids = generate_reference(layer_count, prompt, seed, max_tokens)
+        pool.histories[key_id].append(prompt + self.expected_token_ids)
         self._task = None
         self._poll_connection()
+
+    def _continue_history(self, key_id, prompt):
+        """Most prompts begin with a recent prompt and output of the key, or with a part of them."""
+        generator = random.Random(prompt[0])
+        histories = self._pool.histories[key_id][-generator.choice([1, 4]) :]
+        if not histories or generator.random() < 0.3:
+            return prompt
+        history = generator.choice(histories)
+        length = generator.choice([len(history), len(history), generator.randint(1, len(history))])
+        return (history[:length] + prompt)[:MAX_PROMPT_TOKEN_COUNT]
 
     def disconnect(self):
         if self._task:

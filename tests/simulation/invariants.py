@@ -15,6 +15,7 @@ from layerpool.leader.pipeline import Phase, PipelineController
 from layerpool.models.interface import BLOCK_TOKEN_COUNT
 from layerpool.protocol.plans import Plan
 from layerpool.protocol.routes import Route, get_all_stages, get_route_stages
+from layerpool.scheduler.prefixes import PrefixCache
 from layerpool.scheduler.scheduler import Scheduler
 from layerpool.store.interface import StoreUnavailableError
 from layerpool.worker import memory
@@ -48,7 +49,7 @@ class InvariantChecker:
     @contextlib.contextmanager
     def observe_production_code(self):
         commit_results, handle_tick = Scheduler.commit_results, PipelineController.handle_tick
-        evict_layer = WorkerNode.evict_layer
+        evict_layer, evict_extents = WorkerNode.evict_layer, PrefixCache.evict_extents
 
         def observe_commit(scheduler, *arguments):
             batches = list(scheduler.in_flight.values())
@@ -69,7 +70,17 @@ class InvariantChecker:
             self._pool.record_event(f"{node.name} evicts layer {layer}")
             evict_layer(node, layer)
 
+        def observe_prefix_eviction(prefixes, now_s, max_token_count, *arguments):
+            self._pool.counts["prefix_eviction"] += prefixes.retained_token_count > max_token_count
+            evict_extents(prefixes, now_s, max_token_count, *arguments)
+            pinned_count = sum(extent.pinned_length for extent in prefixes.finished.values())
+            finished_count = sum(extent.length for extent in prefixes.finished.values())
+            counts = (prefixes.pinned_token_count, prefixes.finished_token_count)
+            if counts != (pinned_count, finished_count):
+                self._fail("accounting", f"got {counts}, expected {pinned_count, finished_count}")
+
         with (
+            mock.patch.object(PrefixCache, "evict_extents", observe_prefix_eviction),
             mock.patch.object(Scheduler, "commit_results", observe_commit),
             mock.patch.object(PipelineController, "handle_tick", observe_tick),
             mock.patch.object(WorkerNode, "evict_layer", observe_eviction),
@@ -169,7 +180,10 @@ class InvariantChecker:
                 if get_term(node.plans[-1]) == get_term(plans[-1])
             ]
             for sequence in controller.scheduler.admitted.values():
-                self._compare_copies(nodes, sequence.sequence_id, sequence.committed_length)
+                length = sequence.trusted_cache.committed_length
+                self._compare_copies(nodes, sequence.sequence_id, length)
+            for cache in controller.scheduler.prefixes.get_trusted_caches():
+                self._compare_copies(nodes, cache.sequence_id, cache.committed_length)
 
     def _compare_copies(self, nodes, sequence_id, committed_length):
         longest_copies = {}  # by layer
@@ -257,6 +271,7 @@ class InvariantChecker:
         if self.is_revoked(plan) or plan.epoch < self._commit_epochs.get(plan.pipeline_id, 0):
             self._fail("commit epoch", f"{machine.name} committed in revoked epoch {plan.epoch}")
         self._commit_epochs[plan.pipeline_id] = plan.epoch
+        self._pool.counts["shared_prefix_row"] += sum(bool(row.prefix) for row in batch.rows)
         computed_layers = []
         steps = self._provenance[get_term(plan), batch.microbatch_id]
         if batch.is_deferred:  # its first layers ran before the split
@@ -293,7 +308,7 @@ class InvariantChecker:
                     return
                 for layer in stage.layers:
                     holders[layer].append(node)
-        sequences = [s for s in controller.scheduler.admitted.values() if s.committed_length]
+        sequences = [s for s in controller.scheduler.get_trusted_caches() if s.committed_length]
         for layer, nodes in holders.items():
             caches = [node.cache for node in nodes if layer in node.cache.layers]
             if not any(layer in node.layers for node in nodes):

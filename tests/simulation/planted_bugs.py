@@ -8,8 +8,10 @@ from layerpool.coordinator.leadership import PipelineLeader
 from layerpool.gateway.registry import GenerationRegistry
 from layerpool.gateway.router import Router
 from layerpool.leader.epochs import EpochManager
+from layerpool.models.interface import BLOCK_TOKEN_COUNT
 from layerpool.protocol import epochs
 from layerpool.protocol.epochs import Verdict
+from layerpool.scheduler import prefixes
 from layerpool.worker import cache_updates
 from layerpool.worker.cache import PagedCache
 from layerpool.worker.node import WorkerNode
@@ -80,6 +82,24 @@ def ignore_gaps_between_writers(monkeypatch):
         layer_cache.lengths[index] = max(layer_cache.lengths[index], end)
 
     monkeypatch.setattr(cache_updates, "_add_range", extend_prefix)
+
+
+def serve_block_of_other_sequence(monkeypatch):
+    """A block's hash depends only on its cache group and its position."""
+
+    def extend_position_hashes(hashes, cache_group, token_ids):
+        block_count = len(hashes) + len(token_ids) // BLOCK_TOKEN_COUNT
+        hashes += [f"{cache_group}/{index}".encode() for index in range(len(hashes), block_count)]
+
+    monkeypatch.setattr(prefixes, "extend_block_hashes", extend_position_hashes)
+
+
+def run_rows_before_shared_prefix(monkeypatch):
+    monkeypatch.setattr(
+        PagedCache,
+        "has_prefixes",
+        lambda self, prefixes, layers: all(k in self.indexes for p in prefixes for k, _ in p),
+    )
 
 
 def run_prompts_on_decode_route(monkeypatch):

@@ -1,7 +1,7 @@
 """One seed: a random pool under load and faults, and then its recovery."""
 
 import random
-from collections import Counter
+from collections import Counter, defaultdict
 
 import msgspec
 
@@ -31,6 +31,8 @@ class SimulatedPool:
         self.events = []
         self.counts = Counter()
         self.clients = []
+        self.has_conversations = seed % 5 in (0, 2, 4)
+        self.histories = defaultdict(list)  # by API key: each prompt with its output
         self.faults = None
         self.recovery_duration_s = 0.0  # from the healing of all faults to the last token
         self._random = generator = random.Random(seed)
@@ -152,6 +154,8 @@ class SimulatedPool:
         self._wait_until("liveness", LIVENESS_TIMEOUT_S, self._find_unfinished_stream)
         self.recovery_duration_s = self.clock.now_s - healed_s
         self._wait_until("drain", LIVENESS_TIMEOUT_S, self.checker.find_unfinished_drain)
+        for machine in self.coordinators:  # retained blocks would stay for minutes
+            machine.service.is_key_revoked = lambda api_key_id: True
         self._wait_until("leak", LEAK_TIMEOUT_S, self.checker.find_leak)
 
     def _stop_pool(self):

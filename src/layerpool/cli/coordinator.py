@@ -104,6 +104,9 @@ def run_coordinator(
     ] = None,
     standby_mode: Annotated[str | None, typer.Option(help="warm, weights or off.")] = None,
     cutover_mode: Annotated[str | None, typer.Option(help="reroute, barrier or revoke.")] = None,
+    prefix_reuse: Annotated[
+        bool | None, typer.Option(help="Share cached prompt prefixes.", show_default="on")
+    ] = None,
     min_worker_count: Annotated[
         int | None, typer.Option(help="The first plan waits for this many workers.")
     ] = None,

@@ -11,6 +11,7 @@ from layerpool.cli.testbed import (
     PANEL,
     CutoverOption,
     PipelineCountOption,
+    PrefixReuseOption,
     ScenarioArgument,
     StandbyOption,
     print_result,
@@ -45,13 +46,17 @@ def simulate_run(
     pipeline_count: PipelineCountOption = None,
     standby_mode: StandbyOption = None,
     cutover_mode: CutoverOption = None,
+    prefix_reuse: PrefixReuseOption = True,
 ) -> None:
     """Run a scenario in virtual time, on one core. Token values are placeholders."""
     from layerpool.simulation.run import simulate_scenario
     from layerpool.testbed.load.warm_up import RunOptions
 
     options = PoolOptions(
-        pipeline_count=pipeline_count, standby_mode=standby_mode, cutover_mode=cutover_mode
+        pipeline_count=pipeline_count,
+        standby_mode=standby_mode,
+        cutover_mode=cutover_mode,
+        prefix_reuse=prefix_reuse,
     )
     print_result(
         simulate_scenario(

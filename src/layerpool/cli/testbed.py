@@ -21,6 +21,7 @@ PipelineCountOption = Annotated[
 ]
 StandbyOption = Annotated[StandbyMode | None, typer.Option(help="Passed to the coordinators.")]
 CutoverOption = Annotated[CutoverMode | None, typer.Option(help="Passed to the coordinators.")]
+PrefixReuseOption = Annotated[bool, typer.Option(help="Passed to the coordinators.")]
 ThrottleOption = Annotated[
     ThrottleMethod, typer.Option(help="auto: a cgroup quota if possible, else signals.")
 ]
@@ -57,6 +58,7 @@ def start_pool(
     standby_mode: StandbyOption = None,
     cutover_mode: CutoverOption = None,
     use_namespaces: NamespacesOption = True,
+    prefix_reuse: PrefixReuseOption = True,
 ) -> None:
     """Start a whole pool on this machine, and serve until interrupted."""
     from layerpool.testbed.hosts.launcher import interrupt_on_termination
@@ -67,7 +69,13 @@ def start_pool(
         raise LayerpoolError("--worker-count cannot be combined with a scenario")
     scenario = read_scenario(scenario_path) if scenario_path else None
     options = PoolOptions(
-        scale, threads, pipeline_count, standby_mode, cutover_mode, use_namespaces=use_namespaces
+        scale,
+        threads,
+        pipeline_count,
+        standby_mode,
+        cutover_mode,
+        use_namespaces=use_namespaces,
+        prefix_reuse=prefix_reuse,
     )
     with interrupt_on_termination(), contextlib.suppress(KeyboardInterrupt):
         spec = create_up_spec(scenario, model, worker_count or 4, options, state_directory)
@@ -89,6 +97,7 @@ def run_scenario(
     cutover_mode: CutoverOption = None,
     throttle_method: ThrottleOption = ThrottleMethod.AUTO,
     use_namespaces: NamespacesOption = True,
+    prefix_reuse: PrefixReuseOption = True,
 ) -> None:
     """Run a scenario. Fails if a token is wrong or a stream is lost."""
     from layerpool.testbed.admin import read_cluster
@@ -98,7 +107,14 @@ def run_scenario(
     from layerpool.testbed.reports.report import verify_run
 
     options = PoolOptions(
-        scale, 1, pipeline_count, standby_mode, cutover_mode, throttle_method, use_namespaces
+        scale,
+        1,
+        pipeline_count,
+        standby_mode,
+        cutover_mode,
+        throttle_method,
+        use_namespaces,
+        prefix_reuse,
     )
     if attach and options != PoolOptions(scale):
         raise LayerpoolError("--attach starts no pool; give the pool's options to testbed-host")
@@ -163,6 +179,7 @@ def run_testbed_host(
     standby_mode: StandbyOption = None,
     cutover_mode: CutoverOption = None,
     throttle_method: ThrottleOption = ThrottleMethod.AUTO,
+    prefix_reuse: PrefixReuseOption = True,
 ) -> None:
     """Run this machine's hosts and faults of a scenario, for `bench --attach`."""
     from layerpool.testbed.admin import read_cluster
@@ -173,7 +190,15 @@ def run_testbed_host(
     from layerpool.testbed.scenario import read_scenario
 
     scenario = read_scenario(scenario_path)
-    options = PoolOptions(scale, 1, pipeline_count, standby_mode, cutover_mode, throttle_method)
+    options = PoolOptions(
+        scale,
+        1,
+        pipeline_count,
+        standby_mode,
+        cutover_mode,
+        throttle_method,
+        prefix_reuse=prefix_reuse,
+    )
     output_directory = output_directory or state_directory
     with interrupt_on_termination(), contextlib.suppress(KeyboardInterrupt):
         machines = read_placement(placement, scenario)

@@ -63,6 +63,7 @@ class CoordinatorConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
     pipeline_count: Count | None = None
     standby_mode: StandbyMode | None = None
     cutover_mode: CutoverMode | None = None
+    prefix_reuse: bool | None = None
     min_worker_count: Count | None = None
     failure_timeout_s: Seconds | None = None
     stall_timeout_s: Seconds | None = None

@@ -116,6 +116,7 @@ async def _serve_model(
         node.member.is_voting if node.member else None,
     )
     api_keys = ApiKeys(node.store)
+    coordinator.is_key_revoked = api_keys.is_revoked
     model_changed = asyncio.Event()
     gateway = serve_gateway(
         coordinator,

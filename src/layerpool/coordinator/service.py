@@ -84,6 +84,7 @@ class Coordinator:
         is_voting: Callable[[], bool] | None = None,
     ) -> None:
         """`is_voting` is for a coordinator that runs a member of the store."""
+        self.is_key_revoked: Callable[[str], bool] = lambda api_key_id: False
         self._is_voting = is_voting
         self._settings = settings
         self._store = store
@@ -386,6 +387,7 @@ class Coordinator:
                 self._close_leader(pipeline_id)
             else:
                 leader.apply_control_state(state)
+                leader.controller.scheduler.prefixes.expire_revoked_extents(self.is_key_revoked)
 
     async def _update_leaderships(self, state: ControlState, lease_id: int) -> None:
         name, now_s = self._settings.name, get_time_s()

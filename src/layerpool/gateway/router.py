@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 import asyncio
-from collections import Counter
+from collections import Counter, OrderedDict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from layerpool.environment import get_time_s
 from layerpool.errors import PoolOverloadedError, PoolUnavailableError
 from layerpool.models.interface import ModelManifest, TokenLogprobs
+from layerpool.protocol.block_hashes import extend_block_hashes
 from layerpool.protocol.messages import (
     CoordinatorReport,
     Detach,
@@ -31,6 +32,9 @@ UNREACHABLE_LEADER_TIMEOUT_S = 5.0
 RELOCATION_DELAY_S = 3.0
 WAITING_WEIGHT = 2
 CONGESTION_RATIO = 6
+MAX_AFFINITY_COUNT = 20_000
+AFFINITY_LOAD_RATIO, AFFINITY_LOAD_MARGIN = 1.5, 4
+"""A request follows its prefix while that pipeline's load is within these of the lowest."""
 
 LeaderLink = Callable[[Message], None]
 
@@ -99,6 +103,8 @@ class Router:
         self._streams: dict[str, list[RoutedStream]] = {}
         self._submitted_routes: dict[str, Route] = {}
         self._waiting_counts: Counter[str] = Counter()  # streams without a token, by API key
+        # The pipelines of recent prompts, by the hash of their last whole block.
+        self._affinities: OrderedDict[bytes, int] = OrderedDict()
         self._needs_routing = False
 
     @property
@@ -138,6 +144,8 @@ class Router:
         if siblings:
             known_token_ids = max(siblings[0].token_ids, known_token_ids, key=len)
             pipeline_id = siblings[0].pipeline_id
+        elif len(self.routes) > 1 and not (known_token_ids or request.is_resumed):
+            pipeline_id = self._follow_prefix(request, pipeline_id)
         stream = RoutedStream(self, request, list(known_token_ids), pipeline_id)
         stream.is_finished = request.is_finished(stream.token_ids, self._manifest.end_token_ids)
         if not stream.is_finished:
@@ -256,18 +264,38 @@ class Router:
 
     def _select_route(self, routes: list[Route]) -> Route:
         """Return the pipeline with the most room; prefer those that can start at once."""
-        now_s = get_time_s()
-
-        def get_rank(route: Route) -> tuple[bool, bool, float]:
-            load, members = route.load, self._layout.pipelines.get(route.pipeline_id)
-            is_delayed = load.state != "serving" or not route.link or now_s - route.reported_s > 1
-            count = load.running_count + WAITING_WEIGHT * load.waiting_count + route.selected_count
-            is_dissolving = bool(members and members.is_dissolving)
-            return is_dissolving, is_delayed, (count + 1) / max(load.capacity_tokens_per_s, 1e-9)
-
-        route = min(routes, key=get_rank)
+        route = min(routes, key=self._get_rank)
         route.selected_count += 1
         return route
+
+    def _get_rank(self, route: Route, extra_count: int = 1) -> tuple[bool, bool, float]:
+        load, members = route.load, self._layout.pipelines.get(route.pipeline_id)
+        is_outdated = get_time_s() - route.reported_s > 1
+        is_delayed = load.state != "serving" or not route.link or is_outdated
+        count = load.running_count + WAITING_WEIGHT * load.waiting_count + route.selected_count
+        relative_load = (count + extra_count) / max(load.capacity_tokens_per_s, 1e-9)
+        return bool(members and members.is_dissolving), is_delayed, relative_load
+
+    def _follow_prefix(self, request: GenerationRequest, pipeline_id: int | None) -> int | None:
+        """Prefer the pipeline of the longest earlier prompt that `request` continues."""
+        selected = None if pipeline_id is None else self.routes.get(pipeline_id)
+        if selected is None or not request.cache_group:
+            return pipeline_id
+        hashes: list[bytes] = []
+        extend_block_hashes(hashes, request.cache_group, request.prompt_token_ids)
+        known_ids = (self._affinities[key] for key in reversed(hashes) if key in self._affinities)
+        preferred = self.routes.get(next(known_ids, selected.pipeline_id), selected)
+        is_dissolving, is_delayed, load = self._get_rank(selected, AFFINITY_LOAD_MARGIN)
+        if self._get_rank(preferred) <= (is_dissolving, is_delayed, AFFINITY_LOAD_RATIO * load):
+            selected.selected_count = max(selected.selected_count - 1, 0)
+            preferred.selected_count += 1
+            selected = preferred
+        if hashes:
+            self._affinities[hashes[-1]] = selected.pipeline_id
+            self._affinities.move_to_end(hashes[-1])
+        if len(self._affinities) > MAX_AFFINITY_COUNT:
+            self._affinities.popitem(last=False)
+        return selected.pipeline_id
 
     def _route_request(self, request_id: str) -> None:
         streams = self._streams[request_id]

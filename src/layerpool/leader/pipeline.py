@@ -95,7 +95,7 @@ class PipelineController:
     ) -> None:
         """Epochs start above `identity.epoch`. Members have until `start_deadline_s` to report."""
         self.phase = Phase.STARTING
-        self.scheduler = Scheduler(manifest)
+        self.scheduler = Scheduler(manifest, settings.prefix_reuse)
         self.sampling = SamplerTable()
         self.epochs = EpochManager(identity, stored_plan)
         self.members = MemberTable(
@@ -128,6 +128,7 @@ class PipelineController:
         self._fits = True
         self._last_tick_s = math.inf
         self._freed_count = 0  # of sequence ids, as last sent to the workers
+        self._max_lengths: dict[int, int] = {}  # likewise
         self._needs_live_sequences = True
         self._requests = RequestTable(
             self.scheduler,
@@ -385,6 +386,7 @@ class PipelineController:
                     self.placement.update_scheduler(now_s, healthy, is_pinned=False)
         if self.phase is Phase.RUNNING:
             self.placement.update_scheduler(now_s, healthy)
+            self.scheduler.is_prompt_route_warm = self.placement.is_prompt_route_warm(healthy)
         if not self.epochs.pending_plan:
             for member in self.members.connected.values():
                 self._send_assignment(member, is_pinned=self.phase is not Phase.RECOVERING)
@@ -519,8 +521,7 @@ class PipelineController:
 
     def _create_fence(self) -> Fence:
         self._needs_live_sequences = True  # a worker forgets them at its fence
-        sequences = [sequence.trusted_cache for sequence in self.scheduler.admitted.values()]
-        return Fence(self._base, sequences)
+        return Fence(self._base, self.scheduler.get_trusted_caches())
 
     def _send_assignment(self, member: Member, is_pinned: bool) -> None:
         self._assignments.send_assignment(member, is_pinned, self.phase is Phase.RECOVERING)
@@ -535,7 +536,7 @@ class PipelineController:
         while self.phase is Phase.RUNNING and (batch := self.scheduler.create_microbatch(now_s)):
             if self.sampling.samplers:
                 for failure in self.sampling.apply_samplers(batch):
-                    self._requests.fail_request(failure)
+                    self._requests.fail_request(now_s, failure)
             stage = epochs.find_stage(self.epochs.live_plans, batch.microbatch_id, 0, batch.route)
             assert stage is not None
             stamp = self._create_stamp()
@@ -571,10 +572,18 @@ class PipelineController:
                 stamp, self._base, holders, allows_new_copy
             ):
                 self._port.send_to_worker(member.name, update)
+        capacity = self.scheduler.admission_capacity
+        if self.phase is Phase.RECOVERING:  # the lost layers may need the memory at once
+            healthy = self.members.update_healthy_members(now_s)
+            capacity = self.placement.count_capacity(healthy, is_pinned=False)
+        self.scheduler.evict_prefixes(now_s, capacity)
         live_ids = self.scheduler.get_live_sequence_ids()
+        max_lengths = self.scheduler.get_max_lengths()
+        self._needs_live_sequences |= max_lengths != self._max_lengths
         freed_count = self.scheduler.next_sequence_id - len(live_ids)
         if freed_count != self._freed_count or self._needs_live_sequences:
             self._freed_count, self._needs_live_sequences = freed_count, False
-            message = LiveSequences(stamp, sorted(live_ids), self.scheduler.next_sequence_id)
+            self._max_lengths, next_id = max_lengths, self.scheduler.next_sequence_id
+            message = LiveSequences(stamp, sorted(live_ids), next_id, max_lengths)
             for member in members:
                 self._port.send_to_worker(member.name, message)

@@ -45,7 +45,7 @@ class RequestTable:
         request_id, known_count = request.request_id, len(known_token_ids)
         if request.has_logprobs:
             if (usable_count := self._sampling.follow_logprobs(request_id, known_count)) is None:
-                self._scheduler.discard_request(request_id)
+                self._scheduler.discard_request(now_s, request_id)
                 self._finished_outputs.pop(request_id, None)
             known_token_ids = known_token_ids[:usable_count]
         sequence = self._scheduler.sequences.get(request_id)
@@ -63,14 +63,14 @@ class RequestTable:
         self._sampling.remove_request(request_id)
         self._scheduler.detach_request(now_s, request_id, is_gateway_lost)
 
-    def fail_request(self, failure: RequestFailure) -> None:
-        self._scheduler.discard_request(failure.request_id)
+    def fail_request(self, now_s: float, failure: RequestFailure) -> None:
+        self._scheduler.discard_request(now_s, failure.request_id)
         self._sampling.remove_request(failure.request_id)
         self._publish_failure(failure)
 
     def expire_requests(self, now_s: float, is_capacity_settled: bool) -> None:
         for failure in self._scheduler.expire_sequences(now_s, is_capacity_settled):
-            self.fail_request(failure)
+            self.fail_request(now_s, failure)
         for request_id, (finished_s, _) in list(self._finished_outputs.items()):
             if now_s - finished_s < FINISHED_RETENTION_S:
                 break

@@ -45,9 +45,8 @@ class SequenceLogWriter:
             for sequence in admitted.values() if is_new_copy or is_new_base else changed:
                 index, output = counts.get(sequence.sequence_id, 0), sequence.output_token_ids
                 counts[sequence.sequence_id] = len(output)
-                entries.append(
-                    LogEntry(sequence.trusted_cache, sequence.request_id, index, output[index:])
-                )
+                cache, request_id = sequence.trusted_cache, sequence.request_id
+                entries.append(LogEntry(cache, request_id, index, output[index:], sequence.prefix))
             if entries or is_new_copy or is_new_base:
                 updates.append((member, SequenceLog(stamp, base, self._serial, entries)))
         return updates

@@ -30,6 +30,12 @@ Channel = Literal["control", "peer", "activations", "cache", "weights", "echo"]
 RetainedLengths = tuple[tuple[int, int], ...]
 """Pairs `(end_layer, length)`, by layer: the cache that survived a failure, run-length encoded."""
 
+Prefix = tuple[tuple[int, int], ...]
+"""Pairs `(sequence_id, length)`: the whole blocks that a sequence reads from others, in order.
+
+A worker's cache holds each sequence's own entries only, and counts their positions from 0.
+"""
+
 StageLengths = list[tuple[int, dict[int, int]]]
 """For each run of layers with equal prefixes: its end layer, and the prefixes by sequence id."""
 
@@ -146,6 +152,7 @@ class LiveSequences(Message, frozen=True):
     stamp: Stamp
     sequence_ids: list[int]
     next_sequence_id: int
+    max_lengths: dict[int, int] = {}  # of the live ids that remain only as prefixes of others
 
 
 class PrefixQuery(Message, frozen=True):
@@ -161,6 +168,7 @@ class LogEntry(Record, frozen=True):
     request_id: str
     first_token_index: int
     token_ids: list[int]
+    prefix: Prefix = ()
 
 
 class SequenceLog(Message, frozen=True):
@@ -303,6 +311,7 @@ class Row(Record, frozen=True):
     exit_layer: int  # layers from here on already have these positions
     sampling: SamplingParameters | None  # set if the row ends with the last known token
     token_index: int  # of the token to sample
+    prefix: Prefix = ()  # `start_position` includes it
 
 
 class Microbatch(Message, frozen=True):

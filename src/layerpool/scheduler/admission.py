@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterator
 
 from layerpool.protocol.messages import MAX_SEQUENCE_COUNT
+from layerpool.scheduler.prefixes import PrefixCache
 from layerpool.scheduler.sequences import Sequence, ServiceClass
 from layerpool.scheduler.waiting import WaitingQueue
 
@@ -16,10 +17,13 @@ OVERSIZED_TIMEOUT_S = 30.0
 class AdmissionControl:
     """`capacity` is the number of cache entries per layer that admitted sequences may reserve."""
 
-    def __init__(self, admitted: dict[int, Sequence], waiting: WaitingQueue) -> None:
+    def __init__(
+        self, admitted: dict[int, Sequence], waiting: WaitingQueue, prefixes: PrefixCache
+    ) -> None:
         self.reserved_token_count = 0
         self._admitted = admitted
         self._waiting = waiting
+        self._prefixes = prefixes
         self._overtakable_head: Sequence | None = None
         self._oversized_since_s: dict[Sequence, float] = {}
 
@@ -31,8 +35,10 @@ class AdmissionControl:
         """
         admitted = self._admitted.values()
         self.reserved_token_count = sum(sequence.reserved_token_count for sequence in admitted)
+        self.reserved_token_count += self._prefixes.pinned_token_count
         self._overtakable_head = None
-        head = self._waiting.peek_sequence()
+        if head := self._waiting.peek_sequence():
+            self._prefixes.match_prefix(head)
         if head is None or self._has_memory_for(head.reserved_token_count, head, capacity):
             return
         head.first_overtaker_id = head.first_overtaker_id or next_sequence_id
@@ -48,6 +54,8 @@ class AdmissionControl:
         sequences = self._waiting.get_sequences(MAX_CANDIDATE_COUNT)
         if not sequences:
             return []
+        for sequence in sequences:
+            self._prefixes.match_prefix(sequence)
         head = sequences[0]
         head_count = 0 if head is self._overtakable_head else head.reserved_token_count
         return [
@@ -58,6 +66,7 @@ class AdmissionControl:
                 sequence if sequence is head or not head_count else None,
                 capacity,
             )
+            and not self._prefixes.is_prefix_pending(sequence)
         ]
 
     def record_admission(self, sequence: Sequence) -> None:
@@ -116,5 +125,5 @@ class AdmissionControl:
             return sole.cache_token_count <= capacity
         return (
             self.reserved_token_count + token_count <= capacity
-            and len(self._admitted) < MAX_ADMITTED_COUNT
+            and len(self._admitted) + self._prefixes.pinned_extent_count < MAX_ADMITTED_COUNT
         )

@@ -18,7 +18,7 @@ HANDOVER_TIMEOUT_S = 10.0
 class Handover:
     start_s: float
     progress_s: float
-    lengths: dict[Stage, int] = field(default_factory=dict)  # as each stage last reported
+    lengths: dict[Stage, int] = field(default_factory=dict)  # as last reported, with the prefix
 
     def get_length(self, stages: tuple[Stage, ...]) -> int:
         return min((self.lengths.get(stage, 0) for stage in stages), default=0)
@@ -54,14 +54,16 @@ class HandoverTable:
 
     def record_lengths(self, now_s: float, stage: Stage, lengths: dict[int, int]) -> None:
         for sequence, handover in self.entries.items():
-            if (length := lengths.get(sequence.sequence_id, 0)) > handover.lengths.get(stage, 0):
+            length = sequence.prefix_length + lengths.get(sequence.sequence_id, 0)
+            if length > handover.lengths.get(stage, sequence.prefix_length):
                 handover.lengths[stage], handover.progress_s = length, now_s
 
     def pop_finished(self, now_s: float, stages: tuple[Stage, ...]) -> list[tuple[Sequence, int]]:
         """Return the complete and the expired handovers, with the prefix that all `stages` have."""
         finished = []
         for sequence, handover in list(self.entries.items()):
-            length = min(handover.get_length(stages), sequence.committed_length)
+            length = max(handover.get_length(stages), sequence.prefix_length)
+            length = min(length, sequence.committed_length)
             is_expired = now_s - handover.progress_s > HANDOVER_TIMEOUT_S
             if length == sequence.committed_length or is_expired:
                 del self.entries[sequence]

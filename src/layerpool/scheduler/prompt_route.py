@@ -45,6 +45,7 @@ class PromptRoutePolicy:
     def __init__(self) -> None:
         self.timing: PipelineTiming | None = None  # None while the route must not be used
         self.chunk_duration_s = 0.0  # of one layer
+        self.has_warm_cache = False  # its owners have the prefixes that sequences may share
         self._max_token_count = 0.0  # of a prompt that the route accepts
         self._tokens_per_s = 0.0  # at the largest chunk
         self._window_s = 0.0
@@ -110,9 +111,10 @@ class PromptRoutePolicy:
         """Whether the prompt route would compute the next tokens of `sequence` if it had time."""
         remaining_count = sequence.prompt_route_end - sequence.issued_length
         min_count = 1 if sequence.needs_handover else MAX_DECODE_ROW_TOKENS
+        start = sequence.prefix_length if self.has_warm_cache else 0
         return (
             self.timing is not None
-            and (sequence.needs_handover or sequence.issued_length == 0)
+            and (sequence.needs_handover or sequence.issued_length == start)
             and remaining_count >= min_count
             and (remaining_count <= self._max_token_count or sequence.is_replay)
         )

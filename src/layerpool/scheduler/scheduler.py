@@ -8,13 +8,20 @@ import numpy as np
 
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.interface import PipelineTiming
-from layerpool.protocol.messages import LogEntry, RequestFailure, StageLengths, TokenRun
+from layerpool.protocol.messages import (
+    LogEntry,
+    RequestFailure,
+    StageLengths,
+    TokenRun,
+    TrustedCache,
+)
 from layerpool.protocol.plans import Stage
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.protocol.routes import Route
-from layerpool.scheduler.admission import AdmissionControl
+from layerpool.scheduler.admission import MAX_ADMITTED_COUNT, AdmissionControl
 from layerpool.scheduler.budget import Budget, BudgetPolicy, Demand
 from layerpool.scheduler.microbatches import IssuedMicrobatch, MicrobatchBuilder
+from layerpool.scheduler.prefixes import PrefixCache
 from layerpool.scheduler.prompt_route import PromptRoutePolicy
 from layerpool.scheduler.queues import SequenceQueues
 from layerpool.scheduler.sequences import Sequence
@@ -28,10 +35,12 @@ MAX_READY_DELAY_S = 0.25
 REFRESH_INTERVAL_PER_SEQUENCE_S = 0.0002
 MAX_REFRESH_INTERVAL_S = 0.6
 DESIRED_CACHE_DECAY_S = 300.0
+RETENTION_CAPACITY_RATIO = 0.9
+"""The rest is for the sequences that are admitted before the workers learn of an eviction."""
 
 
 class Scheduler:
-    def __init__(self, manifest: ModelManifest) -> None:
+    def __init__(self, manifest: ModelManifest, reuses_prefixes: bool = True) -> None:
         self.sequences: dict[str, Sequence] = {}  # by request id
         self.admitted: dict[int, Sequence] = {}  # by sequence id, oldest first
         self.in_flight: dict[int, IssuedMicrobatch] = {}  # in issue order
@@ -41,21 +50,23 @@ class Scheduler:
         self.timing: PipelineTiming | None = None
         self.prompt_timing: PipelineTiming | None = None
         self.has_prompt_route = False  # in the newest plan
+        self.is_prompt_route_warm = False  # its owners have a current copy of the cache
         self.admission_capacity = 0  # cache entries per layer
         self.preemption_capacity = 0
         self.demand = Demand()  # of both routes
         self.budget = Budget()
-        self.cache_token_count = 0
+        self.cache_token_count = 0  # without retained blocks
         self.desired_cache_token_count = 0.0
         self.committed_token_count = 0
         self.generated_token_count = 0
         self.preemption_count = 0
+        self.prefixes = PrefixCache(manifest.max_context_tokens, reuses_prefixes)
         self._manifest = manifest
         self._policy = BudgetPolicy()
         self._prompt_policy = PromptRoutePolicy()
         self._queues = SequenceQueues(self._prompt_policy)
         self.handovers = self._queues.handovers
-        self._admission = AdmissionControl(self.admitted, self._queues.waiting)
+        self._admission = AdmissionControl(self.admitted, self._queues.waiting, self.prefixes)
         self._builder = MicrobatchBuilder(
             manifest,
             self._queues,
@@ -83,6 +94,10 @@ class Scheduler:
         sequence.output_token_ids += known_token_ids[len(sequence.output_token_ids) :]
         sequence.expiry_s = None
         self._queues.dequeue_sequence(sequence)
+        if not sequence.sequence_id:
+            self.prefixes.match_prefix(sequence)
+        elif is_unclaimed:
+            self.prefixes.index_adopted_sequence(sequence)
         if sequence.has_started:
             sequence.mark_replay()
         elif is_unclaimed:
@@ -96,37 +111,41 @@ class Scheduler:
             sequence.expiry_s = now_s + (ADOPTED_GRACE_S if is_gateway_lost else DETACHED_GRACE_S)
             self._queues.dequeue_sequence(sequence)
 
-    def discard_request(self, request_id: str) -> None:
+    def discard_request(self, now_s: float, request_id: str) -> None:
         if sequence := self.sequences.get(request_id):
-            self._remove_sequence(sequence)
+            self._remove_sequence(now_s, sequence)
 
     def adopt_sequences(self, now_s: float, entries: list[LogEntry]) -> None:
         """Take over a previous leader's sequences. Call this before any other method."""
         for entry in sorted(entries, key=lambda entry: entry.cache.sequence_id):
             if previous := self.sequences.get(entry.request_id):
-                self._remove_sequence(previous)
+                self._remove_sequence(now_s, previous)
             sequence = Sequence(
                 entry.request_id,
                 None,
                 list(entry.token_ids),
                 sequence_id=entry.cache.sequence_id,
-                committed_length=entry.cache.committed_length,
-                issued_length=entry.cache.committed_length,
-                retained_lengths=entry.cache.retained_lengths,
                 expiry_s=now_s + ADOPTED_GRACE_S,
             )
+            sequence.set_prefix(entry.prefix)
+            offset, cache = sequence.prefix_length, entry.cache
+            sequence.committed_length = sequence.issued_length = offset + cache.committed_length
+            sequence.retained_lengths = tuple(
+                (end_layer, offset + length) for end_layer, length in cache.retained_lengths
+            )
+            self.prefixes.add_sequence(now_s, sequence)
             self.sequences[entry.request_id] = self.admitted[sequence.sequence_id] = sequence
 
     def expire_sequences(self, now_s: float, is_capacity_settled: bool) -> list[RequestFailure]:
         """Free unread sequences, and fail waiting ones that stay larger than the whole cache."""
         for sequence in list(self.sequences.values()):
             if sequence.expiry_s is not None and now_s >= sequence.expiry_s:
-                self._remove_sequence(sequence)
+                self._remove_sequence(now_s, sequence)
         capacity, failures = self.admission_capacity, []
         for sequence in self._admission.find_oversized_sequences(
             now_s, capacity, is_capacity_settled
         ):
-            self._remove_sequence(sequence)
+            self._remove_sequence(now_s, sequence)
             reason = (
                 f"the request needs cache for {sequence.length} tokens, "
                 f"but the pool's memory holds {capacity}"
@@ -135,8 +154,39 @@ class Scheduler:
         return failures
 
     def get_live_sequence_ids(self) -> set[int]:
-        in_flight = (row.sequence_id for batch in self.in_flight.values() for row in batch.rows)
-        return {*self.admitted, *in_flight}
+        return {*self.prefixes.extents, *self._get_abandoned_ids()}
+
+    def get_max_lengths(self) -> dict[int, int]:
+        """Return the lengths to which the workers may truncate the finished extents."""
+        busy_ids = self._get_abandoned_ids()
+        return {k: e.length for k, e in self.prefixes.finished.items() if k not in busy_ids}
+
+    def get_trusted_caches(self) -> list[TrustedCache]:
+        caches = [sequence.trusted_cache for sequence in self.admitted.values()]
+        return caches + self.prefixes.get_trusted_caches()
+
+    def evict_prefixes(self, now_s: float, capacity: int) -> None:
+        """Evict retained blocks until all cache fits in `capacity` entries per layer."""
+        used_count = self._admission.reserved_token_count
+        max_count = min(
+            int(RETENTION_CAPACITY_RATIO * capacity) - used_count,
+            self.prefixes.get_retention_limit(used_count),
+        )
+        self.prefixes.evict_extents(
+            now_s,
+            max(max_count, 0),
+            MAX_ADMITTED_COUNT - len(self.admitted),
+            self._get_abandoned_ids(),
+        )
+
+    def _get_abandoned_ids(self) -> set[int]:
+        """Return the extents that rows in flight access for sequences that are not admitted."""
+        sequence_ids: set[int] = set()
+        for batch in self.in_flight.values():
+            for row in batch.rows:
+                if row.sequence_id not in self.admitted:
+                    sequence_ids.update((key for key, _ in row.prefix), [row.sequence_id])
+        return sequence_ids
 
     def get_oldest_awaited_id(self, route: Route) -> int | None:
         batches = (batch for batch in self.in_flight.values() if batch.route is route)
@@ -145,9 +195,9 @@ class Scheduler:
     def count_trusted_entries(self) -> list[int]:
         """Return, by layer, the number of entries in a complete copy of its cache."""
         differences = np.zeros(self._manifest.layer_count + 1, np.int64)
-        committed_count = 0
+        committed_count = self.prefixes.finished_token_count
         for sequence in self.admitted.values():
-            committed_count += sequence.committed_length
+            committed_count += sequence.committed_length - sequence.prefix_length
             start_layer = 0
             for end_layer, length in sequence.retained_lengths:
                 if (extra_count := length - sequence.committed_length) > 0:
@@ -169,9 +219,15 @@ class Scheduler:
         self, now_s: float, decode_lengths: StageLengths, prompt_lengths: StageLengths
     ) -> None:
         """Rewind to the prefixes that the stages of each route reported."""
+        self.prefixes.truncate_lost_blocks(
+            lambda key: min((lengths.get(key, 0) for _, lengths in decode_lengths), default=0)
+        )
         # The stream that has waited longest goes first, which shortens the longest pause.
         for sequence in sorted(self.admitted.values(), key=lambda s: s.last_microbatch_id):
             sequence_id = sequence.sequence_id
+            if not self.prefixes.is_intact(sequence.prefix):
+                self._readmit_sequence(now_s, sequence)
+                continue
             self._queues.dequeue_sequence(sequence)
             sequence.rewind_cache(
                 [(end_layer, lengths.get(sequence_id, 0)) for end_layer, lengths in decode_lengths],
@@ -265,6 +321,7 @@ class Scheduler:
                 sequence.committed_length = sequence.issued_length = length
                 self.changed_sequences.add(sequence)
             sequence.needs_handover = False
+            self.prefixes.publish_blocks(sequence)
             self._queues.enqueue_sequence(now_s, sequence)
 
     def refresh_budget(self, now_s: float) -> None:
@@ -303,6 +360,7 @@ class Scheduler:
         )
         if self.timing is None:
             return
+        self._prompt_policy.has_warm_cache = self.is_prompt_route_warm
         self._prompt_policy.update_policy(
             now_s,
             elapsed_s,
@@ -324,6 +382,7 @@ class Scheduler:
     def _refresh_memory(self, now_s: float) -> None:
         admission, capacity = self._admission, self.admission_capacity
         self.cache_token_count = sum(s.cache_token_count for s in self.admitted.values())
+        self.cache_token_count += self.prefixes.pinned_token_count
         victims = admission.iterate_victims()
         while self.timing and self.cache_token_count > self.preemption_capacity:
             self._preempt_sequence(now_s, next(victims))
@@ -346,7 +405,7 @@ class Scheduler:
             if sequence.needs_handover:
                 self._queues.enqueue_sequence(now_s, sequence)
             elif is_accepted and not sequence.is_replay:
-                shared[sequence.is_batch].add_prefill(sequence, 0)
+                shared[sequence.is_batch].add_prefill(sequence, sequence.prefix_length)
             else:
                 demand = batch if sequence.is_batch else interactive
                 demand.add_prefill(sequence, sequence.committed_length)
@@ -396,6 +455,7 @@ class Scheduler:
         self.admitted[sequence.sequence_id] = sequence
         self._queues.prefilling[sequence] = now_s
         self._admission.record_admission(sequence)
+        self.prefixes.add_sequence(now_s, sequence)
 
     def _commit_microbatch(
         self, now_s: float, batch: IssuedMicrobatch, runs: list[TokenRun], finished: list[Sequence]
@@ -409,6 +469,8 @@ class Scheduler:
                 continue
             sequence.commit_row(row)
             self.changed_sequences.add(sequence)
+            if batch.route is Route.DECODE:
+                self.prefixes.publish_blocks(sequence)
             output = sequence.output_token_ids
             if token_id is None or row.token_index != len(output):
                 if sequence.needs_handover:
@@ -416,26 +478,36 @@ class Scheduler:
                 continue
             output.append(token_id)
             sequence.last_microbatch_id = batch.microbatch_id
-            runs.append(TokenRun(sequence.request_id, row.token_index, [token_id]))
+            cached_count = 0 if row.token_index else sequence.prefix_length
+            runs.append(TokenRun(sequence.request_id, row.token_index, [token_id], cached_count))
             assert sequence.request is not None
             if sequence.request.is_finished(output, self._manifest.end_token_ids):
-                self._remove_sequence(sequence)
+                self._remove_sequence(now_s, sequence)
                 finished.append(sequence)
             else:
                 self._queues.enqueue_sequence(now_s, sequence)
 
     def _preempt_sequence(self, now_s: float, sequence: Sequence) -> None:
-        self.cache_token_count -= sequence.cache_token_count
+        self.cache_token_count -= sequence.cache_token_count + self.prefixes.pinned_token_count
         self.preemption_count += 1
+        self._readmit_sequence(now_s, sequence)
+        self.cache_token_count += self.prefixes.pinned_token_count
+
+    def _readmit_sequence(self, now_s: float, sequence: Sequence) -> None:
+        """Take the cache of `sequence`, and make it wait for admission again."""
         self._queues.dequeue_sequence(sequence)
         del self.admitted[sequence.sequence_id]
+        self.prefixes.release_sequence(now_s, sequence)
+        sequence.set_prefix(())
+        sequence.unpinned_token_count = 0
         sequence.sequence_id = sequence.committed_length = sequence.issued_length = 0
         sequence.retained_lengths, sequence.needs_handover = (), False
         if sequence.has_started:
             sequence.mark_replay()
         self._queues.enqueue_sequence(now_s, sequence)
 
-    def _remove_sequence(self, sequence: Sequence) -> None:
+    def _remove_sequence(self, now_s: float, sequence: Sequence) -> None:
         self._queues.dequeue_sequence(sequence)
-        self.admitted.pop(sequence.sequence_id, None)
+        if self.admitted.pop(sequence.sequence_id, None):
+            self.prefixes.release_sequence(now_s, sequence)
         del self.sequences[sequence.request_id]

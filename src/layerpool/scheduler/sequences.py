@@ -2,12 +2,12 @@
 
 from __future__ import annotations
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import IntEnum
 from typing import NamedTuple
 
 from layerpool.models.interface import BLOCK_TOKEN_COUNT
-from layerpool.protocol.messages import RetainedLengths, Row, TrustedCache
+from layerpool.protocol.messages import Prefix, RetainedLengths, Row, TrustedCache
 from layerpool.protocol.requests import GenerationRequest
 
 MAX_DECODE_ROW_TOKENS = 32
@@ -49,6 +49,11 @@ class Sequence:
     needs_handover: bool = False  # only the prompt route is known to have the issued prefix
     first_overtaker_id: int = 0  # the next sequence id when it first lacked memory as queue head
     expiry_s: float | None = None  # set while no client reads it
+    # Other sequences' blocks. All lengths above include them. Tentative until it is admitted.
+    prefix: Prefix = ()
+    prefix_length: int = 0
+    unpinned_token_count: int = 0  # of a tentative prefix: what no admitted sequence reads yet
+    block_hashes: list[bytes] = field(default_factory=list)
 
     @property
     def length(self) -> int:
@@ -98,7 +103,9 @@ class Sequence:
 
     @property
     def cache_token_count(self) -> int:
-        return -(-self.length // BLOCK_TOKEN_COUNT) * BLOCK_TOKEN_COUNT
+        """The entries that it adds to those of the other admitted sequences."""
+        block_count = -(-self.length // BLOCK_TOKEN_COUNT)
+        return block_count * BLOCK_TOKEN_COUNT - self.prefix_length + self.unpinned_token_count
 
     @property
     def reserved_token_count(self) -> int:
@@ -109,23 +116,33 @@ class Sequence:
 
     @property
     def trusted_cache(self) -> TrustedCache:
-        return TrustedCache(self.sequence_id, self.committed_length, self.retained_lengths)
+        offset = self.prefix_length
+        retained_lengths = tuple((end, length - offset) for end, length in self.retained_lengths)
+        return TrustedCache(self.sequence_id, self.committed_length - offset, retained_lengths)
+
+    def set_prefix(self, prefix: Prefix) -> None:
+        self.prefix, self.prefix_length = prefix, sum(length for _, length in prefix)
+
+    def get_token_ids(self, start: int, end: int) -> list[int]:
+        assert self.request is not None
+        offset = self.prompt_length
+        output = self.output_token_ids[max(start - offset, 0) : max(end - offset, 0)]
+        return self.request.prompt_token_ids[start:end] + output
 
     def issue_row(self, token_count: int, layer_count: int, token_ids: list[int]) -> Row:
         """Advance by `token_count` tokens, and append their ids to `token_ids`."""
         assert self.request is not None
         start, end = self.issued_length, self.issued_length + token_count
         self.issued_length = end
-        token_ids += self.request.prompt_token_ids[start:end]
-        offset = self.prompt_length
-        token_ids += self.output_token_ids[max(start - offset, 0) : max(end - offset, 0)]
+        token_ids += self.get_token_ids(start, end)
         sampling = self.request.sampling if end == self.length else None
         exit_layer = layer_count
         if self.retained_lengths and sampling is None:
             lacking = (end_layer for end_layer, length in self.retained_lengths if length < end)
             exit_layer = max(lacking, default=layer_count)
+        token_index = len(self.output_token_ids)
         return Row(
-            self.sequence_id, start, token_count, exit_layer, sampling, len(self.output_token_ids)
+            self.sequence_id, start, token_count, exit_layer, sampling, token_index, self.prefix
         )
 
     def commit_row(self, row: Row) -> None:
@@ -144,17 +161,19 @@ class Sequence:
         """Adopt the `(end_layer, length)` that each decode stage has after a fence.
 
         The sequence continues on the prompt route if that has `prompt_route_length` entries in
-        all layers, and the decode route has no more.
+        all layers, and the decode route has no more. The arguments exclude `prefix_length`.
         """
         limit = self.length - 1 if self.request else self.length
         steps: list[tuple[int, int]] = []
-        for end_layer, length in stage_lengths:
+        prompt_route_length += self.prefix_length
+        for end_layer, own_length in stage_lengths:
+            length = self.prefix_length + own_length
             if steps and steps[-1][1] == length:
                 steps.pop()
             steps.append((end_layer, length))
         self.committed_length = min(limit, *(length for _, length in steps))
         self.needs_handover = (
-            min(limit, prompt_route_length) >= max(self.committed_length, 1)
+            min(limit, prompt_route_length) >= max(self.committed_length, self.prefix_length + 1)
             and self.length - self.committed_length > MAX_DECODE_ROW_TOKENS
         )
         if self.needs_handover:

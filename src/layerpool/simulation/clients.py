@@ -56,8 +56,9 @@ class Gateways:
 class SimulatedClient:
     """Implements `Client` for one API key."""
 
-    def __init__(self, gateways: Gateways, key_index: int) -> None:
+    def __init__(self, gateways: Gateways, key_index: int, cache_group: str | None) -> None:
         self._gateways = gateways
+        self._cache_group = cache_group
         self._key_index = key_index
 
     def stream_completion(self, body: Mapping[str, Any]) -> SimulatedCompletion:
@@ -68,6 +69,7 @@ class SimulatedClient:
             max_tokens=body["max_tokens"],
             ignore_eos=body["ignore_eos"],
             sampling=SamplingParameters(body["seed"], body["temperature"]),
+            cache_group=self._cache_group or f"key-{self._key_index}",
         )
         return SimulatedCompletion(self._gateways, request, self._key_index)
 

@@ -227,5 +227,6 @@ def _create_settings(spec: PoolSpec) -> PoolSettings:
         pipeline_count=options.pipeline_count or None,
         standby_mode=options.standby_mode or defaults.standby_mode,
         cutover_mode=options.cutover_mode or defaults.cutover_mode,
+        prefix_reuse=options.prefix_reuse,
         min_worker_count=sum(worker.is_online for worker in spec.workers),
     )

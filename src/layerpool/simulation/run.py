@@ -82,7 +82,8 @@ class SimulatedRun(Run):
 
     async def _create_clients(self, stack: contextlib.AsyncExitStack) -> list[SimulatedClient]:
         gateways = Gateways(self.pool)
-        return [SimulatedClient(gateways, i) for i in range(self.scenario.load.api_key_count)]
+        load = self.scenario.load
+        return [SimulatedClient(gateways, i, load.cache_group) for i in range(load.api_key_count)]
 
     def _log_status(self, status: PoolStatus) -> None:
         self.log.record_status(status, self.load.token_count if self.load else 0)

@@ -85,8 +85,9 @@ class AdminClient:
     def set_rebalancing(self, is_enabled: bool) -> None:
         self._send_request("/admin/rebalancing", {"enabled": is_enabled})
 
-    def create_key(self, name: str) -> str:
-        return str(msgspec.json.decode(self._send_request("/admin/keys", {"name": name}))["key"])
+    def create_key(self, name: str, cache_group: str | None = None) -> str:
+        body = {"name": name, "cache_group": cache_group}
+        return str(msgspec.json.decode(self._send_request("/admin/keys", body))["key"])
 
     def announce_step(self, step: Step, unix_time_s: float) -> None:
         """Publish the start of `step` as an API key's name, which has no effect on the pool."""

@@ -62,7 +62,8 @@ class HttpRun(Run):
     def _create_keys(self) -> list[str]:
         names = [f"bench-{index}" for index in range(self.scenario.load.api_key_count)]
         with ThreadPoolExecutor(8) as executor:
-            return list(executor.map(self._admin.create_key, names))
+            groups = [self.scenario.load.cache_group] * len(names)
+            return list(executor.map(self._admin.create_key, names, groups))
 
     async def _reset_counters(self) -> None:
         self._first_cpu_times_s = _read_cpu_times_s()

@@ -24,3 +24,4 @@ class PoolOptions:
     cutover_mode: CutoverMode | None = None
     throttle_method: ThrottleMethod = ThrottleMethod.AUTO
     use_namespaces: bool = True
+    prefix_reuse: bool = True

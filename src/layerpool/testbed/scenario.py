@@ -105,6 +105,14 @@ class LengthDistribution(Table, frozen=True):
     max: Annotated[int, Meta(ge=1, le=2**24)]
 
 
+class DurationDistribution(Table, frozen=True):
+    """Log-normal, clipped to `max`."""
+
+    median: NonNegative
+    sigma: Annotated[float, Meta(ge=0, le=10)]
+    max: NonNegative
+
+
 class LoadTable(Table, frozen=True):
     prompt_tokens: LengthDistribution
     output_tokens: LengthDistribution
@@ -114,10 +122,22 @@ class LoadTable(Table, frozen=True):
     api_key_zipf: Annotated[float, Meta(ge=0, le=10)] = 1.0
     cancel_fraction: Fraction = 0.0
     slow_reader_fraction: Fraction = 0.0
+    turn_count: LengthDistribution | None = None
+    think_time_s: DurationDistribution | None = None
+    shared_prefix_tokens: Annotated[int, Meta(ge=0, le=2**24)] = 0
 
     def __post_init__(self) -> None:
         if (self.concurrency is None) == (self.requests_per_hour is None):
             raise ValueError("set exactly one of concurrency and requests_per_hour")
+        if self.turn_count is None and (self.think_time_s or self.shared_prefix_tokens):
+            raise ValueError("think_time_s and shared_prefix_tokens require turn_count")
+        if self.turn_count and self.concurrency is None:
+            raise ValueError("turn_count requires concurrency")
+
+    @property
+    def cache_group(self) -> str | None:
+        """The group of all API keys; without conversations, each key has its own cache."""
+        return "bench" if self.turn_count else None
 
 
 class Event(Table, frozen=True):
@@ -166,6 +186,11 @@ class Scenario(Table, frozen=True):
     def __post_init__(self) -> None:
         if (node_count := sum(node.count for node in self.nodes)) > MAX_NODE_COUNT:
             raise ValueError(f"`nodes` has {node_count} nodes; the limit is {MAX_NODE_COUNT}")
+        if (
+            self.load.turn_count
+            and self.load.shared_prefix_tokens > self.model.max_context_tokens - 2
+        ):
+            raise ValueError("`load.shared_prefix_tokens` leaves no room in `max_context_tokens`")
         nodes = self.expand_nodes()
         for name, count in Counter(node.name for node in nodes).items():
             if count > 1:

@@ -6,12 +6,12 @@ import heapq
 import mmap
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
-from itertools import repeat
+from itertools import chain, repeat
 
 import numpy as np
 
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout, ByteArray, IndexArray
-from layerpool.protocol.messages import MAX_SEQUENCE_COUNT, TrustedCache
+from layerpool.protocol.messages import MAX_SEQUENCE_COUNT, Prefix, TrustedCache
 from layerpool.worker.pages import CacheMemory, create_cache_memory
 
 MIN_HUGE_PAGE_ENTRY_BYTES = 1024
@@ -55,6 +55,7 @@ class PagedCache:
         self.entry_bytes = entry_bytes
         self.layers: dict[int, LayerCache] = {}
         self.indexes: dict[int, int] = {}  # sequence id -> sequence index
+        self.max_lengths: dict[int, int] = {}  # by sequence id; whole blocks
         blocks_per_sequence = -(-max_context_tokens // BLOCK_TOKEN_COUNT)
         self._block_bytes = entry_bytes * BLOCK_TOKEN_COUNT
         self._max_block_count = min(
@@ -137,6 +138,30 @@ class PagedCache:
         tables = self._block_tables[indexes, : max(block_counts.tolist())]
         return BatchLayout(start_positions, token_counts, tables)
 
+    def has_prefixes(self, prefixes: list[Prefix], layers: Iterable[int]) -> bool:
+        sequence_ids, lengths = zip(*set(chain.from_iterable(prefixes)), strict=True)
+        indexes, min_lengths = self.find_indexes(sequence_ids), np.array(lengths, np.int64)
+        return indexes.min() >= 0 and all(
+            (self.layers[layer].lengths[indexes] >= min_lengths).all() for layer in layers
+        )
+
+    def prepend_prefixes(
+        self, layout: BatchLayout, start_positions: IndexArray, prefixes: list[Prefix]
+    ) -> BatchLayout:
+        """Return `layout` at `start_positions`, with the blocks of each row's prefix first."""
+        column_count = -(-int((start_positions + layout.token_counts).max()) // BLOCK_TOKEN_COUNT)
+        tables = np.zeros((len(prefixes), column_count), np.int32)
+        for table, own_blocks, prefix in zip(tables, layout.block_tables, prefixes, strict=True):
+            column = 0
+            for sequence_id, length in prefix:
+                blocks = self._block_tables[
+                    self.indexes[sequence_id], : length // BLOCK_TOKEN_COUNT
+                ]
+                table[column : column + len(blocks)] = blocks
+                column += len(blocks)
+            table[column : column + len(own_blocks)] = own_blocks[: column_count - column]
+        return BatchLayout(start_positions, layout.token_counts, tables)
+
     def get_slots(
         self, indexes: IndexArray, start_positions: IndexArray, token_counts: IndexArray
     ) -> IndexArray:
@@ -148,20 +173,36 @@ class PagedCache:
         """Free the sequences' blocks, and return their former indexes."""
         indexes = [self.indexes.pop(sequence_id) for sequence_id in sequence_ids]
         for index in indexes:
-            blocks = self._block_tables[index, : self._block_counts[index]].tolist()
-            self._resident_free_blocks.update(blocks)
-            for block in blocks:
-                heapq.heappush(self._free_blocks, block)
+            self._free_last_blocks(index, 0)
             heapq.heappush(self._free_indexes, index)
-        self._block_counts[indexes] = 0
         for layer_cache in self.layers.values():
             layer_cache.lengths[indexes] = 0
             for index in indexes if layer_cache.detached_ranges else ():
                 layer_cache.detached_ranges.pop(index, None)
         return indexes
 
+    def set_max_lengths(self, max_lengths: dict[int, int]) -> None:
+        previous, self.max_lengths = self.max_lengths, max_lengths
+        self.enforce_max_lengths(key for key, _ in max_lengths.items() - previous.items())
+
+    def enforce_max_lengths(self, sequence_ids: Iterable[int]) -> None:
+        """Free the blocks beyond the `max_lengths` of those sequences that have one."""
+        for sequence_id in sequence_ids:
+            max_length, index = self.max_lengths.get(sequence_id), self.indexes.get(sequence_id)
+            if max_length is None or index is None:
+                continue
+            if self._block_counts[index] * BLOCK_TOKEN_COUNT <= max_length:
+                continue
+            self._free_last_blocks(index, max_length // BLOCK_TOKEN_COUNT)
+            for layer_cache in self.layers.values():
+                layer_cache.lengths[index] = min(layer_cache.lengths[index], max_length)
+                ranges = layer_cache.detached_ranges.pop(index, ())
+                if kept := [(s, min(end, max_length)) for s, end in ranges if s < max_length]:
+                    layer_cache.detached_ranges[index] = kept
+
     def truncate_sequences(self, trusted: list[TrustedCache]) -> None:
         """Keep only the trusted prefixes, and release every other sequence."""
+        self.max_lengths = {}
         trusted = [entry for entry in trusted if entry.sequence_id in self.indexes]
         self.release_sequences(self.indexes.keys() - {entry.sequence_id for entry in trusted})
         indexes = self.get_indexes(entry.sequence_id for entry in trusted)
@@ -240,6 +281,13 @@ class PagedCache:
         self.resize_memory()
         if required_count > self._mapped_block_count:
             raise CacheInUseError
+
+    def _free_last_blocks(self, index: int, kept_count: int) -> None:
+        blocks = self._block_tables[index, kept_count : self._block_counts[index]].tolist()
+        self._resident_free_blocks.update(blocks)
+        for block in blocks:
+            heapq.heappush(self._free_blocks, block)
+        self._block_counts[index] = kept_count
 
     def _allocate_block(self) -> int:
         if self._free_blocks:

@@ -76,6 +76,8 @@ class PullTracker:
             backlog.lengths.clear()
             return
         for sequence_id, length in backlog.lengths.copy().items():
+            if sequence_id in self._cache.max_lengths:
+                length = min(length, self._cache.max_lengths[sequence_id])
             index = self._cache.indexes.get(sequence_id, -1)
             present_length = int(layer_cache.lengths[index]) if index >= 0 else 0
             if present_length >= length or not self._is_live(sequence_id):

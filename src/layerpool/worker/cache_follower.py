@@ -340,6 +340,8 @@ class CacheFollower:
         if update.is_busy or not await self._apply_update(update, payload):
             return False
         sent_ids = {key for part in update.segments for key in part.sequence_ids}
-        for sequence_id in set(segment.sequence_ids) - sent_ids:  # the source has released them
-            backlog.lengths.pop(sequence_id, None)
+        for sequence_id, start in zip(segment.sequence_ids, segment.start_positions, strict=True):
+            if sequence_id not in sent_ids and sequence_id in backlog.lengths:
+                # The source has released the sequence, or truncated it.
+                backlog.lengths[sequence_id] = min(backlog.lengths[sequence_id], start)
         return True

@@ -7,6 +7,7 @@ from functools import reduce
 from itertools import compress, groupby
 
 import numpy as np
+from msgspec.structs import replace
 
 from layerpool.models.interface import ByteArray, IndexArray
 from layerpool.protocol.messages import CacheSegment
@@ -46,12 +47,15 @@ def merge_segments(segments: Iterable[CacheSegment]) -> list[CacheSegment]:
 def get_written_segments(job: Job) -> list[CacheSegment]:
     """Return the entries that `job` added, without those that it only recomputed."""
     sequence_ids = [row.sequence_id for row in job.microbatch.rows]
-    starts = job.layout.start_positions
+    starts = job.layout.start_positions - job.prefix_lengths
     ends = starts + job.layout.token_counts
 
     def get_starts(layer: int) -> list[int] | None:
         lengths = job.present_lengths[layer - job.microbatch.next_layer]
-        return None if lengths is None else np.maximum(lengths, starts).tolist()
+        if lengths is None:
+            return None
+        new_starts: list[int] = np.maximum(lengths - job.prefix_lengths, starts).tolist()
+        return new_starts
 
     segments = []
     for new_starts, layers in groupby(range(job.microbatch.next_layer, job.end_layer), get_starts):
@@ -65,7 +69,10 @@ def get_written_segments(job: Job) -> list[CacheSegment]:
 def read_segments(
     cache: PagedCache, segments: Iterable[CacheSegment]
 ) -> tuple[list[CacheSegment], list[ByteArray]]:
-    """Copy the entries of `segments`, and omit the layers and rows that `cache` lacks."""
+    """Copy the entries of `segments`, and omit the layers and rows that `cache` lacks.
+
+    A row ends at its sequence's maximum length, if it has one.
+    """
     present_segments, arrays = [], []
     for segment in segments:
         layers = [layer for layer in segment.layers if layer in cache.layers]
@@ -74,8 +81,12 @@ def read_segments(
         indexes = cache.find_indexes(segment.sequence_ids)
         starts = np.array(segment.start_positions, np.int64)
         counts = np.array(segment.token_counts, np.int64)
+        if not cache.max_lengths.keys().isdisjoint(segment.sequence_ids):
+            ends = zip(segment.sequence_ids, (starts + counts).tolist(), strict=True)
+            counts = [min(end, cache.max_lengths.get(key, end)) for key, end in ends] - starts
+            segment = replace(segment, token_counts=counts.tolist())
         lengths = reduce(np.minimum, [cache.layers[layer].lengths[indexes] for layer in layers])
-        is_present = (indexes >= 0) & (starts + counts <= lengths)
+        is_present = (indexes >= 0) & (counts > 0) & (starts + counts <= lengths)
         if present_count := np.count_nonzero(is_present):
             if present_count < len(indexes):
                 segment = select_rows(segment, is_present)
@@ -130,6 +141,7 @@ def apply_segments(
                 layer_cache.entries[layout.token_slots] = entries
             for row in zip(indexes.tolist(), segment.start_positions, ends.tolist(), strict=True):
                 _add_range(layer_cache, *row)
+        cache.enforce_max_lengths(cache.max_lengths.keys() & segment.sequence_ids)
 
 
 def _add_range(layer_cache: LayerCache, index: int, start: int, end: int) -> None:

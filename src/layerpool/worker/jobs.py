@@ -24,6 +24,9 @@ class Job:
     activations: ByteArray  # the input; after `run_job`, the output
     present_lengths: list[IndexArray | None]  # by layer; None if no position is recomputed
     is_last_stage: bool
+    # By row: the entries that it reads from other sequences. `layout` and `present_lengths` count
+    # them; the lengths of a `LayerCache` do not.
+    prefix_lengths: IndexArray | int = 0
     is_cancelled: bool = False
     token_ids: list[int] = field(default_factory=list)
     logprobs: dict[int, TokenLogprobs] = field(default_factory=dict)  # by index in `token_ids`

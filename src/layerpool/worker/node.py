@@ -9,7 +9,7 @@ from typing import Protocol
 import msgspec
 import numpy as np
 
-from layerpool.models.interface import ByteArray, Layer, ModelManifest
+from layerpool.models.interface import ByteArray, IndexArray, Layer, ModelManifest
 from layerpool.protocol import epochs
 from layerpool.protocol.epochs import LEADER_LAYER, Stamp, Verdict
 from layerpool.protocol.measurements import StageSample
@@ -239,9 +239,11 @@ class WorkerNode:
         self._next_sequence_id = message.next_sequence_id
         finished_ids = {key for key in self.cache.indexes if not self.is_sequence_live(key)}
         # A job of a discarded microbatch still writes to its blocks; the coming fence frees them.
-        finished_ids -= {row.sequence_id for job in self.jobs for row in job.microbatch.rows}
-        self.cache.release_sequences(sorted(finished_ids))
-        self.sequence_log.prune_entries(self.is_sequence_live)
+        busy_ids = {row.sequence_id for job in self.jobs for row in job.microbatch.rows}
+        self.cache.release_sequences(sorted(finished_ids - busy_ids))
+        max_lengths = message.max_lengths
+        self.cache.set_max_lengths({k: n for k, n in max_lengths.items() if k not in busy_ids})
+        self.sequence_log.prune_entries(lambda k: self.is_sequence_live(k) and k not in max_lengths)
 
     def release_holdings(self, layout_version: int) -> None:
         is_removed = self.assignment and self.assignment.layout_version <= layout_version
@@ -303,7 +305,7 @@ class WorkerNode:
         else:
             self._forward_output(job)
             layout, indexes = job.layout, job.sequence_indexes
-            ends = layout.start_positions + layout.token_counts
+            ends = layout.start_positions + layout.token_counts - job.prefix_lengths
             for _, layer_cache in job.layers:
                 layer_cache.lengths[indexes] = np.maximum(layer_cache.lengths[indexes], ends)
             self.samples.append(
@@ -366,6 +368,13 @@ class WorkerNode:
         starts = np.array([row.start_position for row in rows], np.int64)
         layers = [(self.layers[key], self.cache.layers[key]) for key in layer_range]
         lengths = np.array([layer_cache.lengths[indexes] for _, layer_cache in layers])
+        prefixes = [row.prefix for row in rows]
+        prefix_lengths: IndexArray | int = 0
+        if any(prefixes):
+            if not self.cache.has_prefixes(prefixes, layer_range):
+                return None
+            prefix_lengths = np.array([sum(length for _, length in p) for p in prefixes], np.int64)
+            lengths += prefix_lengths
         for running in self.jobs:  # it ends before this job starts
             if running.layers == layers:
                 ends = {
@@ -379,9 +388,11 @@ class WorkerNode:
         if self.cache.needs_resize:
             return None
         try:
-            layout = self.cache.create_layout(indexes, starts, counts)
+            layout = self.cache.create_layout(indexes, starts - prefix_lengths, counts)
         except CacheInUseError:
             return None
+        if any(prefixes):
+            layout = self.cache.prepend_prefixes(layout, starts, prefixes)
         has_overlap = (lengths - starts).max(axis=1) > 0
         return Job(
             microbatch,
@@ -391,6 +402,7 @@ class WorkerNode:
             activations,
             [lengths[offset] if flag else None for offset, flag in enumerate(has_overlap)],
             is_last_stage=end_layer == self._manifest.layer_count,
+            prefix_lengths=prefix_lengths,
         )
 
     def _forward_output(self, job: Job) -> None:

@@ -42,6 +42,8 @@ class HostCommands:
             "--cutover-mode": options.cutover_mode,
         }
         arguments = [str(part) for item in values.items() if item[1] for part in item]
+        if not options.prefix_reuse:
+            arguments.append("--no-prefix-reuse")
         if spec.coordinator_count > 1:
             arguments.append("--replicated")
             if join_token is not None:

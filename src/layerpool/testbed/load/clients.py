@@ -8,7 +8,7 @@ from array import array
 from collections import Counter
 from collections.abc import AsyncIterator, Coroutine, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Any, Protocol
+from typing import Any, Protocol, TypeVar
 
 from layerpool.client import RefusedError, StreamError, StreamLostError
 from layerpool.environment import get_time_s
@@ -21,6 +21,8 @@ SLOW_READER_PAUSE_S = 30.0
 RETRY_DELAY_S = 1.0
 CALIBRATION_PROMPT_TOKENS = LengthDistribution(median=4, sigma=0.8, max=32)
 CALIBRATION_OUTPUT_TOKENS = LengthDistribution(median=16, sigma=0.5, max=48)
+
+Result = TypeVar("Result")
 
 
 class Completion(Protocol):
@@ -111,22 +113,41 @@ class LoadGenerator:
         """
         window = asyncio.Semaphore(max(16, client_count // 8))
 
-        async def run_client(index: int) -> None:
-            generator = self._workload.create_generator(f"client/{index}")
-            lengths = self._workload.draw_steady_state_lengths(generator)
-            request = self._workload.draw_request(generator, lengths)
+        async def send_first_request(request: PlannedRequest) -> Sequence[int]:
             has_started = asyncio.Event()
             async with window:
                 first = self._start_task(self._send_request(request, "initial", has_started))
                 await has_started.wait()
             self.started_client_count += 1
-            await first
+            return await first
+
+        async def run_client(index: int) -> None:
+            generator = self._workload.create_generator(f"client/{index}")
+            lengths = self._workload.draw_steady_state_lengths(generator)
+            await send_first_request(self._workload.draw_request(generator, lengths))
             while self._is_closed_loop:
                 lengths = self._workload.draw_lengths(generator)
                 await self._send_request(self._workload.draw_request(generator, lengths), "regular")
 
+        async def run_conversations(index: int) -> None:
+            workload = self._workload
+            generator = workload.create_generator(f"client/{index}")
+            conversation = workload.draw_steady_state_conversation(generator)
+            lengths, kind = workload.draw_steady_state_lengths(generator), "initial"
+            while True:
+                while not (request := workload.draw_turn(generator, conversation, lengths)):
+                    conversation = workload.draw_conversation(generator)
+                if kind == "initial":
+                    token_ids = await send_first_request(request)
+                else:
+                    token_ids = await self._send_request(request, kind)
+                conversation.record_turn(request, token_ids)
+                await asyncio.sleep(workload.draw_think_time_s(generator))
+                lengths, kind = workload.draw_lengths(generator), "regular"
+
+        run = run_conversations if self._workload.has_conversations else run_client
         for index in range(client_count):
-            self._start_task(run_client(index))
+            self._start_task(run(index))
 
     def switch_to_open_loop(self, requests_per_hour: float) -> None:
         """Running streams continue, but new ones come from a Poisson process."""
@@ -161,7 +182,7 @@ class LoadGenerator:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
-    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+    def _start_task(self, coroutine: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
         task = self._task_group.create_task(coroutine)
         self._tasks[task] = None
         task.add_done_callback(self._tasks.pop)
@@ -169,7 +190,8 @@ class LoadGenerator:
 
     async def _send_request(
         self, request: PlannedRequest, kind: str, has_started: asyncio.Event | None = None
-    ) -> None:
+    ) -> Sequence[int]:
+        """Return the tokens that arrived."""
         body = {
             "model": self._model_name,
             "prompt": request.prompt.tolist(),
@@ -201,6 +223,7 @@ class LoadGenerator:
             has_started.set()
         if stream.message:
             await asyncio.sleep(RETRY_DELAY_S)
+        return stream.token_ids
 
     async def _read_tokens(
         self, stream: _Stream, chunks: Completion, has_started: asyncio.Event

@@ -4,13 +4,14 @@ from __future__ import annotations
 
 import math
 import random
-from dataclasses import dataclass
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
 from itertools import accumulate
 
 import numpy as np
 from numpy.typing import NDArray
 
-from layerpool.testbed.scenario import LengthDistribution, LoadTable
+from layerpool.testbed.scenario import DurationDistribution, LengthDistribution, LoadTable
 
 _LENGTH_BIAS_CANDIDATE_COUNT = 256
 
@@ -25,18 +26,32 @@ class PlannedRequest:
     pause_after_count: int | None = None  # the client stops reading after this many tokens
 
 
+@dataclass
+class Conversation:
+    key_index: int
+    remaining_turn_count: int
+    history: NDArray[np.int32]  # the shared prefix, and all earlier prompts and outputs
+
+    def record_turn(self, request: PlannedRequest, output_token_ids: Sequence[int]) -> None:
+        self.history = np.concatenate([request.prompt, np.array(output_token_ids, np.int32)])
+        self.remaining_turn_count -= 1
+
+
 class Workload:
     """Each `label` gives an independent sequence, so that timing does not change the requests."""
 
     def __init__(
         self, load: LoadTable, max_context_tokens: int, vocabulary_size: int, seed: int
     ) -> None:
+        self.has_conversations = load.turn_count is not None
         self._load = load
         self._max_context_tokens = max_context_tokens
         self._vocabulary_size = vocabulary_size
         self._seed = seed
         ranks = range(1, load.api_key_count + 1)
         self._key_weights = list(accumulate(rank**-load.api_key_zipf for rank in ranks))
+        prefix_generator = self.create_generator("shared prefix")
+        self._shared_prefix = self._draw_tokens(prefix_generator, load.shared_prefix_tokens)
 
     def create_generator(self, label: str) -> random.Random:
         return random.Random(f"{self._seed}/{label}")
@@ -78,9 +93,8 @@ class Workload:
                 return None
             return generator.randrange(1, output_length)
 
-        token_generator = np.random.default_rng(generator.getrandbits(64))
         return PlannedRequest(
-            token_generator.integers(0, self._vocabulary_size, prompt_length, np.int32),
+            self._draw_tokens(generator, prompt_length),
             generator.getrandbits(48),
             output_length,
             self.draw_key_index(generator) if key_index is None else key_index,
@@ -88,7 +102,52 @@ class Workload:
             draw_token_count(self._load.slow_reader_fraction),
         )
 
+    def draw_conversation(self, generator: random.Random) -> Conversation:
+        assert self._load.turn_count is not None
+        turn_count = _draw_length(generator, self._load.turn_count)
+        return Conversation(self.draw_key_index(generator), turn_count, self._shared_prefix)
+
+    def draw_steady_state_conversation(self, generator: random.Random) -> Conversation:
+        """Return a conversation at a uniformly drawn turn. Its history is random tokens."""
+        conversation = self.draw_conversation(generator)
+        for _ in range(generator.randrange(conversation.remaining_turn_count)):
+            if request := self.draw_turn(generator, conversation, self.draw_lengths(generator)):
+                conversation.record_turn(
+                    request, self._draw_tokens(generator, request.max_tokens).tolist()
+                )
+        return conversation
+
+    def draw_turn(
+        self, generator: random.Random, conversation: Conversation, lengths: tuple[int, int]
+    ) -> PlannedRequest | None:
+        """Return None if the conversation has ended, or if `lengths` would overflow the context.
+
+        A first turn is shortened instead.
+        """
+        free_count = self._max_context_tokens - len(conversation.history)
+        if conversation.history is self._shared_prefix:
+            prompt_length = min(lengths[0], free_count - 1)
+            lengths = prompt_length, min(lengths[1], free_count - prompt_length)
+        if not conversation.remaining_turn_count or sum(lengths) > free_count:
+            return None
+        request = self.draw_request(generator, lengths, conversation.key_index)
+        return replace(request, prompt=np.concatenate([conversation.history, request.prompt]))
+
+    def draw_think_time_s(self, generator: random.Random) -> float:
+        distribution = self._load.think_time_s
+        return _draw_log_normal(generator, distribution) if distribution else 0.0
+
+    def _draw_tokens(self, generator: random.Random, token_count: int) -> NDArray[np.int32]:
+        token_generator = np.random.default_rng(generator.getrandbits(64))
+        return token_generator.integers(0, self._vocabulary_size, token_count, np.int32)
+
+
+def _draw_log_normal(
+    generator: random.Random, distribution: LengthDistribution | DurationDistribution
+) -> float:
+    value = distribution.median * math.exp(generator.gauss(0, distribution.sigma))
+    return min(value, distribution.max)
+
 
 def _draw_length(generator: random.Random, distribution: LengthDistribution) -> int:
-    length = distribution.median * math.exp(generator.gauss(0, distribution.sigma))
-    return max(1, min(int(length), distribution.max))
+    return max(1, int(_draw_log_normal(generator, distribution)))

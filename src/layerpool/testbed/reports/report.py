@@ -135,7 +135,7 @@ def _describe_phases(
     phases = []
     for event, end_s in zip(events, ends_s, strict=True):
         start_s, key = event.time_s, frozenset(event.speed_factors.items())
-        if concurrency and key not in ceilings:
+        if concurrency and not scenario.load.turn_count and key not in ceilings:
             ceilings[key] = ceiling.compute_tokens_per_s(event.speed_factors, concurrency)
         phases.append(
             {
