@@ -154,9 +154,14 @@ class SimulatedPool:
         self._wait_until("liveness", LIVENESS_TIMEOUT_S, self._find_unfinished_stream)
         self.recovery_duration_s = self.clock.now_s - healed_s
         self._wait_until("drain", LIVENESS_TIMEOUT_S, self.checker.find_unfinished_drain)
-        for machine in self.coordinators:  # retained blocks would stay for minutes
-            machine.service.is_key_revoked = lambda api_key_id: True
-        self._wait_until("leak", LEAK_TIMEOUT_S, self.checker.find_leak)
+        self._wait_until("leak", LEAK_TIMEOUT_S, self._find_leak_after_revocation)
+
+    def _find_leak_after_revocation(self):
+        """Revoke all API keys, whose retained blocks would otherwise stay for minutes."""
+        for machine in self.coordinators:
+            if machine.service:
+                machine.service.is_key_revoked = lambda api_key_id: True
+        return self.checker.find_leak()
 
     def _stop_pool(self):
         self.clock.after_step = self.clock.error = None
