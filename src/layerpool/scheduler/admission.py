@@ -12,6 +12,9 @@ from layerpool.scheduler.waiting import WaitingQueue
 MAX_ADMITTED_COUNT = MAX_SEQUENCE_COUNT * 3 // 4  # the rest is for frees that are under way
 MAX_CANDIDATE_COUNT = 32
 OVERSIZED_TIMEOUT_S = 30.0
+LARGE_HEAD_RATIO = 0.1
+"""Of the capacity. A smaller head soon fits, so only much smaller requests may go past it."""
+OVERTAKER_SIZE_RATIO = 0.1
 
 
 class AdmissionControl:
@@ -58,6 +61,9 @@ class AdmissionControl:
             self._prefixes.match_prefix(sequence)
         head = sequences[0]
         head_count = 0 if head is self._overtakable_head else head.reserved_token_count
+        if not head_count and head.reserved_token_count < LARGE_HEAD_RATIO * capacity:
+            max_count = OVERTAKER_SIZE_RATIO * head.reserved_token_count
+            sequences = [s for s in sequences if s is head or s.reserved_token_count <= max_count]
         return [
             sequence
             for sequence in sequences
@@ -68,6 +74,15 @@ class AdmissionControl:
             )
             and not self._prefixes.is_prefix_pending(sequence)
         ]
+
+    def find_fitting_sequences(self, capacity: int) -> set[Sequence]:
+        """Return the waiting sequences that fit in memory together, or else one candidate."""
+        fitting, free_count = set(), capacity - self.reserved_token_count
+        for sequence in self._waiting.get_sequences():
+            if (free_count := free_count - sequence.reserved_token_count) < 0:
+                break
+            fitting.add(sequence)
+        return fitting or set(self.get_candidates(capacity)[:1])
 
     def record_admission(self, sequence: Sequence) -> None:
         self.reserved_token_count += sequence.reserved_token_count

@@ -178,7 +178,11 @@ class MicrobatchBuilder:
             return None, False
         first = min(candidates, key=lambda sequence: sequence.priority)
         shortest = min(candidates, key=lambda s: (s.priority.service_class, s.unissued_count))
-        if batch.route is Route.DECODE and self.has_overflow and not first.sequence_id:
+        if (
+            batch.route is Route.DECODE
+            and self.has_overflow
+            and self._prompt_policy.accepts_sequence(first)
+        ):
             return shortest, False  # a long prompt would be slow here, and cannot move later
         if (
             shortest.unissued_count * OVERTAKING_LENGTH_RATIO <= first.unissued_count

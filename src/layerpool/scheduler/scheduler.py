@@ -327,8 +327,9 @@ class Scheduler:
     def refresh_budget(self, now_s: float) -> None:
         """Recount memory and demand, preempt if memory has run out, and size the microbatches."""
         elapsed_s, self._refreshed_s = now_s - self._refreshed_s, now_s
+        self._queues.waiting.promote_overdue_sequence(now_s)
         self._refresh_memory(now_s)
-        can_admit = bool(self._get_admissible_sequences())
+        fitting = self._admission.find_fitting_sequences(self.admission_capacity)
         interactive, batch, pending = Demand(), Demand(), []
         demand, queued_count = Demand(), 0
         for sequence in self.sequences.values():
@@ -342,7 +343,7 @@ class Scheduler:
                 running = batch if sequence.is_batch else interactive
                 running.running_count += 1
                 running.running_token_count += sequence.length
-            elif sequence.sequence_id or can_admit:
+            elif sequence.sequence_id or sequence in fitting:
                 pending.append(sequence)
                 demand.add_prefill(sequence, sequence.committed_length)
             else:

@@ -47,6 +47,7 @@ class Sequence:
     retained_lengths: RetainedLengths = ()
     priority: Priority = Priority()  # noqa: RUF009
     needs_handover: bool = False  # only the prompt route is known to have the issued prefix
+    arrival_s: float = 0.0
     first_overtaker_id: int = 0  # the next sequence id when it first lacked memory as queue head
     expiry_s: float | None = None  # set while no client reads it
     # Other sequences' blocks. All lengths above include them. Tentative until it is admitted.

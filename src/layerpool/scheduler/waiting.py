@@ -9,6 +9,9 @@ from layerpool.scheduler.sequences import Priority, Sequence, ServiceClass
 
 AGING_TOKENS_PER_S = 600.0
 REQUEST_OVERHEAD_TOKENS = 200
+OVERDUE_S = 15.0
+OTHER_KEY_DEBT_DIVISOR = 4
+PROMOTED_TAG = -1.0
 
 
 class FairClock:
@@ -48,6 +51,8 @@ class WaitingQueue:
         self._entries: list[tuple[Priority, int, Sequence]] = []
         self._sort_keys: dict[Sequence, tuple[Priority, int]] = {}
         self._tiebreakers = count()
+        self._promotion_debt = 0  # tokens that the fair order admits before the next promotion
+        self._promoted_key_id = ""
         self._clocks = {ServiceClass.INTERACTIVE: FairClock(), ServiceClass.BATCH: FairClock()}
 
     def assign_priority(self, now_s: float, sequence: Sequence, api_key_id: str) -> None:
@@ -56,7 +61,28 @@ class WaitingQueue:
         tag = self._clocks[service_class].create_tag(
             now_s, api_key_id, sequence.length, head.priority.tag if head else None
         )
-        sequence.priority = Priority(service_class, tag)
+        sequence.priority, sequence.arrival_s = Priority(service_class, tag), now_s
+
+    def promote_overdue_sequence(self, now_s: float) -> None:
+        """Put the oldest request first once it has waited `OVERDUE_S`.
+
+        Under a lasting overload, the fair order alone leaves all waiting to long prompts and to
+        the busiest API key, without a bound. Successive promotions of one key get at most half
+        of the admitted tokens, so that its burst does not displace the other keys.
+        """
+        head = self.peek_sequence()
+        if self._promotion_debt or head is None or head.priority.service_class not in self._clocks:
+            return
+        service_class = head.priority.service_class
+        oldest = next(s for s in self._sort_keys if s.priority.service_class is service_class)
+        if oldest is not head and now_s - oldest.arrival_s > OVERDUE_S:
+            assert oldest.request is not None
+            self._promotion_debt = oldest.length + REQUEST_OVERHEAD_TOKENS
+            if oldest.request.api_key_id != self._promoted_key_id:
+                self._promotion_debt //= OTHER_KEY_DEBT_DIVISOR
+            self._promoted_key_id = oldest.request.api_key_id
+            oldest.priority = Priority(service_class, PROMOTED_TAG)
+            self.add_sequence(oldest)
 
     def add_sequence(self, sequence: Sequence) -> None:
         self._discard_entry(sequence)
@@ -67,6 +93,9 @@ class WaitingQueue:
         service_class, tag = sequence.priority
         if service_class in self._clocks and sequence is self._find_class_head(service_class):
             self._clocks[service_class].record_admission(tag, sequence.length)
+            if tag != PROMOTED_TAG:
+                cost = sequence.length + REQUEST_OVERHEAD_TOKENS
+                self._promotion_debt = max(self._promotion_debt - cost, 0)
         self._discard_entry(sequence)
 
     def get_sequences(self, max_count: int | None = None) -> list[Sequence]:
