@@ -152,3 +152,16 @@ def test_long_prompt_slows_streams_only_if_the_prompt_route_is_far_slower(slowdo
     sequence = pipeline.submit_request("a", prompt_length=8000)
     pipeline.run_step()
     assert pipeline.get_positions(sequence, expected_route)
+
+
+def test_fence_trusts_no_retained_entry_that_a_replay_on_the_prompt_route_may_overwrite():
+    pipeline = TwoRoutes()
+    scheduler, sequence = pipeline.scheduler, pipeline.submit_request("a", prompt_length=1000)
+    pipeline.run_until(lambda: sequence.output_token_ids)
+    scheduler.detach_request(pipeline.now_s, pipeline.stream.request_id)
+    scheduler.discard_microbatches()
+    lengths = [(end, {sequence.sequence_id: n}) for end, n in ((2, 1000), (4, 0), (6, 998))]
+    scheduler.resume_sequences(pipeline.now_s, lengths, [(LAYER_COUNT, {})])
+    trusted = [sequence.trusted_cache.get_length(layer) for layer in range(LAYER_COUNT)]
+    assert trusted == [0, 0, 0, 0, 998, 998]
+    assert sequence.prompt_route_end == 998

@@ -94,13 +94,22 @@ class Sequence:
     def prompt_route_end(self) -> int:
         """The position from which the decode route computes; it samples after the last token.
 
-        A replay leaves it the last few tokens too if the layers that kept their cache lack them.
+        The prompt route stays out of the layers in `trusted_lengths`.
         """
-        end = self.length - 1
-        for _, length in self.retained_lengths:
-            if self.length - MAX_DECODE_ROW_TOKENS <= length < end:
-                end = length
-        return end
+        return min([self.length - 1, *(length for _, length in self.trusted_lengths[1:])])
+
+    @property
+    def trusted_lengths(self) -> RetainedLengths:
+        """The part of `retained_lengths` that a fence may keep: the last layers, if complete.
+
+        A replay passes through the layers before them. An owner on the prompt route may lack
+        their retained entries, and then fills them with results that are not committed yet.
+        """
+        if not (steps := self.retained_lengths):
+            return ()
+        min_length = max(length for _, length in steps) - MAX_DECODE_ROW_TOKENS
+        index = max((i for i, (_, length) in enumerate(steps) if length < min_length), default=0)
+        return ((steps[index][0], 0), *steps[index + 1 :])
 
     @property
     def cache_token_count(self) -> int:
@@ -118,7 +127,7 @@ class Sequence:
     @property
     def trusted_cache(self) -> TrustedCache:
         offset = self.prefix_length
-        retained_lengths = tuple((end, length - offset) for end, length in self.retained_lengths)
+        retained_lengths = tuple((end, max(n - offset, 0)) for end, n in self.trusted_lengths)
         return TrustedCache(self.sequence_id, self.committed_length - offset, retained_lengths)
 
     def set_prefix(self, prefix: Prefix) -> None:
@@ -180,4 +189,5 @@ class Sequence:
         if self.needs_handover:
             self.committed_length = min(limit, prompt_route_length)
         self.issued_length = self.committed_length
-        self.retained_lengths = tuple(steps) if len(steps) > 1 else ()
+        is_uneven = max(n for _, n in steps) > self.committed_length + MAX_DECODE_ROW_TOKENS
+        self.retained_lengths = tuple(steps) if is_uneven else ()
