@@ -151,3 +151,29 @@ The limit has a price on one route: steady.toml's first token at p99 went from 3
 - One prompt at most doubles the gap. The first cap, the ratio of waiting to running requests, gave eight prompts beside 12 streams the rate of one.
 - Batch requests get 0.9 times the interactive decode gap. With a fixed cost that dominates, 1.0 would leave the stream exactly half of its speed and the batch
   a little more; 0.9 splits that margin.
+
+## A queue that waits for memory
+
+When the cache holds fewer streams than a closed loop has clients, the queue never empties. In half-memory.toml two requests got no token in 600 s.
+The queue model reproduced it with room for 400,000 tokens, a mean wait of about 60 s, and these longest waits:
+
+| Change, cumulative | Two routes | Tokens/s | One route |
+| --- | --- | --- | --- |
+| none | 755 s | 530 | 545 s |
+| Overdue requests get half of the admissions; only far smaller requests pass a head that needs under a tenth of the cache; requests that lack memory are no prefill demand | 294 s | 608 | 331 s |
+| A promotion counts a quarter if it is of another key than the last | 240 s | 604 | 292 s |
+
+The virtual time ages only up to the head's tag, and the head was passed all the time, so the order had become shortest first.
+The throughput came from the third change of that row: the blocked requests had looked like a backlog, and sent 42% of the prompt tokens to the decode route
+while the prompt route was 57% busy. Strict arrival order would bound the wait best, but lets one key's burst delay every other key.
+
+## A slow node without standbys
+
+render.toml with `--standby-mode off` keeps the slow node's layers for about a minute, and its decodes alone need 1.4 to 1.5 s a cycle. Longest pause in the simulator:
+
+| Change, cumulative | Pause |
+| --- | --- |
+| Deferral, with the gap limited to 2.2 s | 3.17 s, when prefill resumed in one step |
+| Limit 2.0 s, reached at 0.1 s per second; a slice uses all of its credit | 3.27 s, in the second cycle: deferred rows took half of the time |
+| Their share follows the decodes' backlog on the worker itself | 2.7 to 2.95 s in three seeds |
+| Limit 1.8 s; 5% for deferred rows above 1.3 s of backlog | 2.65 s |
