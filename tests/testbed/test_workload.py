@@ -37,6 +37,28 @@ def test_lengths_fit_the_context():
         assert prompt_length + output_length <= 300
 
 
+def test_each_turn_continues_the_conversation_until_the_context_is_full():
+    load = msgspec.structs.replace(
+        LOAD,
+        prompt_tokens=LengthDistribution(20, 0, 20),
+        output_tokens=LengthDistribution(30, 0, 30),
+        turn_count=LengthDistribution(9, 0, 9),
+        shared_prefix_tokens=100,
+        api_key_count=50,
+    )
+    workload = Workload(load, 270, 1000, seed=1)
+    generator = workload.create_generator("test")
+    conversation, other = (workload.draw_conversation(generator) for _ in range(2))
+    history, requests = other.history.tolist(), []
+    while request := workload.draw_turn(generator, conversation, workload.draw_lengths(generator)):
+        assert request.prompt[:-20].tolist() == history
+        conversation.record_turn(request, [7] * 30)
+        history = request.prompt.tolist() + [7] * 30
+        requests.append(request)
+    assert [len(request.prompt) for request in requests] == [120, 170, 220]
+    assert len({request.key_index for request in requests}) == 1
+
+
 def create_scenario(**load_changes):
     """Each output token costs two tokens of 1 ms in each of 12 layers."""
     length = LengthDistribution(100, 0, 100)

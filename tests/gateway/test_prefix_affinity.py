@@ -1,0 +1,52 @@
+"""The choice of a pipeline for a conversation's next turn."""
+
+import msgspec
+import pytest
+
+from layerpool.gateway.router import Router
+from layerpool.protocol.messages import CoordinatorReport, LedPipeline
+from layerpool.protocol.status import PipelineLoad
+from tests.scheduler.pipeline import MANIFEST, create_request
+
+
+def ignore_message(message):
+    pass
+
+
+def report_loads(router, running_counts):
+    pipelines = [
+        LedPipeline(
+            pipeline_id,
+            1,
+            PipelineLoad(
+                state="serving",
+                running_count=running_count,
+                waiting_count=0,
+                cache_token_count=0,
+                cache_token_capacity=1000,
+                predicted_gap_s=0.1,
+                capacity_tokens_per_s=100,
+            ),
+        )
+        for pipeline_id, running_count in enumerate(running_counts)
+    ]
+    router.handle_coordinator_report(ignore_message, CoordinatorReport(pipelines, 1, frozenset()))
+
+
+@pytest.mark.parametrize(
+    ("running_counts", "cache_group", "expected_pipeline_id"),
+    [((30, 20), "group", 0), ((60, 20), "group", 1), ((30, 20), "other group", 1)],
+)
+def test_next_turn_follows_its_prefix_unless_that_pipeline_is_overloaded(
+    running_counts, cache_group, expected_pipeline_id
+):
+    router = Router(MANIFEST, 100)
+    report_loads(router, (0, 20))
+    first = create_request("first", prompt_length=100, cache_group="group")
+    assert router.open_stream(first, [], router.select_pipeline("key")).pipeline_id == 0
+    report_loads(router, running_counts)
+    second = msgspec.structs.replace(
+        first, request_id="second", prompt_token_ids=list(range(200)), cache_group=cache_group
+    )
+    stream = router.open_stream(second, [], router.select_pipeline("key"))
+    assert stream.pipeline_id == expected_pipeline_id

@@ -1,0 +1,175 @@
+"""Sharing, pinning and eviction of cached prefixes."""
+
+import msgspec
+import pytest
+
+from layerpool.protocol.messages import LogEntry
+from layerpool.scheduler.prefixes import RETENTION_S
+from layerpool.scheduler.scheduler import Scheduler
+from tests.scheduler.pipeline import LAYER_COUNT, MANIFEST, Pipeline, create_request
+
+SYSTEM_PROMPT = list(range(1000, 1100))  # three whole blocks
+
+
+class SharingPipeline(Pipeline):
+    def submit_prompt(self, request_id, prompt, cache_group="group", **fields):
+        request = create_request(request_id, cache_group=cache_group, **fields)
+        request = msgspec.structs.replace(request, prompt_token_ids=prompt)
+        return self.scheduler.attach_request(self.now_s, request, [])
+
+    def count_computed_tokens(self, request_id, prompt, **fields):
+        """Run one request with one output token."""
+        self.rows.clear()
+        sequence = self.submit_prompt(request_id, prompt, max_tokens=1, **fields)
+        self.run_until(lambda: sequence.output_token_ids)
+        return sum(row.token_count for row in self.rows if row.sequence_id == sequence.sequence_id)
+
+    def start_stream(self, request_id, prompt):
+        sequence = self.submit_prompt(request_id, prompt, max_tokens=1000)
+        self.run_until(lambda: sequence.output_token_ids)
+        return sequence
+
+    def evict_prefixes(self):
+        self.scheduler.refresh_budget(self.now_s)
+        self.scheduler.evict_prefixes(self.now_s, self.scheduler.admission_capacity)
+
+
+@pytest.fixture
+def pipeline():
+    return SharingPipeline()
+
+
+def test_next_turn_reuses_the_prompt_and_the_output(pipeline):
+    first = pipeline.submit_prompt("first", SYSTEM_PROMPT, max_tokens=40)
+    pipeline.run_until_idle()
+    prompt = [*SYSTEM_PROMPT, *first.output_token_ids, 7, 8]
+    assert pipeline.count_computed_tokens("second", prompt) == len(prompt) - 128
+
+
+@pytest.mark.parametrize(
+    ("prompt", "cache_group", "expected_count"),
+    [
+        (SYSTEM_PROMPT, "group", 4),
+        (SYSTEM_PROMPT[:96], "group", 32),  # the last token is computed for its sample
+        ([*SYSTEM_PROMPT[:40], 1, *SYSTEM_PROMPT[41:]], "group", 68),
+        ([1, *SYSTEM_PROMPT[1:]], "group", 100),
+        (SYSTEM_PROMPT, "other group", 100),
+    ],
+)
+def test_only_equal_blocks_of_one_group_are_reused(pipeline, prompt, cache_group, expected_count):
+    pipeline.count_computed_tokens("first", SYSTEM_PROMPT)
+    count = pipeline.count_computed_tokens("second", prompt, cache_group=cache_group)
+    assert count == expected_count
+
+
+@pytest.mark.parametrize(("cache_group", "reuses_prefixes"), [("", True), ("group", False)])
+def test_nothing_is_retained_without_reuse(pipeline, cache_group, reuses_prefixes):
+    timing, pipeline.scheduler = pipeline.scheduler.timing, Scheduler(MANIFEST, reuses_prefixes)
+    pipeline.scheduler.timing = timing
+    pipeline.set_capacity(10**6)
+    for name in ("first", "second"):
+        assert pipeline.count_computed_tokens(name, SYSTEM_PROMPT, cache_group=cache_group) == 100
+    assert not pipeline.scheduler.get_live_sequence_ids()
+
+
+def test_concurrent_requests_compute_and_store_one_prefix_once(pipeline):
+    prefix = list(range(1024))
+    pipeline.set_capacity(1024 + 41 * 64)
+    sequences = [pipeline.submit_prompt(str(i), [*prefix, i], max_tokens=20) for i in range(40)]
+    pipeline.run_until(lambda: len(pipeline.scheduler.admitted) == 40)
+    pipeline.run_until_idle()
+    assert sum(row.token_count for row in pipeline.rows) == 1024 + 40 * 20
+    assert [len(sequence.output_token_ids) for sequence in sequences] == [20] * 40
+    assert pipeline.scheduler.preemption_count == 0
+
+
+def test_waiting_request_computes_the_prefix_of_a_cancelled_one(pipeline):
+    prompt = list(range(4000))
+    pipeline.submit_prompt("first", prompt)
+    second = pipeline.submit_prompt("second", prompt)
+    pipeline.run_step()
+    assert not second.sequence_id
+    pipeline.scheduler.detach_request(pipeline.now_s, "first")
+    pipeline.run_until(lambda: second.output_token_ids)
+    assert second.prefix_length > 0
+
+
+def test_memory_shortage_evicts_all_but_the_blocks_that_a_stream_reads(pipeline):
+    scheduler = pipeline.scheduler
+    pipeline.count_computed_tokens("first", [*SYSTEM_PROMPT, *range(900)])
+    stream = pipeline.start_stream("second", [*SYSTEM_PROMPT, 5])
+    ((parent_id, _),) = stream.prefix
+    pipeline.evict_prefixes()
+    assert scheduler.get_max_lengths() == {parent_id: 992}
+    assert scheduler.cache_token_count == 128
+    pipeline.set_capacity(192)
+    pipeline.evict_prefixes()
+    assert scheduler.get_max_lengths() == {parent_id: 96}
+    assert scheduler.count_trusted_entries() == [stream.committed_length] * LAYER_COUNT
+    assert scheduler.preemption_count == 0
+
+
+def test_conversation_expires_although_others_keep_using_its_system_prompt(pipeline):
+    conversation = [*SYSTEM_PROMPT, *range(100)]
+    pipeline.count_computed_tokens("first", conversation)
+    pipeline.now_s += RETENTION_S / 2
+    pipeline.count_computed_tokens("second", [*SYSTEM_PROMPT, *range(500, 600)])
+    pipeline.now_s += RETENTION_S / 2
+    pipeline.evict_prefixes()
+    assert pipeline.count_computed_tokens("third", conversation) == 200 - 96
+    pipeline.now_s += RETENTION_S
+    pipeline.evict_prefixes()
+    assert not pipeline.scheduler.get_live_sequence_ids()
+
+
+def test_revocation_evicts_the_blocks_of_that_key_only(pipeline):
+    for key in ("kept", "revoked"):
+        pipeline.count_computed_tokens(key, SYSTEM_PROMPT, api_key_id=key, cache_group=key)
+    pipeline.scheduler.prefixes.expire_revoked_extents(lambda key: key == "revoked")
+    pipeline.evict_prefixes()
+    assert pipeline.count_computed_tokens("a", SYSTEM_PROMPT, cache_group="kept") == 4
+    assert pipeline.count_computed_tokens("b", SYSTEM_PROMPT, cache_group="revoked") == 100
+
+
+def test_rows_in_flight_keep_the_prefix_of_a_discarded_request(pipeline):
+    scheduler = pipeline.scheduler
+    pipeline.count_computed_tokens("first", SYSTEM_PROMPT)
+    stream = pipeline.start_stream("second", [*SYSTEM_PROMPT, 5])
+    (batch,) = pipeline.issue_microbatches()
+    scheduler.discard_request(pipeline.now_s, "second")
+    scheduler.evict_prefixes(pipeline.now_s, 0)
+    assert scheduler.get_live_sequence_ids() == {stream.prefix[0][0], stream.sequence_id}
+    pipeline.return_result(batch)
+    scheduler.commit_results(pipeline.now_s)
+    scheduler.evict_prefixes(pipeline.now_s, 0)
+    assert not scheduler.get_live_sequence_ids()
+
+
+@pytest.mark.parametrize(("surviving_length", "expected_length"), [(96, 96), (70, 64), (0, 0)])
+def test_replay_reuses_the_part_of_the_prefix_that_survives(
+    pipeline, surviving_length, expected_length
+):
+    scheduler = pipeline.scheduler
+    pipeline.count_computed_tokens("first", SYSTEM_PROMPT)
+    stream = pipeline.start_stream("second", [*SYSTEM_PROMPT, 5])
+    complete = {c.sequence_id: c.committed_length for c in scheduler.get_trusted_caches()}
+    partial = complete | {stream.prefix[0][0]: surviving_length}
+    scheduler.discard_microbatches()
+    scheduler.resume_sequences(pipeline.now_s, [(3, complete), (LAYER_COUNT, partial)], [])
+    pipeline.rows.clear()
+    pipeline.run_until(lambda: len(stream.output_token_ids) == 3)
+    assert stream.prefix_length == expected_length
+    assert pipeline.rows[0].start_position == (101 if surviving_length == 96 else expected_length)
+
+
+def test_new_leader_keeps_and_shares_the_prefix_of_a_running_stream(pipeline):
+    pipeline.count_computed_tokens("first", SYSTEM_PROMPT)
+    stream = pipeline.start_stream("second", [*SYSTEM_PROMPT, 5])
+    entry = LogEntry(stream.trusted_cache, "second", 0, stream.output_token_ids, stream.prefix)
+    successor = SharingPipeline()
+    scheduler = successor.scheduler
+    scheduler.adopt_sequences(0.0, [entry])
+    scheduler.next_sequence_id, successor.outputs = 100, pipeline.outputs
+    assert scheduler.get_trusted_caches() == pipeline.scheduler.get_trusted_caches()
+    assert scheduler.attach_request(0.0, stream.request, []).committed_length == 101
+    assert successor.count_computed_tokens("third", SYSTEM_PROMPT) == 4
