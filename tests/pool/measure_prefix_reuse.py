@@ -79,4 +79,5 @@ def test_first_token_times(start_pool, model, prefix_reuse):  # noqa: F811
             )
             messages.append({"role": "assistant", "content": text})
     assert victim not in list_owners(pool.get_status())
-    assert [token_ids] == generate_reference(model.path, [{"messages": messages[:-1], **SAMPLING}])
+    prompt = model.tokenizer.encode_chat(messages[:-1])
+    assert [token_ids] == generate_reference(model.path, [{"prompt": prompt, **SAMPLING}])

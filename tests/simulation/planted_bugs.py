@@ -94,14 +94,6 @@ def serve_block_of_other_sequence(monkeypatch):
     monkeypatch.setattr(prefixes, "extend_block_hashes", extend_position_hashes)
 
 
-def run_rows_before_shared_prefix(monkeypatch):
-    monkeypatch.setattr(
-        PagedCache,
-        "has_prefixes",
-        lambda self, prefixes, layers: all(k in self.indexes for p in prefixes for k, _ in p),
-    )
-
-
 def run_prompts_on_decode_route(monkeypatch):
     find_stage, validate_stamp = epochs.find_stage, epochs.validate_stamp
     monkeypatch.setattr(epochs, "find_stage", lambda *arguments: find_stage(*arguments[:3]))

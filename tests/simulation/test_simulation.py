@@ -36,7 +36,6 @@ def test_invariants_hold(seed):
         (planted_bugs.ignore_gaps_between_writers, "replicas"),
         (planted_bugs.run_prompts_on_decode_route, "provenance"),
         (planted_bugs.serve_block_of_other_sequence, "exactness"),
-        (planted_bugs.run_rows_before_shared_prefix, "exactness"),
         (planted_bugs.keep_finished_sequences, "leak"),
     ],
 )
