@@ -33,6 +33,8 @@ A token bucket alone needs the true rate, and probes were 20% too high behind a 
 cannot fill the link. A window alone gives no priority among copies. So an urgent copy has a window, which fills any
 link with a bounded queue. Background copies have rates, and stop while a higher class is active.
 
+On the decode route an urgent copy has a rate too; the first four rows below predate that.
+
 `benchmarks/link_transfers.py` in four network namespaces, on a machine with a load average of 25 to 35 on 32 cores.
 Rates are in real-size MB/s; a link carries 119.5. The cycle is that of three stages, of which two are ends of the
 copy. Each row is one run, and cycles vary by 10% or more between idle phases.
@@ -42,7 +44,9 @@ copy. Each row is one run, and cycles vary by 10% or more between idle phases.
 | Urgent, `--scale 16`, three runs | 90, 81, 96 | 98%, 94%, 96% | 183, 186; 137, 152; 234, 258 |
 | The same with one request in flight on each of three connections | 86 | 88% | 207, 238 |
 | Urgent, real size, pushes under BBR, two runs | 66, 62 | 67%, 65% | 188, 205; 141, 161 |
-| **Urgent, real size, pushes under Reno** | 93 | 95% | 167, 240 (the machine was overloaded) |
+| Urgent, real size, pushes under Reno | 93 | 95% | 167, 240 (the machine was overloaded) |
+| Urgent at the final share of 88%, `--scale 16` | 80 | 86% | 187, 189 |
+| The same, real size | 83 | 87% | 174, 210 (the slowest stage took no part in the copy) |
 | Repair, real size | 32 | 34% | 206, 185 |
 | Prefetch, `--scale 16` | 14 | 15% | not separable from the noise |
 
