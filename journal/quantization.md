@@ -72,6 +72,21 @@ Unrolling a block for every tile size doubled the compile time with no gain beyo
 two rows are unrolled. I moved the forward pass to C reluctantly, since it read better in Python. It now also takes
 the GIL once for a layer instead of eight times.
 
+## Result
+
+One stream relative to BF16 with the final code, in the order of the runs; each is the median of 9 alternating
+rounds, and the last of 60:
+
+| | Runs with four threads | Median | Two threads | AVX2 | Over HTTP | Goal |
+| --- | --- | --- | --- | --- | --- | --- |
+| `int8` | 1.79, 1.61, 1.63, 1.59, 1.83, 1.72, 1.55 | **1.63** | 2.01 | 1.80 | 2.02 | 1.7 |
+| `int4` | 2.76, 3.10, 2.79, 2.64, 2.71, 2.73, 2.47 | 2.73 | 3.46 | 2.29 | 3.25 | 2.7 |
+
+BF16 itself ranged from 5.4 to 17.4 tokens/s, as other processes took the cores. The 8-bit goal is not shown to be
+met, and the 4-bit one only barely. The multiplications alone gave 1.86x and 3.22x in the least disturbed run; the
+rest is attention (2.5 ms a token, on a cache with a page for each entry), Python (1.9 ms), and threads that
+lose their core while they hold a task. An idle machine must decide it.
+
 ## Not tried
 
 Error feedback between columns (GPTQ), a Q6_K kernel, a 4-bit head, huge pages, and AMX. At 64 rows the quantized

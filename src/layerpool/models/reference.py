@@ -19,6 +19,7 @@ from layerpool.models.reference_runner import ReferenceRunner, Span
 
 _VERIFY_GROUP_BYTES = 8 << 20
 _MIN_GENERATE_GROUP_BYTES = 64 << 20
+_MIN_CHECKPOINT_GENERATE_BYTES = 512 << 20  # each group reads all weights at each step
 _MAX_GENERATE_BYTES = 8 << 30
 _TOKEN_LAYERS_PER_PROCESS = 500_000  # less work does not repay the start of a process
 
@@ -40,9 +41,8 @@ def generate_results(model_path: Path, requests: list[dict[str, Any]]) -> list[d
     parsed = [parse_request(model, fields, index) for index, fields in enumerate(requests)]
     token_counts = [len(request.prompt_token_ids) + request.max_tokens for request in parsed]
     token_bytes = manifest.layer_count * manifest.cache_bytes_per_token + manifest.activation_bytes
-    memory_bytes = max(
-        min(manifest.weight_bytes // 4, _MAX_GENERATE_BYTES), _MIN_GENERATE_GROUP_BYTES
-    )
+    min_bytes = _MIN_GENERATE_GROUP_BYTES if model.is_synthetic else _MIN_CHECKPOINT_GENERATE_BYTES
+    memory_bytes = max(min(manifest.weight_bytes // 4, _MAX_GENERATE_BYTES), min_bytes)
     sequence_bytes = max(token_counts, default=0) * token_bytes
     process_count = _choose_process_count(
         model,
