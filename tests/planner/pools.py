@@ -55,7 +55,7 @@ class Pool:
         self.needs_recovery = True
         self.cutovers = []
         self.replay_count = 0
-        self.now_s = 0.0
+        self.now_s = self.round_trip_s = 0.0
         self.decision = None
         self._generated_count = 0
         for index, values in enumerate(nodes):
@@ -99,6 +99,7 @@ class Pool:
                 frozenset(node.disk),
                 dict.fromkeys(node.cached, 0),
                 failure_domain=node.failure_domain,
+                round_trip_s=self.round_trip_s,
             )
             for name, node in self.nodes.items()
         }

@@ -2,18 +2,16 @@
 
 from __future__ import annotations
 
-from itertools import product
-
 import numpy as np
 
 from layerpool.planner.cost_model import Routes
 from layerpool.planner.failover import FailoverModel
-from layerpool.planner.partition import BoolArray
+from layerpool.planner.partition import BoolArray, FloatArray
 from layerpool.planner.routes import Candidate
 from layerpool.planner.snapshot import Snapshot
 
-LOSS_NORM_ORDER = 4  # weights the worst failovers most, but leaves a gradient for the others
-LOADING_LOSS = 0.55  # of a failover to cache-only replicas, which first load their weights
+LOSS_NORM_ORDER = 6  # weights the worst failovers most, but leaves a gradient for the others
+LOADING_LOSS = 0.95  # of a failover to cache-only replicas, which first load their weights
 REPLAY_LOSS = 1.5  # of a failover that loses cache
 
 
@@ -67,19 +65,24 @@ def _predict_replicas(
     return is_held
 
 
+def _predict_losses(snapshot: Snapshot, routes: Routes, size_ratio: float) -> FloatArray:
+    is_held = _predict_replicas(snapshot, routes, size_ratio, is_sweep=False)
+    if is_held.sum(axis=0).min() < 2:
+        swept = _predict_replicas(snapshot, routes, size_ratio, is_sweep=True)
+        is_held = min(is_held, swept, key=lambda held: (held.sum(axis=0) < 2).sum())
+    return FailoverModel(snapshot.model, snapshot.usable_nodes, is_held).compute_losses()
+
+
 def estimate_risk(snapshot: Snapshot, routes: Routes) -> float:
     """Return a mean over the nodes of the share of throughput that the node's loss would waste."""
     if snapshot.standby_mode != "warm" or len(snapshot.usable_nodes) < 2:
         return 0.0
-    cache_bytes = snapshot.token_count * snapshot.manifest.cache_bytes_per_token
-    cache_ratio = max(cache_bytes / snapshot.typical_layer_bytes, 0.01)
-    for size_ratio, is_sweep in product((1.0, cache_ratio), (False, True)):
-        is_held = _predict_replicas(snapshot, routes, size_ratio, is_sweep)
-        if is_held.sum(axis=0).min() >= 2:
-            break
-    losses = FailoverModel(snapshot.model, snapshot.usable_nodes, is_held).compute_losses()
-    losses = np.maximum(losses, LOADING_LOSS * (size_ratio < 1))
-    losses[losses == 1] = REPLAY_LOSS
+    losses = _predict_losses(snapshot, routes, 1.0)
+    if losses.max() == 1:
+        cache_bytes = snapshot.token_count * snapshot.manifest.cache_bytes_per_token
+        cache_ratio = max(cache_bytes / snapshot.typical_layer_bytes, 0.01)
+        needs_replay = _predict_losses(snapshot, routes, cache_ratio) == 1
+        losses = np.where(losses < 1, losses, np.where(needs_replay, REPLAY_LOSS, LOADING_LOSS))
     return float((losses**LOSS_NORM_ORDER).mean() ** (1 / LOSS_NORM_ORDER))
 
 

@@ -24,10 +24,11 @@ class PlannerParameters:
     horizon_s: float = 90.0  # a gain that starts after this time counts half
     idle_horizon_s: float = 3600.0  # the same while no request waits for the transfers
     move_price: float = 0.015  # of giving all layers of a route new owners
+    route_removal_price: float = 0.06  # since the prompt route takes long to come back
     copy_price_per_s: float = 8e-5  # of one second of one node's transfers
     lag_price_per_s: float = 0.04  # of the entries that a new owner must pull after a cutover
     exposure_price: float = 0.01  # of evicting the last standby of one layer
-    risk_price: float = 0.6  # of the loss of throughput that one node's failure would cause
+    risk_price: float = 1.0  # of the loss of throughput that one node's failure would cause
     risk_credit: float = 0.12  # the same during a fault, and for a plan that lowers the loss
     min_gain: float = 0.015  # below which the plan stays
     noise_gain_ratio: float = 0.9  # added to `min_gain` per unit of speed noise, once settled

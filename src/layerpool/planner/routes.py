@@ -102,6 +102,8 @@ class RouteSolver:
                 price += self._model.parameters.exposure_price * max(len(standbys) - kept_count, 0)
             price += constraints.copy_price_per_s * ready_s
             max_ready_s = max(max_ready_s, ready_s)
+        if snapshot.routes.prompt and not routes.prompt:
+            price += self._model.parameters.route_removal_price
         if not constraints.is_immediate:
             max_ready_s = max(max_ready_s, snapshot.predict_upload_s(layers_by_node))
         for stages, current in zip(routes, self._current_layers, strict=True):

@@ -34,7 +34,8 @@ REPLAY_COPY_COUNT = 20.0  # a layer whose cache a recovery loses needlessly cost
 TEMPERATURE_RATIO = 0.002  # of the throughput, at the start of the annealing
 MIN_VALUE_RATIO = 0.95  # of a mutation, to the plan that it changes
 MIN_EFFORT_NODE_COUNT = 12  # the effort grows with the nodes, and is cheap for few
-NEAR_OPTIMUM_RATIO = 0.88
+NEAR_OPTIMUM_RATIO = 0.88  # below it, the search tries more node orders
+TRANSIT_RATIO = 0.75  # below it, a better plan is worth a time without the prompt route
 MUTATIONS_PER_STEP = 12
 INCUMBENT_PREFERENCE = 1.5  # on the gain of the target whose transfers are running
 
@@ -112,11 +113,12 @@ class TargetSearch:
         base = arrange_by_replicas(snapshot, snapshot.cached_layers)
         arrangement = arrange_by_routes(snapshot.routes, base)
         results = yield from self._solve_all_limits(arrangement)
+        optimum_ratio = 0.0 if self._is_forced else self._compare_with_optimum(base)
         if snapshot.view.needs_recovery:  # the surviving caches may fit only another order
             cached = {node: snapshot.cached_layers[node] for node in snapshot.usable_nodes}
             if order := search_complete_order(cached, snapshot.slot_counts, snapshot.layer_count):
                 results += yield from self._solve_all_limits(arrange_by_order(order, base))
-        elif snapshot.routes.prompt:
+        elif snapshot.routes.prompt and (self._is_forced or optimum_ratio < TRANSIT_RATIO):
             # The prompt route may give up its memory first, and be missing during the transfers.
             decode_layers = Routes(snapshot.routes.decode).get_layers()
             retained = {
@@ -150,7 +152,7 @@ class TargetSearch:
             round_count, mutation_count = 3 * effort, 18 * effort * len(snapshot.usable_nodes)
         elif snapshot.view.needs_recovery:
             round_count, mutation_count = effort // 2, 0
-        elif self._is_far_from_optimum(base):
+        elif optimum_ratio < NEAR_OPTIMUM_RATIO:
             round_count = max(effort, 4 * MIN_EFFORT_NODE_COUNT)
         seen = list(results)
         for _ in range(round_count):
@@ -188,14 +190,14 @@ class TargetSearch:
             ]
         return max(results, key=lambda result: result.gain).routes if results else snapshot.routes
 
-    def _is_far_from_optimum(self, arrangement: Arrangement) -> bool:
-        """Compare the running plan with the one that would be best if layers moved for free."""
+    def _compare_with_optimum(self, arrangement: Arrangement) -> float:
+        """Return the running plan's share of the best throughput if layers moved for free."""
         snapshot = self._snapshot
         ready_s = dict.fromkeys(snapshot.usable_nodes, np.zeros(snapshot.layer_count))
         constraints = replace(self._constraints, ready_s=ready_s, retained_layers={})
         optimum = RouteSolver(snapshot, constraints).find_routes(arrangement)
         value = snapshot.model.predict_value(snapshot.routes)
-        return optimum is not None and value < NEAR_OPTIMUM_RATIO * optimum.value
+        return value / optimum.value if optimum else 1.0
 
     def _solve_all_limits(
         self, arrangement: Arrangement, copy_counts: tuple[float, ...] = COPY_COUNTS
