@@ -1,0 +1,66 @@
+# Speed estimates for real kernels
+
+## Problem
+
+68d515b compared every sample with one linear cost, the median of the probes. A real kernel is limited by
+memory bandwidth on few tokens and by arithmetic on many, and four threads gain 1.6 times on the first and
+3 times on the second (SmolLM2-1.7B). So a change of the batch size looked like a change of speed:
+workers with 4, 1 and 1 threads had 13 cutovers in 102 s. With two routes it is worse, because some nodes
+see only small microbatches and others only large ones.
+
+## Decisions
+
+- Samples are compared within size classes of a factor of 2. A node's history in a class is its baseline for
+  slowdowns. The median over the nodes in a class is the common error of the probes, and only the
+  remainder is the node's own speed. Nodes that share no class are thus compared by their probes.
+- `layer_s` is taken at the pipeline's mix of sizes, not at the node's own. Its own would be more exact for
+  its present stage, but would change with every move between the routes.
+- The first and the last layer are left out of a node's speed: sampling depends on the requests.
+- After 0.1 s of lost time the node is probed. A probe keeps the thread busy, so it shows a quota that a
+  light load hardly reaches.
+- A common slowdown is applied only beyond 25%. Dividing by the median at all times would drift against idle
+  nodes, because the averages follow means; this was rejected on paper.
+- On separate 2-core machines, decode nodes ran at 51 to 66% for some seconds during their own copies, and
+  each such alarm moved 35 to 65 layers. A slowdown below 2.3 times therefore needs 1.5 s of lost time and a
+  probe. This was not measured there again, and one alarm at 36% would remain.
+- A severe slowdown that no probe confirms is restored once, and then averaged in, instead of flapping.
+- The probe uses elapsed time when the thread clock has ticks. With ticks of 15.6 ms, its CPU times gave
+  0.002 ms for a layer of 4.7 ms; now it is within 2%. Layer factors are not learned from such clocks.
+
+## Measurements
+
+`KernelFeed` in tests/planner/test_estimation.py: equal nodes, with a kernel of `max(4 ms, 0.7 x the probe's cost)`.
+
+| Case | 68d515b's estimator | Now |
+| --- | --- | --- |
+| Estimate of a node with 256 tokens, over one with 4 | 0.33 | 1.00 |
+| Events when one of five nodes goes through six sizes | 6 | 0 |
+| Detection of a 30% quota: busy, 4 tokens | 1.0 s | 0.8 s |
+| The same with 256 tokens, whose chunks are reported at their end | 1.2 s | 1.2 s |
+| The same at a quarter of the load | 1.9 s | 1.0 s |
+| Events in 300 s at a slowdown of 1.8 that probes cannot see | 9 | 0 |
+
+With the synthetic model, whose cost is linear, nothing changes: in the simulator, small-render reached
+96.3% of the ceiling against 96.7%, and six nodes with four streams and a throttle 91.1% against 91.0%.
+
+## SmolLM2-1.7B on 4, 1 and 1 threads
+
+`python -m benchmarks.uneven_threads`, on 32 shared cores with a load average of 24 to 66 from other work.
+
+Tokens/s in one window of 25 s each, on 53780ed, before moderate slowdowns needed a probe:
+
+| Streams | All three | 4 + 1 threads | 4 threads | All three over the best |
+| --- | --- | --- | --- | --- |
+| 1 | 13.0 | 17.5 | 18.0 | 72% |
+| 16 | 87.0 | 87.6 | 73.0 | 99% |
+| 64 | 118.8 | 79.7 | 93.7 | 100% |
+
+At one stream all three windows had the same decode route, the 4-thread worker alone, so that difference is
+the machine's. At a constant 16 streams, minutes 1 to 11 had six cutovers where the goal is none. All were
+slowdowns and recoveries of the 4-thread worker, at a load average of 34 to 44; the last three minutes, below
+30, had none.
+
+Two earlier runs were worse. In one, all three reached 99%, 71% and 54% of the best subset, the last two with the
+4-thread worker degraded. The other was stopped at a load average of 66: the probes of that worker got 22 to 49% of a
+core, and those of single threads as little as 38%. So the slowdowns were real, and this machine cannot
+confirm either goal. The benchmark needs six idle cores.

@@ -1,0 +1,45 @@
+# When a pool adds a pipeline
+
+## Problem
+
+When joiners took the pool past a multiple of 16 nodes, 68d515b put them into a new pipeline at once, and
+vacated serving workers for it. None of them served until all 80 layers were downloaded: 255 s, in which
+throughput fell by 16%. Draining nodes counted as capacity.
+
+## The size of a pipeline with two routes
+
+`python -m benchmarks.pipeline_size` plans company.toml's mix of desktops at its load per node, with the
+planner's own cost model, and scales the result to 300 desktops. One search each.
+
+| Nodes | 10 | 12 | 14 | 16 | 20 | 24 | 30 | 40 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Tokens/s | 8,354 | 8,579 | 8,643 | 8,708 | 8,139 | 7,942 | 8,052 | 7,520 |
+| Mean copies of a cache | 2.6 | 2.8 | 3.0 | 2.9 | 2.9 | 3.2 | 2.9 | 2.9 |
+
+16 stays. A split gains at most 8% between 32 and 16 nodes, so it is never urgent.
+
+## Options
+
+- **Tell the future members to prefetch their future stages.** It needs a new field in the layout and in each
+  leader's holdings. Not built.
+- **Select members by what their disks hold** (chosen). Workers keep the layers that they have held, and prefetch
+  more. `select_stored_route` takes nodes whose stored layers form consecutive stages; without such a set, the
+  pool stays as it is. The new pipeline loads from its own disks.
+- **A worker in two pipelines** would be strict make-before-break, but needs memory for both.
+
+The selected workers still serve nothing from their last layer's move until the new pipeline has loaded. That
+is half of a pool of 32, so a busy pool splits only with 15 pipelines or more, one at a time, 120 s apart.
+Joiners go into the present pipelines, unless their own disks can start one.
+
+## Measurement
+
+small-company.toml in the simulator, one run: 34 desktops in two pipelines, and 15 that join at 45 s with
+empty disks. They were members after 3 s, and the first owned layers after 29 s. No worker left its pipeline,
+and the longest pause was 1.1 s.
+
+| Seconds | 0-45 | 45-60 | 60-90 | 90-135 | 135-150 | 150-165 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Tokens/s | 430 | 416 | 395 | 407 | 417 | 468 |
+
+The goal of 95% is missed for a minute: the joiners' copies slow the pipelines to 92%, and the planner
+gives them layers in steps. A split under load has only unit tests.
