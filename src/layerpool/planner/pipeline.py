@@ -35,6 +35,7 @@ from layerpool.settings import StandbyMode
 MOVING_INTERVAL_S = 0.5  # between evaluations while the target is not reached
 SETTLED_INTERVAL_S = 2.0
 MAX_ROUND_TRIP_S = 0.05
+TRAFFIC_BOUND_SLOWDOWN = 4.0
 MAX_LAG_S = 0.6  # for which a cutover that can wait may pause the streams
 RECOVERY_STEP_FACTOR = 10  # on the search's steps while no commit can be delayed
 
@@ -170,8 +171,11 @@ class PipelinePlanner:
         estimate = self._estimator.nodes[node]
         if not estimate.is_degraded:
             return estimate.layer_s
-        slowest_s = min(self._slowest_layer_s.get(node, 0.0), 4 * estimate.layer_s)
-        return max(estimate.layer_s, slowest_s) * self._parameters.throttle_margin
+        slowest_s = max(self._slowest_layer_s.get(node, 0.0), estimate.layer_s)
+        # Traffic takes a fixed part of its quota, so a node with a small one slows down further.
+        slowdown = slowest_s / (estimate.healthy_layer_s or slowest_s)
+        slowest_s *= min(max(slowdown / TRAFFIC_BOUND_SLOWDOWN, 1), 2)
+        return min(slowest_s, 4 * estimate.layer_s) * self._parameters.throttle_margin
 
     def _create_model(self, is_cautious: bool) -> CostModel:
         estimator, manifest = self._estimator, self._manifest
