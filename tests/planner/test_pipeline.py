@@ -7,7 +7,7 @@ from hypothesis import Phase, given, settings
 from hypothesis import strategies as st
 
 from layerpool.errors import LayerpoolError
-from layerpool.planner import pipeline
+from layerpool.planner import target
 from layerpool.planner.pipeline import PipelinePlanner
 from tests.planner.pools import COST, Pool, ProbeResult, scale_cost
 
@@ -167,7 +167,7 @@ def test_a_warm_restart_starts_from_the_layers_on_disk():
     first, second = Pool(EIGHT_NODES, 24, 128).run(5), Pool(EIGHT_NODES, 24, 128)
     for name, node in second.nodes.items():
         node.disk = set(first.nodes[name].disk)
-    second.planner._generator.seed(99)
+    second.planner._target._generator.seed(99)
     owned = second.run(5).routes.get_layers()
     assert sum(len(layers - first.nodes[name].disk) for name, layers in owned.items()) <= 2
 
@@ -175,7 +175,7 @@ def test_a_warm_restart_starts_from_the_layers_on_disk():
 def test_an_error_in_the_search_leaves_the_running_plan(monkeypatch, caplog):
     pool = Pool(EIGHT_NODES, 24, 128).run(20)
     routes = pool.routes
-    monkeypatch.setattr(pipeline, "TargetSearch", None)
+    monkeypatch.setattr(target, "TargetSearch", None)
     assert pool.run(70).routes == routes
     assert "the running plan stays" in caplog.text
 

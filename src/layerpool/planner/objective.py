@@ -96,7 +96,7 @@ class Objective:
     def __init__(self, snapshot: Snapshot) -> None:
         self._snapshot = snapshot
         parameters, routes = snapshot.model.parameters, snapshot.routes
-        is_running = not snapshot.view.needs_recovery and snapshot.is_sustainable(routes)
+        is_running = not snapshot.needs_change
         self._running_risk = estimate_risk(snapshot, routes) if is_running else 0.0
         has_fault = snapshot.model.degraded_nodes or (routes.decode and not is_running)
         self._credit = parameters.risk_credit

@@ -49,6 +49,7 @@ class PlannerParameters:
     queue_tolerance: float = 0.07  # share of the requests that may wait; half of it for cache
 
     # Timeouts.
+    max_lag_s: float = 0.6  # for which a cutover that can wait may pause the streams
     pause_timeout_s: float = 8.0  # a paused node waits this long for a balanced plan
     drain_timeout_s: float = 120.0  # the same for a drained one
     vacate_tolerance: float = 0.12  # the loss at which a plan counts as balanced

@@ -73,7 +73,7 @@ class TargetSearch:
         self._generator = generator
         view, parameters = snapshot.view, snapshot.model.parameters
         self._is_first = not view.stages
-        self._is_forced = view.needs_recovery or not snapshot.is_sustainable(snapshot.routes)
+        self._is_forced = snapshot.needs_change
         stored_layers = {i for n in view.nodes.values() for i in n.disk_layers | n.loaded_layers}
         self._horizon_s = parameters.horizon_s
         self._is_cold_start = self._is_first and len(stored_layers) < snapshot.layer_count

@@ -57,6 +57,11 @@ class Snapshot:
         return self.routes.get_layers()
 
     @cached_property
+    def needs_change(self) -> bool:
+        """Whether the running plan cannot stay, for a failure, a leaving node or lack of memory."""
+        return self.view.needs_recovery or not self.is_sustainable(self.routes)
+
+    @cached_property
     def layer_bytes(self) -> FloatArray:
         return get_layer_bytes(self.manifest, self.token_count)
 
