@@ -77,6 +77,11 @@ class PagedCache:
         return self._next_block - len(self._free_blocks)
 
     @property
+    def running_sequence_count(self) -> int:
+        """Without the sequences that remain only as prefixes."""
+        return len(self.indexes.keys() - self.max_lengths.keys())
+
+    @property
     def resident_bytes_per_layer(self) -> int:
         return (self.used_block_count + len(self._resident_free_blocks)) * self._block_bytes
 

@@ -113,7 +113,10 @@ def apply_segments(
         size = count_segment_entries(segment)
         layer_entries = remaining[:size].reshape(len(segment.layers), -1, cache.entry_bytes)
         remaining = remaining[size:]
-        live_rows = list(map(is_live, segment.sequence_ids))
+        live_rows = [
+            is_live(key) and start < cache.max_lengths.get(key, start + 1)
+            for key, start in zip(segment.sequence_ids, segment.start_positions, strict=True)
+        ]
         if not any(live_rows):
             continue
         if not all(live_rows):

@@ -101,7 +101,9 @@ class WorkerRuntime:
         tasks.start_task(self.loader.load_layers_forever())
         tasks.start_task(self._maintain_memory())
         tasks.start_task(
-            self._link_monitor.probe_forever(self._get_peers, lambda: not cache.indexes)
+            self._link_monitor.probe_forever(
+                self._get_peers, lambda: not cache.running_sequence_count
+            )
         )
 
     @property

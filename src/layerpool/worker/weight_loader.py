@@ -201,7 +201,7 @@ class WeightLoader:
             or self._node.name in assignment.degraded_nodes
         ):
             return None
-        is_busy = len(self._node.cache.indexes) >= BUSY_SEQUENCE_COUNT
+        is_busy = self._node.cache.running_sequence_count >= BUSY_SEQUENCE_COUNT
         prefetch_layer = self._disk.select_prefetch_layer(is_available, is_busy)
         return None if prefetch_layer is None else (prefetch_layer, True)
 
