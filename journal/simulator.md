@@ -17,4 +17,130 @@ ran the real code, but with patched module globals, a made-up compute thread, an
 | Many victims | `fork` after the warm-up and 20 healthy seconds. | Suspended coroutines and greenlets cannot be pickled. |
 | Disk rate in the warm-up | The true rate. It adds up to 105 simulated seconds, or 9 s of CPU time for 12 nodes. | Lifting it, as for links: workers report the rate of their last three reads, and the planner would take a disk for eight times faster than it is. |
 
-The fluid model was last in commit 56f7720, and worked up to 5c5fbe3.
+The fluid model is in commit b5c5961.
+
+## The link model
+
+The first model gave every frame an equal share of the link. The test is a hop of steady.toml at `--scale 16`, which
+[replication.md](replication.md) measured on real processes.
+
+| Model | Mean hop, ms | p90 | p99 |
+| --- | --- | --- | --- |
+| Real | 4.3 | 6.7 | 12.2 |
+| Equal shares, with the token bucket's burst of 2 ms | 5.9 | 15.2 | 29.4 |
+| Short frames queue in order, except on a saturated link | 6.0 | 17.3 | 33.9 |
+| **Short frames queue in order, in up to half of a saturated link** (and 3 ms less wait behind other flows) | 3.9 | 7.2 | 21.9 |
+
+**Wrong guess:** that fair sharing describes a microbatch. It fits a TCP window, so it enters the queue at once, and the
+paced packets of five standbys wait behind it. With equal shares, 120 s of steady.toml reached 85% of the ceiling, against 88% without any delay or overhead.
+Afterwards the fixed delay was raised by 0.2 ms, for the mean, and the interference from 0.2 to 0.3.
+
+## Calibration
+
+The simulated code is commit b5c5961, whose planner, scheduler and replication are those of release 0.1.0 (68d515b) apart from unused route fields,
+with the final link model. The real figures are single runs of that release or of 15247cf, taken from its documents; their run directories
+were not available. No real run was made for the fit. Percentages are shares of the ceiling.
+
+Fitted on: the hops above; CPU time outside the layers (real 16%, simulated 15% at `--scale 16`; 40 to 56% against 41% at real size);
+one flow's 77 MB/s; and, through the jitter, real-size.toml's healthy phase and its median busy share (83%).
+
+| Run | Real | Simulated | Within 5 points and 0.5 s |
+| --- | --- | --- | --- |
+| steady (fitted; 600 s real, 300 s simulated) | 90.9%; pause 1.2 s; first token 7.2 s, p99 27 s | 91.6%; 1.4 s; 7.2 s, 27 s | yes |
+| office-day, whole run | 86.5%; pause 1.9 s | 85.3%; 2.1 s | yes; phases not compared |
+| real-size, healthy (fitted) | 81%; 1.2 s | 83%; 1.0 s | yes |
+| real-size, render | 70%; 3.07 s; recovery 197 s | 67%; 2.25 s; 204 s | not the pause |
+| real-size, crash | 16 layers without a warm standby; replay; 15% | 5 such layers; no replay; 71% | no |
+| half-memory, healthy | 96% | 85%, 85% | no |
+| half-memory, render | 67%; 3.02 s; no recovery (another run: 150 s) | 82%, 79%; 1.9, 2.0 s; 56, 70 s | no |
+| half-memory, crash | 34% | 68%, 37% | one run of two |
+| join, before and after (real: 6% steal) | 80%, 64% | 65%, 68% | after the join |
+| busy-afternoon (real: 8% steal) | first token 10 s, p99 64 s; gap 1.0 s; pause 3.02 s | 13.6 s, 136 s; 1.18 s; 2.75 s | the pause; the median is 36% off |
+
+real-size.toml was simulated with 26.8 GB a node, which is what its real workers offered. The steady, office-day and first half-memory
+run predate the last change of delay and interference; the two half-memory runs differ only in that.
+
+- **A 30 s phase cannot be matched.** Throughput follows the share of prompts in the window. The seconds of one simulated steady run ranged from
+  65% to 104% within a minute without a fault, and the warm-up's timing decides where the window falls.
+- **One planning decision decides a phase.** That small change of two parameters turned half-memory's crash from 68% into 37%.
+  Real runs of real-size.toml also went both ways ([real-size.md](real-size.md)). Compare distributions, not single runs.
+- **Unexplained:** after a render with little memory, real pauses were 0.8 to 1.1 s longer, and half-memory recovered later.
+  Page faults and unmapping use a throttled node's quota, and the model has neither.
+
+## Predictions for the planner with two routes
+
+`--hardware separate-machines` was not changed for these. Each real run had one worker on each of 24 virtual machines, with the same commit
+and scale as its simulation; `most_layers` and `layer:40` did not always select the same node. Each cell has the share of the ceiling and the pause.
+
+| Run | Phase | Real | Simulated |
+| --- | --- | --- | --- |
+| real-size, ee21868, `--scale 1`, 8 cores (the simulation ended 30 s before the crash) | healthy | 90%, 1.1 s | 97%, 0.8 s |
+| | render | 78%, 1.9 s; recovery 66 s | 68%, 2.2 s; none |
+| real-size, 93154c4, `--scale 8`, 2 cores | healthy | 96%, 0.9 s | 90%, 1.0 s |
+| | render | 90%, 1.2 s | 80%, 1.7 s |
+| | crash | 68%, 2.5 s | 76%, 1.6 s |
+| half-memory, the same | healthy | 84%, 1.3 s | 87%, 1.1 s |
+| | render | 70%, 2.6 s; recovery 128 s | 83%, 2.3 s; 2 s |
+| | crash | 60%, 2.8 s | 71%, 3.0 s |
+| render, 5c89a0e, `--scale 16`, 2 cores | healthy | 90%, 1.0 s | 99%, 0.9 s |
+| | render | 82%, 1.9 s | 92%, 2.1 s |
+
+Nine of the ten pauses are within 0.5 s, but only one share is within 5 points. The errors reach 13 points and have both signs. The machines with 2 cores
+spent 26% of the layers' CPU time outside them, against 15% in the model, and lost from 5 to 13% of their computing time, against 6% on every simulated node.
+With that much CPU time for frames, longer losses and 5 ms of jitter, render gave 90% and 90%. One run does not justify new parameters, so they stayed.
+The next step is steal time that differs between machines and comes in episodes of seconds; the real planner reacted to those.
+
+## The planner of release 0.1.0 under the sweep
+
+The same code, `--hardware one-machine`, disks without prefetched layers. The sample is 12 pools and 3 victims, not every victim of 20.
+
+| Command (`layerpool sweep ...`) | Cases | Median | Worst | Missed |
+| --- | --- | --- | --- | --- |
+| `--pool-count 12 --victim-count 3` | 36 | healthy 75%; recovery 58 s; pause 1.0 s | 56%; never; 3.7 s | 12: 11 never recovered, 2 paused for over 3 s |
+| `--fault render-crash --memory-ratio 2 --pool-count 6 --max-node-count 12 --victim-count 2` | 12 | recovery 14 s; crash pause over 15 s | never; over 15 s | 9: 7 replayed, 2 never recovered |
+| `steady.toml --fault double-crash --victim-count 16` | 16 of 276 pairs | pause 1.2 s | 2.0 s | none |
+
+Seven of the 11 that never recovered had half a stream for each node. Those pools were below 80% before the render, because the plan was
+made for peak load.
+
+## Speed
+
+CPU time on a virtual machine whose 32 cores were all busy; an idle one was up to twice as fast. Three quarters of the profile are
+production code, and no function has over 5%.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Merged cache segments, slots without a copy of the block table, stamps checked in one pass: 30 s of 6 nodes | 10.0 s | 8.3 s |
+| The warm-up's backlog counts only requests older than 0.5 s: its step with two routes, in simulated time | 8 to 30 s | 0 s |
+| Separate machines: prefill at 12% of the cost, with unlimited flows and a tenth of the delays; 12 nodes | 105 s | 24 s |
+| CPython 3.14 from conda-forge instead of a 3.11 built without PGO: 30 s of 6 nodes | 7.6 s | 6.6 s |
+
+What failed: a cost scale of 0.002 made the prefill step 2.6 times dearer, since decodes and their replacement prompts then outrun the
+first prompts. At real size the usual 0.02 did the same, because replication could not keep up; lifting flows and delays alone left 94 s.
+Huge pages for the heap gained nothing.
+
+With the logic of release 0.1.0, whole runs of 24 nodes took 299 s (half-memory, 360 s), 461 s (busy-afternoon, 480 s), 667 s (office-day, 480 s)
+and 522 s (real-size, 420 s), of which 90 s or more were the warm-up.
+With two routes on separate machines, runs of 240 to 420 s took 279 to 597 s.
+So on a busy machine a whole run takes 0.8 to 1.4 times its duration, and usually misses the goal of 1.
+
+## The seeded fault tests on this simulator
+
+They now run the production compute thread, speed probe and weight files, under CPU quotas too. Clients fail a seed on an error or a
+refusal that the true state does not justify. A new invariant compares all copies of committed cache entries once a second. The planner seldom
+gives these small pools two routes (229 computed layers in 40 seeds), so odd seeds draw random routes (1,985 in 100 seeds).
+
+Two new planted bugs are detected: a standby that ignores a gap between two writers, and prompts that run on the decode route. A third, a freed
+index that keeps its early ranges, was not detected in 100 s of seeds, and was dropped.
+
+| Seed | Symptom | Cause |
+| --- | --- | --- |
+| 706 | A recovery never ended | A node with room for one layer kept the weights of its old layer, which the planner counted as cache only. |
+| 408 | A drain never ended | The target needed an intermediate move that the planner never made. |
+| 1503 | Two copies of an entry differed | A pull filled a layer while a replay computed it. The replay's epoch was revoked, and its output replaced the committed entries. |
+
+Seeds 0 to 999 (7997e20) failed twice and 1,000 to 2,999 once. Seeds 3,000 to 4,799 (115ffe2) all passed. Each of the three faults has since
+had a fix; only that of seed 706 was checked on the failing commit. A seed takes about 1.2 s of CPU time; 10,000 were not run on one commit.
+
+The order of a set of connections made two runs of one seed differ, once short frames shared a queue. Those sets are now dictionaries,
+and single packets do not lengthen a queue.
