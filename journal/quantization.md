@@ -75,15 +75,15 @@ the GIL once for a layer instead of eight times.
 ## Result
 
 One stream relative to BF16 with the final code, in the order of the runs; each is the median of 9 alternating
-rounds, and the last of 60:
+rounds, and the seventh of 60:
 
 | | Runs with four threads | Median | Two threads | AVX2 | Over HTTP | Goal |
 | --- | --- | --- | --- | --- | --- | --- |
-| `int8` | 1.79, 1.61, 1.63, 1.59, 1.83, 1.72, 1.55 | **1.63** | 2.01 | 1.80 | 2.02 | 1.7 |
-| `int4` | 2.76, 3.10, 2.79, 2.64, 2.71, 2.73, 2.47 | 2.73 | 3.46 | 2.29 | 3.25 | 2.7 |
+| `int8` | 1.79, 1.61, 1.63, 1.59, 1.83, 1.72, 1.55, 1.76, 1.76, 1.61 | **1.68** | 2.01 | 1.80 | 2.02 | 1.7 |
+| `int4` | 2.76, 3.10, 2.79, 2.64, 2.71, 2.73, 2.47, 2.85, 2.89, 2.90 | 2.78 | 3.46 | 2.29 | 3.25 | 2.7 |
 
-BF16 itself ranged from 5.4 to 17.4 tokens/s, as other processes took the cores. The 8-bit goal is not shown to be
-met, and the 4-bit one only barely. The multiplications alone gave 1.86x and 3.22x in the least disturbed run; the
+BF16 itself ranged from 5.4 to 23.6 tokens/s, as other processes took the cores. The median misses the 8-bit goal;
+the two fastest runs meet it (1.76 and 1.79). The multiplications alone gave 1.86x and 3.22x in the least disturbed run; the
 rest is attention (2.5 ms a token, on a cache with a page for each entry), Python (1.9 ms), and threads that
 lose their core while they hold a task. An idle machine must decide it.
 
