@@ -9,6 +9,8 @@ import tempfile
 import time
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from layerpool.gateway.expiry import DEFAULT_RETENTION_S
 from layerpool.models.directory import open_model
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, PoolSettings
@@ -19,7 +21,6 @@ from layerpool.testbed.hosts.spec import PoolSpec, WorkerSpec
 from layerpool.testbed.options import PoolOptions
 from layerpool.testbed.scenario import ModelTable
 from tests.promises.api_checker import check_api_history, summarize_api_history
-from tests.promises.api_recorder import ApiRecorder
 from tests.promises.checker import check_history, summarize_history
 from tests.promises.driver import (
     RECOVERY_TIMEOUT_S,
@@ -28,6 +29,8 @@ from tests.promises.driver import (
     get_newest_status,
     poll_until,
 )
+from tests.promises.feature_checker import check_feature_history, summarize_feature_history
+from tests.promises.feature_recorder import FeatureRecorder
 from tests.promises.history import History, get_time_s, read_history, write_history
 from tests.promises.pool import FaultyPool
 from tests.promises.recorder import PROMPT_MARKER
@@ -56,8 +59,15 @@ FORBIDDEN_LOG_TEXTS = {
 
 def create_recorder(cluster, history, options):
     load = options.concurrency, options.text_concurrency, options.max_output_tokens
-    return ApiRecorder(
-        cluster, history, options.seed, *load, api_concurrency=options.api_concurrency
+    return FeatureRecorder(
+        cluster,
+        history,
+        options.seed,
+        *load,
+        api_concurrency=options.api_concurrency,
+        conversation_concurrency=options.conversation_concurrency,
+        schema_concurrency=options.schema_concurrency,
+        burst_size=options.burst_size,
     )
 
 
@@ -72,6 +82,7 @@ def check_cache_release(recorder, history):
 
 def audit_pool(recorder, history, options):
     recorder.audit_requests()
+    recorder.audit_features()
     if options.api_concurrency:
         recorder.record_idle_pool_requests()
         check_cache_release(recorder, history)
@@ -90,7 +101,10 @@ def create_pool(options, state_directory):
         options.coordinators,
         link_bytes_per_s=50e6 if is_isolated else None,
         seed=options.seed,
-        coordinator_arguments=("--stall-timeout-s", str(options.stall_timeout_s)),
+        coordinator_arguments=(
+            *("--stall-timeout-s", str(options.stall_timeout_s)),
+            *("--max-waiting-requests", str(options.max_waiting_requests)),
+        ),
         options=PoolOptions(
             pipeline_count=options.pipelines,
             standby_mode=options.standby_mode,
@@ -149,6 +163,12 @@ def parse_arguments(arguments):
     for command in (run, soak, record, check):
         command.add_argument("output_directory", type=Path)
         command.add_argument("--model", type=Path, help="default: a 320 MB synthetic model")
+        command.add_argument(
+            "--cache-bytes-per-token",
+            type=int,
+            default=DEFAULT_MODEL.cache_bytes_per_token,
+            help="of the default model; 2048 causes preemptions",
+        )
     for command in (run, soak, record):
         command.add_argument("--seed", type=int, default=0)
         command.add_argument("--concurrency", type=int, default=32)
@@ -163,6 +183,24 @@ def parse_arguments(arguments):
             type=int,
             default=6,
             help="clients for responses and non-streaming requests; 0 also omits the overload",
+        )
+        command.add_argument(
+            "--conversation-concurrency", type=int, default=0, help="clients that reuse prefixes"
+        )
+        command.add_argument(
+            "--schema-concurrency", type=int, default=0, help="clients with schemas and penalties"
+        )
+        command.add_argument(
+            "--burst-size",
+            type=int,
+            default=0,
+            help="requests that one key sends at once; also adds a key with a concurrency limit",
+        )
+        command.add_argument(
+            "--max-waiting-requests",
+            type=int,
+            default=PoolSettings.max_waiting_requests,
+            help="the pool's setting",
         )
         command.add_argument("--max-output-tokens", type=int, default=400)
         command.add_argument("--stall-timeout-s", type=float, default=PoolSettings.stall_timeout_s)
@@ -185,11 +223,6 @@ def parse_arguments(arguments):
     soak.set_defaults(persistent=False)
     for command in (run, record):
         command.set_defaults(retention_s=DEFAULT_RETENTION_S)
-    queue_length = PoolSettings.max_waiting_requests
-    parser.set_defaults(max_waiting_requests=queue_length)
-    record.add_argument(
-        "--max-waiting-requests", type=int, default=queue_length, help="the pool's setting"
-    )
     record.add_argument("--cluster", type=Path, required=True, help="the pool's cluster.json")
     record.add_argument("--duration-s", type=float, default=300, help="SIGINT ends it early")
     return parser.parse_args(arguments)
@@ -201,7 +234,8 @@ def main(arguments=None):
     if options.model is None:
         options.model = options.output_directory / "model"
         if not options.model.exists():
-            create_synthetic_model(options.model, DEFAULT_MODEL)
+            table = replace(DEFAULT_MODEL, cache_bytes_per_token=options.cache_bytes_per_token)
+            create_synthetic_model(options.model, table)
     if options.command != "check":
         raise_file_limit()
         history = History(stall_timeout_s=options.stall_timeout_s, retention_s=options.retention_s)
@@ -213,8 +247,10 @@ def main(arguments=None):
             write_history(history, options.output_directory)
     history = read_history(options.output_directory)
     violations = check_history(history, options.model) + check_api_history(history, options.model)
+    violations += check_feature_history(history)
     violations.sort(key=lambda violation: violation.time_s)
     summary = summarize_history(history) | summarize_api_history(history)
+    summary |= summarize_feature_history(history)
     summary["violation_count"] = len(violations)
     (options.output_directory / "summary.json").write_text(json.dumps(summary, indent=1))
     print(json.dumps(summary), *summarize_samples(options.output_directory), sep="\n")

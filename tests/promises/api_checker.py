@@ -114,18 +114,33 @@ def get_dequeue_time_s(exchange):
     return exchange.chunks[0].time_s if exchange.chunks else exchange.ended_s
 
 
+def list_waiting_intervals(exchange):
+    """Yield the time before the first token, and each pause, in which a stream may replay."""
+    yield exchange.sent_s, get_dequeue_time_s(exchange)
+    times = [*(chunk.time_s for chunk in exchange.chunks), exchange.ended_s]
+    yield from ((x, y) for x, y in itertools.pairwise(times) if y - x > QUEUE_TOLERANCE_S)
+
+
 def check_overload_refusals(history):
     """A 429 needs a full queue, or a full half of it for that key on that coordinator."""
     requests = history.requests + history.api_requests + history.idle_pool_requests
-    exchanges = [(item.key_index, exchange) for item in requests for exchange in item.exchanges]
-    accepted = [(key_index, item) for key_index, item in exchanges if item.status in (None, 200)]
-    for key_index, refusal in (entry for entry in exchanges if entry[1].status == 429):
-        waiting_counts = Counter(
-            (index, item.url)
-            for index, item in accepted
-            if item.sent_s < refusal.answered_s
-            and get_dequeue_time_s(item) > refusal.sent_s - QUEUE_TOLERANCE_S
-        )
+    exchanges = [(item, exchange) for item in requests for exchange in item.exchanges]
+    intervals = [
+        (*interval, (id(item), request.key_index, item.url))
+        for request, item in exchanges
+        if item.status in (None, 200)
+        for interval in list_waiting_intervals(item)
+    ]
+    for request, refusal in (entry for entry in exchanges if entry[1].status == 429):
+        if request.max_concurrency and refusal.error_code == checker.KEY_LIMIT_CODE:
+            continue
+        waiting_exchanges = {
+            identity
+            for start_s, end_s, identity in intervals
+            if start_s < refusal.answered_s and end_s > refusal.sent_s - QUEUE_TOLERANCE_S
+        }
+        waiting_counts = Counter(identity[1:] for identity in waiting_exchanges)
+        key_index = request.key_index
         key_count, limit = waiting_counts[key_index, refusal.url], history.max_waiting_requests
         if waiting_counts.total() < limit and key_count < limit // 2:
             message = f"a 429 with at most {key_count} waiting requests of its key"

@@ -14,6 +14,7 @@ MAX_PLANNED_PAUSE_S = 3.0
 STALL_TOLERANCE_S = 4.0  # a frozen gateway sends no error, and the client leaves it after 3 s
 MAX_FAILOVER_PAUSE_S = 15.0
 PLAN_PROPAGATION_S = 1.0  # until a plan that was stored before a fault appears in the status
+KEY_LIMIT_CODE = "concurrency_limit_exceeded"
 MAX_RETENTION_FACTOR = 2.0  # 1.5 as documented, plus the time in which the store was unavailable
 
 
@@ -237,12 +238,14 @@ def check_epochs(history):
         name = f"pipeline {item.pipeline_id}, epoch {item.epoch}"
         if not item.stages:
             continue
-        layers = [layer for _, start, end in item.stages for layer in range(start, end)]
-        if layers != list(range(history.layer_count)):
-            yield Violation("P3", item.time_s, f"{name} has the stages {item.stages}")
+        routes = item.stages, item.prompt_stages
+        for stages in filter(None, routes):
+            layers = [layer for _, start, end in stages for layer in range(start, end)]
+            if layers != list(range(history.layer_count)):
+                yield Violation("P3", item.time_s, f"{name} has the stages {stages}")
         key = bisect.bisect(rollback_times, item.time_s), item.pipeline_id
-        if (stages := plans.setdefault((key, item.epoch), item.stages)) != item.stages:
-            yield Violation("P3", item.time_s, f"{name} has both {stages} and {item.stages}")
+        if (first_routes := plans.setdefault((key, item.epoch), routes)) != routes:
+            yield Violation("P3", item.time_s, f"{name} has both {first_routes} and {routes}")
         if item.epoch < (last_epoch := last_epochs.get((key, item.url, item.leader), 0)):
             yield Violation("P3", item.time_s, f"{name} follows epoch {last_epoch}")
         last_epochs[key, item.url, item.leader] = item.epoch
@@ -256,8 +259,9 @@ def check_epochs(history):
 
 
 def list_first_exchanges(history, start_s, end_s):
+    """Omit the refusals for a key's own limit, which do not depend on the pool's state."""
     exchanges = (request.exchanges[0] for request in history.requests)
-    return [exchange for exchange in exchanges if start_s <= exchange.sent_s <= end_s]
+    return [x for x in exchanges if start_s <= x.sent_s <= end_s and x.error_code != KEY_LIMIT_CODE]
 
 
 def check_refusals(history):
@@ -343,6 +347,10 @@ def summarize_history(history):
         "token_count": sum(len(item.chunks) for item in exchanges),
         "resume_count": sum(x.status == 200 for r in history.requests for x in r.exchanges[1:]),
         "epoch_count": len({(item.pipeline_id, item.epoch) for item in history.observations}),
+        "two_route_epoch_count": len(
+            {(item.pipeline_id, item.epoch) for item in history.observations if item.prompt_stages}
+        ),
+        "preemption_count": history.preemption_count,
         "migration_count": count_migrations(history),
         "planned_migration_count": len(history.planned_epochs),
         "text_request_count": len(text_requests),

@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from layerpool.testbed.admin import AdminError
-from tests.promises.faults import list_faults
+from tests.promises.faults import OPTIONAL_FAULTS, list_faults
 from tests.promises.history import Fault, Window, get_time_s
 
 RECOVERY_TIMEOUT_S = 60.0
@@ -86,7 +86,9 @@ class Injection:
     def list_hosts(self, role):
         pipelines = get_newest_status(self._driver.recorder)["pipelines"]
         return {
-            "owner": [stage["node"] for item in pipelines for stage in item["stages"]],
+            "owner": [
+                x["node"] for item in pipelines for x in item["stages"] + item["prompt_stages"]
+            ],
             "leader": [item["leader"] for item in pipelines],
             "worker": self.workers,
             "gateway": self.coordinators,
@@ -191,6 +193,7 @@ class Driver:
         generator = random.Random(seed)
         shared, exclusive = list_faults(self.pool)
         functions = shared if self.is_persistent else shared | exclusive
+        functions = functions | OPTIONAL_FAULTS if kinds else functions
         if unknown_kinds := set(kinds) - functions.keys():
             raise SystemExit(f"kinds {sorted(unknown_kinds)} are not in {sorted(functions)}")
         if not self.wait_for_recovery():

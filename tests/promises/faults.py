@@ -166,7 +166,7 @@ def interrupt_migration(injection, victim):
             injection.hold_fault()
 
 
-def move_layers(injection, is_drain):
+def move_layers(injection, is_drain, throttle_duration_s=6):
     """Alone, a drain or a throttle to 30% must not pause a stream for more than 3 s."""
     host = injection.claim_host("owner")
     time.sleep(1)
@@ -176,7 +176,7 @@ def move_layers(injection, is_drain):
                 injection.wait_until_vacated(host, DRAIN_TIMEOUT_S)
         else:
             injection.pool.throttle_host(host, 0.3)
-            time.sleep(6)
+            time.sleep(throttle_duration_s)
             injection.pool.throttle_host(host, 1.0)
 
 
@@ -250,6 +250,11 @@ def roll_back_store(injection):
         time.sleep(2)
         injection.pool.kill_host(host, "old")
     injection.pool.start_host(host)
+
+
+OPTIONAL_FAULTS = {  # run alone, and only if `--kinds` names them
+    "long_throttle": partial(move_layers, is_drain=False, throttle_duration_s=25),
+}
 
 
 def list_faults(pool):

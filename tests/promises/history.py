@@ -62,6 +62,7 @@ class Exchange(msgspec.Struct):
     action: str = ""  # of `ApiRecorder`: create, resume, retrieve, retrieve_final or cancel
     events: list[Event] = []
     result: Result | None = None
+    usage: dict | None = None  # of a stream with `include_usage`
 
 
 class Request(msgspec.Struct):
@@ -74,6 +75,8 @@ class Request(msgspec.Struct):
     audit: list[Exchange] = []  # resumes after the last fault
     key_index: int = 0
     foreign_status: int | None = None  # of a resume with another API key
+    max_concurrency: int | None = None  # the limit of its key
+    cache_group: str = ""  # of a conversation's key; a key without a group has its own name here
 
     @property
     def is_response(self):
@@ -100,6 +103,7 @@ class Observation(msgspec.Struct):
     leader: str
     state: str
     stages: list[tuple[str, int, int]]
+    prompt_stages: list[tuple[str, int, int]] = []
 
 
 class Fault(msgspec.Struct):
@@ -139,6 +143,7 @@ class History(msgspec.Struct):
     keys: list[KeyRecord] = []
     observations: list[Observation] = []
     planned_epochs: set[tuple[int, int]] = set()  # pipeline and epoch of moves without revocation
+    preemption_count: int = 0
     faults: list[Fault] = []
     windows: list[Window] = []
     violations: list[Violation] = []  # those that only the running pool shows

@@ -47,6 +47,7 @@ class Recorder:
         self._max_output_tokens = max_output_tokens
         self._api_keys = [cluster.api_key]
         self._key_secrets = []  # in the order of `history.keys`
+        self._preemption_counts = {}  # (pipeline id, leader) -> the highest count so far
         self._is_sending = True
         self._request_tasks = set()
         self._loop = asyncio.new_event_loop()
@@ -83,10 +84,8 @@ class Recorder:
             self._start_request_task(self._run_client(random.Random(f"{self._seed}/{index}")))
         self._start_request_task(self._send_probes())
         if self._text_concurrency:
-            while len(self._api_keys) <= TEXT_KEY_COUNT:
-                if key := await self._create_key(self._cluster.urls[0]):
-                    self._api_keys.append(key["key"])
-                await asyncio.sleep(PROBE_INTERVAL_S)
+            for _ in range(TEXT_KEY_COUNT):
+                await self._add_api_key()
             self._start_request_task(self._create_and_revoke_keys())
         for index in range(self._text_concurrency):
             generator = random.Random(f"{self._seed}/text/{index}")
@@ -147,10 +146,17 @@ class Recorder:
                 return status, await response.json()
         return status, None
 
-    async def _create_key(self, url):
-        arguments = f"{url}/admin/keys", self._cluster.admin_key, {"name": "check"}
+    async def _create_key(self, url, **settings):
+        arguments = f"{url}/admin/keys", self._cluster.admin_key, {"name": "check", **settings}
         status, key = await self._call_api("POST", *arguments)
         return key if status == 200 else None
+
+    async def _add_api_key(self, **settings):
+        """Create a key for requests, and return its `key_index`."""
+        while not (key := await self._create_key(self._cluster.urls[0], **settings)):
+            await asyncio.sleep(PROBE_INTERVAL_S)
+        self._api_keys.append(key["key"])
+        return len(self._api_keys) - 1
 
     async def _get_key_statuses(self, secret):
         calls = [self._call_api("GET", f"{url}/v1/models", secret) for url in self._cluster.urls]
@@ -293,12 +299,22 @@ class Recorder:
                     for cutover in pipeline["cutovers"]
                     if cutover["moved_layer_count"] and not cutover["is_revocation"]
                 )
-                stages = [(s["node"], s["start_layer"], s["end_layer"]) for s in pipeline["stages"]]
-                fields = pipeline["epoch"], pipeline["leader"], pipeline["load"]["state"], stages
+                self._count_preemptions(pipeline)
+                routes = [
+                    [(x["node"], x["start_layer"], x["end_layer"]) for x in pipeline[route]]
+                    for route in ("stages", "prompt_stages")
+                ]
+                fields = pipeline["epoch"], pipeline["leader"], pipeline["load"]["state"], *routes
                 if previous.get(pipeline["pipeline_id"]) != fields:
                     previous[pipeline["pipeline_id"]] = fields
                     observation = Observation(get_time_s(), url, pipeline["pipeline_id"], *fields)
                     self._history.observations.append(observation)
+
+    def _count_preemptions(self, pipeline):
+        """The sum is a lower bound: the status counts from 0 again in a leader's next term."""
+        key, counts = (pipeline["pipeline_id"], pipeline["leader"]), self._preemption_counts
+        counts[key] = max(counts.get(key, 0), pipeline["preemption_count"])
+        self._history.preemption_count = sum(counts.values())
 
 
 def create_token_request(generator, prompt_length, max_tokens):
@@ -356,6 +372,9 @@ async def _read_events(response, exchange, max_chunk_count):
             if "error" in event:
                 exchange.ending, exchange.error_code = "error", event["error"]["code"]
                 return
+            if not event["choices"]:
+                exchange.usage = event["usage"]
+                continue
             (choice,) = event["choices"]
             (token_id,) = choice["token_ids"]
             text = choice["delta"]["content"] if "delta" in choice else choice["text"]
