@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPException
 from pathlib import Path
 
+from layerpool import __version__
 from tests.coordinator.command_pool import COMMAND, TIMEOUT_S, CommandPool, read_events
 
 WORKER_NAMES = ["desk-0", "desk-1", "desk-2", "desk-3"]
@@ -161,17 +162,14 @@ class UpgradeCheck:
         """A worker of the release is refused, and both sides say why."""
         pool, name = self.pool, "desk-old"
         pool.command = (self.options.release,)
+        version = pool.run_command("--version").split()[-1]
         pool.start_worker(name, "--name", name, "--join", self.access["worker_token"])
         pool.command = COMMAND
         time.sleep(USAGE_SAVE_TIME_S)
-        lines = [x for x in pool.read_log("c0").splitlines() if name in x and "version" in x]
-        self.compare_values(
-            "the coordinator names the old worker and its version", bool(lines), True
-        )
-        self.compare_values(
-            "the old worker names a version", "version" in pool.read_log(name), True
-        )
-        print(*lines[:1], pool.read_log(name)[-500:], sep="\n")
+        for log_name in ("c0", name):
+            lines = pool.read_log(log_name).splitlines()
+            is_named = any(all(x in line for x in (name, version, __version__)) for line in lines)
+            self.compare_values(f"{log_name} logs the worker and both versions", is_named, True)
         pool.kill_nodes(name)
 
     def run_upgrade(self):
