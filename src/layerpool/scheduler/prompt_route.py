@@ -27,8 +27,8 @@ MAX_PROMPT_DURATION_S, MAX_PROMPT_DURATION_RATIO = 20.0, 4.0
 
 The ratio is to the time of an otherwise idle decode route.
 """
-MAX_RESERVE_S = 12.0
-RESERVE_STREAM_COUNTS, RESERVE_PROMPT_COUNTS = (0, 8, 400, 4000), (1, 3, 14, 100)
+RESERVE_STREAM_COUNTS = (0, 8, 400, 4000)
+RESERVE_PROMPT_COUNTS, RESERVE_DURATIONS_S = (1, 3, 14, 100), (4.0, 4.0, 12.0, 12.0)
 """A prompt on the decode route delays every running stream, so more streams mean a longer queue."""
 SUSPENSION_S = 30.0
 
@@ -123,9 +123,10 @@ class PromptRoutePolicy:
         """Return the share of the prompt route's backlog that it does not need to stay busy."""
         if not (token_count := backlog.prefill_token_count):
             return 0.0
+        max_duration_s = float(np.interp(running_count, RESERVE_STREAM_COUNTS, RESERVE_DURATIONS_S))
         reserved_count = min(
             float(np.interp(running_count, RESERVE_STREAM_COUNTS, RESERVE_PROMPT_COUNTS)),
-            backlog.waiting_count * MAX_RESERVE_S * self._tokens_per_s / token_count,
+            backlog.waiting_count * max_duration_s * self._tokens_per_s / token_count,
         )
         return max(1 - max(reserved_count, 1) / backlog.waiting_count, 0.0)
 
