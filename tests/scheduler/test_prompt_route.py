@@ -41,6 +41,22 @@ class TwoRoutes(Pipeline):
         ]
 
 
+@pytest.mark.parametrize(
+    ("new_token_count", "is_warm", "expected_route"),
+    [(500, True, Route.PROMPT), (500, False, Route.DECODE), (60, True, Route.DECODE)],
+)
+def test_long_continuation_takes_a_prompt_route_with_warm_cache(
+    new_token_count, is_warm, expected_route
+):
+    pipeline = TwoRoutes()
+    pipeline.scheduler.is_prompt_route_warm = is_warm
+    for name, length in (("first", 320), ("second", 320 + new_token_count)):
+        sequence = pipeline.submit_request(name, prompt_length=length, cache_group="group")
+        pipeline.run_until(lambda: sequence.output_token_ids)  # noqa: B023
+    positions = pipeline.get_positions(sequence, expected_route)
+    assert positions[: new_token_count - 1] == list(range(320, length - 1))
+
+
 def test_prompt_route_computes_all_but_the_last_token_and_never_samples():
     pipeline = TwoRoutes()
     sequence = pipeline.submit_request("a", prompt_length=1000, max_tokens=2)

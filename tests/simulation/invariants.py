@@ -271,7 +271,8 @@ class InvariantChecker:
         if self.is_revoked(plan) or plan.epoch < self._commit_epochs.get(plan.pipeline_id, 0):
             self._fail("commit epoch", f"{machine.name} committed in revoked epoch {plan.epoch}")
         self._commit_epochs[plan.pipeline_id] = plan.epoch
-        self._pool.counts["shared_prefix_row"] += sum(bool(row.prefix) for row in batch.rows)
+        shared_count = sum(bool(row.prefix) for row in batch.rows)
+        self._pool.counts[f"shared_prefix_{batch.route.name.lower()}_row"] += shared_count
         computed_layers = []
         steps = self._provenance[get_term(plan), batch.microbatch_id]
         if batch.is_deferred:  # its first layers ran before the split

@@ -31,6 +31,8 @@ RESERVE_STREAM_COUNTS = (0, 8, 400, 4000)
 RESERVE_PROMPT_COUNTS, RESERVE_DURATIONS_S = (1, 3, 14, 100), (4.0, 4.0, 12.0, 12.0)
 """A prompt on the decode route delays every running stream, so more streams mean a longer queue."""
 SUSPENSION_S = 30.0
+MIN_CONTINUATION_TOKENS = 96
+"""Fewer tokens after a reused prefix start sooner on the decode route (journal/prefix-reuse.md)."""
 
 
 def predict_bottleneck_s(
@@ -110,7 +112,9 @@ class PromptRoutePolicy:
     def accepts_sequence(self, sequence: Sequence) -> bool:
         """Whether the prompt route would compute the next tokens of `sequence` if it had time."""
         remaining_count = sequence.prompt_route_end - sequence.issued_length
-        min_count = 1 if sequence.needs_handover else MAX_DECODE_ROW_TOKENS
+        min_count = MIN_CONTINUATION_TOKENS if sequence.prefix else MAX_DECODE_ROW_TOKENS
+        if sequence.needs_handover:
+            min_count = 1
         start = sequence.prefix_length if self.has_warm_cache else 0
         return (
             self.timing is not None
