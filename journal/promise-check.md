@@ -250,6 +250,9 @@ power loss (a pause of 25.4 s), so the audit began 11 s after the packet loss en
 of 15. At the second run's rate of 3 in 2,742, one clean audit has a probability of about 5%. The stronger evidence for
 the fix remains the experiment with link probes above.
 
+Earlier commits had pauses of 38 s, and of 61 s on 50 Mbit/s links. They missed P5 twice: a recovery took 159 s at real
+size with little spare memory, and a stream paused for 4.6 s with two pipelines on 24 desktops.
+
 ### The promises
 
 A separate script, which imports nothing from the checker, checked indexes, repeated tokens, `Retry-After` and the logs
@@ -285,7 +288,23 @@ again. It also read the logs of the separate machines, which `record` does not.
 
 ### Resources
 
-`docs/guarantees.md` has the medians. Workers' memory, all file descriptors and workers' disks level off. Coordinators
+Medians of each 5 minutes, for one worker and one coordinator that never restarted. The store is etcd unless a row
+names SQLite. At the default retention of 60 minutes, the store grows for at least that long.
+
+| Quantity | 5 min | 10 | 15 | 20 | 25 | 30 | Trend |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A worker's memory beside its weights, MB | 102 | 105 | 105 | 105 | 106 | 105 | Level; the allowance is 200 |
+| A coordinator's memory with etcd, MB | 104.0 | 106.7 | 108.0 | 108.0 | 111.2 | 111.3 | Level, with one step when etcd recovered from a lost quorum in minute 22 |
+| A coordinator's memory with SQLite, MB | 109.5 | 115.1 | 115.5 | 115.8 | 116.5 | 116.6 | Rises by 1.5 in the last 20 minutes |
+| etcd's own memory, MB | 72 | 96 | 105 | 106 | 77 | 97 | Not established: that recovery restarted it. The peak was 118. |
+| A worker's file descriptors | 22 | 22 | 21 | 20 | 22 | 21 | Level |
+| A coordinator's file descriptors | 54 | 53 | 59 | 55 | 57 | 56 | Level |
+| A worker's disk, MB | 200 | 260 | 300 | 320 | 320 | 320 | Level at the model's size |
+| A coordinator's disk, MB | 130 | 135 | 136 | 136 | 136 | 137 | Follows etcd's database |
+| etcd's database, MB | 1.9 | 6.6 | 8.1 | 8.1 | 8.1 | 9.1 | One more step after three level periods; the file never shrinks |
+| SQLite's files, MB | 4.8 | 6.7 | 6.7 | 6.8 | 6.8 | 7.0 | Rises by 0.25 in the last 20 minutes |
+
+Workers' memory, all file descriptors and workers' disks level off. Coordinators
 with etcd are level before and after finding 20. From the second period to the last, the SQLite coordinator gained
 1.5 MB and its store 0.25 MB. etcd's database stayed at 8.1 MB for three periods, and then grew to 9.1 MB. Thirty minutes
 do not show that these three are bounded.

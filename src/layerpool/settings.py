@@ -64,7 +64,7 @@ class WorkerSettings:
 
 @dataclass(frozen=True)
 class WorkerLimits:
-    """What the desktop lends at present."""
+    """The desktop's current limits for the worker."""
 
     memory_bytes: int  # resident, including RUNTIME_ALLOWANCE_BYTES
     disk_bytes: int

@@ -117,12 +117,12 @@ async def test_daily_limit_and_usage_by_day(start_gateway, store, admin_session,
 
 
 async def test_old_days_are_deleted_and_totals_stay(store, monkeypatch):
-    ledger = usage.UsageLedger(store)
+    counters = usage.UsageCounters(store)
     for day_index in (20_000, 20_001, 20_001 + usage.RETENTION_DAY_COUNT):
         monkeypatch.setattr(usage, "get_day_index", lambda day_index=day_index: day_index)
         for key_index in range(100):
-            ledger.add_usage(f"key-{key_index}", "request_count", 1)
-        await ledger.save_usage()
-    assert not await ledger.read_usage(20_000)
-    assert len(await ledger.read_usage(20_001)) == 100
-    assert (await ledger.read_usage())["key-99"]["request_count"] == 3
+            counters.add_usage(f"key-{key_index}", "request_count", 1)
+        await counters.save_usage()
+    assert not await counters.read_usage(20_000)
+    assert len(await counters.read_usage(20_001)) == 100
+    assert (await counters.read_usage())["key-99"]["request_count"] == 3

@@ -25,7 +25,7 @@ def test_derived_weights_equal_stored_weights(tmp_path):
         assert derived.read_weights(1, offset, size) == blob[offset : offset + size]
 
 
-def test_digest_covers_weights_and_sizes_but_not_costs_or_name(tmp_path):
+def test_digest_includes_weights_and_sizes_but_not_costs_or_name(tmp_path):
     def compute_digest(name="a", **changes):
         return create_model(tmp_path, replace(CONFIG, **changes), name, False).digest
 

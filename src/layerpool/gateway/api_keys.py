@@ -13,7 +13,13 @@ import msgspec
 from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.gateway.concurrency import ConcurrencyCounter
 from layerpool.gateway.http import ApiError, convert_fields
-from layerpool.gateway.usage import DAY_S, UsageLedger, count_tokens, get_day_index, select_counters
+from layerpool.gateway.usage import (
+    DAY_S,
+    UsageCounters,
+    count_tokens,
+    get_day_index,
+    select_counters,
+)
 from layerpool.security.key_digests import compute_key_digest, get_key_id
 from layerpool.store.interface import Store, StoreUnavailableError
 
@@ -61,7 +67,7 @@ class ApiKeys:
         self._next_refresh: asyncio.Task[bool] | None = None
         self._last_refresh_s = -MIN_REFRESH_INTERVAL_S
         self._concurrency = ConcurrencyCounter(store, self._has_concurrency_limit)
-        self.usage = UsageLedger(store)
+        self.usage = UsageCounters(store)
 
     async def create_key(self, name: str, is_admin: bool = False, **settings: Any) -> str:
         """Return the new key, which cannot be recovered later. `settings` are `KeySettings`."""

@@ -20,7 +20,7 @@ from layerpool.store.interface import Store, StoreUnavailableError
 CONCURRENCY_PREFIX = "concurrency/"
 LEASE_TTL_S = 10
 RENEWAL_INTERVAL_S = 2.0
-# Covers the time in which another gateway publishes a request's end, and separates two admissions
+# Exceeds the time in which another gateway publishes a request's end, and separates two admissions
 # that have refused each other.
 RETRY_DELAY_RANGE_S = (0.1, 0.3)
 

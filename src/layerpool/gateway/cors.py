@@ -22,7 +22,7 @@ async def answer_preflight(request: web.Request, handler: Handler) -> web.Stream
         return await handler(request)
     headers = {
         "Access-Control-Allow-Methods": "GET, POST, DELETE",
-        # The wildcard covers the headers that SDKs add, but never Authorization.
+        # The wildcard matches the headers that SDKs add, but never Authorization.
         "Access-Control-Allow-Headers": "Authorization, Content-Type, *",
         "Access-Control-Max-Age": str(PREFLIGHT_MAX_AGE_S),
     }
@@ -30,7 +30,7 @@ async def answer_preflight(request: web.Request, handler: Handler) -> web.Stream
 
 
 async def add_cors_headers(request: web.Request, response: web.StreamResponse) -> None:
-    """An `on_response_prepare` handler, so that it covers streams and errors too."""
+    """An `on_response_prepare` handler, so that it applies to streams and errors too."""
     if _is_cross_origin_call(request):
         response.headers[hdrs.ACCESS_CONTROL_ALLOW_ORIGIN] = "*"
         response.headers[hdrs.ACCESS_CONTROL_EXPOSE_HEADERS] = "*"

@@ -24,7 +24,7 @@ from layerpool.protocol.requests import GenerationRequest
 from layerpool.protocol.status import PipelineLoad, PipelineState
 
 LEADERLESS_TIMEOUT_S = 12.0
-"""A pipeline counts as available for this long without a leader, to cover a failover."""
+"""A pipeline counts as available for this long without a leader, as during a failover."""
 
 UNREACHABLE_LEADER_TIMEOUT_S = 5.0
 """Longer than a failover, so that this gateway alone is likely to be cut off."""

@@ -44,7 +44,7 @@ class AnswerParser:
         self._request_id = request_id
         self._call_heads = call_heads
         self._held_text = ""
-        self._depth = 0
+        self._open_brace_count = 0
         self._is_in_string = self._is_escaped = False
 
     @property
@@ -98,8 +98,8 @@ class AnswerParser:
             elif character == '"':
                 self._is_in_string = True
             elif character in "{}":
-                self._depth += 1 if character == "{" else -1
-                if self._depth == 0:
+                self._open_brace_count += 1 if character == "{" else -1
+                if self._open_brace_count == 0:
                     call.is_complete, text = True, text[: offset + 1]
                     break
         call.arguments += text

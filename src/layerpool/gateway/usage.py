@@ -58,7 +58,7 @@ def _decode_usage(entry: Entry | None) -> Counter[str]:
     return Counter(msgspec.json.decode(entry.value, type=_StoredUsage).counters if entry else {})
 
 
-class UsageLedger:
+class UsageCounters:
     """Counts locally, and adds to the stored counts periodically. Reads include both."""
 
     def __init__(self, store: Store) -> None:

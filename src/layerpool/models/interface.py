@@ -38,7 +38,7 @@ class ModelManifest(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = 1
     name: str
     backend: str
-    digest: str  # covers everything that determines the tokens of a tokenized prompt
+    digest: str  # of everything that determines the tokens of a tokenized prompt
     layers: tuple[LayerFile, ...]
     activation_bytes: int  # per token
     cache_bytes_per_token: int  # per layer
@@ -244,7 +244,7 @@ class Model(Protocol):
 
     @property
     def tokenizer_digest(self) -> str:
-        """Covers the tokenizer, its special tokens and the chat template."""
+        """The digest of the tokenizer, its special tokens and the chat template."""
 
     @property
     def has_weights(self) -> bool:

@@ -22,7 +22,7 @@ from layerpool.planner.cost_model import predict_nominal_duration_s, scale_cost
 from layerpool.planner.layer_factors import LayerFactors
 from layerpool.protocol.measurements import LayerCost, ProbeResult, StageSample
 
-BLOCK_DURATION_S = 1.0  # wall-clock time that one term of a long average covers
+BLOCK_DURATION_S = 1.0  # wall-clock duration of one term of a long average
 RECENT_WINDOW_S = 0.3  # compute time
 LOST_TIME_THRESHOLD_S = 0.55  # CUSUM limit; a busy node reaches it in 0.8 s at 30% speed
 SEVERE_SLOWDOWN = 2.3

@@ -11,11 +11,11 @@ from layerpool.transport.connection import Connection
 from layerpool.transport.frames import Buffer
 from layerpool.transport.link import WINDOW_CHUNK_COUNT, Link, Priority
 
-PIPELINE_DEPTH = WINDOW_CHUNK_COUNT - 1
+MAX_IN_FLIGHT = WINDOW_CHUNK_COUNT - 1
 """Requests in flight on one connection. A slow source leaves room in the window for another."""
 
 BUSY_RETRY_DELAY_S = 0.25
-DEPTH_POLL_INTERVAL_S = 0.1
+LIMIT_POLL_INTERVAL_S = 0.1
 
 Answer = TypeVar("Answer", CacheUpdate, WeightChunk)
 
@@ -26,12 +26,12 @@ class ChunkClient:
     def __init__(self, connection: Connection) -> None:
         self._connection = connection
         self._receive_lock = asyncio.Lock()  # first in, first out, like the answers
-        self._depth = PIPELINE_DEPTH
+        self._request_limit = MAX_IN_FLIGHT
 
     async def wait_for_turn(self, task_index: int) -> bool:
         """Return whether the task may request now. A source's recipients share one window."""
-        if task_index >= self._depth:
-            await asyncio.sleep(DEPTH_POLL_INTERVAL_S)
+        if task_index >= self._request_limit:
+            await asyncio.sleep(LIMIT_POLL_INTERVAL_S)
             return False
         return True
 
@@ -41,7 +41,7 @@ class ChunkClient:
         self._connection.send(request)
         async with self._receive_lock:
             answer, payload = await self._connection.receive_expected(expected)
-        self._depth = math.ceil(PIPELINE_DEPTH / max(answer.recipient_count, 1))
+        self._request_limit = math.ceil(MAX_IN_FLIGHT / max(answer.recipient_count, 1))
         return answer, payload
 
 

@@ -29,7 +29,7 @@ from layerpool.protocol.plans import Plan
 from layerpool.protocol.routes import get_all_stages
 from layerpool.protocol.status import Transfer
 from layerpool.settings import Address
-from layerpool.transport.chunks import BUSY_RETRY_DELAY_S, PIPELINE_DEPTH, ChunkClient
+from layerpool.transport.chunks import BUSY_RETRY_DELAY_S, MAX_IN_FLIGHT, ChunkClient
 from layerpool.transport.connection import CONNECTION_ERRORS, Connection
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.frames import Buffer, ProtocolError
@@ -297,7 +297,7 @@ class CacheFollower:
                 client = ChunkClient(connection)
                 await run_concurrently(
                     self._wait_until_idle(source),
-                    *(self._pull_chunks(source, client, i) for i in range(PIPELINE_DEPTH)),
+                    *(self._pull_chunks(source, client, i) for i in range(MAX_IN_FLIGHT)),
                     return_when=asyncio.FIRST_COMPLETED,
                 )
 

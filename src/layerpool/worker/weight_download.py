@@ -18,7 +18,7 @@ from layerpool.environment import get_time_s
 from layerpool.models.interface import ByteArray
 from layerpool.protocol.messages import TrafficClass, WeightChunk, WeightRequest, WeightSources
 from layerpool.settings import Address
-from layerpool.transport.chunks import BUSY_RETRY_DELAY_S, PIPELINE_DEPTH, ChunkClient
+from layerpool.transport.chunks import BUSY_RETRY_DELAY_S, MAX_IN_FLIGHT, ChunkClient
 from layerpool.transport.connection import CONNECTION_ERRORS
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.frames import Buffer
@@ -224,7 +224,7 @@ class WeightClient:
         try:
             async with self._endpoint.connect(address, "weights") as connection:
                 client = ChunkClient(connection)
-                await run_concurrently(*(request_chunks(client, i) for i in range(PIPELINE_DEPTH)))
+                await run_concurrently(*(request_chunks(client, i) for i in range(MAX_IN_FLIGHT)))
         except CONNECTION_ERRORS as error:
             logger.info("transfer of layer %d from %r failed: %r", layer, name, error)
             self._unreachable_until_s[name] = get_time_s() + UNREACHABLE_SOURCE_DELAY_S

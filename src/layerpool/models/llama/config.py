@@ -9,7 +9,7 @@ import msgspec
 from layerpool.models.llama.weights import QUANTIZED_TYPES, WeightType
 
 FORMAT_VERSIONS = (1, 2)
-"""A version covers the blob layout, the cache layout and the order of arithmetic operations.
+"""A version defines the blob layout, the cache layout and the order of arithmetic operations.
 
 Version 2 only adds to version 1, and a model has the lowest version that can express it.
 """
@@ -20,7 +20,7 @@ InputType = Literal["F32", "BF16"]
 
 
 class LlamaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """The model's digest covers this encoding, so a new field needs a default, which is omitted."""
+    """The model's digest hashes this encoding, so a new field needs a default, which is omitted."""
 
     format_version: int
     weight_type: WeightType  # of most matrices

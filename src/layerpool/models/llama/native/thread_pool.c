@@ -7,7 +7,7 @@
 
 #include "operating_system.h"
 
-/* Covers the Python code between two kernels. Afterwards a thread blocks and uses no CPU. */
+/* Spans the Python code between two kernels. Afterwards a thread blocks and uses no CPU. */
 #define SPIN_TIMEOUT_NS 200000
 
 struct ThreadPool {
