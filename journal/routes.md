@@ -58,8 +58,13 @@ square-root rule of [scheduling.md](scheduling.md). Queue model, 12 + 12, one ch
 
 Throughput and the first token trade almost linearly. The choice is 12 s, 14 prompts at 400 streams, and 3.5 s.
 
+With few streams the limit is lower. In the simulator, busy-afternoon.toml's median first token was 8.1, 6.9 and 6.6 s with 12, 4 and 2 s at 8 streams,
+and its median gap 0.33, 0.36 and 0.42 s (one run each; the first on an earlier commit). The choice is 4 s.
+
 Mistakes on the way:
 
+- At real size one long prompt overflowed and stayed on the decode route for over 24 s, at 16% of the throughput, while the prompt route ran dry. With 400
+  streams, a small backlog now overflows only prompts of up to 750 tokens. The queue model's mean barely changes (653 to 656 tokens/s); it was not run again at real size.
 - With 40 streams the first rule overflowed at two waiting prompts, and doubled the gap while the prompt route idled. The reserve is now 3 prompts from 8 streams on.
 - A single prompt of more than 12 s counted as a backlog, and the decode route took all of it.
 - Pacing by the timing alone held the route to its true-cost rate during the testbed's warm-up, whose costs are scaled down

@@ -1,6 +1,7 @@
 import pytest
 
 from layerpool.planner.interface import PipelineTiming
+from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.plans import Stage
 from layerpool.protocol.routes import Route
 from layerpool.scheduler.handover import HANDOVER_TIMEOUT_S
@@ -181,3 +182,19 @@ def test_fence_trusts_no_retained_entry_that_a_replay_on_the_prompt_route_may_ov
     trusted = [sequence.trusted_cache.get_length(layer) for layer in range(LAYER_COUNT)]
     assert trusted == [0, 0, 0, 0, 998, 998]
     assert sequence.prompt_route_end == 998
+
+
+def test_small_backlog_of_long_prompts_does_not_overflow_onto_many_streams():
+    pipeline = TwoRoutes()
+    scheduler = pipeline.scheduler
+    scheduler.timing = scheduler.prompt_timing = PipelineTiming(
+        LayerCost(0.002, 0.0002, 0.0), 2, 6, 0, 0, 0
+    )
+    for index in range(400):
+        pipeline.submit_request(f"stream-{index}", prompt_length=1, max_tokens=1000)
+    pipeline.run_until(lambda: len(pipeline.outputs) == 401)
+    prompts = [pipeline.submit_request(str(index), prompt_length=3000) for index in range(12)]
+    short = pipeline.submit_request("short", prompt_length=100)
+    pipeline.run_step()
+    assert pipeline.get_positions(short, Route.DECODE)
+    assert not any(pipeline.get_positions(prompt, Route.DECODE) for prompt in prompts)

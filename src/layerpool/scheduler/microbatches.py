@@ -111,8 +111,9 @@ class MicrobatchBuilder:
         )
 
     def _accepts_on_decode_route(self, sequence: Sequence) -> bool:
+        max_count = self._prompt_policy.max_overflow_token_count
         return not sequence.needs_handover and (
-            self.has_overflow
+            (self.has_overflow and sequence.unissued_count <= max_count)
             or sequence.is_replay
             or not self._prompt_policy.accepts_sequence(sequence)
         )

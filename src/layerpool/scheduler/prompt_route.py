@@ -30,6 +30,12 @@ The ratio is to the time of an otherwise idle decode route.
 RESERVE_STREAM_COUNTS = (0, 8, 400, 4000)
 RESERVE_PROMPT_COUNTS, RESERVE_DURATIONS_S = (1, 3, 14, 100), (4.0, 4.0, 12.0, 12.0)
 """A prompt on the decode route delays every running stream, so more streams mean a longer queue."""
+OVERFLOW_STREAM_TOKENS = 300_000
+"""Limits a prompt that overflows to this over the running streams, unless the backlog is large.
+
+It cannot move back, so a long one would slow them long after the prompt route has run dry.
+"""
+LARGE_OVERFLOW_RATIO = 0.4
 SUSPENSION_S = 30.0
 MIN_CONTINUATION_TOKENS = 96
 """Fewer tokens after a reused prefix start sooner on the decode route (journal/prefix-reuse.md)."""
@@ -49,6 +55,7 @@ class PromptRoutePolicy:
         self.chunk_duration_s = 0.0  # of one layer
         self.has_warm_cache = False  # its owners have the prefixes that sequences may share
         self._max_token_count = 0.0  # of a prompt that the route accepts
+        self.max_overflow_token_count = math.inf
         self._tokens_per_s = 0.0  # at the largest chunk
         self._window_s = 0.0
         self._busy_until_s = -math.inf  # of the slowest stage, if it were the first
@@ -124,7 +131,10 @@ class PromptRoutePolicy:
         )
 
     def get_overflow_ratio(self, backlog: Demand, running_count: int) -> float:
-        """Return the share of the prompt route's backlog that it does not need to stay busy."""
+        """Return the share of the prompt route's backlog that it does not need to stay busy.
+
+        Also sets `max_overflow_token_count`.
+        """
         if not (token_count := backlog.prefill_token_count):
             return 0.0
         max_duration_s = float(np.interp(running_count, RESERVE_STREAM_COUNTS, RESERVE_DURATIONS_S))
@@ -132,7 +142,11 @@ class PromptRoutePolicy:
             float(np.interp(running_count, RESERVE_STREAM_COUNTS, RESERVE_PROMPT_COUNTS)),
             backlog.waiting_count * max_duration_s * self._tokens_per_s / token_count,
         )
-        return max(1 - max(reserved_count, 1) / backlog.waiting_count, 0.0)
+        ratio = max(1 - max(reserved_count, 1) / backlog.waiting_count, 0.0)
+        self.max_overflow_token_count = math.inf
+        if ratio < LARGE_OVERFLOW_RATIO:
+            self.max_overflow_token_count = OVERFLOW_STREAM_TOKENS / max(running_count, 1)
+        return ratio
 
     def is_chunk_due(self, now_s: float, in_flight_s: float) -> bool:
         """Chunks leave at the pace of the slowest stage, so that no queue delays a short prompt.
