@@ -66,6 +66,10 @@ def compose_holdings(
     last_copies = _select_last_copies(snapshot, required, standbys)
     # While service waits for transfers, new standbys would delay them.
     is_halted = view.needs_recovery and view.stages and not cutover.decode
+    is_urgent = snapshot.needs_change or not view.running_count or not target.decode
+    if not is_urgent:  # fast copies delay activations, which a small gain does not repay
+        value, target_value = map(snapshot.model.predict_value, (snapshot.routes, target))
+        is_urgent = target_value > (1 + snapshot.model.parameters.urgent_gain) * value
     holdings = {}
     for name, node in view.nodes.items():
         warm, cached = snapshot.warm_layers[name], snapshot.cached_layers[name]
@@ -75,7 +79,7 @@ def compose_holdings(
         if keeps_only_copies:
             only_copies = (layer for layer in sorted(cached) if snapshot.copy_counts[layer] <= 1)
             candidates += [Holding(layer, has_weights=False) for layer in only_copies]
-        candidates += [Holding(i, is_urgent=True) for i in _sort_by_distance(expected, anchors)]
+        candidates += [Holding(i, is_urgent=is_urgent) for i in _sort_by_distance(expected, anchors)]
         if releases_owned:
             candidates += map(Holding, sorted(warm & snapshot.owned_layers.get(name, frozenset())))
         if name in snapshot.usable_nodes or required[name] or view.needs_recovery:

@@ -22,6 +22,7 @@ class PlannerParameters:
 
     # The objective.
     horizon_s: float = 90.0  # a gain that starts after this time counts half
+    lasting_horizon_s: float = 300.0  # the same without a slowdown, which may end soon
     idle_horizon_s: float = 3600.0  # the same while no request waits for the transfers
     move_price: float = 0.015  # of giving all layers of a route new owners
     route_removal_price: float = 0.06  # since the prompt route takes long to come back
@@ -31,6 +32,7 @@ class PlannerParameters:
     risk_price: float = 1.0  # of the loss of throughput that one node's failure would cause
     risk_credit: float = 0.12  # the same during a fault, and for a plan that lowers the loss
     min_gain: float = 0.015  # below which the plan stays
+    urgent_gain: float = 0.15  # above which the target's copies take most of each link
     noise_gain_ratio: float = 0.9  # added to `min_gain` per unit of speed noise, once settled
     settling_s: float = 240.0  # after a change of nodes or load, noise does not raise `min_gain`
     calibration_s: float = 35.0  # the same for the first samples of a new pool

@@ -37,7 +37,7 @@ MIN_EFFORT_NODE_COUNT = 12  # the effort grows with the nodes, and is cheap for 
 NEAR_OPTIMUM_RATIO = 0.88  # below it, the search tries more node orders
 TRANSIT_RATIO = 0.75  # below it, a better plan is worth a time without the prompt route
 MUTATIONS_PER_STEP = 12
-INCUMBENT_PREFERENCE = 1.5  # on the gain of the target whose transfers are running
+INCUMBENT_PREFERENCE = 2.0  # on the gain of the target whose transfers are running
 
 
 class _Result(NamedTuple):
@@ -81,6 +81,8 @@ class TargetSearch:
             self._horizon_s = parameters.idle_horizon_s  # the origin decides the time
         elif not self._is_first and not view.cache_token_count and not view.needs_recovery:
             self._horizon_s = parameters.idle_horizon_s
+        elif not (self._is_first or self._is_forced or snapshot.model.degraded_nodes):
+            self._horizon_s = parameters.lasting_horizon_s
         self._base_score = self._interim_loss = 0.0
         if not self._is_forced:
             self._base_score = self._objective.score_routes(snapshot.routes)
