@@ -79,7 +79,9 @@ def compose_holdings(
         if keeps_only_copies:
             only_copies = (layer for layer in sorted(cached) if snapshot.copy_counts[layer] <= 1)
             candidates += [Holding(layer, has_weights=False) for layer in only_copies]
-        candidates += [Holding(i, is_urgent=is_urgent) for i in _sort_by_distance(expected, anchors)]
+        candidates += [
+            Holding(i, is_urgent=is_urgent) for i in _sort_by_distance(expected, anchors)
+        ]
         if releases_owned:
             candidates += map(Holding, sorted(warm & snapshot.owned_layers.get(name, frozenset())))
         if name in snapshot.usable_nodes or required[name] or view.needs_recovery:
