@@ -1,0 +1,58 @@
+# One objective for two routes
+
+This planner replaces the one of [planner.md](planner.md) and [standby-placement.md](standby-placement.md), whose
+estimation it keeps. Figures are from `layerpool simulate` or `sweep`, one run each unless stated, on commits between
+68d515b and 3fd8cc8. The simulator differs from single real runs by up to 13 points
+([simulator.md](simulator.md)), so a difference of two points decides nothing.
+[separate-machines.md](separate-machines.md) has the real runs.
+
+## Problem
+
+The old planner maximized one route's throughput at a nominal peak load, and placed standbys afterwards. At real
+size a desktop holds seven or eight layers, so its best plan left no memory next to the long stages. On random pools it
+ran at 75% of the ceiling at the median and recovered in 58 s; 11 of 36 victims never recovered, and 7 of 12 later crashes needed a replay.
+
+## Design
+
+- **Two routes by dynamic programming.** For a node order and a split into decode and prompt nodes, one batched program solves
+  many limits on the slowest stage. Each limit on the copies per node (none, 0.5, 1, 2, 4, any) gives one candidate.
+- **Risk in closed form.** Solving each node's failover for each candidate is too slow. Hall's condition bounds it instead: the
+  layers of an interval can run no faster than the nodes that hold any of them. The losses are combined by a 6-norm.
+- **Annealing** then changes boundaries and the order, because the dynamic program does not see the risk. Scores for
+  half-memory.toml with none, the present and five times the effort: 460, 513 and 525 tokens/s.
+- **Slices.** The search is a generator that yields every few milliseconds, so it needs no thread and is deterministic.
+
+## Prices
+
+| Choice | Evidence |
+| --- | --- |
+| Risk price | From 0.15 to 0.6, the worst throughput right after a throttle at real size rose from 64% to 78% of healthy, and the healthy rate fell by 1%. It is now 1.0. |
+| Risk is asymmetric | With the full credit for lowering it, the planner made cutovers that cost 12.8% and 5.5%, and kept prompt routes that did nothing. A plan now pays in full for raising it, and gains 0.12 of that for lowering it. |
+| A price on nodes of both routes | Disjoint routes gave 112% of the ceiling, and plans that shared four to eight nodes 100%. |
+| Prompt route's margin | A bonus of 0.02, a utilization of 0.92 and one prompt token per generated one selected 9 decode nodes for steady.toml (102 to 106%). With 0.008, 0.98 and 0.85 it selects 10 (108 to 110%). Assuming 25% more prompt capacity cost office-day 9 to 13 points. |
+| Replication's share of a link | At 30%, too few third copies remained: the worst throttle left 63% of the throughput, against 77%. At 75%, with four copies, office-day gained two points, but join.toml had paused for 4.4 s with links that full. It is 60%. |
+| Price of removing the prompt route | office-day gave 78% while the planner switched between one route and two, since the second takes a minute to return. With this price, the risk weights above and paced copies, its first 330 s gave 97%. |
+| Copy price | 96 to 98% on those 330 s from 8e-5 to 1e-3, so it hardly matters. |
+| Urgent copies only for a gain of 15% | 98%, against 97% with all of a target's copies urgent. |
+
+## Mistakes
+
+- Two separate stages on one node break the interval bound, and the search found such plans. A node now has one stage on each route.
+- A fractional number of microbatches promised gains at light load that the scheduler cannot realize.
+- A constant loss for "needs weights first" made all plans equal when desktops have seven slots. With a loss that grows with the
+  missing layers, the worst failover rose from 171 to 230 tokens/s to about 416, in two seeds of three.
+- Times to ready assumed the whole link. They now use what traffic leaves, and count the source's upload.
+- A throttled node spends a fixed part of its quota on traffic, so its mean speed overstates what it can own.
+- During a recovery, freeing memory for the target could evict the only copy of a layer's cache.
+
+## What remains
+
+- **Full memory at real size.** When a throttled node's layers have no third copy, the pool falls back to one route at 75 to 80% of the
+  ceiling. The second route returns only after two to four layers per node are copied, which takes 60 to 110 s. A target that sends
+  one layer to each of many nodes, with a cutover after each, was not built.
+- **A slow cutover.** Chunks that are already on the prompt route must pass the throttled node before the next plan. In one of eight
+  victims that reached the 30 s timeout, and the epoch was revoked.
+- **No standbys.** With `--standby-mode off`, render.toml paused for 2.7 s and stayed at 60%. The throttled node is the only source of its caches, and serves 30 MB/s.
+- **A replay** uses the routes of the failover, not a placement made for it ([routes.md](routes.md#a-replay)).
+- **Constants.** The aim was under half of the old planner's 93. There are about 40 parameters and 75 module constants; the sweep
+  was too slow to test the removal of each.
