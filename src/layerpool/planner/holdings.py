@@ -67,6 +67,7 @@ def compose_holdings(
     # While service waits for transfers, new standbys would delay them.
     is_halted = view.needs_recovery and view.stages and not cutover.decode
     is_urgent = snapshot.needs_change or not view.running_count or not target.decode
+    is_urgent |= bool(snapshot.model.degraded_nodes) and not view.prompt_stages
     if not is_urgent:  # fast copies delay activations, which a small gain does not repay
         value, target_value = map(snapshot.model.predict_value, (snapshot.routes, target))
         is_urgent = target_value > (1 + snapshot.model.parameters.urgent_gain) * value

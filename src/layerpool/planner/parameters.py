@@ -21,7 +21,7 @@ class PlannerParameters:
     prompt_capacity_bonus: float = 0.008  # for earlier first tokens from a faster prompt route
 
     # The objective.
-    horizon_s: float = 90.0  # a gain that starts after this time counts half
+    horizon_s: float = 40.0  # a gain that starts after this time counts half
     lasting_horizon_s: float = 300.0  # the same without a slowdown, which may end soon
     idle_horizon_s: float = 3600.0  # the same while no request waits for the transfers
     move_price: float = 0.015  # of giving all layers of a route new owners
