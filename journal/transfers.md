@@ -99,8 +99,9 @@ The first 140 s of office-day.toml in the simulator, one run each, with the same
 | 87%, paced by the kernel | 436 | 57 s |
 | 60%, paced | 447 | 61 s |
 
-The share is 88%. A lower one gains more throughput here, but a recovery that waits for a copy needs the rate. Unlike
-the window, this share follows the probe down where one flow cannot fill a link.
+A share of 88% was in use for a while. Unlike the window, a share follows the probe down where one flow cannot fill a link: at real
+size on separate machines, the one copy that a recovery needed ran at 52 MB/s instead of 95, and took 80 s. Urgent copies
+therefore have only the window, and the planner marks fewer copies as urgent.
 
 ### A real-size run on separate machines
 

@@ -24,11 +24,7 @@ RATE_SHARES = {
 }
 """Of the rate that the higher classes leave. The other classes never wait."""
 
-DECODE_RATE_SHARES = RATE_SHARES | {
-    TrafficClass.URGENT: 0.88,
-    TrafficClass.REPAIR: 0.35,
-    TrafficClass.PREFETCH: 0.15,
-}
+DECODE_RATE_SHARES = RATE_SHARES | {TrafficClass.REPAIR: 0.35, TrafficClass.PREFETCH: 0.15}
 """For a node of the decode route, where a copy lengthens each hop in proportion to its share."""
 
 CPU_LIMITED_COPY_BYTES_PER_S = 30e6
