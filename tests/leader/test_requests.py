@@ -1,8 +1,12 @@
 from unittest import mock
 
+from layerpool.leader.members import Exclusion
 from layerpool.leader.pipeline import PipelineController
+from layerpool.leader.requests import RequestTable
 from layerpool.protocol.epochs import Stamp
+from layerpool.protocol.messages import RequestFailure
 from layerpool.settings import PoolSettings
+from tests.leader.test_members import ScriptedPipeline
 from tests.scheduler.pipeline import MANIFEST, create_request
 
 
@@ -17,3 +21,16 @@ def test_starting_leader_brings_a_lagging_gateway_up_to_the_other():
         (run,) = port.publish_tokens.call_args.args[0]
         assert (run.first_token_index, run.token_ids) == (2, [2, 3])
         assert controller.scheduler.sequences["a"].output_token_ids == [0, 1, 2, 3]
+
+
+def test_request_that_exceeds_the_cache_names_an_excluded_worker():
+    members, scheduler, failures = ScriptedPipeline().table, mock.Mock(), []
+    scheduler.expire_sequences.return_value = [RequestFailure("a", "too large")]
+    requests = RequestTable(scheduler, mock.Mock(), (), mock.Mock(), failures.append)
+    requests.expire_requests(100.0, True, members.explain_exclusion)
+    members.exclude_node(100.0, "desk-01", Exclusion.ISOLATED, "no worker can connect to it")
+    requests.expire_requests(100.0, True, members.explain_exclusion)
+    assert [failure.reason for failure in failures] == [
+        "too large",
+        "too large; desk-01 is excluded: no worker can connect to it",
+    ]

@@ -209,6 +209,12 @@ class MemberTable:
             if (member := self.connected.get(name)) and not member.has_timed_out
         ]
 
+    def explain_exclusion(self) -> str | None:
+        """Say why the memory of one connected node is unavailable, if any node is excluded."""
+        for member, record in self.list_excluded_members():
+            return f"{member.name} is excluded: {record.explanation}"
+        return None
+
     def get_unreliable_names(self) -> set[str]:
         """Return the owners that have failed repeatedly, and should hand their layers over.
 

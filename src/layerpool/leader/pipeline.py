@@ -309,7 +309,9 @@ class PipelineController:
         if self.phase is Phase.STARTING:
             self._continue_start(now_s)
             return
-        self._requests.expire_requests(now_s, self._is_capacity_settled())
+        self._requests.expire_requests(
+            now_s, self._is_capacity_settled(), self.members.explain_exclusion
+        )
         if self.phase is not Phase.RUNNING:
             self.scheduler.refresh_budget(now_s)
         else:

@@ -68,8 +68,12 @@ class RequestTable:
         self._sampling.remove_request(failure.request_id)
         self._publish_failure(failure)
 
-    def expire_requests(self, now_s: float, is_capacity_settled: bool) -> None:
+    def expire_requests(
+        self, now_s: float, is_capacity_settled: bool, explain_exclusion: Callable[[], str | None]
+    ) -> None:
         for failure in self._scheduler.expire_sequences(now_s, is_capacity_settled):
+            if explanation := explain_exclusion():
+                failure = RequestFailure(failure.request_id, f"{failure.reason}; {explanation}")
             self.fail_request(now_s, failure)
         for request_id, (finished_s, _) in list(self._finished_outputs.items()):
             if now_s - finished_s < FINISHED_RETENTION_S:
