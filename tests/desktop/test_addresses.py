@@ -72,7 +72,8 @@ class Office:
 
 
 @pytest.fixture
-def office(lan, tmp_path):
+def office(lan, tmp_path, monkeypatch):
+    monkeypatch.setenv("SSL_CERT_FILE", str(tmp_path / "first/authority.pem"))
     for index, name in enumerate(("first", "desk-0", "desk-1"), start=2):
         lan.add_host(name, f"10.20.0.{index}")
     office = Office(lan, tmp_path)

@@ -125,7 +125,7 @@ class MemberTable:
                 self._check_timeout(now_s, member)
             if member.has_frozen:
                 self._record_freeze(now_s, member)
-        return {member.name: member for member in members if self._is_healthy(member)}
+        return {member.name: member for member in members if self.is_healthy(member)}
 
     def _get_timeout_s(self, member: Member) -> float:
         return max(self._failure_timeout_s, UNASSIGNED_TIMEOUT_S * (not member.is_following))
@@ -133,7 +133,7 @@ class MemberTable:
     def _check_timeout(self, now_s: float, member: Member) -> None:
         timeout_s = self._get_timeout_s(member)
         others = [m for m in self.connected.values() if m.last_silence_s < now_s]
-        memory_bytes = [m.report.usable_memory_bytes for m in others if self._is_healthy(m)]
+        memory_bytes = [m.report.usable_memory_bytes for m in others if self.is_healthy(m)]
         # If no failover is possible, waiting saves nothing, and delays the refusal of requests.
         if not self._count_failures(now_s, member.name) and self._can_hold_model(memory_bytes):
             # A failover adds two token gaps: the discarded one, and the first of the new plan.
@@ -246,7 +246,7 @@ class MemberTable:
         for member in filter(None, map(self.connected.get, names)):
             if member.report.is_stopped:
                 return f"{member.name} has stopped for its pause"
-            if not member.has_timed_out and not self._is_healthy(member):
+            if not member.has_timed_out and not self.is_healthy(member):
                 return self.describe_health(member.last_report_s, member).explanation or None
         return None
 
@@ -275,7 +275,7 @@ class MemberTable:
         report = member.report
         return bool(report.owned_layers or self._get_pinned_layers(member) & report.loaded_layers)
 
-    def _is_healthy(self, member: Member) -> bool:
+    def is_healthy(self, member: Member) -> bool:
         if member.has_timed_out or self.is_drained(member):
             return False
         record = self.records.get(member.name)

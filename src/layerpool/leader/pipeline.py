@@ -328,6 +328,7 @@ class PipelineController:
         return not any(
             holding.is_urgent and holding.layer not in member.report.owned_layers
             for member in self.members.connected.values()
+            if self.members.is_healthy(member)  # any other keeps the holdings of an old decision
             for holding in member.holdings or ()
         )
 
