@@ -1,7 +1,7 @@
 """Compares the throughput of `layerpool bench` with that of aiperf against `layerpool up`.
 
-    python3 -m venv /tmp/aiperf && /tmp/aiperf/bin/pip install aiperf==0.13.0
-    .venv/bin/python benchmarks/aiperf_comparison.py /tmp/aiperf/bin/aiperf runs/aiperf
+    python3 -m venv runs/venv && runs/venv/bin/pip install aiperf==0.13.0
+    .venv/bin/python benchmarks/aiperf_comparison.py runs/venv/bin/aiperf runs/aiperf
 
 It needs eight idle cores and no root. Each repetition takes about five minutes, and prints one
 JSON line. The exit code is 1 if aiperf saw an error or the medians differ by more than 5%.

@@ -1,5 +1,6 @@
 """The seeded faults under random changes of the routes, and random deferral of prompt rows."""
 
+import asyncio
 import dataclasses
 import random
 
@@ -11,6 +12,7 @@ from layerpool.protocol.plans import Stage
 from layerpool.scheduler import prompt_route
 from layerpool.scheduler.handover import HandoverTable
 from layerpool.simulation.clock import InvariantError
+from layerpool.worker.cache_publisher import CachePublisher
 from layerpool.worker.deferral import SlowdownDetector
 from tests.simulation.pool import SimulatedPool
 
@@ -123,7 +125,19 @@ def retire_prompt_route_before_handoff(monkeypatch):
     monkeypatch.setattr(EpochManager, "settle_plans", settle_early)
 
 
+def delay_cache_updates(monkeypatch):
+    """Otherwise a handoff's last update nearly always arrives before the leader's next tick."""
+    send_next_update = CachePublisher._send_next_update
+
+    async def send_late(publisher, *arguments):
+        await asyncio.sleep(0.3)
+        await send_next_update(publisher, *arguments)
+
+    monkeypatch.setattr(CachePublisher, "_send_next_update", send_late)
+
+
 def test_retiring_an_owner_before_its_cache_is_copied_is_detected(monkeypatch):
+    delay_cache_updates(monkeypatch)
     retire_prompt_route_before_handoff(monkeypatch)
     with pytest.raises(InvariantError, match=r"^make-before-break:"):
         for seed in range(MAX_DETECTION_SEED_COUNT):
