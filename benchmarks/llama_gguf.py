@@ -36,7 +36,6 @@ def interleave_rotary_rows(matrix, head_count):
 
 
 def add_config(writer, config):
-    writer.add_file_type(gguf.LlamaFileType.MOSTLY_BF16)
     writer.add_block_count(config["num_hidden_layers"])
     writer.add_context_length(config["max_position_embeddings"])
     writer.add_embedding_length(config["hidden_size"])
@@ -45,8 +44,6 @@ def add_config(writer, config):
     writer.add_head_count_kv(config["num_key_value_heads"])
     writer.add_rope_freq_base(config["rope_theta"])
     writer.add_layer_norm_rms_eps(config["rms_norm_eps"])
-    writer.add_bos_token_id(config["bos_token_id"])
-    writer.add_eos_token_id(config["eos_token_id"])
 
 
 def add_tokenizer(writer, tokenizer):
@@ -88,7 +85,10 @@ def main():
     )
     config = json.loads(config_path.read_bytes())
     writer = gguf.GGUFWriter(arguments.output_path, "llama")
+    writer.add_file_type(gguf.LlamaFileType.MOSTLY_BF16)
     add_config(writer, config)
+    writer.add_bos_token_id(config["bos_token_id"])
+    writer.add_eos_token_id(config["eos_token_id"])
     add_tokenizer(writer, json.loads(tokenizer_path.read_bytes()))
     writer.add_chat_template(json.loads(template_path.read_bytes())["chat_template"])
     add_tensors(writer, weights_path, config)

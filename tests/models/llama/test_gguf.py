@@ -6,6 +6,7 @@ import gguf
 import numpy as np
 import pytest
 
+from benchmarks.llama_gguf import add_config, interleave_rotary_rows
 from layerpool.models.directory import open_model
 from layerpool.models.files import ModelError
 from layerpool.models.llama import create_backend, import_checkpoint
@@ -45,14 +46,7 @@ def write_gguf(path, settings, select_type, metadata=None, extra_tensors=None, *
     """Return the values of the file's tensors, in the names and the row order of transformers."""
     architecture = settings["model_type"]
     writer = gguf.GGUFWriter(path, architecture, **writer_options)
-    writer.add_block_count(settings["num_hidden_layers"])
-    writer.add_context_length(settings["max_position_embeddings"])
-    writer.add_embedding_length(settings["hidden_size"])
-    writer.add_feed_forward_length(settings["intermediate_size"])
-    writer.add_head_count(settings["num_attention_heads"])
-    writer.add_head_count_kv(settings["num_key_value_heads"])
-    writer.add_rope_freq_base(settings["rope_theta"])
-    writer.add_layer_norm_rms_eps(settings["rms_norm_eps"])
+    add_config(writer, settings)
     writer.add_eos_token_id(2)
     writer.add_tokenizer_model("gpt2")
     writer.add_tokenizer_pre("qwen2")
@@ -70,8 +64,7 @@ def write_gguf(path, settings, select_type, metadata=None, extra_tensors=None, *
         data = encode_tensor(tensor, type_name)
         values[name] = gguf.dequantize(data, quantization_type)
         if architecture == "llama" and name.endswith(("q_proj.weight", "k_proj.weight")):
-            halves = data.reshape(-1, 2, settings["head_dim"] // 2, data.shape[1])
-            data = halves.swapaxes(1, 2).reshape(data.shape)
+            data = interleave_rotary_rows(data, len(data) // settings["head_dim"])
         stored_name = names.get_name(name, try_suffixes=(".weight", ".bias"))
         writer.add_tensor(stored_name, data, raw_dtype=quantization_type)
     for name, tensor in (extra_tensors or {}).items():
