@@ -46,7 +46,6 @@ DEFAULT_MODEL = ModelTable(
     token_cost_ms=0.05,
     context_cost_ms=0.01,
 )
-MIN_WORKER_COUNT = 3
 WORKER_MODEL_SHARE = 0.48  # of the model's size: two workers cannot hold it, and three can
 CACHE_RELEASE_TIMEOUT_S = 30.0
 MAX_PRINTED_VIOLATIONS = 20
@@ -90,7 +89,7 @@ def audit_pool(recorder, history, options):
 
 def create_pool(options, state_directory):
     sizes = [layer.size_bytes for layer in open_model(options.model).manifest.layers]
-    memory_bytes = RUNTIME_ALLOWANCE_BYTES + math.ceil(sum(sizes) * WORKER_MODEL_SHARE)
+    memory_bytes = RUNTIME_ALLOWANCE_BYTES + math.ceil(sum(sizes) * options.memory_share)
     is_isolated = os.geteuid() == 0 and not options.loopback
     spec = PoolSpec(
         options.model,
@@ -121,7 +120,9 @@ def run_local_pool(options, history):
         pool.wait_until_ready()
         pool.set_links_limited(True)
         with create_recorder(pool.get_cluster(), history, options) as recorder:
-            driver = Driver(pool, recorder, history, MIN_WORKER_COUNT, options.persistent)
+            min_worker_count = math.ceil(1 / options.memory_share)
+            driver = Driver(pool, recorder, history, min_worker_count, options.persistent)
+            driver.prompt_route_timeout_s = options.prompt_route_timeout_s
             if options.command == "soak":
                 run_soak(driver, options.seed, options.duration_s, options.output_directory)
             else:
@@ -210,6 +211,18 @@ def parse_arguments(arguments):
         command.add_argument("--workers", type=int, default=6, help="at least 4")
         command.add_argument("--coordinators", type=int, default=3)
         command.add_argument("--pipelines", type=int, default=1, help="0: the pool chooses")
+        command.add_argument(
+            "--memory-share",
+            type=float,
+            default=WORKER_MODEL_SHARE,
+            help="each worker's memory over the model's size, below 1",
+        )
+        command.add_argument(
+            "--prompt-route-timeout-s",
+            type=float,
+            default=0,
+            help="how long each round of faults first waits for a plan with both routes",
+        )
         command.add_argument("--standby-mode")
         command.add_argument("--cutover-mode")
         command.add_argument("--loopback", action="store_true", help="no link faults or full disks")

@@ -350,6 +350,7 @@ def summarize_history(history):
         "two_route_epoch_count": len(
             {(item.pipeline_id, item.epoch) for item in history.observations if item.prompt_stages}
         ),
+        "two_route_fault_count": sum(fault.has_prompt_route for fault in history.faults),
         "preemption_count": history.preemption_count,
         "migration_count": count_migrations(history),
         "planned_migration_count": len(history.planned_epochs),

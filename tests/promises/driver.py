@@ -171,6 +171,7 @@ class Driver:
         self.workers = [worker.name for worker in pool.spec.workers]
         self.lock = threading.Lock()
         self.excluded_hosts = {}  # kind -> the hosts that it never selects
+        self.prompt_route_timeout_s = 0.0
         self._partitions = []
 
     @contextlib.contextmanager
@@ -202,6 +203,7 @@ class Driver:
             self.pool.snapshot_disk(host)
         queue, deadline_s = [], get_time_s() + duration_s
         while len(self.history.faults) < fault_count and get_time_s() < deadline_s:
+            poll_until(self.has_prompt_route, self.prompt_route_timeout_s)
             queue = queue or generator.sample(kinds or list(functions), len(kinds or functions))
             names = [queue.pop()]
             if names[0] in shared and not self.is_persistent:
@@ -219,9 +221,12 @@ class Driver:
                 return False
         return True
 
+    def has_prompt_route(self):
+        return any(item["prompt_stages"] for item in get_newest_status(self.recorder)["pipelines"])
+
     def _inject(self, name, function, seed, claims):
         time.sleep(seed * MAX_OFFSET_S)
-        fault = Fault(name, get_time_s())
+        fault = Fault(name, get_time_s(), has_prompt_route=self.has_prompt_route())
         with contextlib.suppress(NoTargetError):
             function(Injection(self, fault, seed, claims))
             self.history.faults.append(fault)

@@ -112,6 +112,7 @@ class Fault(msgspec.Struct):
     end_s: float = 0.0
     hosts: list[str] = []
     detail: str = ""
+    has_prompt_route: bool = False  # at its start
 
 
 class Window(msgspec.Struct):
