@@ -79,6 +79,24 @@ async def test_concurrency_limit_holds_over_gateways(start_gateway, store):
         assert (await read_event(response))["choices"][0]["token_index"] == 0
 
 
+async def test_each_choice_counts_towards_the_concurrency_limit(start_gateway, store):
+    secret = await ApiKeys(store).create_key("ana", max_concurrent_requests=3)
+    gateways = [await start_gateway() for _ in range(2)]
+    urls = [f"{gateway.url}/v1/completions" for gateway in gateways]
+    for gateway in gateways:
+        gateway.backend.token_limit = 0
+    async with create_session(secret) as session:
+        for fields in ({"n": 4}, {"prompt": ["a", "b"], "n": 2}):
+            async with session.post(urls[0], json=STREAM | fields) as response:
+                assert response.status == 400
+                assert "limited to 3" in (await response.json())["error"]["message"]
+        responses = [
+            await session.post(urls[index], json=STREAM | {"n": choice_count})
+            for index, choice_count in [(0, 2), (0, 2), (1, 2), (1, 1)]
+        ]
+        assert [response.status for response in responses] == [200, 429, 429, 200]
+
+
 async def test_refused_request_frees_its_reservation(gateway, store):
     secret = await ApiKeys(store).create_key("ana", max_concurrent_requests=1)
     url, body = f"{gateway.url}/v1/completions", STREAM | {"stream": False}

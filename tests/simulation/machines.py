@@ -113,7 +113,7 @@ class CoordinatorMachine(machines.CoordinatorMachine):
             add_usage=recorder.add_usage,
             add_running=recorder.add_running,
             is_revoked=lambda key_id: False,
-            reserve_request=contextlib.nullcontext,
+            reserve_request=lambda *_: contextlib.nullcontext(),
         )
         stall_timeout_s = self.settings.pool.stall_timeout_s
         self.registry = GenerationRegistry(

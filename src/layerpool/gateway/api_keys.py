@@ -153,19 +153,21 @@ class ApiKeys:
         return key is not None and key.is_revoked
 
     @contextlib.asynccontextmanager
-    async def reserve_request(self, key: ApiKey) -> AsyncIterator[None]:
-        """Raise a 429 if `key` is at a limit. Otherwise count one request until the block ends."""
+    async def reserve_request(self, key: ApiKey, choice_count: int) -> AsyncIterator[None]:
+        """Raise a 429 if `key` is at a limit. Otherwise count each choice until the block ends."""
+        limit = key.max_concurrent_requests
+        description = f"this API key is limited to {limit} concurrent requests"
+        if limit is not None and choice_count > limit:  # no retry could succeed
+            message = f"the request has {choice_count} choices, but {description}"
+            raise ApiError(400, "request_too_large", message, "n")
         await self._check_daily_limit(key)
-        if not await self._concurrency.try_increment(key.id, key.max_concurrent_requests):
-            message = (
-                f"this API key is limited to {key.max_concurrent_requests} concurrent requests; "
-                "retry when one has ended"
-            )
+        if not await self._concurrency.try_increment(key.id, choice_count, limit):
+            message = f"{description}; retry when one has ended"
             raise ApiError(429, "concurrency_limit_exceeded", message)
         try:
             yield
         finally:
-            self._concurrency.add_count(key.id, -1)
+            self._concurrency.add_count(key.id, -choice_count)
 
     def add_running(self, key_id: str, amount: int) -> None:
         """Count a computation that starts (1) or stops (-1). A resume is counted, never refused."""

@@ -48,17 +48,18 @@ class ConcurrencyCounter:
         if self._is_limited(key_id):
             self._has_changed.set()
 
-    async def try_increment(self, key_id: str, limit: int | None) -> bool:
-        """Count one more request, unless the pool's count for `key_id` would exceed `limit`."""
+    async def try_increment(self, key_id: str, amount: int, limit: int | None) -> bool:
+        """Count `amount` more requests, unless the key's count in the pool would exceed `limit`."""
         if limit is None:
-            self.add_count(key_id, 1)
+            self.add_count(key_id, amount)
             return True
-        if self._counts[key_id] >= limit:
+        if self._counts[key_id] + amount > limit:
             return False
-        if await self._try_increment_once(key_id, limit):
+        if await self._try_increment_once(key_id, amount, limit):
             return True
         await asyncio.sleep(get_random().uniform(*RETRY_DELAY_RANGE_S))
-        return self._counts[key_id] < limit and await self._try_increment_once(key_id, limit)
+        has_room = self._counts[key_id] + amount <= limit
+        return has_room and await self._try_increment_once(key_id, amount, limit)
 
     async def publish_forever(self) -> None:
         while True:
@@ -69,8 +70,8 @@ class ConcurrencyCounter:
             with contextlib.suppress(StoreUnavailableError):
                 await self._publish_counts()
 
-    async def _try_increment_once(self, key_id: str, limit: int) -> bool:
-        self.add_count(key_id, 1)
+    async def _try_increment_once(self, key_id: str, amount: int, limit: int) -> bool:
+        self.add_count(key_id, amount)
         local_count, is_allowed = self._counts[key_id], False
         try:
             await self._publish_counts()
@@ -83,7 +84,7 @@ class ConcurrencyCounter:
             is_allowed = local_count + remote_count <= limit
         finally:
             if not is_allowed:
-                self.add_count(key_id, -1)
+                self.add_count(key_id, -amount)
         return is_allowed
 
     async def _publish_counts(self) -> None:

@@ -105,7 +105,7 @@ class GenerationRegistry:
             executor, create_records, admission, self._model
         )
         self._check_model()
-        async with self._api_keys.reserve_request(key):
+        async with self._api_keys.reserve_request(key, len(records)):
             try:
                 records = await self._reserve_and_save(records, key)
             except (PoolUnavailableError, PoolOverloadedError, StoreUnavailableError):
