@@ -22,6 +22,8 @@ _MIN_GENERATE_GROUP_BYTES = 64 << 20
 _MIN_CHECKPOINT_GENERATE_BYTES = 512 << 20  # each group reads all weights at each step
 _MAX_GENERATE_BYTES = 8 << 30
 _TOKEN_LAYERS_PER_PROCESS = 500_000  # less work does not repay the start of a process
+# With less, a decode step waits at each kernel for the threads that a busy machine has preempted.
+_LAYER_BYTES_PER_THREAD = 1 << 20
 
 Result = TypeVar("Result")
 
@@ -53,7 +55,9 @@ def generate_results(model_path: Path, requests: list[dict[str, Any]]) -> list[d
     # Similar output lengths keep a group's batch full until its last step.
     order = sorted(range(len(parsed)), key=lambda index: -parsed[index].max_tokens)
     groups = list(_group_indexes(order, token_counts, group_token_count))
-    run_group = partial(_generate_group, model.path, get_core_count())
+    layer_bytes = min(layer.size_bytes for layer in manifest.layers)
+    thread_count = min(get_core_count(), -(-layer_bytes // _LAYER_BYTES_PER_THREAD))
+    run_group = partial(_generate_group, model.path, thread_count)
     return _run_groups(run_group, parsed, groups, process_count, "Generating")
 
 
