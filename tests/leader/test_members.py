@@ -8,6 +8,7 @@ import pytest
 from layerpool.leader.exclusions import ExclusionPolicy
 from layerpool.leader.members import Member, MemberTable
 from layerpool.protocol.messages import PeerTestResult
+from layerpool.protocol.plans import Holding
 from layerpool.settings import Address
 
 TICK_S = 0.1
@@ -239,3 +240,19 @@ def test_drained_node_is_out_of_service_once_it_owns_nothing(pipeline):
     pipeline.fields["desk-04"]["owned_layers"] = frozenset({1})
     assert pipeline.run_for(1) == {"desk-03"}
     assert not pipeline.table.end_avoidable_exclusions(pipeline.now_s)
+
+
+def test_replica_counts_as_evicted_until_a_report_follows_its_eviction():
+    report = SimpleNamespace(assignment_serial=1)
+    member = Member("desk-00", 1, Address("127.0.0.1", 7410), report, 0.0)
+    assignments = [
+        (Holding(0), Holding(1), Holding(2)),
+        (Holding(0), Holding(1, has_weights=False)),
+        (Holding(0), Holding(1), Holding(2)),
+    ]
+    for holdings in assignments:
+        member.sent_serial += 1
+        member.record_sent_holdings(holdings)
+    assert member.evicted_layers == {1, 2}
+    report.assignment_serial = 2
+    assert member.evicted_layers == set()

@@ -50,6 +50,7 @@ class AssignmentSender:
         fence = self._create_fence() if needs_fence else None
         self.serial += 1
         member.sent_state, member.sent_serial = (self.layout_version, state), self.serial
+        member.record_sent_holdings(holdings)
         member.sent_revocation_epoch = plans[-1].revocation_epoch
         assignment = Assignment(
             self._create_stamp(),

@@ -5,7 +5,7 @@ from __future__ import annotations
 import logging
 import math
 from collections.abc import Callable, Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import Enum
 
 from layerpool.protocol.messages import MemberHealth, WorkerReport
@@ -51,6 +51,21 @@ class Member:
     sent_revocation_epoch: int = 0
     probe_index: int = 0
     last_freeze_s: float = -math.inf  # when it reported the end of one
+    sent_replicas: frozenset[int] = frozenset()  # layers assigned with weights and cache
+    eviction_serials: dict[int, int] = field(default_factory=dict)  # that last removed a replica
+
+    def record_sent_holdings(self, holdings: tuple[Holding, ...]) -> None:
+        replicas = frozenset(h.layer for h in holdings if h.has_weights and h.has_cache)
+        self.eviction_serials |= dict.fromkeys(self.sent_replicas - replicas, self.sent_serial)
+        self.sent_replicas = replicas
+
+    @property
+    def evicted_layers(self) -> set[int]:
+        """The replicas that an assignment has removed since its last report."""
+        reported_serial = self.report.assignment_serial
+        return {
+            layer for layer, serial in self.eviction_serials.items() if serial > reported_serial
+        }
 
     @property
     def has_frozen_recently(self) -> bool:

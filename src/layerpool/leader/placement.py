@@ -205,7 +205,7 @@ class PlannerAdapter:
             memory_bytes=member.report.usable_memory_bytes,
             link_bytes_per_s=link_rate,
             is_leaving=report.is_paused or member.name in self.leaving_nodes,
-            loaded_layers=report.loaded_layers,
+            loaded_layers=report.loaded_layers - member.evicted_layers,
             disk_layers=report.disk_layers,
             cache_backlogs={
                 layer: max(expected_counts[layer] - count * member.has_valid_cache, 0)
