@@ -34,6 +34,7 @@ from layerpool.settings import PoolSettings
 from layerpool.store.interface import Entry, Store, StoreUnavailableError
 from layerpool.transport.tasks import TaskSet
 
+MAX_SEARCH_SLICE_S = 0.03  # all pipelines share the event loop that renews the lease
 STORE_RETRY_DELAY_S = 0.05
 PLANNER_STATE_INTERVAL_S = 10.0
 HISTORY_INTERVAL_S = 0.5
@@ -83,6 +84,8 @@ class PipelineLeader:
         self.controller = PipelineController(
             identity, model.manifest, settings, plan, self, start_deadline_s
         )
+        self._tick_deadline_s = 0.0
+        self.controller.placement.planner.is_tick_overdue = self._is_tick_overdue
         if entry := stored_entries.get(self._planner_key):
             try:
                 self.controller.placement.planner.import_state(get_time_s(), entry.value)
@@ -176,8 +179,12 @@ class PipelineLeader:
 
     async def _run_ticks(self) -> None:
         while True:
+            self._tick_deadline_s = get_time_s() + MAX_SEARCH_SLICE_S
             self.controller.handle_tick(get_time_s())
             await asyncio.sleep(TICK_INTERVAL_S)
+
+    def _is_tick_overdue(self) -> bool:
+        return get_time_s() > self._tick_deadline_s
 
     async def _commit_as_leader(self, key: str, value: bytes) -> bool:
         if not self.is_lease_valid():  # a restored store can give `revision` to another leader

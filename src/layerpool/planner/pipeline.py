@@ -8,6 +8,7 @@ by a few steps in each call, so that they delay no commit. See journal/objective
 from __future__ import annotations
 
 import math
+from collections.abc import Callable
 from dataclasses import replace
 from statistics import median
 
@@ -39,6 +40,7 @@ class PipelinePlanner:
         standby_mode: StandbyMode,
         parameters: PlannerParameters | None = None,
     ) -> None:
+        self.is_tick_overdue: Callable[[], bool] = lambda: False  # ends a slice of the search
         self._manifest = manifest
         self._standby_mode = standby_mode
         self._parameters = parameters = parameters or PlannerParameters()
@@ -117,7 +119,7 @@ class PipelinePlanner:
         self._estimator.update_scale(now_s)
         self._load.record_view(now_s, view)
         self._reserve.record_view(now_s, view)
-        if self._target.advance_search(view.needs_recovery):
+        if self._target.advance_search(view.needs_recovery, self.is_tick_overdue):
             self._evaluate_at_s = -math.inf
         members = {name: (node.memory_bytes, node.is_leaving) for name, node in view.nodes.items()}
         view_key = (

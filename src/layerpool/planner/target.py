@@ -5,7 +5,7 @@ from __future__ import annotations
 import logging
 import math
 import random
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 
 from layerpool.planner.cost_model import Routes
 from layerpool.planner.parameters import PlannerParameters
@@ -60,7 +60,7 @@ class TargetTracker:
             self._search_key, self._searched_at_s = key, now_s
             self._search = self._run_search(now_s, snapshot, min_gain)
 
-    def advance_search(self, needs_recovery: bool) -> bool:
+    def advance_search(self, needs_recovery: bool, is_overdue: Callable[[], bool]) -> bool:
         """Run a few steps, and return whether that changed the target or ended the search."""
         before = (self.routes, self.is_searching)
         step_count = self._parameters.search_steps_per_tick
@@ -68,6 +68,8 @@ class TargetTracker:
             for _ in range(step_count * (RECOVERY_STEP_FACTOR if needs_recovery else 1)):
                 if self._search is not None:
                     next(self._search)
+                if is_overdue():
+                    break
         except StopIteration:
             self._search = None
         except Exception:
