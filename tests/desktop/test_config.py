@@ -95,6 +95,7 @@ def test_wired_lan_is_preferred_to_vpn_container_and_wireless_interfaces():
         Interface("eth1", "169.254.3.4", 10000),
         Interface("docker0", "172.17.0.1", 10000),
         Interface("tun0", "10.8.0.2", 10000),
+        Interface("layerpool26", "198.19.52.1", 10000),
         Interface("vEthernet (WSL)", "172.20.0.1", 10000),
         Interface("wlan0", "192.168.2.9", 0),
         Interface("enp3s0", "192.168.1.9", 1000),

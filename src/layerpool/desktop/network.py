@@ -15,6 +15,7 @@ _VIRTUAL_PREFIXES = (
     *("docker", "br-", "veth", "virbr", "lxc", "lxd", "cni", "podman", "bridge1"),
     *("vmnet", "vmware", "vboxnet", "virtualbox"),
     *("tun", "tap", "utun", "wg", "tailscale", "zt", "ppp"),
+    "layerpool",  # the link to the network namespaces of a testbed
 )
 _WIRELESS_PREFIXES = ("wl", "wi-fi")
 
