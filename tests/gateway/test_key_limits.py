@@ -144,3 +144,13 @@ async def test_old_days_are_deleted_and_totals_stay(store, monkeypatch):
     assert not await counters.read_usage(20_000)
     assert len(await counters.read_usage(20_001)) == 100
     assert (await counters.read_usage())["key-99"]["request_count"] == 3
+
+
+async def test_keys_without_usage_read_no_usage(gateway, admin_session, monkeypatch):
+    url = f"{gateway.url}/admin/keys"
+    created = await read_json(admin_session.post(url, json={"name": "ana"}))
+    monkeypatch.delattr("layerpool.gateway.usage.UsageCounters.read_usage")
+    rows = (await read_json(admin_session.get(url, params={"usage": "false"})))["keys"]
+    [row] = [row for row in rows if row["id"] == created["id"]]
+    assert row["name"] == "ana"
+    assert "today_token_count" not in row

@@ -37,6 +37,10 @@ class _UsageQuery(msgspec.Struct, forbid_unknown_fields=True):
     days: Annotated[int, msgspec.Meta(ge=1, le=RETENTION_DAY_COUNT)] = 30
 
 
+class _KeysQuery(msgspec.Struct):
+    usage: bool = True
+
+
 class AdminApi:
     def __init__(
         self,
@@ -119,7 +123,8 @@ class AdminApi:
         return create_json_response({"id": get_key_id(secret), "key": secret})
 
     async def _list_keys(self, request: web.Request) -> web.Response:
-        return create_json_response({"keys": await self._api_keys.list_keys()})
+        query = convert_fields(dict(request.query), _KeysQuery, is_strict=False)
+        return create_json_response({"keys": await self._api_keys.list_keys(query.usage)})
 
     async def _update_key(self, request: web.Request) -> web.Response:
         async with reserve_body(request):

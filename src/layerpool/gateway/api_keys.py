@@ -123,16 +123,20 @@ class ApiKeys:
                 await self._refresh_keys()
                 return
 
-    async def list_keys(self) -> list[dict[str, Any]]:
-        """Return every key with its usage, oldest first, without digests."""
+    async def list_keys(self, includes_usage: bool = True) -> list[dict[str, Any]]:
+        """Return every key, oldest first, without digests. Reads of the usage run one at a time."""
         keys, _ = await self._read_keys()
-        totals, today = await self.usage.read_usage(), await self.usage.read_usage(get_day_index())
         rows = []
         for key in sorted(keys.values(), key=lambda key: (key.created_unix_s, key.name)):
-            row = msgspec.structs.asdict(key) | select_counters(totals[key.id])
-            row["today_token_count"] = count_tokens(today[key.id])
+            row = msgspec.structs.asdict(key)
             del row["digest"], row["format_version"]
             rows.append(row)
+        if includes_usage:
+            totals = await self.usage.read_usage()
+            today = await self.usage.read_usage(get_day_index())
+            for row in rows:
+                row.update(select_counters(totals[row["id"]]))
+                row["today_token_count"] = count_tokens(today[row["id"]])
         return rows
 
     async def find_key(self, key_id: str) -> ApiKey | None:

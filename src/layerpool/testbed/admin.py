@@ -95,7 +95,7 @@ class AdminClient:
 
     def find_step_time(self, step: Step) -> float | None:
         """Return the Unix time that `announce_step` has published."""
-        for key in msgspec.json.decode(self._send_request("/admin/keys"))["keys"]:
+        for key in msgspec.json.decode(self._send_request("/admin/keys?usage=false"))["keys"]:
             name, _, unix_time_s = key["name"].partition("@")
             if name == f"bench-{step}":
                 return float(unix_time_s)

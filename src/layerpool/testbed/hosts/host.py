@@ -140,6 +140,11 @@ def run_machine(scenario: Scenario, pool: LocalPool, events_path: Path) -> NoRet
         asyncio.run(sleep_until(wait_for_step("settle")))
         pool.set_cost_scale(1.0)
         start_s = wait_for_step("measure")
+        if (delay_s := get_time_s() - start_s) > 0:
+            console.print(
+                f"Warning: this machine read the start of the measurement {delay_s:.0f} s late; "
+                "its costs and events were not on time, so the run is invalid"
+            )
         console.print(f"True cost; the events start in {start_s - get_time_s():.0f} s")
         asyncio.run(sleep_until(start_s - SELECTOR_LOOKAHEAD_S))
         pool.set_prefetch_enabled(True)
