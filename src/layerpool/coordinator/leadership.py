@@ -178,9 +178,11 @@ class PipelineLeader:
         return self._lease.is_valid(self.lease_id)
 
     async def _run_ticks(self) -> None:
+        self._tick_deadline_s = get_time_s() + MAX_SEARCH_SLICE_S
         while True:
-            self._tick_deadline_s = get_time_s() + MAX_SEARCH_SLICE_S
             self.controller.handle_tick(get_time_s())
+            # The slice starts when the tick is due, so a busy event loop shortens it.
+            self._tick_deadline_s = get_time_s() + TICK_INTERVAL_S + MAX_SEARCH_SLICE_S
             await asyncio.sleep(TICK_INTERVAL_S)
 
     def _is_tick_overdue(self) -> bool:
