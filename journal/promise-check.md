@@ -339,10 +339,84 @@ In addition to the list below:
   usage counts, and the 2 s in which a revocation takes effect.
 - The README's performance figures, and any pool above eight workers.
 
+## The check of 0.2.0
+
+A model that had written neither the product nor the check listed the promises again, from the design, the README and
+the docs. It added these clients and rules, which are off by default so that earlier seeds keep their requests:
+
+| Promise | Evidence |
+| --- | --- |
+| A reused prefix changes no token | Conversations of token ids, with penalties, edits and one system prompt for four keys, against the reference |
+| No reuse across keys | A second key sends some prompts again, at the same time or afterwards. `cached_tokens` may count only blocks that another request of the same key or group contained. |
+| Prefixes are reused at all | In the idle pool, a repeated prompt has exactly its whole blocks as `cached_tokens`, and another key's has 0. |
+| A schema holds through faults | Three schemas, one recursive; tokens against the reference, and finished answers against `jsonschema` |
+| 429s | Bursts of one key into a short queue, and a key with a concurrency limit that must be free again at the end |
+| Both routes | Each is one complete partition in each epoch. Faults select the prompt route's owners too. |
+| An upgrade loses nothing | `tests.promises.upgrade`, with the release's own commands and its `reference` |
+
+One rule changed before its first run with bursts: a stream in a pause above 1 s now counts as waiting when a 429 is
+judged, because the status counts replays as waiting.
+
+All runs were on one machine of 32 cores with a load average of 20 to 48, pinned to cores that other programs used too.
+The pauses are therefore longer than on a quiet machine. Each seed ran once. `F` is
+`--conversation-concurrency 8 --schema-concurrency 3`, and `G` the same with 6 and 2. Tokens are `token_count` plus
+`api_token_count`.
+
+| Commit | Seed | Options | Cores | Faults | Tokens | Reused prompt tokens | Longest pause | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before b6c34bb | 700 | SQLite, 5 workers, bursts; a trial of the new clients | 2 | 7 | 2,793 | 736 | 8.2 s | Clean |
+| 3fd8cc8 | 701 | `F --concurrency 24`, all kinds | 6 | 45 | 77,159 | 77,024 | 18.3 s | Clean; 49 preemptions |
+| 3fd8cc8 | 702 | `F --workers 4 --coordinators 1 --cache-bytes-per-token 2048 --concurrency 40`, 8 kinds | 2 | 18 | 77,202 | 12,288 | 16.1 s | Clean; 3 preemptions |
+| 53b733b | 703 | `F --workers 10 --coordinators 5 --concurrency 16 --burst-size 160 --max-waiting-requests 96`, 16 kinds | 6 | 31 | 38,763 | 19,616 | 50.1 s | Clean; 610 429s during faults; finding 22 |
+| 5965688, landed as b425852 | 704 | `F --concurrency 24 --memory-share 0.8 --prompt-route-timeout-s 15`, 10 kinds | 6 | 24, 16 on both routes | 107,939 | 137,376 | 9.9 s | Clean; two throttles to 30% for 25 s paused streams for at most 0.4 s |
+| 53b733b, with the check of b425852 | 705 | `G --workers 5 --coordinators 1 --cache-bytes-per-token 4096 --max-output-tokens 600` | 2 | 0 | 19,914 | 1,152 | 25.9 s | Exit code 1: finding 23 |
+| bccc4a7 | 711 | `soak G --workers 5 --concurrency 16 --memory-share 0.6 --duration-s 660 --retention-s 120` | 4 | 145 | 116,170 | 103,808 | 23.9 s | Clean |
+| c049d5c | 712 | `G --workers 9 --coordinators 5 --concurrency 12 --burst-size 120 --max-waiting-requests 64`, 8 kinds | 4 | 14, 4 on both routes | 14,001 | 3,808 | 24.2 s | Clean; 592 429s during faults |
+| c049d5c | 713 | `G --workers 5 --concurrency 16 --memory-share 0.8 --prompt-route-timeout-s 8`, 6 kinds | 4 | 11, 6 on both routes | 56,990 | 61,760 | 10.6 s | Clean; a throttle to 30% for 25 s paused streams for at most 0 s |
+
+| Commit | Upgrade from 0.1.0 | Result |
+| --- | --- | --- |
+| Before b6c34bb | Three coordinators, synthetic model | Nothing lost. Exit code 1 by an error of the check: it searched the refusal of an old worker for the word "version". It now requires the worker's name and both version numbers. |
+| 3fd8cc8 | SQLite, SmolLM2-135M | Clean. Two earlier starts failed on a stale build of the kernel library in the checkout. |
+| bccc4a7 | Three coordinators, synthetic model | Clean. An earlier start was stopped to free its cores. |
+
+Each upgrade had 12 streams open at the stop, four earlier ones, a response, a revoked key, a drained and a paused worker,
+and a backup, which the new release then restored.
+
+21. **A key exceeded its concurrency limit with `n`** (5965688). `n: 3` passed a limit of 2, because the admission reserved one
+    request whatever the number of choices. A manual test of `docs/api.md` found it. Fixed by df1920d.
+22. **The pool stayed `loading` for 34 s with all workers connected** (seed 703), after 8 of 10 had been cut off for 6 s. A layer
+    takes 0.4 s to copy, and neither the leader nor a worker logged anything. No rule was broken: the recovery took 44 s of the
+    allowed 60. The probable cause, from reading only: a target that was chosen while the workers returned one by one made
+    an owner evict a layer. Followers pull only from owners, so no copy could progress, and the planner waited for
+    `loading_timeout_s` (20 s) after its next search (15 s). Three simulations of that partition, with 20 times the layer
+    cost, did not reproduce it. It is not fixed.
+23. **Seed 705 broke the recovery rule before its first fault:** a request had no token for 60 s. The cache held 4,492 tokens for
+    50 clients, so requests queued for up to 90 s. All ended normally, with exact tokens, and no promise limits a wait in the
+    queue. The load was too high for the rule; the run was not repeated.
+
+The soak's medians, for the first of the workers and of the coordinators, which never restarted:
+
+| Quantity | To 2 min | 4 | 6 | 7 | 9 | 11 |
+| --- | --- | --- | --- | --- | --- | --- |
+| A worker's resident memory, MB (limit 392; the peak of all was 305) | 256 | 252 | 256 | 272 | 261 | 264 |
+| A coordinator's memory, MB | 115.5 | 118.5 | 119.1 | 119.3 | 120.0 | 120.6 |
+| Its etcd's memory, MB | 69 | 87 | 102 | 113 | 114 | 118 |
+| A worker's file descriptors | 22 | 27 | 23 | 22 | 21 | 22 |
+| A coordinator's file descriptors | 53 | 57 | 54 | 55 | 59 | 56 |
+| A worker's disk, MB | 180 | 200 | 160 | 160 | 160 | 160 |
+| etcd's database, MB | 2.0 | 5.5 | 8.8 | 10.9 | 11.8 | 11.8 |
+
+Eleven minutes do not show that a coordinator's and etcd's memory are bounded.
+
+These runs left out separate machines, power losses, clock jumps, several pipelines, `--persistent`, P5's throughput,
+HTTPS, the upgrade of service units, and a real checkpoint under faults. Tool calls, `n` and `logprobs` had one manual
+resume each after a coordinator's kill, with identical chunks. Only 57 preemptions were counted in seeds 701, 702 and 705.
+
 ## Not covered
 
 - Throughput after a throttle (P5), and the order of a handover (P6): a client cannot see the latter.
-- 429s during a fault or from a queue that several keys fill, and the end of a revoked key's open streams.
+- The end of a revoked key's open streams.
 - The pause limits and the 1 s refusal deadline for responses and requests without streaming.
 - A repeated token counts as progress in a recovery, so a pause can also be attributed to the next fault.
 - Soaks longer than 30 minutes, or at the default retention. The product has no option for the retention, so the
