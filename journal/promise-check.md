@@ -372,7 +372,7 @@ The pauses are therefore longer than on a quiet machine. Each seed ran once. `F`
 | 53b733b, with the check of b425852 | 705 | `G --workers 5 --coordinators 1 --cache-bytes-per-token 4096 --max-output-tokens 600` | 2 | 0 | 19,914 | 1,152 | 25.9 s | Exit code 1: finding 23 |
 | bccc4a7 | 711 | `soak G --workers 5 --concurrency 16 --memory-share 0.6 --duration-s 660 --retention-s 120` | 4 | 145 | 116,170 | 103,808 | 23.9 s | Clean |
 | c049d5c | 712 | `G --workers 9 --coordinators 5 --concurrency 12 --burst-size 120 --max-waiting-requests 64`, 8 kinds | 4 | 14, 4 on both routes | 14,001 | 3,808 | 24.2 s | Clean; 592 429s during faults |
-| c049d5c | 713 | `G --workers 5 --concurrency 16 --memory-share 0.8 --prompt-route-timeout-s 8`, 6 kinds | 4 | 11, 6 on both routes | 56,990 | 61,760 | 10.6 s | Clean; a throttle to 30% for 25 s paused streams for at most 0 s |
+| c049d5c | 713 | `G --workers 5 --concurrency 16 --memory-share 0.8 --prompt-route-timeout-s 8`, 6 kinds | 4 | 11, 6 on both routes | 56,990 | 61,760 | 10.6 s | Clean; a throttle to 30% for 25 s paused streams for at most 0.2 s; 21 preemptions |
 
 | Commit | Upgrade from 0.1.0 | Result |
 | --- | --- | --- |
@@ -411,7 +411,7 @@ Eleven minutes do not show that a coordinator's and etcd's memory are bounded.
 
 These runs left out separate machines, power losses, clock jumps, several pipelines, `--persistent`, P5's throughput,
 HTTPS, the upgrade of service units, and a real checkpoint under faults. Tool calls, `n` and `logprobs` had one manual
-resume each after a coordinator's kill, with identical chunks. Only 57 preemptions were counted in seeds 701, 702 and 705.
+resume each after a coordinator's kill, with identical chunks. All runs together counted only 78 preemptions.
 
 ## Not covered
 
