@@ -1,0 +1,161 @@
+# Two routes on separate machines
+
+## Problem
+
+The planner with a decode route and a prompt route was tuned in the simulator and on one machine. These are all its
+runs on separate machines, good and bad. The code changed between
+them, and each figure is from one run, so the tables cannot attribute a gain to one commit.
+
+**Result: every compared token is exact, and no render or single crash paused a stream for 3 s in the last runs.
+The return to 80% within 60 s held in two of three real-size runs and in two of three half-memory runs; the other
+two never recovered.** Joiners add little, the loss of six desktops needed a replay of over 270 s, and the one run
+with 300 desktops was invalid.
+
+## Method
+
+Each pool had 24 worker machines, three coordinators, the origin and the load generator on machines of their own:
+`testbed-host` and `bench --attach` as in docs/testbed.md, default settings, cgroup throttles. Several pools ran at
+once on disjoint virtual machines that share their hosts. Another victim is a copy of the scenario with only the
+throttle's target changed. Scores come from the client's raw record, by a script that is independent of the report;
+percentages are shares of the ceiling. Recovery is the time until a 10 s window and the rest of the phase reach 80%.
+
+| | `--scale 1` | `--scale 8` and 16 |
+| --- | --- | --- |
+| Worker machine | 8 cores, 32 GiB | 2 cores, 8 GiB |
+| Memory | The workers' own check lowered 30 GB to 26.6 to 26.9: 7 layers | As the scenario says, but at most 6.4 GB: 102 of 128 GB at `--scale 16`, except in office-day |
+| Links | 1 Gb/s throughout; run 5 lifted the limit for the prefill step | Limited to the scaled rate, except in the prefill step |
+| Round trip, median of 24 links | 3.1 to 3.6 ms | 2.9 to 3.6 ms |
+| Request and 512 KiB answer, scaled | 11.6 to 14.6 ms | 12.4 to 14.2 ms |
+| 100 MB, scaled, all links at once | Medians of 62 to 107 MB/s, the slowest link 35 | Medians of 112 to 121 MB/s, the slowest link 85 |
+
+The bulk rate at `--scale 1` is below that of real-size.md (123 MB/s). This probe also loaded each machine in both
+directions and wrote to new memory, so the two are not comparable. Traffic crosses tunnels that use the machines'
+cores. The load generator waited at the start and the end of the prefill step while the limits changed, so that
+step lasted up to 200 s longer than `bench` makes it.
+
+**Steal time matters on two cores.** A machine that loses 0.5 to 0.9 cores is really slow, and the planner treats
+it as a render. The tables give the median and the maximum over the workers' machines, in cores.
+
+## The last runs
+
+Commit 081adcb. No request failed or was refused, and at least 382 streams ran throughout.
+
+| Scenario | Victim | Healthy | Render: rate, recovery, pause | Crash: rate, pause | Steal | Tokens compared |
+| --- | --- | --- | --- | --- | --- | --- |
+| real-size, `--scale 1` | desk-23 | 100% | 81%, 17 s, 1.7 s | 73%, 2.0 s | 0.06, 0.57 | 299,740 |
+| the same, `layer:0` | desk-16 | 95% | 77%, **never**, 1.8 s | 64%, 2.1 s | 0.08, 0.49 | 294,357 |
+| the same, `desk-03` | desk-03 | 82% | 88%, 24 s, 1.3 s | 65%, 1.8 s | 0.09, 0.66 | 333,360 |
+| half-memory, `--scale 16` | desk-19 | 91% | 81%, 1 s, 2.3 s | 64%, 2.7 s | 0.02, 0.21 | 373,854 |
+| the same | desk-14 | 83% | 79%, 37 s, 2.0 s | 68%, 2.5 s | 0.01, 0.07 | 448,361 |
+| the same | desk-14 | 83% | 70%, **never**, 2.6 s | **58%**, 2.6 s | 0.02, 0.09 | 377,187 |
+
+The first token took 6 to 9 s at the median, and 25 to 60 s at p99. At real size, the steal time is above the range
+of real-size.md (maxima of 0.32 and 0.37), and the warm-up's last wait for standbys was cut off after 30 s.
+
+- **Both misses have one cause.** The throttled node took its slow standby's prompt layers, and kept 5 to 7 of them
+  at real size and 8 to 12 with half-memory. It was saturated while other prompt stages idled, so prompts
+  overflowed to the decode route. The half-memory pool copied no weights in the 165 s after the render.
+- **A crash usually leaves one route.** Five of the six revocations moved 61 to 77 layers, and no pool returned
+  to 80% in the remaining 150 s.
+
+Commit c049d5c, `--scale 16`, one run each. No request failed.
+
+| Scenario | Healthy | After the faults | Tokens compared |
+| --- | --- | --- | --- |
+| gray-failure | 100% | 85% overall; longest pause 3.5 s. Only the two faulty nodes were excluded, each at the first try. | 378,198 |
+| rejoin | 77% | 66% and a pause of 2.3 s after the loss; **64%** after the return. | 437,410 |
+| power-strip | 97% | First loss (the selectors named two nodes): 68%, 2.3 s. Six more desktops: a replay, **20%**, a median pause of 182 s, and streams still paused when the run ended 270 s later. | 288,513 |
+
+The partition of gray-failure was applied from outside; its time in the record is the scheduled one.
+
+### 300 desktops
+
+company.toml with 30 joiners at 150 s, at `--scale 16`: five workers on each of 66 machines, as in scale-300.md.
+
+1. **081adcb took 131 s to start, and lost 47 leases.** A pipeline without a plan ran twenty steps of its search in
+   each tick. Three or four of them blocked a coordinator's event loop until its lease expired, and the next leader
+   began again. With slices of at most 30 ms (dc69fe5), the pool started in 89 s and lost no lease in that time.
+2. **The run with that limit is invalid.** 71 of 72 machines read the start of the measurement 82 to 177 s late. The
+   kills came 35 s late, and waves of detected slowdowns suggest that machines kept the warm-up's 2% cost for a part
+   of the run. Its figures (5,725 tokens/s, a pause of 62 s, 18,460 moved layers) therefore say little. Its 4,473,068
+   tokens were exact, and no request failed. The likely cause is that each poll of `GET /admin/keys` read the usage
+   twice under one lock. The testbed now polls without the usage; that has not run at this size.
+3. **The coordinators are saturated.** Four of five event loops took 0.84 to 0.98 cores throughout, against 0.5 to
+   0.8 in scale-300.md, and one lease expired under load. In a 24-node leader after a crash, the search was 35% of
+   the samples. Each pipeline searches on its coordinator's loop, so the slices need a limit for each coordinator,
+   or a process of their own.
+
+## Earlier runs
+
+No compared token was wrong. Pauses are the longest of their phase.
+
+| Run | Scenario, scale | Commit | Healthy | Render: rate, recovery, pause | Crash: rate, pause | Steal | Tokens compared |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | half-memory, 8 | 93154c4 | 84% | 70%, 128 s, 2.6 s | 60%, 2.8 s | 0.03, 0.16 | 886,700 |
+| 2 | real-size, 8 | 93154c4 | 96% | 90%, 0 s, 1.2 s | 68%, 2.5 s | 0.02, 0.18 | 791,437 |
+| 3 | render, 16 | 5c89a0e | 90% | 82%, 2 s, 1.9 s | | 0.02, 0.33 | 763,184 |
+| 4 | the same, `replication_link_share` 0.35 | 5c89a0e | 97% | 82%, 2 s, 2.5 s | | 0.01, 0.21 | 831,382 |
+| 5 | real-size, 1 | ee21868 | 90% | 78%, 66 s, 1.9 s | 61%, 2.4 s | 0.06, 0.25 | 320,198 |
+| 6 | half-memory, 16 | ee21868 | 78% | 79%, 150 s, 1.5 s | 68%, 2.5 s | 0.01, 0.17 | 352,362 |
+| 7 | office-day, 16 | ee21868 | 84% | 72% overall; 2.95 s | 63%, 3.6 s | 0.02, 0.25 | 339,667 |
+| 8 | real-size, 8, `layer:0` | 53780ed | 87% | 69%, never, 2.2 s | 68%, 2.0 s | 0.02, 0.67 | 251,796 |
+| 9 | real-size, 8, `layer:79` | 53780ed | 100% | 77%, never, 2.0 s | 71%, 2.2 s | 0.02, 0.12 | 326,494 |
+| 10 | half-memory, 16 | 115ffe2 | 89% | 85%, 1 s, 2.4 s | 67%, 2.7 s | 0.01, 0.18 | 626,000 |
+| 11 | real-size, 1, `layer:0` | 40de537 | 84% | 75%, 175 s, 1.8 s | 69%, 2.4 s | 0.05, 0.56 | 293,461 |
+| 12 | join, 16 | 0ca0a63 | 90% | after the joins: 75%, never, 1.1 s | | 0.02, 0.47 | 312,610 |
+| 13 | crash-cold, 16 | 0ca0a63 | 90% | | 88%, 2.6 s | 0.03, 0.10 | 435,000 |
+| 14 | office-day, 16 | 0ca0a63 | 90% | 77% overall; 2.7 s | 63%, 3.01 s | 0.03, 0.56 | 329,195 |
+| 15 | real-size, 1; stopped at 125 s | b6c34bb | 513 to 565 tokens/s | 346 to 436 tokens/s, not within 75 s | | | not compared |
+
+In run 1 the 64 GB nodes had 51 GB, and two requests failed. Run 2's `most_layers` chose a node of the prompt
+route. The four selectors of run 13 named only two nodes, and no replay was needed. A render and an office-day on
+93154c4 were abandoned in the warm-up.
+
+## What they found
+
+**The prefill step is bound by the links** (runs 1 and 2). With limited links it advanced at about 2,100 tokens/s,
+and took 466 and 539 s although the limits were lifted after about 280 s. Two of four pools also excluded healthy nodes
+whose connection tests timed out in the queues. From 5c89a0e on, with free links, it took 16 to 47 s at the smaller
+scales, and no connection test excluded a healthy node again.
+
+**A queue that lacked memory starved the busiest key** (run 1). The cache held 440,000 tokens, and about 20 requests
+waited, which was below the share at which the planner grew it. Two of them failed after 600 s. The cache now grows
+when requests wait long, and overdue requests are promoted; no later run had an error.
+
+**Wrong guess: third copies overload the decode nodes' links** (runs 3 and 4). Cache traffic was 500 to 550 MB/s
+in both. The runs differed in their plans: nine decode stages, up to 97% busy beside a prompt route at 25% to 36%,
+against ten stages.
+
+**One long prompt on the decode route costs 16%** (run 11). Generation fell from 545 to 455 tokens/s for at least
+24 s, while the prompt route computed at most a third of what it could. This is inferred from the stages'
+activation bytes. A small backlog now overflows only short prompts.
+
+**The pool flipped between two routes and one** (runs 5, 7, 8, 9 and 13). A prompt node that slowed for seconds, or
+a step towards a target, moved 65 to 78 layers and often moved them back within 7 s. 78392a5 keeps the prompt route
+unless its removal gains much.
+
+**Short slowdowns were detected without a cause** (runs 1, 3 and 4): five times with under 0.1 cores of steal time,
+each followed by up to 47 moved layers. A moderate slowdown now needs persistence and a probe.
+
+**Recovery waits for one or two copies** (runs 5, 9, 11 and 15). With seven layers a node, the victim's decode
+layers fall to a slow standby, and the victim takes that node's prompt layers. Both are then saturated.
+
+| Run | Copy began after | Copy | Rate into the receiver |
+| --- | --- | --- | --- |
+| 5 | 9 s | One layer, 60 s; its cache came from the throttled node | 55 MB/s |
+| 11 | 53 s | Three layers to one node, in series; no cutover before the last | About 95 MB/s |
+| 15 | About 6 s | One layer between two decode nodes, over 75 s | 40 to 52 MB/s |
+
+081adcb removed the pacing of urgent copies on the decode route after run 15.
+
+**A throttled worker missed heartbeats while it freed or loaded layers** (run 5), and was excluded four times.
+88964d2 paces that work; run 11, which still lacked it, had no exclusion either.
+
+**Joiners added nothing in 180 s** (run 12). The first targets gave the three of them one layer, the target changed
+seven times, and each received 1.8 to 4.6 GB of weights over a link that allows 20.
+
+## Where the healthy pool's time goes
+
+In run 5, decode stages were busy for 68% to 92% of the time, and prompt stages for 64% to 90%. The event loop took
+0.15 to 0.27 cores beside them, and the leader's coordinator 0.38. A worker sent 17 to 44 MB/s. Busy time exceeded
+the kernel's CPU time by 2% to 5% on eight cores, and by up to 15% on two.
