@@ -2,7 +2,7 @@
 
 This planner replaces the one of [planner.md](planner.md) and [standby-placement.md](standby-placement.md), whose
 estimation it keeps. Figures are from `layerpool simulate` or `sweep`, one run each unless stated, on commits between
-68d515b and 3fd8cc8. The simulator differs from single real runs by up to 13 points
+68d515b and 48bc74d. The simulator differs from single real runs by up to 13 points
 ([simulator.md](simulator.md)), so a difference of two points decides nothing.
 [separate-machines.md](separate-machines.md) has the real runs.
 
@@ -34,6 +34,7 @@ ran at 75% of the ceiling at the median and recovered in 58 s; 11 of 36 victims 
 | Price of removing the prompt route | office-day gave 78% while the planner switched between one route and two, since the second takes a minute to return. With this price, the risk weights above and paced copies, its first 330 s gave 97%. |
 | Copy price | 96 to 98% on those 330 s from 8e-5 to 1e-3, so it hardly matters. |
 | Urgent copies only for a gain of 15% | 98%, against 97% with all of a target's copies urgent. |
+| Horizon during a slowdown | From 90 s to 40 s, with urgent copies whenever only one route is left: the worst of eight victims at real size went from never recovering to 47 s, and office-day's first 330 s from 98% to 96%. |
 
 ## Mistakes
 
@@ -44,6 +45,21 @@ ran at 75% of the ceiling at the median and recovered in 58 s; 11 of 36 victims 
 - Times to ready assumed the whole link. They now use what traffic leaves, and count the source's upload.
 - A throttled node spends a fixed part of its quota on traffic, so its mean speed overstates what it can own.
 - During a recovery, freeing memory for the target could evict the only copy of a layer's cache.
+
+## Real runs on one machine
+
+At `--scale 16` on 32 cores. render.toml, shortened to 130 s with its throttle at 70 s, ran alternately with 68d515b on an idle machine:
+
+| | 68d515b | 85e48e3 |
+| --- | --- | --- |
+| Before the render | 93, 95, 96% | 106, 111, 107% |
+| After it | 84, 85, 82% | 93, 86, 89% |
+| Recovery | 0, 9, 1 s | 1, 34, 3 s |
+| Pause | 1.8, 1.6, 1.7 s | 2.0, 2.2, 2.0 s |
+
+office-day.toml ran twice, both times disturbed. On 081adcb, beside twelve cores of other work, it reached 78% and paused for 2.9 s. On c049d5c it
+reached 81%, with 8.7% of the CPU time withheld: 69% before the first event, and 91 to 96% in the last 150 s. 68d515b had reached 86.5% undisturbed and
+78% with 10% withheld, so these runs show neither a gain nor a loss. The simulator's 95% is not confirmed.
 
 ## What remains
 
