@@ -57,6 +57,15 @@ At `--scale 16` on 32 cores. render.toml, shortened to 130 s with its throttle a
 | Recovery | 0, 9, 1 s | 1, 34, 3 s |
 | Pause | 1.8, 1.6, 1.7 s | 2.0, 2.2, 2.0 s |
 
+The first 150 s of render.toml, alternately with the [baseline](baseline.md):
+
+| | 2cab7eb | 48bc74d |
+| --- | --- | --- |
+| Before the render | 95, 90, 86% | 106, 106, 103% |
+| After it | 83, 79, 82% | 101, 100, 94% |
+| Recovery | 0, 24, 14 s | 0, 0, 6 s |
+| Pause | 1.7, 1.9, 2.2 s | 2.2, 1.9, 2.3 s |
+
 office-day.toml ran twice, both times disturbed. On 081adcb, beside twelve cores of other work, it reached 78% and paused for 2.9 s. On c049d5c it
 reached 81%, with 8.7% of the CPU time withheld: 69% before the first event, and 91 to 96% in the last 150 s. 68d515b had reached 86.5% undisturbed and
 78% with 10% withheld, so these runs show neither a gain nor a loss. The simulator's 95% is not confirmed.
