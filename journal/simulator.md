@@ -144,3 +144,8 @@ had a fix; only that of seed 706 was checked on the failing commit. A seed takes
 
 The order of a set of connections made two runs of one seed differ, once short frames shared a queue. Those sets are now dictionaries,
 and single packets do not lengthen a queue.
+
+## Seeds 20,000 to 29,999
+
+On 487b2ed, 9,999 pass. In seed 27298, the leader reports from 20 s on that the workers' memory cannot hold the model, after
+worker-2 has evicted a layer under a lowered limit, and a request never starts. It is open whether the model fits that pool.
