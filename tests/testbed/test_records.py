@@ -5,7 +5,7 @@ import pytest
 
 from layerpool.protocol.plans import Stage
 from layerpool.protocol.status import Transfer
-from layerpool.testbed.faults.selectors import resolve_selector
+from layerpool.testbed.faults.selectors import resolve_hosts, resolve_selector
 from layerpool.testbed.reports.records import EventRecord, merge_events
 
 NODES = {"a", "b", "c"}
@@ -90,3 +90,17 @@ def test_most_layers_counts_the_distinct_layers_of_both_routes():
     status = create_struct(pipelines=[pipeline], nodes=[])
     assert resolve_selector("most_layers", status, (), {}, random.Random()) == "b"
     assert resolve_selector("random", status, "abc", {}, random.Random()) == "d"
+
+
+def test_holders_names_the_owners_and_the_standbys_of_the_first_pipeline():
+    nodes = [
+        create_struct(name=name, pipeline_id=key, owned_layers=owned, standby_layers=standbys)
+        for name, key, owned, standbys in [
+            ("owner", 0, [3], []),
+            ("standby", 0, [5], [4]),
+            ("neighbour", 0, [2], [5]),
+            ("foreign", 1, [3], []),
+        ]
+    ]
+    status = create_struct(pipelines=[create_struct(pipeline_id=0)], nodes=nodes)
+    assert resolve_hosts("holders:3-4", status, (), {}, random.Random()) == ["owner", "standby"]

@@ -211,7 +211,8 @@ class Scenario(Table, frozen=True):
         hosts = set(self.list_hosts())
         for field, selectors in (("target", event.targets), ("peer", event.peers)):
             for selector in selectors:
-                layer = parse_layer_selector(selector)
+                layers = parse_holders_selector(selector)
+                layer = layers[-1] if layers else parse_layer_selector(selector)
                 if not (
                     selector in hosts | SELECTORS
                     or (layer is not None and layer < self.model.layer_count)
@@ -251,6 +252,12 @@ def list_coordinator_names(coordinator_count: int) -> list[str]:
 def parse_layer_selector(selector: str) -> int | None:
     match = re.fullmatch(r"layer:([0-9]{1,6})", selector)
     return int(match[1]) if match else None
+
+
+def parse_holders_selector(selector: str) -> range:
+    """Return the layers of `holders:FIRST-LAST`; none for any other selector."""
+    match = re.fullmatch(r"holders:([0-9]{1,6})-([0-9]{1,6})", selector)
+    return range(int(match[1]), int(match[2]) + 1) if match else range(0)
 
 
 def read_scenario(path: Path) -> Scenario:

@@ -8,10 +8,11 @@ import logging
 import random
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
+from itertools import chain
 
 from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.testbed.admin import AdminError
-from layerpool.testbed.faults.selectors import is_host_name, resolve_selector
+from layerpool.testbed.faults.selectors import is_host_name, resolve_hosts
 from layerpool.testbed.hosts.interface import Pool
 from layerpool.testbed.hosts.spec import scale_link_rate, scale_memory
 from layerpool.testbed.reports.records import UNDO_PREFIX, EventRecord
@@ -91,8 +92,8 @@ class EventRunner:
                 index, f"skipped: a selector matched no host in {SELECTOR_TIMEOUT_S:g} s"
             )
             return
-        hosts = list(dict.fromkeys(selected[: len(event.targets)]))
-        fault = _Fault(event, hosts, selected[len(event.targets) :] or None)
+        hosts = list(dict.fromkeys(chain(*selected[: len(event.targets)])))
+        fault = _Fault(event, hosts, list(chain(*selected[len(event.targets) :])) or None)
         await sleep_until(start_s + event.at_s)
         applied_s = get_time_s()
         await self._change_fault(index, fault, is_undo=False)
@@ -100,9 +101,12 @@ class EventRunner:
             await sleep_until(applied_s + event.duration_s)
             await self._change_fault(index, fault, is_undo=True)
 
-    async def _resolve_selectors(self, index: int, selectors: tuple[str, ...]) -> list[str] | None:
+    async def _resolve_selectors(
+        self, index: int, selectors: tuple[str, ...]
+    ) -> list[list[str]] | None:
+        """Return the hosts of each selector."""
         if all(map(is_host_name, selectors)):
-            return list(selectors)
+            return [[selector] for selector in selectors]
         deadline_s = get_time_s() + SELECTOR_TIMEOUT_S
         while get_time_s() < deadline_s:
             with contextlib.suppress(AdminError):
@@ -116,11 +120,11 @@ class EventRunner:
                 }
                 connection_counts = self._count_connections()
                 hosts = [
-                    resolve_selector(selector, status, unavailable, connection_counts, generator)
+                    resolve_hosts(selector, status, unavailable, connection_counts, generator)
                     for selector in selectors
                 ]
                 if all(hosts):
-                    return list(filter(None, hosts))
+                    return hosts
             await asyncio.sleep(RETRY_INTERVAL_S)
         return None
 

@@ -6,11 +6,31 @@ import random
 from collections.abc import Collection, Mapping
 
 from layerpool.protocol.status import PoolStatus
-from layerpool.testbed.scenario import SELECTORS, parse_layer_selector
+from layerpool.testbed.scenario import SELECTORS, parse_holders_selector, parse_layer_selector
 
 
 def is_host_name(selector: str) -> bool:
-    return selector not in SELECTORS and parse_layer_selector(selector) is None
+    has_layers = parse_layer_selector(selector) is not None or parse_holders_selector(selector)
+    return selector not in SELECTORS and not has_layers
+
+
+def resolve_hosts(
+    selector: str,
+    status: PoolStatus,
+    unavailable_hosts: Collection[str],
+    connection_counts: Mapping[str, int],
+    generator: random.Random,
+) -> list[str]:
+    """Return the hosts that a selector of any kind names at present."""
+    if not (layers := set(parse_holders_selector(selector))):
+        host = resolve_selector(selector, status, unavailable_hosts, connection_counts, generator)
+        return [host] if host else []
+    pipeline_id = min((pipeline.pipeline_id for pipeline in status.pipelines), default=None)
+    return [
+        node.name
+        for node in status.nodes
+        if node.pipeline_id == pipeline_id and layers & {*node.owned_layers, *node.standby_layers}
+    ]
 
 
 def resolve_selector(
@@ -20,7 +40,7 @@ def resolve_selector(
     connection_counts: Mapping[str, int],
     generator: random.Random,
 ) -> str | None:
-    """Return the selected host, or None if there is none at present."""
+    """Return the host of a selector of one host, or None if there is none at present."""
     if is_host_name(selector):
         return selector
     if selector == "gateway":
