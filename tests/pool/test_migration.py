@@ -1,7 +1,5 @@
 """Live migration and crash recovery on pools of real processes."""
 
-import shutil
-
 import openai
 import pytest
 
@@ -101,14 +99,17 @@ def test_origin_sends_each_layer_once_to_several_pipelines(start_pool):
     assert get_sent_bytes() <= 1.5 * model_bytes
 
 
-def test_worker_without_a_usable_disk_serves_from_memory(start_pool):
+def test_worker_without_a_usable_disk_serves_from_memory(start_pool, tmp_path):
     workers = [WorkerSpec("desk-0", MEMORY_BYTES), WorkerSpec("desk-1", MEMORY_BYTES)]
     pool = start_pool(workers=workers, options=PoolOptions(pipeline_count=1, standby_mode="off"))
     source = list_owners(pool.get_status())[0]
     (destination,) = {"desk-0", "desk-1"} - {source}
-    shutil.rmtree(pool.get_data_directory(destination) / "layers")
+    directory = pool.get_data_directory(destination) / "layers"
+    directory.rename(tmp_path / "removed-layers")  # atomic: the worker may be writing a file
     with BackgroundLoad(pool.urls, pool.api_key, pool.model.path) as load:
         vacate_node(pool, source)
         load.wait_for_new_request()
     assert list_owners(pool.get_status()) == [destination]
-    assert "layers: No such file or directory" in pool.get_log_path(destination).read_text()
+    log_path = pool.get_log_path(destination)
+    pool.wait_until(lambda: "layers: No such file or directory" in log_path.read_text(), "the log")
+    assert not directory.exists()
