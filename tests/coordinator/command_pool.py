@@ -16,17 +16,30 @@ import psutil
 COMMAND = (sys.executable, "-m", "layerpool")
 TIMEOUT_S = 120
 PORTS_PER_COORDINATOR = 5
+PORT_RANGE = range(10_000, 20_000, 25)  # below the testbed's and the ephemeral ports
+MAX_RESERVATION_COUNT = 4  # of one process; more than any test needs
 
+_reservations = []
 _opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def find_free_ports(count):
-    """Return the first of `count` consecutive free ports below the ephemeral range."""
+    """Return the first of `count` consecutive free ports.
+
+    Nodes bind them much later, and again after a restart. So the last port of the block stays
+    bound, which keeps parallel test processes out of it.
+    """
+    assert count < PORT_RANGE.step
+    if len(_reservations) == MAX_RESERVATION_COUNT:
+        _reservations.pop(0).close()
     while True:
-        first_port = random.SystemRandom().randrange(10_000, 30_000)
+        first_port = random.SystemRandom().choice(PORT_RANGE)
         with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            reservation = stack.enter_context(socket.socket())
+            reservation.bind(("127.0.0.1", first_port + PORT_RANGE.step - 1))
             for port in range(first_port, first_port + count):
                 stack.enter_context(socket.socket()).bind(("127.0.0.1", port))
+            _reservations.append(reservation.dup())
             return first_port
 
 

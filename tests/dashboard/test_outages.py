@@ -46,9 +46,11 @@ async def test_frozen_and_restarted_coordinator(local_pool, page):
     name = pool.get_status().pipelines[0].stages[0].node
     await click_button(page, f"Take out {name}")
     await expect(page.locator("#moves")).to_contain_text(f"{name} → ")
+    pool.set_cost_scale(10.0)  # the answer must outlast any delay of the browser
     await start_reproducible_chat(page)
 
     pool.pause_host("coordinator-0")
+    pool.set_cost_scale(1.0)
     await expect(health).to_have_text(DISCONNECTED)
     await expect(page.locator("#chat-log")).to_contain_text("Resuming")
     pool.resume_host("coordinator-0")

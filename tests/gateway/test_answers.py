@@ -198,8 +198,7 @@ async def test_failure_of_one_choice_stops_all(gateway, session):
     await wait_until(lambda: len(gateway.backend.streams) == 3)
     gateway.backend.streams[1].fail("no memory")
     assert (await pending)["error"]["message"] == "no memory"
-    await asyncio.sleep(0.05)
-    assert [stream.is_closed for stream in gateway.backend.streams] == [True] * 3
+    await wait_until(lambda: [s.is_closed for s in gateway.backend.streams] == [True] * 3)
 
 
 async def test_cached_tokens_are_reported_by_every_gateway(start_gateway, session):

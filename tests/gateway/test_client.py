@@ -3,7 +3,13 @@ import asyncio
 import pytest
 from aiohttp import test_utils, web
 
-from layerpool.client import AsyncClient, RefusedError, StreamError, StreamLostError
+from layerpool.client import (
+    SILENCE_TIMEOUT_S,
+    AsyncClient,
+    RefusedError,
+    StreamError,
+    StreamLostError,
+)
 from layerpool.errors import PoolOverloadedError, PoolUnavailableError
 from layerpool.store.sqlite import SqliteStore
 from tests.gateway.fakes import find_free_port, get_expected_text, wait_until
@@ -36,10 +42,11 @@ async def test_resumes_when_a_gateway_stops(start_gateway, api_key, token_count)
     assert (stream.current_url, stream.resume_count) == (second.url, 1)
 
 
-async def test_resumes_when_a_connection_is_silent(start_gateway, api_key):
+async def test_resumes_when_a_connection_is_silent(start_gateway, api_key, monkeypatch):
+    monkeypatch.setattr("layerpool.gateway.event_stream.KEEP_ALIVE_INTERVAL_S", 600)
     first, second = await start_gateway(), await start_gateway()
     first.backend.token_limit = 10
-    async with AsyncClient([first.url, second.url], api_key, silence_timeout_s=0.5) as client:
+    async with AsyncClient([first.url, second.url], api_key) as client:
         stream = client.stream_completion(BODY)
         check_chunks(await collect(stream))
     assert stream.current_url == second.url
@@ -47,10 +54,10 @@ async def test_resumes_when_a_connection_is_silent(start_gateway, api_key):
 
 
 async def test_reader_that_pauses_keeps_its_connection(gateway, api_key):
-    async with AsyncClient(gateway.url, api_key, silence_timeout_s=0.5) as client:
+    async with AsyncClient(gateway.url, api_key) as client:
         stream = client.stream_completion(BODY)
         first_chunk = await anext(stream)
-        await asyncio.sleep(0.8)
+        await asyncio.sleep(SILENCE_TIMEOUT_S + 0.3)
         check_chunks([first_chunk, *await collect(stream)])
     assert stream.resume_count == 0
 
@@ -62,7 +69,7 @@ async def test_skips_unreachable_frozen_and_unavailable_coordinators(start_gatew
     frozen = await asyncio.start_server(lambda _, writer: writers.append(writer), "127.0.0.1", 0)
     ports = [find_free_port(), frozen.sockets[0].getsockname()[1], unavailable.port, healthy.port]
     urls = [f"http://127.0.0.1:{port}" for port in ports]
-    async with frozen, AsyncClient(urls, api_key, silence_timeout_s=0.5) as client:
+    async with frozen, AsyncClient(urls, api_key) as client:
         for _ in range(3):
             check_chunks(await collect(client.stream_completion(BODY)))
         assert len(writers) == 1
