@@ -37,7 +37,7 @@ from layerpool.transport.tasks import TaskSet
 MAX_SEARCH_SLICE_S = 0.03  # all pipelines share the event loop that renews the lease
 STORE_RETRY_DELAY_S = 0.05
 PLANNER_STATE_INTERVAL_S = 10.0
-HISTORY_INTERVAL_S = 0.5
+HISTORY_RETRY_DELAY_S = 0.5
 
 Gateway = Callable[[Message], None]
 """Delivers a message to the gateway of this or another coordinator."""
@@ -79,6 +79,7 @@ class PipelineLeader:
         self._planner_key = get_planner_key(self.pipeline_id)
         self._subscribers: dict[str, set[Gateway]] = {}
         self._plans_to_write: asyncio.Queue[Plan] = asyncio.Queue()
+        self._has_new_plan = asyncio.Event()
         entry = stored_entries.get(self._plan_key)
         plan = msgspec.json.decode(entry.value, type=Plan) if entry else None
         self.controller = PipelineController(
@@ -210,17 +211,17 @@ class PipelineLeader:
                 " ".join(f"{stage.node}:{len(stage.layers)}" for stage in plan.stages),
             )
             self.controller.handle_plan_written(get_time_s(), get_unix_time_s())
+            self._has_new_plan.set()
 
     async def _save_history(self) -> None:
         """Separate from the plan's write, for which a failover waits."""
-        saved_cutovers = list(self.controller.epochs.cutovers)
         while True:
-            await asyncio.sleep(HISTORY_INTERVAL_S)
-            cutovers = list(self.controller.epochs.cutovers)
-            if cutovers != saved_cutovers and await self._commit_as_leader(
-                get_history_key(self.pipeline_id), msgspec.json.encode(StoredHistory(cutovers))
-            ):
-                saved_cutovers = cutovers
+            await self._has_new_plan.wait()
+            self._has_new_plan.clear()
+            value = msgspec.json.encode(StoredHistory(list(self.controller.epochs.cutovers)))
+            if not await self._commit_as_leader(get_history_key(self.pipeline_id), value):
+                self._has_new_plan.set()
+                await asyncio.sleep(HISTORY_RETRY_DELAY_S)
 
     async def _save_planner_state(self) -> None:
         saved_state = b""
