@@ -19,9 +19,22 @@ a limit must pay nothing for it. The options were compared by reasoning, not mea
 Two admissions can refuse each other, and a request's end on another coordinator may not be written
 yet. An admission that only remote counts refuse therefore tries once more after 0.1 to 0.3 s.
 
-A resume is counted and never refused: an admitted request must complete, also while a dead
-coordinator's lease still counts it. A client can use this to run more streams than its limit, by
-disconnecting and resuming them. The limit guards against accidents; the fair queue guards other keys.
+### Resumes
+
+At first a resume was counted but never checked, because a dead coordinator's lease still counts the
+same request. A client could run any number of streams by disconnecting and resuming them.
+
+| Option | Result |
+| --- | --- |
+| Keep the slot for some time after a disconnection | A client that cancels a request and sends the next one gets a 429. |
+| Answer a resume above the limit with 429 | Breaks "an admitted request resumes" for every client that does not retry. `previous_response_id` and a `GET` of a response restart computations too, and would each need the check. |
+| Wait in `Generation.start_computation` | Chosen. Every restart passes there. The stream has its 200, its saved tokens and its keep-alives meanwhile, and `stall_timeout_s` bounds the wait. |
+
+Coordinators now publish hashes of request ids instead of counts, and the limit applies to their
+union, so a request that a dead coordinator still lists does not wait for itself. They also publish
+which keys have a waiting resume, and refuse those keys' new requests: otherwise a client that retries
+its 429s would take each free slot before the resume's next poll. If the store does not answer in 2 s,
+a resume checks only the local count.
 
 ## Tokens a day
 

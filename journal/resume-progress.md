@@ -21,8 +21,11 @@ its clients returned. Any prefix of an output is valid, so stale values do no ha
 0.25 s share one read. Requests with log probabilities stay out: at up to 300 bytes a token, one of them would lengthen
 everyone's interval.
 
-The cursor also sets `is_resumed`, which puts a request ahead of new ones even if no token was saved. A client could
-claim a cursor to skip the queue; nothing prevents that.
+At first the cursor also set `is_resumed`, which put a request ahead of new ones even if no token was saved, and it
+marked that many tokens as counted. A false cursor therefore skipped the queue, and its tokens were free. Now only
+tokens that the gateway, the store or the leader knows count. The costs are small: a stream whose first token came
+within 0.5 s of the loss of its gateway and its sequence queues as a new request, and up to 0.5 s of tokens can count
+twice. Verifying a cursor afterwards would need the resuming gateway to hold back its own saves for over a second.
 
 ## Measurement
 

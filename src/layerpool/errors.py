@@ -13,6 +13,10 @@ class PoolOverloadedError(LayerpoolError):
     """The queue is full, for all API keys or for this one."""
 
 
+class PromptTooLargeError(LayerpoolError):
+    """The memory of no pipeline holds the cache of the prompt."""
+
+
 class ModelChangedError(LayerpoolError):
     """Ends a `Worker`, which runs one model; its caller starts another one."""
 

@@ -149,7 +149,7 @@ class FakeBackend:
             token_ids = [*script, END_TOKEN_ID]
             stream.append(token_ids[index % len(token_ids)])
 
-    def select_pipeline(self, api_key_id, unsaved_key_ids=()):
+    def select_pipeline(self, api_key_id, unsaved_key_ids=(), prompt_token_count=0):
         if self.refusal:
             raise self.refusal
         return 7

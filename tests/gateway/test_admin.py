@@ -14,6 +14,7 @@ from layerpool.security.key_digests import get_key_id
 from layerpool.settings import Address
 from tests.gateway.events import read_event, read_json
 from tests.gateway.fakes import MARKUP_NODE_NAME, wait_until
+from tests.gateway.test_resume import wait_for_checkpoint
 
 
 def create_headers(key):
@@ -98,6 +99,7 @@ async def test_usage_adds_up_over_gateways(start_gateway, session, store):
     for gateway in gateways:
         body = {"prompt": "abc", "max_tokens": 5}
         completion = await read_json(session.post(f"{gateway.url}/v1/completions", json=body))
+    await wait_for_checkpoint(store, completion["id"], 5)
     await (
         await session.get(f"{gateways[0].url}/v1/streams/{completion['id']}?starting_after=4")
     ).read()

@@ -4,12 +4,14 @@ import asyncio
 import hashlib
 import json
 
-from layerpool.gateway import usage
+import pytest
+
+from layerpool.gateway import concurrency, usage
 from layerpool.gateway.api_keys import ApiKeys
 from layerpool.security.key_digests import get_key_id
 from tests.gateway.conftest import create_session
-from tests.gateway.events import read_event, read_json
-from tests.gateway.fakes import wait_until
+from tests.gateway.events import join_text, read_event, read_events, read_json
+from tests.gateway.fakes import get_expected_text, wait_until
 
 STREAM = {"prompt": "abc", "max_tokens": 5, "stream": True}
 
@@ -95,6 +97,134 @@ async def test_each_choice_counts_towards_the_concurrency_limit(start_gateway, s
             for index, choice_count in [(0, 2), (0, 2), (1, 2), (1, 1)]
         ]
         assert [response.status for response in responses] == [200, 429, 429, 200]
+
+
+def count_open_streams(gateways):
+    return sum(not stream.is_closed for g in gateways for stream in g.backend.streams)
+
+
+async def create_and_disconnect(session, gateway, path, body):
+    async with session.post(f"{gateway.url}{path}", json=body) as response:
+        assert response.status == 200
+        request_id = response.headers["X-Request-Id"]
+    await wait_until(lambda: gateway.backend.streams[-1].is_closed)
+    return request_id
+
+
+async def wait_for_stored_text(store, text):
+    async with asyncio.timeout(15):
+        while not any(
+            text.encode() in entry.value
+            for entry in (await store.get_prefix(concurrency.CONCURRENCY_PREFIX)).values()
+        ):
+            await asyncio.sleep(0.02)
+
+
+@pytest.mark.parametrize("resume_index", [0, 1])
+@pytest.mark.parametrize("kind", ["stream", "response", "response stream", "previous response"])
+async def test_resume_waits_for_the_concurrency_limit(start_gateway, store, kind, resume_index):
+    secret = await ApiKeys(store).create_key("ana", max_concurrent_requests=1)
+    gateways = [await start_gateway() for _ in range(2)]
+    first, url = gateways[0], f"{gateways[resume_index].url}/v1"
+    for gateway in gateways:
+        gateway.backend.token_limit = 0
+    path, body = "/v1/responses", {"input": "a", "max_output_tokens": 5, "stream": True}
+    if kind == "stream":
+        path, body = "/v1/completions", STREAM
+    async with create_session(secret) as session:
+        request_id = await create_and_disconnect(session, first, path, body)
+        running = await session.post(f"{first.url}/v1/completions", json=STREAM)
+        assert running.status == 200
+
+        async def read_resumed_request():
+            if kind == "previous response":
+                fields = body | {"previous_response_id": request_id}
+                exchange = session.post(f"{url}/responses", json=fields)
+            elif kind == "stream":
+                exchange = session.get(f"{url}/streams/{request_id}")
+            else:
+                query = {"stream": str(kind == "response stream")}
+                exchange = session.get(f"{url}/responses/{request_id}", params=query)
+            async with exchange as response:
+                return response.status, await response.text()
+
+        resume = asyncio.create_task(read_resumed_request())
+        await wait_for_stored_text(store, f'"waiting_key_ids":["{get_key_id(secret)}"]')
+        assert count_open_streams(gateways) == 1
+        running.close()
+        await wait_until(lambda: first.backend.streams[1].is_closed)
+        for gateway in gateways:  # the resume has the slot, or precedes these
+            await read_json(session.post(f"{gateway.url}/v1/completions", json=STREAM), 429)
+        for gateway in gateways:
+            gateway.backend.token_limit = 5
+        status, text = await resume
+    assert status == 200
+    assert "[DONE]" in text or '"output_tokens":5' in text
+
+
+async def test_resume_does_not_wait_for_its_own_count_on_a_failed_gateway(start_gateway, store):
+    secret = await ApiKeys(store).create_key("ana", max_concurrent_requests=1)
+    first, second = await start_gateway(), await start_gateway()
+    first.backend.token_limit = 0
+    async with (
+        create_session(secret) as session,
+        session.post(f"{first.url}/v1/completions", json=STREAM | {"seed": 1}) as response,
+    ):
+        url = f"{second.url}/v1/streams/{response.headers['X-Request-Id']}"
+        assert join_text(await read_events(session.get(url))) == get_expected_text(1, 5)
+        assert not first.backend.streams[0].is_closed
+
+
+async def test_resume_of_a_limited_key_needs_no_store(gateway, store):
+    secret = await ApiKeys(store).create_key("ana", max_concurrent_requests=1)
+    gateway.backend.token_limit = 0
+    async with create_session(secret) as session:
+        body = STREAM | {"seed": 1}
+        request_id = await create_and_disconnect(session, gateway, "/v1/completions", body)
+        gateway.store.is_down, gateway.backend.token_limit = True, 5
+        events = await read_events(session.get(f"{gateway.url}/v1/streams/{request_id}"))
+    assert join_text(events) == get_expected_text(1, 5)
+
+
+async def test_abandoned_resume_blocks_no_new_request(gateway, store):
+    secret = await ApiKeys(store).create_key("ana", max_concurrent_requests=1)
+    gateway.backend.token_limit = 0
+    async with create_session(secret) as session:
+        request_id = await create_and_disconnect(session, gateway, "/v1/completions", STREAM)
+        async with session.post(f"{gateway.url}/v1/completions", json=STREAM):
+            async with session.get(f"{gateway.url}/v1/streams/{request_id}"):
+                await wait_for_stored_text(store, '"waiting_key_ids":["')
+            await wait_for_stored_text(store, '"waiting_key_ids":[]')
+        await wait_until(lambda: not count_open_streams([gateway]))
+        await create_and_disconnect(session, gateway, "/v1/completions", STREAM)
+    assert len(gateway.backend.streams) == 3
+
+
+@pytest.mark.parametrize("resume_index", [0, 1])
+@pytest.mark.parametrize(
+    ("path", "body", "resume_path"),
+    [
+        ("/v1/completions", {"prompt": "a", "max_tokens": 50}, "/v1/streams/{}?starting_after=40"),
+        (
+            "/v1/responses",
+            {"input": "a", "max_output_tokens": 50},
+            "/v1/responses/{}?stream=true&starting_after=40",
+        ),
+    ],
+)
+async def test_false_cursor_gives_no_priority_and_no_free_tokens(
+    start_gateway, session, store, api_key, path, body, resume_path, resume_index
+):
+    gateways = [await start_gateway() for _ in range(2)]
+    gateways[0].backend.token_limit = 0
+    request_id = await create_and_disconnect(session, gateways[0], path, body | {"stream": True})
+    gateway = gateways[resume_index]
+    gateway.backend.token_limit = 50
+    await read_events(session.get(gateway.url + resume_path.format(request_id)))
+    assert not gateway.backend.streams[-1].request.is_resumed
+    await gateway.stop()  # saves the usage
+    [row] = await ApiKeys(store).list_keys()
+    assert row["completion_token_count"] == 50
 
 
 async def test_refused_request_frees_its_reservation(gateway, store):

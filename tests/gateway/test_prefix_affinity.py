@@ -3,6 +3,7 @@
 import msgspec
 import pytest
 
+from layerpool.errors import PromptTooLargeError
 from layerpool.gateway.router import Router
 from layerpool.protocol.messages import CoordinatorReport, LedPipeline
 from layerpool.protocol.status import PipelineLoad
@@ -50,3 +51,16 @@ def test_next_turn_follows_its_prefix_unless_that_pipeline_is_overloaded(
     )
     stream = router.open_stream(second, [], router.select_pipeline("key"))
     assert stream.pipeline_id == expected_pipeline_id
+
+
+def test_long_prompt_goes_to_a_pipeline_that_holds_it():
+    router = Router(MANIFEST, 100)
+    report_loads(router, (0, 50))
+    for route, token_count in zip(router.routes.values(), (128, 256), strict=True):
+        route.load = msgspec.structs.replace(route.load, max_prompt_token_count=token_count)
+    first = create_request("first", prompt_length=128, cache_group="group")
+    assert router.open_stream(first, [], router.select_pipeline("key", (), 128)).pipeline_id == 0
+    second = msgspec.structs.replace(first, request_id="second", prompt_token_ids=list(range(129)))
+    assert router.open_stream(second, [], router.select_pipeline("key", (), 129)).pipeline_id == 1
+    with pytest.raises(PromptTooLargeError, match=r"has 257 tokens.* the cache of 256"):
+        router.select_pipeline("key", (), 257)

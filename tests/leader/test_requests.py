@@ -6,6 +6,7 @@ from layerpool.leader.requests import RequestTable
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.messages import RequestFailure
 from layerpool.protocol.plans import Holding
+from layerpool.scheduler.scheduler import Scheduler
 from layerpool.settings import PoolSettings
 from tests.leader.test_members import ScriptedPipeline
 from tests.scheduler.pipeline import MANIFEST, create_request
@@ -45,3 +46,15 @@ def test_copy_to_an_excluded_worker_does_not_postpone_the_failure_of_an_oversize
     assert not controller._is_capacity_settled()
     controller.members.exclude_node(100.0, "desk-01", Exclusion.ISOLATED, "no connection")
     assert controller._is_capacity_settled()
+
+
+def test_only_the_request_beyond_the_memory_fails():
+    scheduler, failures = Scheduler(MANIFEST), []
+    requests = RequestTable(scheduler, mock.Mock(), (), mock.Mock(), failures.append)
+    for request_id, known_count in ("fitting", 4), ("longer", 5):
+        request = create_request(request_id, prompt_length=60, max_tokens=100)
+        requests.attach_request(0.0, request, list(range(known_count)))
+    requests.fail_longer_requests(0.0, 64)
+    assert list(scheduler.sequences) == ["fitting"]
+    reason = "the request has reached 65 tokens, but the pool's memory holds the cache of 64"
+    assert failures == [RequestFailure("longer", reason)]

@@ -111,7 +111,7 @@ class CoordinatorMachine(machines.CoordinatorMachine):
         recorder, requests = NullRecorder(), RequestStore(store)
         api_keys = SimpleNamespace(
             add_usage=recorder.add_usage,
-            add_running=recorder.add_running,
+            concurrency=recorder,
             is_revoked=lambda key_id: False,
             reserve_request=lambda *_: contextlib.nullcontext(),
         )

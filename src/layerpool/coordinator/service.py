@@ -17,6 +17,7 @@ from layerpool.coordinator.control_state import (
     get_plan_prefix,
     read_control_state,
 )
+from layerpool.coordinator.diagnosis import USABLE_STATES
 from layerpool.coordinator.division import LayoutManager
 from layerpool.coordinator.leadership import Gateway, PipelineLeader
 from layerpool.coordinator.lease import Lease
@@ -25,7 +26,12 @@ from layerpool.coordinator.node_directory import NodeDirectory
 from layerpool.coordinator.peers import PeerLinks
 from layerpool.coordinator.workers import WorkerRegistry, WorkerSession
 from layerpool.environment import get_time_s
-from layerpool.errors import NodeConnectedError, PoolUnavailableError, UnknownNodeError
+from layerpool.errors import (
+    NodeConnectedError,
+    PoolUnavailableError,
+    PromptTooLargeError,
+    UnknownNodeError,
+)
 from layerpool.gateway.router import RoutedStream, Router
 from layerpool.leader.pipeline import WorkerMessage
 from layerpool.models.interface import Model
@@ -149,9 +155,20 @@ class Coordinator:
 
     # The gateway's interface.
 
-    def select_pipeline(self, api_key_id: str, unsaved_key_ids: Sequence[str] = ()) -> int:
+    def select_pipeline(
+        self, api_key_id: str, unsaved_key_ids: Sequence[str] = (), prompt_token_count: int = 0
+    ) -> int:
         try:
-            return self._router.select_pipeline(api_key_id, unsaved_key_ids)
+            return self._router.select_pipeline(api_key_id, unsaved_key_ids, prompt_token_count)
+        except PromptTooLargeError as error:
+            for node in self._describe_pool({})[0]:  # a retry may succeed if memory is absent
+                if node.state not in (*USABLE_STATES, "origin"):
+                    cause = f"{node.name} is {node.state}", node.explanation
+                    message = f"{error}; {': '.join(filter(None, cause))}"
+                    raise PoolUnavailableError(message) from None
+                if node.state == "spare" and node.pipeline_id is None:
+                    raise PoolUnavailableError(f"{error}; {node.name} is joining") from None
+            raise
         except PoolUnavailableError as error:
             raise PoolUnavailableError(str(self._describe_pool({})[1] or error)) from None
 

@@ -66,7 +66,7 @@ class ApiKeys:
         self._refresh_lock = asyncio.Lock()
         self._next_refresh: asyncio.Task[bool] | None = None
         self._last_refresh_s = -MIN_REFRESH_INTERVAL_S
-        self._concurrency = ConcurrencyCounter(store, self._has_concurrency_limit)
+        self.concurrency = ConcurrencyCounter(store, self._get_concurrency_limit)
         self.usage = UsageCounters(store)
 
     async def create_key(self, name: str, is_admin: bool = False, **settings: Any) -> str:
@@ -157,25 +157,21 @@ class ApiKeys:
         return key is not None and key.is_revoked
 
     @contextlib.asynccontextmanager
-    async def reserve_request(self, key: ApiKey, choice_count: int) -> AsyncIterator[None]:
+    async def reserve_request(self, key: ApiKey, choice_ids: list[str]) -> AsyncIterator[None]:
         """Raise a 429 if `key` is at a limit. Otherwise count each choice until the block ends."""
-        limit = key.max_concurrent_requests
+        limit, choice_count = key.max_concurrent_requests, len(choice_ids)
         description = f"this API key is limited to {limit} concurrent requests"
         if limit is not None and choice_count > limit:  # no retry could succeed
             message = f"the request has {choice_count} choices, but {description}"
             raise ApiError(400, "request_too_large", message, "n")
         await self._check_daily_limit(key)
-        if not await self._concurrency.try_increment(key.id, choice_count, limit):
+        if not await self.concurrency.try_add_new_requests(key.id, choice_ids):
             message = f"{description}; retry when one has ended"
             raise ApiError(429, "concurrency_limit_exceeded", message)
         try:
             yield
         finally:
-            self._concurrency.add_count(key.id, -choice_count)
-
-    def add_running(self, key_id: str, amount: int) -> None:
-        """Count a computation that starts (1) or stops (-1). A resume is counted, never refused."""
-        self._concurrency.add_count(key_id, amount)
+            self.concurrency.remove_requests(key.id, choice_ids)
 
     def add_usage(self, key_id: str, counter: str, amount: int) -> None:
         self.usage.add_usage(key_id, counter, amount)
@@ -184,14 +180,14 @@ class ApiKeys:
         """Exchange keys, usage and request counts with the store."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.usage.save_forever())
-            tasks.create_task(self._concurrency.publish_forever())
+            tasks.create_task(self.concurrency.publish_forever())
             while True:
                 await self._refresh_keys()
                 await asyncio.sleep(REFRESH_INTERVAL_S)
 
-    def _has_concurrency_limit(self, key_id: str) -> bool:
+    def _get_concurrency_limit(self, key_id: str) -> int | None:
         key = self._keys.get(key_id)
-        return key is not None and key.max_concurrent_requests is not None
+        return None if key is None else key.max_concurrent_requests
 
     async def _check_daily_limit(self, key: ApiKey) -> None:
         if key.max_tokens_per_day is None:

@@ -43,8 +43,10 @@ class TokenStream(Protocol):
 
 
 class PoolBackend(Protocol):
-    def select_pipeline(self, api_key_id: str, unsaved_key_ids: Sequence[str] = ()) -> int:
-        """Raise `PoolUnavailableError` (503) or `PoolOverloadedError` (429) to refuse.
+    def select_pipeline(
+        self, api_key_id: str, unsaved_key_ids: Sequence[str] = (), prompt_token_count: int = 0
+    ) -> int:
+        """Raise `PoolUnavailableError`, `PoolOverloadedError` or `PromptTooLargeError` to refuse.
 
         `unsaved_key_ids` has the API key id of each request that was selected, and whose stream
         opens once it is saved. These requests count for the queue limits.

@@ -276,8 +276,6 @@ class CompletionsApi:
             if max(cursors) >= max_tokens:
                 problem = f"is {max(cursors)}, but max_tokens is {max_tokens}"
                 raise ParameterError("starting_after", problem)
-            for choice, cursor in zip(choices, cursors, strict=True):
-                choice.record_delivery(cursor + 1)
             return await self._send_stream(request, choices, cursors)
 
     async def _send_stream(

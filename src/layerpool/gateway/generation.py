@@ -50,6 +50,7 @@ class Generation:
         self._metrics = metrics
         self._created_s = self.progress_s
         self._stream: TokenStream | None = None
+        self._slot_task: asyncio.Task[None] | None = None  # waits for the key's concurrency limit
         self._token_ids: list[int] = []  # valid while there is no stream
         self._pipeline_id: int | None = record.pipeline_id
         self._cached_token_count = 0
@@ -70,7 +71,7 @@ class Generation:
 
     @property
     def is_running(self) -> bool:
-        return self._stream is not None
+        return self._stream is not None or self._slot_task is not None
 
     @property
     def pipeline_id(self) -> int | None:
@@ -114,33 +115,35 @@ class Generation:
             self._token_ids, self._pipeline_id = checkpoint.token_ids, checkpoint.pipeline_id
             self._cached_token_count = checkpoint.cached_token_count
             self._logprobs = list(checkpoint.logprobs)
-            self._observed_count = len(self._token_ids)
-            self.record_delivery(len(self._token_ids))
+            # The gateway that saved these tokens has counted them as usage.
+            self._observed_count = self._accounted_count = len(self._token_ids)
 
-    def record_delivery(self, token_count: int) -> None:
-        """Note that another gateway has sent the first tokens, and counted them as usage."""
-        self._accounted_count = max(self._accounted_count, token_count)
+    def start_computation(self, has_reserved_slot: bool = False) -> None:
+        """Start the computation, unless it is running or unnecessary.
 
-    def start_computation(self) -> None:
-        """Start the computation, unless it is running or unnecessary."""
-        if self._stream is None and self.error is None and not self.is_complete:
-            self.progress_s = get_time_s()
-            request = self.record.request
-            if self._accounted_count > 0:
-                request = msgspec.structs.replace(request, is_resumed=True)
-            self._stream = self._backend.open_stream(
-                request, list(self._token_ids), self._pipeline_id
-            )
-            self._api_keys.add_running(request.api_key_id, 1)
+        Without `has_reserved_slot`, it first waits until its key is below its concurrency limit.
+        """
+        if self.is_running or self.error is not None or self.is_complete:
+            return
+        self.progress_s = get_time_s()
+        concurrency, key_id = self._api_keys.concurrency, self.record.request.api_key_id
+        if has_reserved_slot or not concurrency.is_limited(key_id):
+            concurrency.add_requests(key_id, [self.request_id])
+            self._open_stream()
+        else:
+            self._slot_task = asyncio.create_task(self._open_stream_within_limit())
 
     def stop(self) -> None:
-        """Stop the computation. The tokens stay, and `start` continues from them."""
+        """Stop the computation. The tokens stay, and `start_computation` continues from them."""
+        if self._slot_task is not None:
+            self._slot_task.cancel()
+            self._slot_task = None
         if self._stream is not None:
             self._observe_tokens()
             self._get_logprobs()
             self._cached_token_count = self.cached_token_count
             stream, self._stream = self._stream, None
-            self._api_keys.add_running(self.record.request.api_key_id, -1)
+            self._release_slot()
             self._token_ids, self._pipeline_id = list(stream.token_ids), stream.pipeline_id
             stream.close()
             if self.is_complete:
@@ -211,8 +214,33 @@ class Generation:
             if len(batch) == MAX_BATCH_TOKEN_COUNT:
                 await asyncio.sleep(0)
 
+    def _open_stream(self) -> None:
+        """Only known tokens give a resume priority: a client's cursor cannot be verified."""
+        request = self.record.request
+        if self._token_ids:
+            request = msgspec.structs.replace(request, is_resumed=True)
+        self._stream = self._backend.open_stream(request, list(self._token_ids), self._pipeline_id)
+
+    async def _open_stream_within_limit(self) -> None:
+        key_id = self.record.request.api_key_id
+        await self._api_keys.concurrency.add_resumed_request(key_id, self.request_id)
+        self._slot_task = None
+        if self.is_complete:  # by a checkpoint that was restored during the wait
+            self._release_slot()
+        else:
+            self._open_stream()
+
+    def _release_slot(self) -> None:
+        key_id = self.record.request.api_key_id
+        self._api_keys.concurrency.remove_requests(key_id, [self.request_id])
+
     async def _wait_for_tokens(self, known_count: int) -> None:
         self.start_computation()
+        if (task := self._slot_task) is not None:
+            await asyncio.wait([task])
+            if not task.cancelled():
+                task.result()
+            return
         if self._stream is None:
             assert self.error is not None
             raise self.error

@@ -14,6 +14,7 @@ from layerpool.errors import (
     NodeConnectedError,
     PoolOverloadedError,
     PoolUnavailableError,
+    PromptTooLargeError,
     UnknownNodeError,
 )
 from layerpool.store.interface import StoreUnavailableError
@@ -24,6 +25,7 @@ _ERROR_TYPES = {401: "authentication_error", 403: "permission_error", 429: "rate
 _STATUS_AND_CODE: dict[type[LayerpoolError], tuple[int, str]] = {
     PoolUnavailableError: (503, "pool_unavailable"),
     PoolOverloadedError: (429, "pool_overloaded"),
+    PromptTooLargeError: (400, "context_length_exceeded"),
     StoreUnavailableError: (503, "store_unavailable"),
     NodeConnectedError: (409, "node_connected"),
     UnknownNodeError: (404, "node_not_found"),

@@ -105,7 +105,8 @@ class GenerationRegistry:
             executor, create_records, admission, self._model
         )
         self._check_model()
-        async with self._api_keys.reserve_request(key, len(records)):
+        choice_ids = [record.request.request_id for record in records]
+        async with self._api_keys.reserve_request(key, choice_ids):
             try:
                 records = await self._reserve_and_save(records, key)
             except (PoolUnavailableError, PoolOverloadedError, StoreUnavailableError):
@@ -254,7 +255,9 @@ class GenerationRegistry:
         assigned: list[RequestRecord] = []
         try:
             for record in records:
-                pipeline_id = self._backend.select_pipeline(key.id, self._unsaved_key_ids)
+                pipeline_id = self._backend.select_pipeline(
+                    key.id, self._unsaved_key_ids, len(record.request.prompt_token_ids)
+                )
                 if not record.is_first_of_prompt:
                     pipeline_id = assigned[-1].pipeline_id
                 assigned.append(msgspec.structs.replace(record, pipeline_id=pipeline_id))
@@ -272,7 +275,7 @@ class GenerationRegistry:
             self._api_keys.add_usage(record.request.api_key_id, "prompt_token_count", token_count)
         generation = self._activate_generation(record)
         generation.saved_s = get_time_s()
-        generation.start_computation()
+        generation.start_computation(has_reserved_slot=True)
         return generation
 
     def _collect_recent_runs(self) -> dict[str, RecentRun]:

@@ -12,8 +12,6 @@ from layerpool.gateway.generation import Generation, OutputToken
 from layerpool.gateway.tool_calls import AnswerParser, CallDelta
 from layerpool.models.interface import JsonObject
 
-FIRST_DELTA_NUMBER = 4
-
 Event = tuple[str, JsonObject]
 
 _STATUS_BY_FINISH_REASON = {"stop": "completed", "length": "incomplete"}

@@ -18,7 +18,7 @@ from layerpool.gateway.http import ApiError, ParameterError
 from layerpool.gateway.parameters import ResponseBody, parse_body, parse_cursors
 from layerpool.gateway.registry import GenerationRegistry
 from layerpool.gateway.request_store import RequestNotFoundError
-from layerpool.gateway.response_events import FIRST_DELTA_NUMBER, Event, ResponseBuilder
+from layerpool.gateway.response_events import Event, ResponseBuilder
 from layerpool.models.interface import JsonObject
 
 _ECHOED_PARAMETERS = ("parallel_tool_calls", "previous_response_id", "text", "tool_choice", "tools")
@@ -133,8 +133,6 @@ class ResponsesApi:
         [cursor] = parse_cursors(request.query.get("starting_after"))
         is_streamed = request.query.get("stream", "").lower() == "true"
         generation = await self._find_generation(request, is_streamed)
-        if is_streamed:
-            generation.record_delivery(cursor + 1 - FIRST_DELTA_NUMBER)
         if generation.record.is_background:
             generation.start_computation()  # the gateway that ran it may have failed
         if is_streamed:

@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from layerpool.environment import get_time_s
-from layerpool.errors import PoolOverloadedError, PoolUnavailableError
+from layerpool.errors import PoolOverloadedError, PoolUnavailableError, PromptTooLargeError
 from layerpool.models.interface import ModelManifest, TokenLogprobs
 from layerpool.protocol.block_hashes import extend_block_hashes
 from layerpool.protocol.messages import (
@@ -51,6 +51,10 @@ class Route:
     available_s: float  # when its memory last could hold the model
     selected_count: int = 0  # selections since `load` was reported, for load balancing
     opened_count: int = 0  # streams without a token opened since `load` was reported
+
+    def can_hold_tokens(self, token_count: int) -> bool:
+        max_count = self.load.max_prompt_token_count
+        return max_count is None or token_count <= max_count
 
 
 class RoutedStream:
@@ -123,10 +127,18 @@ class Router:
         is_current = route and get_time_s() - route.reported_s < UNREACHABLE_LEADER_TIMEOUT_S
         return route.load.state if route and is_current else None
 
-    def select_pipeline(self, api_key_id: str, unsaved_key_ids: Sequence[str] = ()) -> int:
+    def select_pipeline(
+        self, api_key_id: str, unsaved_key_ids: Sequence[str] = (), prompt_token_count: int = 0
+    ) -> int:
         routes = self._get_available_routes()
         if not routes:
             raise PoolUnavailableError("no pipeline can take a request")
+        if not any(route.can_hold_tokens(prompt_token_count) for route in routes):
+            max_count = max(route.load.max_prompt_token_count or 0 for route in routes)
+            raise PromptTooLargeError(
+                f"the prompt has {prompt_token_count} tokens, "
+                f"but the pool's memory holds the cache of {max_count}"
+            )
         limit = self._max_waiting_count * len(routes)
         # A report omits the requests that were in transit; `_waiting_counts` omits other gateways.
         reported_count = sum(route.load.waiting_count + route.opened_count for route in routes)
@@ -135,7 +147,7 @@ class Router:
         key_waiting_count = self._waiting_counts[api_key_id] + unsaved_key_ids.count(api_key_id)
         if key_waiting_count >= (key_limit := max(limit // 2, 1)):
             raise PoolOverloadedError(f"{key_limit} requests of this API key are already waiting")
-        return self._select_route(routes).pipeline_id
+        return self._select_route(routes, prompt_token_count).pipeline_id
 
     def open_stream(
         self, request: GenerationRequest, known_token_ids: list[int], pipeline_id: int | None
@@ -262,9 +274,9 @@ class Router:
             if route.load.state != "insufficient_memory" and self._can_continue(route)
         ]
 
-    def _select_route(self, routes: list[Route]) -> Route:
-        """Return the pipeline with the most room; prefer those that can start at once."""
-        route = min(routes, key=self._get_rank)
+    def _select_route(self, routes: list[Route], token_count: int) -> Route:
+        """Return the least loaded pipeline; prefer those that hold `token_count` and are ready."""
+        route = min(routes, key=lambda r: (not r.can_hold_tokens(token_count), self._get_rank(r)))
         route.selected_count += 1
         return route
 
@@ -286,7 +298,9 @@ class Router:
         known_ids = (self._affinities[key] for key in reversed(hashes) if key in self._affinities)
         preferred = self.routes.get(next(known_ids, selected.pipeline_id), selected)
         is_dissolving, is_delayed, load = self._get_rank(selected, AFFINITY_LOAD_MARGIN)
-        if self._get_rank(preferred) <= (is_dissolving, is_delayed, AFFINITY_LOAD_RATIO * load):
+        max_rank = (is_dissolving, is_delayed, AFFINITY_LOAD_RATIO * load)
+        has_memory = preferred.can_hold_tokens(len(request.prompt_token_ids))
+        if has_memory and self._get_rank(preferred) <= max_rank:
             selected.selected_count = max(selected.selected_count - 1, 0)
             preferred.selected_count += 1
             selected = preferred
@@ -304,7 +318,8 @@ class Router:
         if (route is None or not self._can_continue(route)) and (
             routes := self._get_available_routes()
         ):
-            route = self._select_route(routes)
+            token_count = len(streams[0].request.prompt_token_ids) + len(streams[0].token_ids)
+            route = self._select_route(routes, token_count)
         for stream in streams:
             stream.pipeline_id = route.pipeline_id if route else pipeline_id
         if route is None or route.link is None or route is self._submitted_routes.get(request_id):

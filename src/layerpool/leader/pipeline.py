@@ -8,6 +8,7 @@ from enum import Enum
 from typing import Protocol
 
 from layerpool.leader.assignments import AssignmentSender
+from layerpool.leader.context_limit import ContextLimit
 from layerpool.leader.epochs import MAX_LIVE_PLAN_COUNT, EpochManager
 from layerpool.leader.exclusions import ExclusionPolicy
 from layerpool.leader.members import Member, MemberTable
@@ -126,6 +127,7 @@ class PipelineController:
         self._phase_start_s = 0.0
         self._failure_reason = ""
         self._fits = True
+        self._context_limit = ContextLimit(manifest)
         self._last_tick_s = math.inf
         self._freed_count = 0  # of sequence ids, as last sent to the workers
         self._max_lengths: dict[int, int] = {}  # likewise
@@ -171,6 +173,7 @@ class PipelineController:
                 for timing in (scheduler.timing, scheduler.prompt_timing)
                 if timing
             ),
+            max_prompt_token_count=self._context_limit.token_count,
         )
 
     def get_status(self) -> PipelineStatus:
@@ -316,10 +319,19 @@ class PipelineController:
             self.scheduler.refresh_budget(now_s)
         else:
             self.members.token_gap_s = self.get_load().predicted_gap_s
-        self._exclusions.update_tests(now_s, self.members.update_healthy_members(now_s))
+        healthy = self.members.update_healthy_members(now_s)
+        self._exclusions.update_tests(now_s, healthy)
+        self._enforce_context_limit(now_s, healthy)
         self._update_plans(now_s)
         self._advance_microbatches(now_s)
         self._send_sequence_state(now_s)
+
+    def _enforce_context_limit(self, now_s: float, healthy: dict[str, Member]) -> None:
+        memory_bytes = (member.report.usable_memory_bytes for member in healthy.values())
+        self._context_limit.set_memory(now_s, memory_bytes if self.phase is Phase.RUNNING else None)
+        token_count = self._context_limit.get_stable_token_count(now_s)
+        if token_count and not self.members.explain_exclusion():  # an exclusion may end soon
+            self._requests.fail_longer_requests(now_s, token_count)
 
     def _is_capacity_settled(self) -> bool:
         """Whether no layer is about to leave a node, which could make room for more cache."""

@@ -68,6 +68,15 @@ class RequestTable:
         self._sampling.remove_request(failure.request_id)
         self._publish_failure(failure)
 
+    def fail_longer_requests(self, now_s: float, max_token_count: int) -> None:
+        for sequence in list(self._scheduler.sequences.values()):
+            if sequence.length > max_token_count:
+                reason = (
+                    f"the request has reached {sequence.length} tokens, "
+                    f"but the pool's memory holds the cache of {max_token_count}"
+                )
+                self.fail_request(now_s, RequestFailure(sequence.request_id, reason))
+
     def expire_requests(
         self, now_s: float, is_capacity_settled: bool, explain_exclusion: Callable[[], str | None]
     ) -> None:

@@ -104,6 +104,7 @@ class PipelineLoad(msgspec.Struct, frozen=True, kw_only=True):
     cache_token_capacity: int
     predicted_gap_s: float
     capacity_tokens_per_s: float  # processed tokens at large batches; weights the routing
+    max_prompt_token_count: int | None = None  # set if memory holds less than the model's context
 
 
 class PipelineStatus(msgspec.Struct, kw_only=True):

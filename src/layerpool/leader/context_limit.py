@@ -1,0 +1,42 @@
+"""The longest request whose cache a pipeline's memory can hold, under any plan. No I/O."""
+
+from __future__ import annotations
+
+import math
+from bisect import bisect_left
+from collections.abc import Iterable
+
+from layerpool.models.interface import BLOCK_TOKEN_COUNT, ModelManifest
+from layerpool.planner.memory import can_hold_model
+from layerpool.scheduler.admission import OVERSIZED_TIMEOUT_S
+
+
+class ContextLimit:
+    def __init__(self, manifest: ModelManifest) -> None:
+        self.token_count: int | None = None  # None if the model's context fits, or while unknown
+        self._manifest = manifest
+        self._memory_bytes: list[int] | None = None
+        self._changed_s = math.inf
+
+    def set_memory(self, now_s: float, memory_bytes: Iterable[int] | None) -> None:
+        """`memory_bytes` is of the healthy members, or None while no plan runs."""
+        ranked = None if memory_bytes is None else sorted(memory_bytes, reverse=True)
+        if ranked != self._memory_bytes:
+            self._memory_bytes, self._changed_s = ranked, now_s
+            self.token_count = self._compute_token_count(ranked) if ranked else None
+
+    def get_stable_token_count(self, now_s: float) -> int | None:
+        """An admitted request waits `OVERSIZED_TIMEOUT_S` for memory that was lost to return."""
+        return self.token_count if now_s - self._changed_s >= OVERSIZED_TIMEOUT_S else None
+
+    def _compute_token_count(self, ranked_bytes: list[int]) -> int | None:
+        manifest = self._manifest
+        memory_bytes = ranked_bytes[1:] + ranked_bytes[:1]  # as `sort_by_memory` orders the nodes
+        if can_hold_model(manifest, memory_bytes, manifest.max_context_tokens):
+            return None
+        counts = range(BLOCK_TOKEN_COUNT, manifest.max_context_tokens, BLOCK_TOKEN_COUNT)
+        block_count = bisect_left(
+            counts, True, key=lambda count: not can_hold_model(manifest, memory_bytes, count)
+        )
+        # Below the minimum, the pipeline is about to stop and refuse every request.
+        return max(block_count * BLOCK_TOKEN_COUNT, manifest.min_context_tokens)
