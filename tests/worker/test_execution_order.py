@@ -115,3 +115,12 @@ def test_worker_at_the_expected_speed_splits_nothing():
 
 def test_slow_worker_computes_the_queued_decode_rows_before_the_prompt_rows():
     assert run_mixed_microbatches(0.025 / 0.3) == [*range(0, 16, 2), *range(5, 16, 2)]
+
+
+def test_replayed_row_skips_the_layers_of_its_stage_past_its_exit():
+    worker = Worker()
+    rows = [Row(2, 0, 1, LAYER_COUNT, SamplingParameters(0), 0), Row(1, 0, 50, 1, None, 0)]
+    worker.node.handle_leader_message(Microbatch(worker.stamp, 0, 0, rows, [0] * 51))
+    jobs = [worker.finish_job(0.01) for _ in range(2)]
+    assert [(len(job.layers), len(job.layout.token_rows)) for job in jobs] == [(1, 51), (3, 1)]
+    assert worker.get_result_ids() == [0]

@@ -345,7 +345,9 @@ class WorkerNode:
                 self._port.send_microbatch(stage.node, relayed, self._queue[microbatch_id][1])
             elif verdict is Verdict.ACCEPT and stage:
                 is_busy = len(self.jobs) == MAX_JOB_COUNT or any(j.is_cancelled for j in self.jobs)
-                end_layer = self._sharing.select_end_layer(microbatch, stage.end_layer, self.jobs)
+                # A job ends where a row exits; the other rows continue in the next job.
+                exit_layer = min(stage.end_layer, *(row.exit_layer for row in microbatch.rows))
+                end_layer = self._sharing.select_end_layer(microbatch, exit_layer, self.jobs)
                 if is_busy or end_layer is None:
                     continue
                 if not (job := self._create_job(microbatch_id, end_layer)):
