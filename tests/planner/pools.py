@@ -54,7 +54,7 @@ class Pool:
         self.routes = Routes()
         self.needs_recovery = True
         self.cutovers = []
-        self.replay_count = 0
+        self.replay_count = self.replay_token_count = 0
         self.now_s = self.round_trip_s = 0.0
         self.decision = None
         self._generated_count = 0
@@ -116,6 +116,7 @@ class Pool:
             self.routes.prompt,
             computed_token_count=int(1.87 * self._generated_count),
             generated_token_count=self._generated_count,
+            replay_token_count=self.replay_token_count,
         )
 
     def _apply_decision(self, decision):

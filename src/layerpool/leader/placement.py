@@ -77,6 +77,8 @@ class PlannerAdapter:
                 is_rebalancing_enabled=self.is_rebalancing_enabled,
                 prompt_stages=self._epochs.prompt_stages,
                 context_token_count=scheduler.demand.running_token_count,
+                prefixed_token_count=scheduler.demand.prefixed_token_count,
+                replay_token_count=scheduler.demand.replay_token_count,
                 waiting_count=scheduler.demand.waiting_count,
                 computed_token_count=scheduler.committed_token_count,
                 generated_token_count=scheduler.generated_token_count,

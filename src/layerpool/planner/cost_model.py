@@ -152,6 +152,7 @@ class CostModel:
             slowest_hop_token_s=max(hops, default=0.0),
             total_hop_token_s=sum(hops),
             hop_overhead_s=MIN_HOP_OVERHEAD_S * (len(stages) + 1) + self.stall_s * degraded_count,
+            stage_factors=tuple(zip(stages, factors, strict=True)),
         )
 
     def get_prompt_timing(self, routes: Routes) -> PipelineTiming:

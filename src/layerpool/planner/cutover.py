@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 from dataclasses import replace
 
-from layerpool.planner import recovery
+from layerpool.planner import recovery, replay
 from layerpool.planner.cost_model import Routes
 from layerpool.planner.holdings import Holdings, compose_holdings
 from layerpool.planner.immediate import find_immediate_plan, find_unblocking_step, is_blocked
@@ -33,7 +33,8 @@ class CutoverPolicy:
         if snapshot.view.needs_recovery:
             return self._select_failover(now_s, snapshot)
         self._remaining_s, self._progress_at_s = math.inf, now_s
-        if not is_forced and not snapshot.view.is_rebalancing_enabled:
+        is_held = replay.is_replaying(snapshot.view) and not snapshot.model.degraded_nodes
+        if not is_forced and (is_held or not snapshot.view.is_rebalancing_enabled):
             return Routes(), False
         return self._select_step(now_s, snapshot, min_gain, has_event), False
 
@@ -43,6 +44,7 @@ class CutoverPolicy:
         view, target, parameters = snapshot.view, self._target, self._parameters
         # Old replicas stay warm until their replacements are.
         is_incomplete = target.is_searching or target.routes != snapshot.routes
+        is_incomplete |= replay.is_replaying(view)
         is_incomplete |= any(
             holding.has_cache and holding.layer not in cached_layers
             for node, cached_layers in snapshot.cached_layers.items()
@@ -132,7 +134,11 @@ class CutoverPolicy:
             self._remaining_s, self._progress_at_s = remaining_s, now_s
         # Copying the surviving cache, or loading the weights beside it, is faster than a replay.
         timeout_s = parameters.return_timeout_s if is_loaded else parameters.loading_timeout_s
-        if snapshot.copy_counts.all() and now_s - self._progress_at_s < timeout_s:
-            return Routes(), False
+        needs_replay = bool(replay.get_replay_end_layer(snapshot))
+        if needs_replay and is_loaded and replay.keeps_later_caches(snapshot, target.decode):
+            return target, True
+        is_waiting = snapshot.copy_counts.all() or (needs_replay and not is_loaded)
+        if is_waiting and now_s - self._progress_at_s < timeout_s:
+            return Routes(), needs_replay
         failover = recovery.find_cold_failover(snapshot)
         return failover, bool(failover.decode)

@@ -6,6 +6,7 @@ from collections.abc import Collection, Iterable
 
 from layerpool.planner.cost_model import Routes
 from layerpool.planner.memory import fit_holdings
+from layerpool.planner.replay import get_replay_end_layer, is_replaying
 from layerpool.planner.snapshot import Snapshot
 from layerpool.planner.standbys import Standbys
 from layerpool.protocol.plans import Holding
@@ -71,6 +72,8 @@ def compose_holdings(
     if not is_urgent:  # fast copies delay activations, which a small gain does not repay
         value, target_value = map(snapshot.model.predict_value, (snapshot.routes, target))
         is_urgent = target_value > (1 + snapshot.model.parameters.urgent_gain) * value
+    replay_end_layer = get_replay_end_layer(snapshot)  # a copy of the cache before it saves nothing
+    is_exposed = snapshot.copy_counts < 2
     holdings = {}
     for name, node in view.nodes.items():
         warm, cached = snapshot.warm_layers[name], snapshot.cached_layers[name]
@@ -81,12 +84,19 @@ def compose_holdings(
             only_copies = (layer for layer in sorted(cached) if snapshot.copy_counts[layer] <= 1)
             candidates += [Holding(layer, has_weights=False) for layer in only_copies]
         candidates += [
-            Holding(i, is_urgent=is_urgent) for i in _sort_by_distance(expected, anchors)
+            Holding(i, has_cache=i >= replay_end_layer or i in cached, is_urgent=is_urgent)
+            for i in _sort_by_distance(expected, anchors)
         ]
         if releases_owned:
             candidates += map(Holding, sorted(warm & snapshot.owned_layers.get(name, frozenset())))
         if name in snapshot.usable_nodes or required[name] or view.needs_recovery:
             planned = standbys.get(name, [])
+            if is_replaying(view):  # copies would delay its activations
+                planned = [
+                    Holding(h.layer, has_weights=h.layer in node.loaded_layers)
+                    for h in planned
+                    if h.has_cache and (h.layer in cached or is_exposed[h.layer])
+                ]
             cache_only = {h.layer for h in planned if not h.has_weights}
             protected = _sort_by_distance(last_copies[name], anchors)
             candidates += [Holding(layer, has_weights=False) for layer in protected]

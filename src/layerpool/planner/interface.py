@@ -41,6 +41,8 @@ class PipelineView:
     computed_token_count: int = 0  # cumulative, prompts included
     generated_token_count: int = 0  # cumulative
     context_token_count: int = 0  # of the running streams; each counts the blocks that they share
+    prefixed_token_count: int = 0  # the part of those in streams that reuse a prefix
+    replay_token_count: int = 0  # that paused streams must recompute
 
 
 @dataclass(frozen=True)
@@ -49,7 +51,7 @@ class Decision:
     holdings: dict[str, tuple[Holding, ...]]  # complete for each node, in transfer order
     stages: tuple[Stage, ...] | None = None  # cut over now; every new owner has the weights
     reason: str = ""
-    loses_cache: bool = False  # `stages` needs a long replay; only with `needs_recovery`
+    loses_cache: bool = False  # the recovery needs a long replay; only with `needs_recovery`
     probe_nodes: tuple[str, ...] = ()  # measure their sustained speed now
     prompt_stages: tuple[Stage, ...] = ()  # with `stages`: the new plan's prompt route, if any
 
@@ -64,6 +66,7 @@ class PipelineTiming:
     slowest_hop_token_s: float  # transfer time of one token's activations
     total_hop_token_s: float
     hop_overhead_s: float  # sum over the hops, independent of size
+    stage_factors: tuple[tuple[Stage, float], ...] = ()  # the terms of `total_factor`
 
     def predict_cycle_s(
         self,

@@ -21,6 +21,7 @@ from layerpool.planner.interface import Decision, PipelineTiming, PipelineView
 from layerpool.planner.load import LoadEstimator
 from layerpool.planner.memory import CacheReserve, select_usable_nodes
 from layerpool.planner.parameters import PlannerParameters
+from layerpool.planner.replay import is_replaying
 from layerpool.planner.snapshot import Snapshot
 from layerpool.planner.state import NodeState, decode_state, encode_state
 from layerpool.planner.target import TargetTracker
@@ -230,6 +231,7 @@ class PipelinePlanner:
             return Decision(False, dict.fromkeys(view.nodes, ()))
         min_gain, is_settling = self._get_min_gain(now_s), now_s < self._settled_at_s
         has_cause = is_settling or (view.running_count and self._stream_count)
+        has_cause = has_cause and not is_replaying(view)
         search_gain = min_gain if view.is_rebalancing_enabled and has_cause else math.inf
         self._target.update_search(now_s, snapshot, search_gain, bool(event), is_settling)
         cutover, loses_cache = self._cutovers.select_cutover(now_s, snapshot, min_gain, bool(event))
@@ -237,7 +239,7 @@ class PipelinePlanner:
         self._evaluate_at_s = now_s + (MOVING_INTERVAL_S if is_moving else SETTLED_INTERVAL_S)
         holdings = self._cutovers.select_holdings(now_s, snapshot, cutover, self._decision.holdings)
         if not cutover.decode:
-            return Decision(True, holdings)
+            return Decision(True, holdings, loses_cache=loses_cache)
         self._target.cutover_at_s = now_s
         reason = self._describe_cutover(now_s, snapshot, cutover, event)
         return Decision(True, holdings, cutover.decode, reason, loses_cache, (), cutover.prompt)

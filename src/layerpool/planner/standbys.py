@@ -18,6 +18,7 @@ Standbys = dict[str, list[Holding]]
 
 REPLICAS_PER_STEP = 8
 REPLICAS_PER_GAIN_UPDATE = 2
+MIN_DISTANCE_RATIO = 0.15  # of the layers, between a distant copy and its node's other replicas
 
 
 def place_standbys(
@@ -41,6 +42,8 @@ def place_standbys(
     placement.add_missing_weights()
     if snapshot.standby_mode == "warm":
         yield from placement.add_replicas(snapshot.model.parameters.max_copy_count, adds_copies)
+    if not snapshot.view.running_count:
+        placement.add_distant_weights()
     placement.add_weight_replicas()
     return placement.standbys
 
@@ -168,6 +171,27 @@ class _Placement:
                     self._free_bytes[index] -= self._weight_bytes[holding.layer]
                     self.standbys[node].append(Holding(holding.layer))
         self._has_weights = True
+
+    def add_distant_weights(self) -> None:
+        """Get each layer onto a disk far from its holders, and adjacent ones onto different nodes.
+
+        A replay after the loss of those holders then waits for many links, not for the origin's.
+        """
+        layers = np.arange(len(self._weight_bytes))
+        is_near = np.abs(layers[:, None] - layers) <= MIN_DISTANCE_RATIO * len(layers)
+        is_distant = ~(self._is_held @ is_near) & ~self._is_degraded
+        views = self._snapshot.view.nodes
+        is_stored = np.array(
+            [self._snapshot.create_mask(views[n].disk_layers) for n in self._nodes]
+        )
+        last_layers = np.full(len(self._nodes), -1)
+        for layer in np.flatnonzero(~(is_distant & is_stored).any(axis=0)).tolist():
+            is_allowed = is_distant[:, layer] & (self._free_bytes >= self._weight_bytes[layer])
+            if is_allowed.any():
+                index = int(np.where(is_allowed, last_layers, layer).argmin())
+                last_layers[index] = layer
+                self._free_bytes[index] -= self._weight_bytes[layer]
+                self.standbys[self._nodes[index]].append(Holding(layer, has_cache=False))
 
     def add_weight_replicas(self) -> None:
         """Fill the remaining memory with the nearest layers' weights, and room for their cache."""

@@ -9,6 +9,7 @@ from collections.abc import Callable, Generator
 
 from layerpool.planner.cost_model import Routes
 from layerpool.planner.parameters import PlannerParameters
+from layerpool.planner.replay import ReplaySearch, get_replay_end_layer
 from layerpool.planner.search import TargetSearch
 from layerpool.planner.snapshot import Snapshot
 from layerpool.planner.standbys import Standbys, place_standbys
@@ -81,7 +82,12 @@ class TargetTracker:
         self, now_s: float, snapshot: Snapshot, min_gain: float
     ) -> Generator[None, None, None]:
         view, target = snapshot.view, snapshot.routes
-        if snapshot.needs_change or min_gain < math.inf:
+        replay_plan = Routes()
+        if get_replay_end_layer(snapshot):
+            replay_plan = yield from ReplaySearch(snapshot).find_plan(self.routes)
+        if replay_plan.decode:
+            target = replay_plan
+        elif snapshot.needs_change or min_gain < math.inf:
             search = TargetSearch(snapshot, min_gain, self._generator)
             target = yield from search.find_target(self.routes)
         if target.decode and target not in (self.routes, snapshot.routes):

@@ -42,6 +42,7 @@ MIN_BATCH_GAP_RATIO = 0.1
 class Demand:
     running_count: int = 0
     running_token_count: int = 0  # their cached tokens
+    prefixed_token_count: int = 0  # the part of those in sequences that reuse a prefix
     waiting_count: int = 0
     prefill_token_count: int = 0  # not committed yet
     prefill_attended_count: float = 0.0
@@ -62,6 +63,7 @@ class Demand:
     def add_demand(self, other: Demand, prefill_ratio: float = 1.0) -> None:
         self.running_count += other.running_count
         self.running_token_count += other.running_token_count
+        self.prefixed_token_count += other.prefixed_token_count
         self.waiting_count += math.ceil(other.waiting_count * prefill_ratio)
         self.prefill_token_count += math.ceil(other.prefill_token_count * prefill_ratio)
         self.prefill_attended_count += other.prefill_attended_count * prefill_ratio

@@ -13,7 +13,7 @@ from layerpool.protocol.routes import Route
 from layerpool.scheduler.budget import Budget
 from layerpool.scheduler.prompt_route import PromptRoutePolicy
 from layerpool.scheduler.queues import SequenceQueues
-from layerpool.scheduler.sequences import Sequence
+from layerpool.scheduler.sequences import MAX_DECODE_ROW_TOKENS, Sequence
 
 MAX_MICROBATCH_BYTES = 8 * 2**20
 MAX_PREFILL_TOKEN_COUNT = 2048
@@ -66,6 +66,7 @@ class MicrobatchBuilder:
         admit_sequence: Callable[[float, Sequence], None],
     ) -> None:
         self.has_overflow = False  # the decode route also takes what the prompt route accepts
+        self.full_depth_ratio = 1.0  # of a replay's budget, for a row that passes all layers
         self._manifest = manifest
         self._queues = queues
         self._prompt_policy = prompt_policy
@@ -146,8 +147,12 @@ class MicrobatchBuilder:
                 return
             token_s = max(cost.token_s + cost.context_s * sequence.issued_length, 1e-12)
             token_s += cost.context_s * min(max(free_s, 0) / token_s, free_count) / 2
+            end = sequence.length
+            if batch.route is Route.PROMPT or sequence.has_early_exit:
+                end = sequence.prompt_route_end
+            elif sequence.unissued_count > MAX_DECODE_ROW_TOKENS:
+                token_s /= self.full_depth_ratio
             affordable_count = max(round(min(free_s / token_s, free_count)), int(not batch.rows))
-            end = sequence.prompt_route_end if batch.route is Route.PROMPT else sequence.length
             token_count = min(end - sequence.issued_length, affordable_count)
             if token_count == 0:
                 return
@@ -174,7 +179,12 @@ class MicrobatchBuilder:
     ) -> tuple[Sequence | None, bool]:
         """Return the sequence to prefill next, and whether it overtakes a longer one."""
         admissible = self._get_admissible_sequences()
-        candidates = list(filter(is_accepted, [*self._queues.prefilling, *admissible]))
+        included = set(batch.sequences)
+        candidates = [
+            s
+            for s in (*self._queues.prefilling, *admissible)
+            if is_accepted(s) and s not in included
+        ]
         if not candidates:
             return None, False
         first = min(candidates, key=lambda sequence: sequence.priority)

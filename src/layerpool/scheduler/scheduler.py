@@ -24,6 +24,7 @@ from layerpool.scheduler.microbatches import IssuedMicrobatch, MicrobatchBuilder
 from layerpool.scheduler.prefixes import PrefixCache
 from layerpool.scheduler.prompt_route import PromptRoutePolicy
 from layerpool.scheduler.queues import SequenceQueues
+from layerpool.scheduler.replay import get_replay_timing
 from layerpool.scheduler.sequences import Sequence
 
 DETACHED_GRACE_S = 5.0
@@ -343,6 +344,7 @@ class Scheduler:
                 running = batch if sequence.is_batch else interactive
                 running.running_count += 1
                 running.running_token_count += sequence.length
+                running.prefixed_token_count += sequence.length * bool(sequence.prefix)
             elif sequence.sequence_id or sequence in fitting:
                 pending.append(sequence)
                 demand.add_prefill(sequence, sequence.committed_length)
@@ -373,8 +375,10 @@ class Scheduler:
         if not (interactive.running_count or interactive.waiting_count):
             interactive, batch = batch, interactive
         allows_prefill = now_s >= self._prefill_resume_s and not self._has_deferred_rows()
+        timing = get_replay_timing(self.timing, pending, self.budget, self._manifest.layer_count)
+        self._builder.full_depth_ratio = timing.bottleneck_factor / self.timing.bottleneck_factor
         self.budget = self._policy.compute_budget(
-            self.timing, interactive, batch, elapsed_s, allows_prefill
+            timing, interactive, batch, elapsed_s, allows_prefill
         )
 
     def _has_deferred_rows(self) -> bool:

@@ -99,6 +99,11 @@ class Sequence:
         return min([self.length - 1, *(length for _, length in self.trusted_lengths[1:])])
 
     @property
+    def has_early_exit(self) -> bool:
+        """Whether the last layers have the entries of its next tokens, so that they skip those."""
+        return len(self.trusted_lengths) > 1 and self.issued_length < self.prompt_route_end
+
+    @property
     def trusted_lengths(self) -> RetainedLengths:
         """The part of `retained_lengths` that a fence may keep: the last layers, if complete.
 
@@ -139,6 +144,11 @@ class Sequence:
         output = self.output_token_ids[max(start - offset, 0) : max(end - offset, 0)]
         return self.request.prompt_token_ids[start:end] + output
 
+    def get_exit_layer(self, end: int, layer_count: int) -> int:
+        """Return the end of the layers that lack an entry before the position `end`."""
+        lacking = (end_layer for end_layer, length in self.retained_lengths if length < end)
+        return max(lacking, default=layer_count)
+
     def issue_row(self, token_count: int, layer_count: int, token_ids: list[int]) -> Row:
         """Advance by `token_count` tokens, and append their ids to `token_ids`."""
         assert self.request is not None
@@ -146,10 +156,7 @@ class Sequence:
         self.issued_length = end
         token_ids += self.get_token_ids(start, end)
         sampling = self.request.sampling if end == self.length else None
-        exit_layer = layer_count
-        if self.retained_lengths and sampling is None:
-            lacking = (end_layer for end_layer, length in self.retained_lengths if length < end)
-            exit_layer = max(lacking, default=layer_count)
+        exit_layer = layer_count if sampling else self.get_exit_layer(end, layer_count)
         token_index = len(self.output_token_ids)
         return Row(
             self.sequence_id, start, token_count, exit_layer, sampling, token_index, self.prefix

@@ -1,0 +1,183 @@
+"""The plan for a replay, after every copy of some layer's cache is lost. See journal/replay.md.
+
+A replay recomputes all layers up to the last lost one, so their owners need only the weights. The
+later layers need their cache, and compute only the resumed streams. So few nodes take those, and
+all others share the replayed layers.
+"""
+
+from __future__ import annotations
+
+import random
+from collections import defaultdict
+from collections.abc import Generator
+from dataclasses import replace
+
+import numpy as np
+
+from layerpool.planner.cost_model import Routes, Stages
+from layerpool.planner.interface import PipelineView
+from layerpool.planner.partition import BoolArray, FloatArray, StageTable, minimize_sum
+from layerpool.planner.positions import arrange_by_replicas, arrange_by_routes
+from layerpool.planner.snapshot import DEFAULT_LINK_BYTES_PER_S, Snapshot
+
+DOWNLOAD_COUNTS = (
+    0.0,
+    0.3,
+    0.6,
+    1.05,
+    2.1,
+    3.15,
+    4.2,
+    6.3,
+)  # limits on the layers that a node loads
+MUTATION_COUNT, MUTATIONS_PER_STEP = 160, 8  # of the node order, for each limit
+BALANCE_EXPONENT = 6  # makes the sum over the stages follow the slowest ones
+UPLOAD_PRICE = 0.3  # of a download from one source; a stage of the mean duration costs 1
+VIOLATION_PRICE = 1e9
+MAX_DECODE_GAP_S = 1.2  # for the resumed streams on a stage past the replayed layers
+MIN_DECODE_WEIGHT = 0.2
+RESUME_RATIO = 0.5  # of the replay's duration: between a stream's mean wait and the longest one
+MIN_REPLAY_RATIO = 0.02  # of the cache; preemptions cause smaller replays
+INCUMBENT_RATIO = 0.9  # on the predicted wait of the plan whose weights are loading
+
+
+def get_replay_end_layer(snapshot: Snapshot) -> int:
+    """Return the end of the layers that a recovery must recompute; 0 if it needs no replay."""
+    view = snapshot.view
+    if not (view.needs_recovery and view.stages and view.cache_token_count):
+        return 0
+    return max(np.flatnonzero(snapshot.copy_counts == 0).tolist(), default=-1) + 1
+
+
+def is_replaying(view: PipelineView) -> bool:
+    """Return whether the streams of a recovery still wait for their replay."""
+    return view.replay_token_count > MIN_REPLAY_RATIO * view.cache_token_count
+
+
+def keeps_later_caches(snapshot: Snapshot, stages: Stages) -> bool:
+    """Return whether the owners of the layers past the replayed ones have their cache."""
+    end_layer = get_replay_end_layer(snapshot)
+    return all(
+        layer < end_layer or layer in snapshot.cached_layers[stage.node]
+        for stage in stages
+        for layer in stage.layers
+    )
+
+
+class ReplaySearch:
+    """A local search over the order of the nodes, at several limits on the time to load weights."""
+
+    def __init__(self, snapshot: Snapshot) -> None:
+        self._snapshot = snapshot
+        self._generator = random.Random(0)
+        self._end_layer = end_layer = get_replay_end_layer(snapshot)
+        view, model = snapshot.view, snapshot.model
+        nodes = {name: replace(node, cache_backlogs={}) for name, node in view.nodes.items()}
+        without_cache = replace(snapshot, view=replace(view, nodes=nodes, cache_token_count=0))
+        self._loading_s = without_cache.ready_s
+        self._download_s = without_cache.copy_duration_s
+        self._sources = [
+            [name for name, node in nodes.items() if i in node.loaded_layers | node.disk_layers]
+            for i in range(snapshot.layer_count)
+        ]
+        self._source_counts = np.array([len(sources) or 1 for sources in self._sources])
+
+        # A later layer is as heavy as a replayed one where its decodes would fill the gap.
+        speed_sum = sum(1 / model.node_factors[node] for node in snapshot.usable_nodes)
+        microbatch_count = min(len(snapshot.usable_nodes), model.load.stream_count)
+        decode_s = microbatch_count * model.cost.batch_s + model.load.stream_count * model.token_s
+        weight = decode_s * model.factor_sums[end_layer] / speed_sum / MAX_DECODE_GAP_S
+        # A stream whose reused prefix is lost starts again in all layers.
+        restart_ratio = view.prefixed_token_count / max(view.context_token_count, 1)
+        weight = min(max(weight, MIN_DECODE_WEIGHT) + restart_ratio, 1.0)
+        weights = np.where(np.arange(snapshot.layer_count) < end_layer, 1.0, weight)
+        self._model = replace(model, layer_factors=tuple(weights * model.layer_factors))
+        self._mean_factor = self._model.factor_sums[-1] / speed_sum
+
+    def find_plan(self, incumbent: Routes) -> Generator[None, None, Routes]:
+        """Return the plan on which the streams resume earliest; empty if it finds none."""
+        snapshot = self._snapshot
+        base = arrange_by_replicas(snapshot, snapshot.cached_layers)
+        positions = arrange_by_routes(incumbent, base).decode_positions
+        order = sorted(snapshot.usable_nodes, key=positions.__getitem__)
+        best_s, best = INCUMBENT_RATIO * self._predict_wait_s(incumbent.decode), incumbent.decode
+        for download_count in DOWNLOAD_COUNTS:
+            if (max_loading_s := download_count * self._download_s) > best_s:
+                break
+            tables = {node: self._tabulate_stages(node, max_loading_s) for node in order}
+            order, stages = yield from self._improve_order(order, tables)
+            if (wait_s := self._predict_wait_s(stages)) < best_s:
+                best_s, best = wait_s, stages
+        return Routes(best if best_s < np.inf else ())
+
+    def _predict_wait_s(self, stages: Stages) -> float:
+        if not stages or not keeps_later_caches(self._snapshot, stages):
+            return np.inf
+        snapshot, model = self._snapshot, self._model
+        loading_s = max(self._loading_s[s.node][list(s.layers)].sum() for s in stages)
+        replay_s = snapshot.view.cache_token_count * model.prompt_token_s
+        replay_s *= model.get_timing(stages).bottleneck_factor
+        return float(max(loading_s, self._predict_upload_s(stages)) + RESUME_RATIO * replay_s)
+
+    def _predict_upload_s(self, stages: Stages) -> float:
+        """Return the time for which the busiest source sends weights; None is the origin."""
+        snapshot = self._snapshot
+        times_s: dict[str | None, float] = defaultdict(float)
+        for stage in stages:
+            for layer in (i for i in stage.layers if stage.node not in self._sources[i]):
+                size_bytes = self._loading_s[stage.node][layer] * snapshot.copy_rates[stage.node]
+                sources = self._sources[layer]
+                for node in sources:
+                    times_s[node] += size_bytes / len(sources) / snapshot.copy_rates[node]
+                if not sources:
+                    times_s[None] += size_bytes / DEFAULT_LINK_BYTES_PER_S
+        return max(times_s.values(), default=0.0)
+
+    def _tabulate_stages(self, node: str, max_loading_s: float) -> StageTable:
+        """A violation has a finite price, so that the search can leave an infeasible order."""
+        snapshot = self._snapshot
+        ends = np.arange(snapshot.layer_count + 1)
+        memory_bytes = snapshot.view.nodes[node].memory_bytes
+        max_length = min(int(memory_bytes // snapshot.layer_bytes.min()), snapshot.layer_count)
+        lengths = np.arange(1, max(max_length, 1) + 1)[:, None]
+        starts = np.maximum(ends - lengths, 0)
+
+        def sum_stages(values: FloatArray | BoolArray) -> FloatArray:
+            prefix_sums = np.concatenate(([0.0], np.cumsum(values)))
+            sums: FloatArray = prefix_sums - prefix_sums[starts]
+            return sums
+
+        lacks_cache = ~snapshot.create_mask(snapshot.cached_layers[node])
+        factors = sum_stages(np.array(self._model.layer_factors)) * self._model.node_factors[node]
+        loading_s = sum_stages(self._loading_s[node])
+        values = (factors / self._mean_factor) ** BALANCE_EXPONENT
+        upload_shares = self._loading_s[node] / self._download_s / self._source_counts
+        values += UPLOAD_PRICE * sum_stages(upload_shares + 0.01 * lacks_cache)
+        violations = np.maximum(loading_s - max_loading_s, 0) / self._download_s
+        violations += 10 * sum_stages(lacks_cache & (ends[:-1] >= self._end_layer))
+        values += VIOLATION_PRICE * violations
+        values[(ends < lengths) | (sum_stages(snapshot.layer_bytes) > memory_bytes)] = np.inf
+        return StageTable(node, 0, starts, values[None])
+
+    def _improve_order(
+        self, order: list[str], tables: dict[str, StageTable]
+    ) -> Generator[None, None, tuple[list[str], Stages]]:
+        def solve_order(nodes: list[str]) -> tuple[float, Stages]:
+            partitions = minimize_sum([tables[n] for n in nodes], self._snapshot.layer_count)
+            stages = partitions[0] if partitions else ()
+            prices = [tables[s.node].values[0, len(s.layers) - 1, s.end_layer] for s in stages]
+            return sum(prices) if stages else np.inf, stages
+
+        price, stages = solve_order(order)
+        for step in range(min(MUTATION_COUNT, len(order) ** 2)):
+            mutated = list(order)
+            first, second = (self._generator.randrange(len(order)) for _ in range(2))
+            if step % 3:
+                mutated.insert(second, mutated.pop(first))
+            else:
+                mutated[first], mutated[second] = mutated[second], mutated[first]
+            if (result := solve_order(mutated))[0] <= price:
+                order, (price, stages) = mutated, result
+            if step % MUTATIONS_PER_STEP == 0:
+                yield
+        return order, stages

@@ -1,0 +1,70 @@
+"""The recovery from the loss of every copy of some layers' cache."""
+
+import pytest
+
+from tests.planner.pools import Pool
+
+NODES = [(1, 40), (0.9, 40), (0.8, 40), (0.6, 40), (0.5, 40), (0.4, 40)] * 2
+LAYER_COUNT = 36
+
+
+def remove_holders(pool, layer):
+    """Return the end of the layers whose cache is lost."""
+    for name in [name for name, node in pool.nodes.items() if layer in node.cached]:
+        pool.remove_node(name)
+    cached = set().union(*(node.cached for node in pool.nodes.values()))
+    return max(set(range(LAYER_COUNT)) - cached) + 1
+
+
+@pytest.fixture
+def pool():
+    pool = Pool(NODES, LAYER_COUNT, 200).run(60)
+    for node in pool.nodes.values():
+        node.disk = set(range(LAYER_COUNT))
+    return pool
+
+
+def run_until_recovered(pool):
+    while pool.needs_recovery and pool.now_s < 200:
+        pool.run(0.1, copy_interval_s=1)
+    assert pool.replay_count == 1
+
+
+def test_the_replayed_layers_get_more_than_their_share_of_the_speed(pool):
+    end_layer = remove_holders(pool, 10)
+    cached = {name: set(node.cached) for name, node in pool.nodes.items()}
+    run_until_recovered(pool)
+    stages = pool.routes.decode
+    slowest = max(
+        len(range(s.start_layer, min(s.end_layer, end_layer))) / pool.nodes[s.node].speed
+        for s in stages
+    )
+    assert slowest < 0.75 * LAYER_COUNT / sum(node.speed for node in pool.nodes.values())
+    assert all(i in cached[s.node] for s in stages for i in s.layers if i >= end_layer)
+
+
+def test_no_cache_is_copied_for_a_layer_that_the_replay_recomputes(pool):
+    end_layer = remove_holders(pool, 10)
+    cached = {name: set(node.cached) for name, node in pool.nodes.items()}
+    run_until_recovered(pool)
+    for name, node in pool.nodes.items():
+        owned = pool.routes.get_layers().get(name, set())
+        assert not {layer for layer in node.cached - cached[name] - owned if layer < end_layer}
+
+
+def test_the_plan_stays_until_the_replay_has_ended(pool):
+    remove_holders(pool, 10)
+    run_until_recovered(pool)
+    routes, rate = pool.routes, pool.predict_rate()
+    pool.replay_token_count = 100_000
+    assert pool.run(100).routes == routes
+    pool.replay_token_count = 0
+    assert pool.run(100).predict_rate() > 1.3 * rate
+
+
+def test_an_idle_pool_stores_every_layer_beyond_the_nodes_that_cache_it_or_its_neighbours():
+    pool = Pool([(speed, 64) for speed, _ in NODES], LAYER_COUNT, 0).run(60)
+    for first_layer in range(LAYER_COUNT - 4):
+        layers = set(range(first_layer, first_layer + 5))
+        survivors = [node for node in pool.nodes.values() if not layers & node.cached]
+        assert layers <= set().union(*(node.disk for node in survivors))
