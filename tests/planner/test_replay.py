@@ -54,12 +54,26 @@ def test_no_cache_is_copied_for_a_layer_that_the_replay_recomputes(pool):
 
 def test_the_plan_stays_until_the_replay_has_ended(pool):
     remove_holders(pool, 10)
+    pool.replay_token_count = 100_000
     run_until_recovered(pool)
     routes, rate = pool.routes, pool.predict_rate()
-    pool.replay_token_count = 100_000
     assert pool.run(100).routes == routes
     pool.replay_token_count = 0
     assert pool.run(100).predict_rate() > 1.3 * rate
+
+
+def test_a_node_that_joins_during_the_replay_gets_layers(pool):
+    remove_holders(pool, 10)
+    pool.replay_token_count = 100_000
+    run_until_recovered(pool)
+    pool.add_node("joiner", 1, 40)
+    assert "joiner" in pool.run(100).routes.get_layers()
+
+
+def test_replays_of_preempted_streams_do_not_stop_the_rebalancing(pool):
+    pool.replay_token_count = 100_000
+    pool.add_node("joiner", 1, 40)
+    assert "joiner" in pool.run(100).routes.get_layers()
 
 
 def test_an_idle_pool_stores_every_layer_beyond_the_nodes_that_cache_it_or_its_neighbours():

@@ -33,8 +33,8 @@ class CutoverPolicy:
         if snapshot.view.needs_recovery:
             return self._select_failover(now_s, snapshot)
         self._remaining_s, self._progress_at_s = math.inf, now_s
-        is_held = replay.is_replaying(snapshot.view) and not snapshot.model.degraded_nodes
-        if not is_forced and (is_held or not snapshot.view.is_rebalancing_enabled):
+        is_held = snapshot.view.keeps_replay_plan or not snapshot.view.is_rebalancing_enabled
+        if not is_forced and is_held:
             return Routes(), False
         return self._select_step(now_s, snapshot, min_gain, has_event), False
 
@@ -44,7 +44,7 @@ class CutoverPolicy:
         view, target, parameters = snapshot.view, self._target, self._parameters
         # Old replicas stay warm until their replacements are.
         is_incomplete = target.is_searching or target.routes != snapshot.routes
-        is_incomplete |= replay.is_replaying(view)
+        is_incomplete |= view.keeps_replay_plan
         is_incomplete |= any(
             holding.has_cache and holding.layer not in cached_layers
             for node, cached_layers in snapshot.cached_layers.items()

@@ -6,7 +6,7 @@ from collections.abc import Collection, Iterable
 
 from layerpool.planner.cost_model import Routes
 from layerpool.planner.memory import fit_holdings
-from layerpool.planner.replay import get_replay_end_layer, is_replaying
+from layerpool.planner.replay import get_replay_end_layer
 from layerpool.planner.snapshot import Snapshot
 from layerpool.planner.standbys import Standbys
 from layerpool.protocol.plans import Holding
@@ -91,7 +91,7 @@ def compose_holdings(
             candidates += map(Holding, sorted(warm & snapshot.owned_layers.get(name, frozenset())))
         if name in snapshot.usable_nodes or required[name] or view.needs_recovery:
             planned = standbys.get(name, [])
-            if is_replaying(view):  # copies would delay its activations
+            if view.keeps_replay_plan:  # copies would delay its activations
                 planned = [
                     Holding(h.layer, has_weights=h.layer in node.loaded_layers)
                     for h in planned

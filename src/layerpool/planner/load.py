@@ -8,7 +8,6 @@ from collections import deque
 from layerpool.planner.cost_model import ATTENDED_TOKEN_COUNT, Load
 from layerpool.planner.interface import PipelineView
 from layerpool.planner.parameters import PlannerParameters
-from layerpool.planner.replay import is_replaying
 
 MIN_MEASURED_S = 8.0  # of load, before the measured stream count replaces the nominal one
 MIN_RATIO_MEASURED_S = 20.0  # the same for the prompt ratio: a rising load begins with prompts
@@ -42,7 +41,7 @@ class LoadEstimator:
             self._prompt_sum = self._generated_sum = self._summed_s = 0.0
         if not view.is_rebalancing_enabled or view.needs_recovery or not view.running_count:
             return
-        if is_replaying(view):
+        if view.keeps_replay_plan:
             return
         elapsed_s = min(now_s - previous_s, 1.0)
         self._measured_s += elapsed_s

@@ -21,7 +21,7 @@ from layerpool.planner.interface import Decision, PipelineTiming, PipelineView
 from layerpool.planner.load import LoadEstimator
 from layerpool.planner.memory import CacheReserve, select_usable_nodes
 from layerpool.planner.parameters import PlannerParameters
-from layerpool.planner.replay import is_replaying
+from layerpool.planner.replay import ReplayTracker
 from layerpool.planner.snapshot import Snapshot
 from layerpool.planner.state import NodeState, decode_state, encode_state
 from layerpool.planner.target import TargetTracker
@@ -50,6 +50,7 @@ class PipelinePlanner:
         self._reserve = CacheReserve(manifest, parameters)
         self._target = TargetTracker(parameters)
         self._cutovers = CutoverPolicy(parameters, self._target)
+        self._replay = ReplayTracker()
         self._imported_nodes: dict[str, NodeState] = {}
         self._link_rates: dict[str, float] = {}
         self._round_trip_s = 0.0
@@ -117,6 +118,7 @@ class PipelinePlanner:
             stage.node not in view.nodes for stage in (*view.stages, *view.prompt_stages)
         ):
             view = replace(view, needs_recovery=True)
+        view = self._replay.update_view(view, any(map(self.is_degraded, view.nodes)))
         self._estimator.update_scale(now_s)
         self._load.record_view(now_s, view)
         self._reserve.record_view(now_s, view)
@@ -231,7 +233,7 @@ class PipelinePlanner:
             return Decision(False, dict.fromkeys(view.nodes, ()))
         min_gain, is_settling = self._get_min_gain(now_s), now_s < self._settled_at_s
         has_cause = is_settling or (view.running_count and self._stream_count)
-        has_cause = has_cause and not is_replaying(view)
+        has_cause = has_cause and not view.keeps_replay_plan
         search_gain = min_gain if view.is_rebalancing_enabled and has_cause else math.inf
         self._target.update_search(now_s, snapshot, search_gain, bool(event), is_settling)
         cutover, loses_cache = self._cutovers.select_cutover(now_s, snapshot, min_gain, bool(event))
@@ -240,6 +242,8 @@ class PipelinePlanner:
         holdings = self._cutovers.select_holdings(now_s, snapshot, cutover, self._decision.holdings)
         if not cutover.decode:
             return Decision(True, holdings, loses_cache=loses_cache)
+        if loses_cache and cutover == self._target.routes:
+            self._replay.record_plan(view, cutover.decode)
         self._target.cutover_at_s = now_s
         reason = self._describe_cutover(now_s, snapshot, cutover, event)
         return Decision(True, holdings, cutover.decode, reason, loses_cache, (), cutover.prompt)

@@ -37,7 +37,7 @@ VIOLATION_PRICE = 1e9
 MAX_DECODE_GAP_S = 1.2  # for the resumed streams on a stage past the replayed layers
 MIN_DECODE_WEIGHT = 0.2
 RESUME_RATIO = 0.5  # of the replay's duration: between a stream's mean wait and the longest one
-MIN_REPLAY_RATIO = 0.02  # of the cache; preemptions cause smaller replays
+MIN_REPLAY_RATIO = 0.02  # of the cache; the plan may change while the rest is replayed
 INCUMBENT_RATIO = 0.9  # on the predicted wait of the plan whose weights are loading
 
 
@@ -49,11 +49,6 @@ def get_replay_end_layer(snapshot: Snapshot) -> int:
     return max(np.flatnonzero(snapshot.copy_counts == 0).tolist(), default=-1) + 1
 
 
-def is_replaying(view: PipelineView) -> bool:
-    """Return whether the streams of a recovery still wait for their replay."""
-    return view.replay_token_count > MIN_REPLAY_RATIO * view.cache_token_count
-
-
 def keeps_later_caches(snapshot: Snapshot, stages: Stages) -> bool:
     """Return whether the owners of the layers past the replayed ones have their cache."""
     end_layer = get_replay_end_layer(snapshot)
@@ -62,6 +57,30 @@ def keeps_later_caches(snapshot: Snapshot, stages: Stages) -> bool:
         for stage in stages
         for layer in stage.layers
     )
+
+
+class ReplayTracker:
+    """Keeps a replay's plan until the replay nearly ends, or a node joins or slows down."""
+
+    def __init__(self) -> None:
+        self._stages: Stages = ()
+        self._nodes: set[str] = set()
+
+    def record_plan(self, view: PipelineView, stages: Stages) -> None:
+        self._stages, self._nodes = stages, set(view.nodes)
+
+    def update_view(self, view: PipelineView, has_degraded_node: bool) -> PipelineView:
+        """Return `view` with `keeps_replay_plan`."""
+        if view.needs_recovery or not self._stages:
+            return view
+        if (
+            view.stages != self._stages
+            or view.replay_token_count <= MIN_REPLAY_RATIO * view.cache_token_count
+            or not view.nodes.keys() <= self._nodes
+            or has_degraded_node
+        ):
+            self._stages = ()
+        return replace(view, keeps_replay_plan=bool(self._stages))
 
 
 class ReplaySearch:
