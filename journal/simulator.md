@@ -147,5 +147,7 @@ and single packets do not lengthen a queue.
 
 ## Seeds 20,000 to 29,999
 
-On 487b2ed, 9,999 pass. In seed 27298, the leader reports from 20 s on that the workers' memory cannot hold the model, after
-worker-2 has evicted a layer under a lowered limit, and a request never starts. It is open whether the model fits that pool.
+On 487b2ed, 9,999 pass. In seed 27298, the leader reported from 20 s on that the workers' memory cannot hold the model. It was right,
+and the store's two restorations were unrelated: worker-2 still had its lowered limit. The simulator had queued one change of limits
+while that worker was frozen, and a second one in the instant of its thaw. `Process` appended the suspended callbacks behind the
+new one, so the older limit came last. Suspended callbacks now go first.

@@ -92,3 +92,15 @@ def test_reads_share_the_rate_of_their_disk(world):
         Thread(world.driver, read_file)
     world.clock.run_until(10)
     assert ends_s == pytest.approx([2, 4], abs=0.001)
+
+
+def test_callbacks_keep_their_order_across_a_freeze(world):
+    process, calls = Machine(world, "machine", 1e6).process, []
+    process.is_alive = True
+    process.set_frozen(True)
+    process.call_soon(calls.append, "older")
+    world.clock.run_until(1)
+    process.call_soon(calls.append, "newer")
+    process.set_frozen(False)
+    world.clock.run_until(2)
+    assert calls == ["older", "newer"]

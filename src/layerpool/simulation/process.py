@@ -93,7 +93,8 @@ class Process:
     def _update_suspension(self) -> None:
         self.is_suspended = self.is_alive and (self.is_frozen or self._is_out_of_quota)
         if not self.is_suspended:
-            self.clock.ready.extend(self.suspended_handles)
+            # They are older than the callbacks that `call_soon` has queued in this instant.
+            self.clock.ready.extendleft(reversed(self.suspended_handles))
             self.suspended_handles.clear()
 
     # CPU time.
