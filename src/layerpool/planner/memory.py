@@ -132,7 +132,9 @@ class CacheReserve:
             manifest, view, Routes(view.stages, view.prompt_stages)
         )
         low, high = manifest.min_context_tokens, self.token_count
-        if capacity and self._is_capacity_sufficient and capacity >= SHRINK_RATIO * high:
+        # Below one context, a single request may need the rest, and would never be admitted.
+        min_capacity = max(SHRINK_RATIO * high, min(high, manifest.max_context_tokens))
+        if self._is_capacity_sufficient and capacity >= min_capacity:
             high = max(min(high, capacity), low)
         if _can_serve(manifest, view, nodes, high):
             return high

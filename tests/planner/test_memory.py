@@ -1,0 +1,18 @@
+from layerpool.planner.interface import NodeView, PipelineView
+from layerpool.planner.memory import CacheReserve
+from layerpool.planner.parameters import PlannerParameters
+from layerpool.protocol.plans import Stage
+from tests.planner.pools import WEIGHT_BYTES, create_manifest
+
+
+def test_reserve_grows_for_a_prompt_slightly_above_the_running_capacity():
+    manifest = create_manifest(4)
+    memory_bytes = 4 * (WEIGHT_BYTES + 4000 * manifest.cache_bytes_per_token)
+    nodes = {
+        name: NodeView(name, memory_bytes, 1e8, False, frozenset(), frozenset(), {})
+        for name in "ab"
+    }
+    view = PipelineView(nodes, (Stage("a", 0, 4),), False, {}, 0, 4100, 0, True, waiting_count=1)
+    reserve = CacheReserve(manifest, PlannerParameters())
+    reserve.record_view(0, view)
+    assert reserve.limit_token_count(view, list(nodes)) >= 4100
