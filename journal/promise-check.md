@@ -387,10 +387,13 @@ and a backup, which the new release then restored.
     request whatever the number of choices. A manual test of `docs/api.md` found it. Fixed by df1920d.
 22. **The pool stayed `loading` for 34 s with all workers connected** (seed 703), after 8 of 10 had been cut off for 6 s. A layer
     takes 0.4 s to copy, and neither the leader nor a worker logged anything. No rule was broken: the recovery took 44 s of the
-    allowed 60. The probable cause, from reading only: a target that was chosen while the workers returned one by one made
-    an owner evict a layer. Followers pull only from owners, so no copy could progress, and the planner waited for
-    `loading_timeout_s` (20 s) after its next search (15 s). Three simulations of that partition, with 20 times the layer
-    cost, did not reproduce it. It is not fixed.
+    allowed 60. Simulations of that pool did not reproduce it while all nodes timed out together, or with warm standbys
+    (135 runs). With the timeouts 0.4 s apart and no standbys, 3 of 40 runs stalled for 23 to 25 s, and 4 more for 3.5 to 8 s.
+    The first timeouts started the 4 s for which owners keep their layers, and it ran out during the partition. The first
+    target after it, for three nodes, then made owners drop layers. The next target's weights had no memory beside the only
+    copies of other layers, and the planner waited `loading_timeout_s` (20 s) for transfers that could not start.
+    Now it waits 4 s unless some weights can load; that alone shortened the three stalls to 4 to 8.5 s. And each node that
+    returns restarts the owners' 4 s: with both changes, the longest stall of the 40 runs is 0.25 s. The real run was not repeated.
 23. **Seed 705 broke the recovery rule before its first fault:** a request had no token for 60 s. The cache held 4,492 tokens for
     50 clients, so requests queued for up to 90 s. All ended normally, with exact tokens, and no promise limits a wait in the
     queue. The load was too high for the rule; the run was not repeated.

@@ -23,6 +23,8 @@ class CutoverPolicy:
         self._forced_since_s = math.inf  # since when the running plan has had to change
         self._remaining_s = math.inf  # of a recovery's transfers
         self._progress_at_s = 0.0  # when that last changed
+        self._has_released_layers = False  # of the running plan, in this recovery
+        self._awaits_weights = False  # of a layer of the target for which its node has memory
 
     def select_cutover(
         self, now_s: float, snapshot: Snapshot, min_gain: float, has_event: bool
@@ -31,6 +33,8 @@ class CutoverPolicy:
         is_forced = snapshot.needs_change
         self._forced_since_s = min(self._forced_since_s, now_s) if is_forced else math.inf
         if snapshot.view.needs_recovery:
+            if has_event and not self._has_released_layers:  # more owners may be about to return
+                self._forced_since_s = now_s
             return self._select_failover(now_s, snapshot)
         self._remaining_s, self._progress_at_s = math.inf, now_s
         is_held = snapshot.view.keeps_replay_plan or not snapshot.view.is_rebalancing_enabled
@@ -50,8 +54,13 @@ class CutoverPolicy:
             for node, cached_layers in snapshot.cached_layers.items()
             for holding in previous.get(node, ())
         )
-        has_progress = now_s - self._progress_at_s < parameters.loading_timeout_s
+        self._awaits_weights = any(
+            h.has_weights and h.layer in layers - snapshot.loaded_layers.get(node, layers)
+            for node, layers in target.routes.get_layers().items()
+            for h in previous.get(node, ())
+        )
         may_return = now_s - self._forced_since_s < parameters.return_timeout_s
+        self._has_released_layers = view.needs_recovery and not may_return
         return compose_holdings(
             snapshot,
             cutover,
@@ -59,9 +68,17 @@ class CutoverPolicy:
             target.standbys,
             keeps_surplus_cache=view.needs_recovery
             or (snapshot.standby_mode == "warm" and is_incomplete),
-            releases_owned=view.needs_recovery and not may_return,
-            keeps_only_copies=view.needs_recovery and has_progress,
+            releases_owned=self._has_released_layers,
+            keeps_only_copies=view.needs_recovery and self._is_loading(now_s),
         )
+
+    def _is_loading(self, now_s: float) -> bool:
+        """Whether a recovery's transfers may still advance. The only copies can block them."""
+        parameters = self._parameters
+        start_s = max(self._progress_at_s, self._forced_since_s + parameters.return_timeout_s)
+        if self._awaits_weights:
+            return now_s - start_s < parameters.loading_timeout_s
+        return now_s - start_s < parameters.return_timeout_s
 
     def _select_step(
         self, now_s: float, snapshot: Snapshot, min_gain: float, has_event: bool
@@ -133,12 +150,12 @@ class CutoverPolicy:
         if remaining_s != self._remaining_s or (self._target.is_searching and not target.decode):
             self._remaining_s, self._progress_at_s = remaining_s, now_s
         # Copying the surviving cache, or loading the weights beside it, is faster than a replay.
-        timeout_s = parameters.return_timeout_s if is_loaded else parameters.loading_timeout_s
+        is_copying = now_s - self._progress_at_s < parameters.return_timeout_s
         needs_replay = bool(replay.get_replay_end_layer(snapshot))
         if needs_replay and is_loaded and replay.keeps_later_caches(snapshot, target.decode):
             return target, True
         is_waiting = snapshot.copy_counts.all() or (needs_replay and not is_loaded)
-        if is_waiting and now_s - self._progress_at_s < timeout_s:
+        if is_waiting and (is_copying if is_loaded else self._is_loading(now_s)):
             return Routes(), needs_replay
         failover = recovery.find_cold_failover(snapshot)
         return failover, bool(failover.decode)
