@@ -11,9 +11,10 @@ def test_a_leader_writes_only_with_a_valid_lease_even_if_its_revision_matches(is
     store = mock.AsyncMock(**{"commit.return_value": 8})
     lease = mock.Mock(**{"is_valid.return_value": is_lease_valid})
     tasks = mock.Mock(start_task=lambda coroutine: coroutine.close())
+    identity = mock.Mock(pipeline_id=0)
     with mock.patch.object(leadership, "PipelineController"):
         pipeline_leader = leadership.PipelineLeader(
-            mock.Mock(pipeline_id=0), mock.Mock(), None, store, {}, lease, 7, None, tasks, 0.0
+            identity, mock.Mock(), None, store, {}, lease, 7, None, tasks, 0.0, mock.Mock()
         )
     assert asyncio.run(pipeline_leader._commit_as_leader("key", b"value")) is is_lease_valid
     assert store.commit.await_count == is_lease_valid

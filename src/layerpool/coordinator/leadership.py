@@ -19,10 +19,11 @@ from layerpool.coordinator.control_state import (
     get_planner_key,
 )
 from layerpool.coordinator.lease import Lease
+from layerpool.coordinator.search_budget import SearchAccount, SearchBudget
 from layerpool.coordinator.workers import WorkerRegistry
 from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.errors import LayerpoolError
-from layerpool.leader.pipeline import TICK_INTERVAL_S, PipelineController
+from layerpool.leader.pipeline import TICK_INTERVAL_S, Phase, PipelineController
 from layerpool.leader.sampling import create_sampler
 from layerpool.models.grammar import GrammarError
 from layerpool.models.interface import Model
@@ -34,7 +35,6 @@ from layerpool.settings import PoolSettings
 from layerpool.store.interface import Entry, Store, StoreUnavailableError
 from layerpool.transport.tasks import TaskSet
 
-MAX_SEARCH_SLICE_S = 0.03  # all pipelines share the event loop that renews the lease
 STORE_RETRY_DELAY_S = 0.05
 PLANNER_STATE_INTERVAL_S = 10.0
 HISTORY_RETRY_DELAY_S = 0.5
@@ -65,6 +65,7 @@ class PipelineLeader:
         workers: WorkerRegistry,
         tasks: TaskSet,
         start_deadline_s: float,
+        search_budget: SearchBudget,
     ) -> None:
         self.pipeline_id = identity.pipeline_id
         self.revision = revision
@@ -85,8 +86,8 @@ class PipelineLeader:
         self.controller = PipelineController(
             identity, model.manifest, settings, plan, self, start_deadline_s
         )
-        self._tick_deadline_s = 0.0
-        self.controller.placement.planner.is_tick_overdue = self._is_tick_overdue
+        self._search_account = SearchAccount(search_budget)
+        self.controller.placement.planner.try_run_step = self._search_account.try_run_step
         if entry := stored_entries.get(self._planner_key):
             try:
                 self.controller.placement.planner.import_state(get_time_s(), entry.value)
@@ -110,6 +111,7 @@ class PipelineLeader:
 
     def close(self) -> None:
         self._is_closed = True
+        self._search_account.close()
         for task in self._tasks:
             task.cancel()
 
@@ -179,15 +181,16 @@ class PipelineLeader:
         return self._lease.is_valid(self.lease_id)
 
     async def _run_ticks(self) -> None:
-        self._tick_deadline_s = get_time_s() + MAX_SEARCH_SLICE_S
+        controller, due_s = self.controller, get_time_s()
         while True:
-            self.controller.handle_tick(get_time_s())
-            # The slice starts when the tick is due, so a busy event loop shortens it.
-            self._tick_deadline_s = get_time_s() + TICK_INTERVAL_S + MAX_SEARCH_SLICE_S
+            self._search_account.add_credit(
+                get_time_s() - due_s,
+                controller.placement.planner.is_searching(),
+                controller.phase is Phase.RECOVERING,
+            )
+            controller.handle_tick(get_time_s())
+            due_s = get_time_s() + TICK_INTERVAL_S
             await asyncio.sleep(TICK_INTERVAL_S)
-
-    def _is_tick_overdue(self) -> bool:
-        return get_time_s() > self._tick_deadline_s
 
     async def _commit_as_leader(self, key: str, value: bytes) -> bool:
         if not self.is_lease_valid():  # a restored store can give `revision` to another leader

@@ -24,6 +24,7 @@ from layerpool.coordinator.lease import Lease
 from layerpool.coordinator.monitor import PoolMonitor, get_isolated_names, refine_pipeline_state
 from layerpool.coordinator.node_directory import NodeDirectory
 from layerpool.coordinator.peers import PeerLinks
+from layerpool.coordinator.search_budget import SearchBudget
 from layerpool.coordinator.workers import WorkerRegistry, WorkerSession
 from layerpool.environment import get_time_s
 from layerpool.errors import (
@@ -119,6 +120,7 @@ class Coordinator:
             self._lease,
         )
         self._leaders: dict[int, PipelineLeader] = {}
+        self._search_budget = SearchBudget()
         self._pipeline_ids: dict[str, int] = {}  # by node
         # By pipeline. One process never reuses an epoch, even if the store is restored.
         self._max_epochs: dict[int, int] = {}
@@ -451,6 +453,7 @@ class Coordinator:
             self._workers,
             self._tasks,
             max(self._started_s + WORKER_RECONNECT_S, get_time_s() + MEMBER_WAIT_S),
+            self._search_budget,
         )
         leader.apply_control_state(self._state)
         for name, session in self._workers.sessions.items():

@@ -8,7 +8,6 @@ by a few steps in each call, so that they delay no commit. See journal/objective
 from __future__ import annotations
 
 import math
-from collections.abc import Callable
 from dataclasses import replace
 from statistics import median
 
@@ -24,7 +23,7 @@ from layerpool.planner.parameters import PlannerParameters
 from layerpool.planner.replay import ReplayTracker
 from layerpool.planner.snapshot import Snapshot
 from layerpool.planner.state import NodeState, decode_state, encode_state
-from layerpool.planner.target import TargetTracker
+from layerpool.planner.target import StepRunner, TargetTracker, run_step_without_limit
 from layerpool.protocol.measurements import ProbeResult, StageSample
 from layerpool.settings import StandbyMode
 
@@ -41,7 +40,7 @@ class PipelinePlanner:
         standby_mode: StandbyMode,
         parameters: PlannerParameters | None = None,
     ) -> None:
-        self.is_tick_overdue: Callable[[], bool] = lambda: False  # ends a slice of the search
+        self.try_run_step: StepRunner = run_step_without_limit
         self._manifest = manifest
         self._standby_mode = standby_mode
         self._parameters = parameters = parameters or PlannerParameters()
@@ -122,7 +121,7 @@ class PipelinePlanner:
         self._estimator.update_scale(now_s)
         self._load.record_view(now_s, view)
         self._reserve.record_view(now_s, view)
-        if self._target.advance_search(view.needs_recovery, self.is_tick_overdue):
+        if self._target.advance_search(view.needs_recovery, self.try_run_step):
             self._evaluate_at_s = -math.inf
         members = {name: (node.memory_bytes, node.is_leaving) for name, node in view.nodes.items()}
         view_key = (

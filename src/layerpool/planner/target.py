@@ -20,6 +20,15 @@ SETTLED_INTERVAL_FACTOR = 4  # on the time between searches, long after the last
 logger = logging.getLogger(__name__)
 
 
+StepRunner = Callable[[Callable[[], None]], bool]
+"""Runs one step of a search and returns True, or returns False if the search has no time left."""
+
+
+def run_step_without_limit(run_step: Callable[[], None]) -> bool:
+    run_step()
+    return True
+
+
 class TargetTracker:
     """`routes` is the running plan if none is better, and empty while a forced search runs."""
 
@@ -61,15 +70,13 @@ class TargetTracker:
             self._search_key, self._searched_at_s = key, now_s
             self._search = self._run_search(now_s, snapshot, min_gain)
 
-    def advance_search(self, needs_recovery: bool, is_overdue: Callable[[], bool]) -> bool:
+    def advance_search(self, needs_recovery: bool, try_run_step: StepRunner) -> bool:
         """Run a few steps, and return whether that changed the target or ended the search."""
         before = (self.routes, self.is_searching)
         step_count = self._parameters.search_steps_per_tick
         try:
             for _ in range(step_count * (RECOVERY_STEP_FACTOR if needs_recovery else 1)):
-                if self._search is not None:
-                    next(self._search)
-                if is_overdue():
+                if self._search is None or not try_run_step(self._search.__next__):
                     break
         except StopIteration:
             self._search = None

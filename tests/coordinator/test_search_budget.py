@@ -1,0 +1,62 @@
+"""Several pipelines' searches on one event loop, in virtual time."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from layerpool.coordinator import search_budget
+from layerpool.coordinator.search_budget import SearchAccount, SearchBudget
+from layerpool.leader.pipeline import TICK_INTERVAL_S
+
+DURATION_S = 200.0
+
+
+@pytest.fixture
+def measure_shares(monkeypatch):
+    clock = SimpleNamespace(now_s=0.0, thread_s=0.0)
+    monkeypatch.setattr(search_budget, "get_time_s", lambda: clock.now_s)
+    monkeypatch.setattr(search_budget, "get_thread_time_s", lambda: clock.thread_s)
+
+    def spend_time(duration_s):
+        clock.now_s += duration_s
+        clock.thread_s += duration_s
+
+    def run_ticks(recovering_flags, step_s, utilization, tick_delay_s=0.0):
+        """Return each pipeline's share of the time. Other work takes `utilization` of it."""
+        budget = SearchBudget()
+        accounts = [SearchAccount(budget) for _ in recovering_flags]
+        totals_s = [0.0] * len(accounts)
+        while (start_s := clock.now_s) < DURATION_S:
+            for index, account in enumerate(accounts):
+                account.add_credit(tick_delay_s, True, recovering_flags[index])
+                while account.try_run_step(lambda: spend_time(step_s)):
+                    totals_s[index] += step_s
+            clock.now_s += TICK_INTERVAL_S
+            clock.thread_s += utilization * (clock.now_s - start_s)
+        return [total_s / DURATION_S for total_s in totals_s]
+
+    return run_ticks
+
+
+@pytest.mark.parametrize("step_s", [0.002, 0.02, 0.08])
+@pytest.mark.parametrize(("utilization", "expected_share"), [(0.3, 0.4), (0.55, 0.15), (0.9, 0.1)])
+def test_pipelines_share_what_other_work_leaves(
+    measure_shares, step_s, utilization, expected_share
+):
+    shares = measure_shares([False] * 8, step_s, utilization)
+    assert shares == pytest.approx([expected_share / 8] * 8, rel=0.15)
+
+
+def test_late_ticks_leave_only_the_minimum_share(measure_shares):
+    shares = measure_shares([False] * 4, 0.005, utilization=0.0, tick_delay_s=0.2)
+    assert sum(shares) == pytest.approx(search_budget.MIN_SEARCH_SHARE, rel=0.05)
+
+
+def test_recovering_pipeline_gets_the_larger_share(measure_shares):
+    assert measure_shares([True, False], 0.005, 0.9) == pytest.approx([0.08, 0.02], rel=0.05)
+
+
+def test_one_pipeline_searches_one_slice_in_each_tick(measure_shares):
+    slice_s = search_budget.MAX_SLICE_S
+    expected_share = slice_s / (slice_s + TICK_INTERVAL_S)
+    assert measure_shares([True], 0.001, 0.0) == pytest.approx([expected_share], rel=0.05)
