@@ -64,3 +64,10 @@ Two earlier runs were worse. In one, all three reached 99%, 71% and 54% of the b
 4-thread worker degraded. The other was stopped at a load average of 66: the probes of that worker got 22 to 49% of a
 core, and those of single threads as little as 38%. So the slowdowns were real, and this machine cannot
 confirm either goal. The benchmark needs six idle cores.
+
+## A throttled node after a change of leader
+
+In a simulation of four pipelines, a new leader declared a throttled node recovered after 6 s, and gave it 12 layers. Streams
+then paused for up to 3.3 s, and the long average needed 18 s to take the layers back. The stored state had the healthy
+probe's total, but the new leader took the worker's newest probe, a throttled one, as its reference. It now scales that
+reference to the stored total.

@@ -6,6 +6,7 @@ import pytest
 
 from layerpool.planner.cost_model import scale_cost
 from layerpool.planner.estimation import Estimator
+from layerpool.planner.state import decode_state, encode_state
 from layerpool.protocol.measurements import LayerCost, ProbeResult, StageSample
 from tests.planner.pools import create_manifest
 
@@ -268,3 +269,21 @@ def test_ticks_of_the_thread_clock_teach_no_layer_factors():
         feed.estimator.record_samples(feed.now_s, "c", [StageSample(10, 32, 22_400, durations_s)])
     assert feed.estimator.layer_factors[10:15] == [1.0] * 5
     assert feed.get_degraded_nodes() == []
+
+
+def test_next_leader_keeps_a_throttled_node_degraded_until_its_probes_recover():
+    feed = Feed()
+    feed.run(2, speeds={"c": 0.3})
+    state = decode_state(encode_state(feed.estimator, {}), 80)
+    feed.estimator = Estimator(create_manifest(80))
+    state.restore_estimator(feed.estimator)
+    for node in NODES:
+        feed.probe_node(node, 0.3 if node == "c" else 1.0)
+        state.nodes[node].restore_estimate(feed.now_s, feed.estimator.nodes[node])
+    for _ in range(15):
+        feed.run(4, speeds={"c": 0.3})
+        feed.probe_node("c", 0.3)
+        assert feed.get_degraded_nodes() == ["c"]
+    assert feed.probe_until_restored("c") <= 3
+    feed.run(20)
+    assert feed.estimator.nodes["c"].layer_s == pytest.approx(LAYER_S, rel=0.05)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import msgspec
 
 from layerpool.errors import LayerpoolError
+from layerpool.planner.cost_model import scale_cost
 from layerpool.planner.estimation import Estimator, NodeEstimate
 
 FORMAT_VERSION = 1
@@ -18,6 +19,9 @@ class NodeState(msgspec.Struct, frozen=True, array_like=True):
     block_count: int
 
     def restore_estimate(self, now_s: float, estimate: NodeEstimate) -> None:
+        # Its newest probe may be a throttled one, against which later probes would look healthy.
+        ratio = self.probe_layer_s / estimate.probe_layer_s
+        estimate.reference_cost = scale_cost(estimate.reference_cost, ratio)
         estimate.layer_s, estimate.probe_layer_s = self.layer_s, self.probe_layer_s
         estimate.variance, estimate.block_count = self.variance, self.block_count
         estimate.healthy_layer_s, estimate.degraded_at_s = self.healthy_layer_s, now_s
