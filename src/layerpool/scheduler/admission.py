@@ -30,15 +30,15 @@ class AdmissionControl:
         self._overtakable_head: Sequence | None = None
         self._oversized_since_s: dict[Sequence, float] = {}
 
-    def count_reservations(self, capacity: int, next_sequence_id: int) -> None:
+    def count_reservations(self, capacity: int, used_count: int, next_sequence_id: int) -> None:
         """Recount the reserved memory, and decide whether the queue's head may be overtaken.
 
         It may while the sequences admitted before it first lacked memory exclude it by themselves.
         Small requests then do not wait for it, and it waits for at most one set of them.
+        `used_count` is the cache of the admitted sequences and of the prefixes that they pin.
         """
         admitted = self._admitted.values()
-        self.reserved_token_count = sum(sequence.reserved_token_count for sequence in admitted)
-        self.reserved_token_count += self._prefixes.pinned_token_count
+        self.reserved_token_count = used_count + sum(s.growth_token_count for s in admitted)
         self._overtakable_head = None
         if head := self._waiting.peek_sequence():
             self._prefixes.match_prefix(head)

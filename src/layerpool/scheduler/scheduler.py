@@ -391,11 +391,11 @@ class Scheduler:
         victims = admission.iterate_victims()
         while self.timing and self.cache_token_count > self.preemption_capacity:
             self._preempt_sequence(now_s, next(victims))
-        admission.count_reservations(capacity, self.next_sequence_id)
+        admission.count_reservations(capacity, self.cache_token_count, self.next_sequence_id)
         if self.timing and (displaced := admission.find_displaced_sequences(capacity)):
             for sequence in displaced:
                 self._preempt_sequence(now_s, sequence)
-            admission.count_reservations(capacity, self.next_sequence_id)
+            admission.count_reservations(capacity, self.cache_token_count, self.next_sequence_id)
 
     def _divide_prefill(
         self, now_s: float, pending: list[Sequence], interactive: Demand, batch: Demand

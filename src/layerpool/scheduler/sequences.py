@@ -123,11 +123,14 @@ class Sequence:
         return block_count * BLOCK_TOKEN_COUNT - self.prefix_length + self.unpinned_token_count
 
     @property
+    def growth_token_count(self) -> int:
+        """The entries reserved beyond the known tokens; never the whole of a large `max_tokens`."""
+        count = self.request.max_tokens - len(self.output_token_ids) if self.request else 0
+        return GROWTH_RESERVE_TOKENS if count > GROWTH_RESERVE_TOKENS else max(count, 0)
+
+    @property
     def reserved_token_count(self) -> int:
-        """The known tokens and room to grow; never the whole of a large `max_tokens`."""
-        max_tokens = self.request.max_tokens if self.request else 0
-        growth_count = min(max(max_tokens - len(self.output_token_ids), 0), GROWTH_RESERVE_TOKENS)
-        return self.cache_token_count + growth_count
+        return self.cache_token_count + self.growth_token_count
 
     @property
     def trusted_cache(self) -> TrustedCache:
