@@ -1,8 +1,11 @@
 """Sharing, pinning and eviction of cached prefixes."""
 
+from dataclasses import replace
+
 import msgspec
 import pytest
 
+from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.messages import LogEntry
 from layerpool.scheduler.prefixes import RETENTION_S
 from layerpool.scheduler.scheduler import Scheduler
@@ -107,6 +110,27 @@ def test_memory_shortage_evicts_all_but_the_blocks_that_a_stream_reads(pipeline)
     assert scheduler.get_max_lengths() == {parent_id: 96}
     assert scheduler.count_trusted_entries() == [stream.committed_length] * LAYER_COUNT
     assert scheduler.preemption_count == 0
+
+
+def test_retained_blocks_may_fill_nearly_all_of_a_large_cache(pipeline):
+    scheduler = pipeline.scheduler
+    pipeline.set_capacity(400_000)
+    scheduler.timing = replace(scheduler.timing, cost=LayerCost(0.002, 1e-7, 0.0))
+    for index in range(46):
+        pipeline.start_stream(f"stream-{index}", [index] * 7900)
+    pipeline.count_computed_tokens("finished", SYSTEM_PROMPT)
+    pipeline.evict_prefixes()
+    assert scheduler.cache_token_count > 360_000
+    assert scheduler.prefixes.retained_token_count == 96
+
+
+def test_queue_orders_requests_by_their_uncached_tokens(pipeline):
+    history = list(range(4000))
+    pipeline.count_computed_tokens("first", history)
+    pipeline.submit_prompt("new", [1] * 500, api_key_id="a")
+    pipeline.submit_prompt("continuation", [*history, *[1] * 200], api_key_id="b")
+    pipeline.run_until_idle()
+    assert list(pipeline.outputs) == ["first", "continuation", "new"]
 
 
 def test_conversation_expires_although_others_keep_using_its_system_prompt(pipeline):

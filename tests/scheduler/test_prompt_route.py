@@ -44,9 +44,9 @@ class TwoRoutes(Pipeline):
 
 @pytest.mark.parametrize(
     ("new_token_count", "is_warm", "expected_route"),
-    [(500, True, Route.PROMPT), (500, False, Route.DECODE), (60, True, Route.DECODE)],
+    [(60, True, Route.PROMPT), (500, False, Route.DECODE), (20, True, Route.DECODE)],
 )
-def test_long_continuation_takes_a_prompt_route_with_warm_cache(
+def test_continuation_takes_a_prompt_route_with_warm_cache(
     new_token_count, is_warm, expected_route
 ):
     pipeline = TwoRoutes()
@@ -56,6 +56,17 @@ def test_long_continuation_takes_a_prompt_route_with_warm_cache(
         pipeline.run_until(lambda: sequence.output_token_ids)  # noqa: B023
     positions = pipeline.get_positions(sequence, expected_route)
     assert positions[: new_token_count - 1] == list(range(320, length - 1))
+
+
+def test_chunks_are_small_after_a_high_rate_of_short_prompts():
+    pipeline = TwoRoutes()
+    timing = PipelineTiming(LayerCost(0.002, 0.0001, 0.0), 20, 60, 0, 0, 0)
+    pipeline.scheduler.prompt_timing = timing
+    for index in range(120):
+        pipeline.submit_request(str(index), prompt_length=100, max_tokens=1)
+        pipeline.run_step()
+    chunks = [batch for batch in pipeline.batches if batch.route is Route.PROMPT]
+    assert max(len(chunk.token_ids) for chunk in chunks[-20:]) < 80
 
 
 def test_prompt_route_computes_all_but_the_last_token_and_never_samples():

@@ -15,6 +15,9 @@ MAX_CHUNK_COST_RATIO = 14.0
 MIN_CHUNK_TOKENS, MAX_CHUNK_TOKENS = 32, 512
 MAX_LATENCY_S = 3.5
 """Of one chunk through the whole route. It delays first tokens and the settling of cutovers."""
+MAX_CHUNK_PROMPT_RATIO = 0.35
+"""Of a typical prompt, unless the backlog is large: each prompt waits for one chunk's latency."""
+PROMPT_LENGTH_WEIGHT = 0.05
 TARGET_UTILIZATION = 0.7
 """Below this, smaller chunks trade the route's idle time for an earlier first token."""
 RATE_DECAY_S = 20.0
@@ -37,8 +40,6 @@ It cannot move back, so a long one would slow them long after the prompt route h
 """
 LARGE_OVERFLOW_RATIO = 0.4
 SUSPENSION_S = 30.0
-MIN_CONTINUATION_TOKENS = 96
-"""Fewer tokens after a reused prefix start sooner on the decode route (journal/prefix-reuse.md)."""
 
 
 def predict_bottleneck_s(
@@ -57,6 +58,7 @@ class PromptRoutePolicy:
         self._max_token_count = 0.0  # of a prompt that the route accepts
         self.max_overflow_token_count = math.inf
         self._tokens_per_s = 0.0  # at the largest chunk
+        self._typical_prompt_count = MAX_CHUNK_TOKENS / MAX_CHUNK_PROMPT_RATIO  # a geometric mean
         self._window_s = 0.0
         self._busy_until_s = -math.inf  # of the slowest stage, if it were the first
         self._issued_tokens_per_s = 0.0
@@ -86,14 +88,19 @@ class PromptRoutePolicy:
             token_s * timing.total_factor + hop_s
         )
         overhead_count = fixed_s / token_s
-        max_count = min(MAX_CHUNK_COST_RATIO * overhead_count, latency_count, MAX_CHUNK_TOKENS)
-        max_count = max(max_count, MIN_CHUNK_TOKENS)
 
         # The backlog takes `(backlog / count) * bottleneck + rest` times a chunk's layer time.
         rest_factor = max(timing.total_factor - timing.bottleneck_factor, 1e-9)
         fastest_count = math.sqrt(
             backlog_token_count * overhead_count * timing.bottleneck_factor / rest_factor
         )
+        max_count = min(
+            MAX_CHUNK_COST_RATIO * overhead_count,
+            latency_count,
+            max(MAX_CHUNK_PROMPT_RATIO * self._typical_prompt_count, fastest_count),
+            MAX_CHUNK_TOKENS,
+        )
+        max_count = max(max_count, MIN_CHUNK_TOKENS)
         load_factor = self._issued_tokens_per_s * timing.bottleneck_factor
         spare_ratio = max(TARGET_UTILIZATION - load_factor * token_s, 1e-9)
         count = max(fastest_count, load_factor * fixed_s / spare_ratio, MIN_CHUNK_TOKENS)
@@ -119,9 +126,7 @@ class PromptRoutePolicy:
     def accepts_sequence(self, sequence: Sequence) -> bool:
         """Whether the prompt route would compute the next tokens of `sequence` if it had time."""
         remaining_count = sequence.prompt_route_end - sequence.issued_length
-        min_count = MIN_CONTINUATION_TOKENS if sequence.prefix else MAX_DECODE_ROW_TOKENS
-        if sequence.needs_handover:
-            min_count = 1
+        min_count = 1 if sequence.needs_handover else MAX_DECODE_ROW_TOKENS
         start = sequence.prefix_length if self.has_warm_cache else 0
         return (
             self.timing is not None
@@ -158,6 +163,11 @@ class PromptRoutePolicy:
         lead_s = max(self.chunk_duration_s * self.timing.bottleneck_factor, PACING_LEAD_S)
         is_paced = in_flight_s > 0 and self._busy_until_s - now_s > lead_s
         return not is_paced and in_flight_s < self._window_s
+
+    def record_prompt(self, token_count: int) -> None:
+        """`token_count` excludes the reused prefix."""
+        ratio = token_count / self._typical_prompt_count
+        self._typical_prompt_count *= ratio**PROMPT_LENGTH_WEIGHT
 
     def record_chunk(self, now_s: float, token_count: int, attended_count: float) -> float:
         """Return the chunk's predicted time on the slowest stage."""

@@ -36,8 +36,8 @@ MAX_READY_DELAY_S = 0.25
 REFRESH_INTERVAL_PER_SEQUENCE_S = 0.0002
 MAX_REFRESH_INTERVAL_S = 0.6
 DESIRED_CACHE_DECAY_S = 300.0
-RETENTION_CAPACITY_RATIO = 0.9
-"""The rest is for the sequences that are admitted before the workers learn of an eviction."""
+EVICTION_RESERVE_RATIO, MAX_EVICTION_RESERVE_TOKENS = 0.1, 16_384
+"""Of the capacity, for the entries that are computed before the workers learn of an eviction."""
 
 
 class Scheduler:
@@ -169,9 +169,9 @@ class Scheduler:
     def evict_prefixes(self, now_s: float, capacity: int) -> None:
         """Evict retained blocks until all cache fits in `capacity` entries per layer."""
         used_count = self._admission.reserved_token_count
+        reserve_count = min(int(EVICTION_RESERVE_RATIO * capacity), MAX_EVICTION_RESERVE_TOKENS)
         max_count = min(
-            int(RETENTION_CAPACITY_RATIO * capacity) - used_count,
-            self.prefixes.get_retention_limit(used_count),
+            capacity - reserve_count - used_count, self.prefixes.get_retention_limit(used_count)
         )
         self.prefixes.evict_extents(
             now_s,
@@ -460,6 +460,8 @@ class Scheduler:
         self.admitted[sequence.sequence_id] = sequence
         self._queues.prefilling[sequence] = now_s
         self._admission.record_admission(sequence)
+        if self._prompt_policy.accepts_sequence(sequence):
+            self._prompt_policy.record_prompt(sequence.unissued_count)
         self.prefixes.add_sequence(now_s, sequence)
 
     def _commit_microbatch(

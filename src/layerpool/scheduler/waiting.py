@@ -18,7 +18,7 @@ class FairClock:
     """Fair queueing by finish tag, within one service class.
 
     A request's tag is the virtual time, or its API key's previous tag if that is later, plus its
-    prompt length. The virtual time advances with the clock and with each admission. So keys
+    uncached tokens. The virtual time advances with the clock and with each admission. So keys
     take turns, short prompts go first, and a long prompt is overtaken only for a bounded time.
     """
 
@@ -59,7 +59,7 @@ class WaitingQueue:
         service_class = ServiceClass.BATCH if sequence.is_batch else ServiceClass.INTERACTIVE
         head = self._find_class_head(service_class)
         tag = self._clocks[service_class].create_tag(
-            now_s, api_key_id, sequence.length, head.priority.tag if head else None
+            now_s, api_key_id, sequence.unissued_count, head.priority.tag if head else None
         )
         sequence.priority, sequence.arrival_s = Priority(service_class, tag), now_s
 
@@ -77,7 +77,7 @@ class WaitingQueue:
         oldest = next(s for s in self._sort_keys if s.priority.service_class is service_class)
         if oldest is not head and now_s - oldest.arrival_s > OVERDUE_S:
             assert oldest.request is not None
-            self._promotion_debt = oldest.length + REQUEST_OVERHEAD_TOKENS
+            self._promotion_debt = oldest.unissued_count + REQUEST_OVERHEAD_TOKENS
             if oldest.request.api_key_id != self._promoted_key_id:
                 self._promotion_debt //= OTHER_KEY_DEBT_DIVISOR
             self._promoted_key_id = oldest.request.api_key_id
@@ -92,9 +92,9 @@ class WaitingQueue:
     def remove_sequence(self, sequence: Sequence) -> None:
         service_class, tag = sequence.priority
         if service_class in self._clocks and sequence is self._find_class_head(service_class):
-            self._clocks[service_class].record_admission(tag, sequence.length)
+            self._clocks[service_class].record_admission(tag, sequence.unissued_count)
             if tag != PROMOTED_TAG:
-                cost = sequence.length + REQUEST_OVERHEAD_TOKENS
+                cost = sequence.unissued_count + REQUEST_OVERHEAD_TOKENS
                 self._promotion_debt = max(self._promotion_debt - cost, 0)
         self._discard_entry(sequence)
 
