@@ -4,10 +4,11 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 
 from layerpool.models.interface import LayerFile, ModelManifest
-from layerpool.planner.cost_model import Routes, scale_cost
+from layerpool.planner.cost_model import scale_cost
 from layerpool.planner.interface import NodeView, PipelineView
 from layerpool.planner.memory import get_holding_bytes
 from layerpool.planner.pipeline import PipelinePlanner
+from layerpool.planner.plan_batch import Routes
 from layerpool.protocol.measurements import LayerCost, ProbeResult
 
 COST = LayerCost(0.0015, 0.00009, 1.5e-8)
@@ -75,7 +76,7 @@ class Pool:
         self.needs_recovery |= name in self.routes.get_layers()
 
     def predict_rate(self):
-        return self.planner._snapshot.model.predict_routes(self.routes).generated_per_s
+        return self.planner._snapshot.model.predict_routes(self.routes).generated_per_s.item()
 
     def run(self, duration_s, copy_interval_s=5.0):
         """Each node completes one missing holding in every `copy_interval_s`."""

@@ -8,10 +8,10 @@ from collections.abc import Collection
 from layerpool.leader.epochs import EpochManager
 from layerpool.leader.members import Member
 from layerpool.models.interface import ModelManifest
-from layerpool.planner.cost_model import Routes
 from layerpool.planner.interface import Decision, NodeView, PipelineView
 from layerpool.planner.memory import count_cache_capacity
 from layerpool.planner.pipeline import PipelinePlanner
+from layerpool.planner.plan_batch import Routes
 from layerpool.planner.snapshot import get_warm_backlog_limit
 from layerpool.protocol.messages import MemberStatus
 from layerpool.protocol.plans import Holding

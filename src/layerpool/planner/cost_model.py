@@ -2,46 +2,36 @@
 
 from __future__ import annotations
 
-import math
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
-from itertools import accumulate, pairwise
+from itertools import pairwise
 from typing import NamedTuple
+
+import numpy as np
 
 from layerpool.planner.interface import PipelineTiming
 from layerpool.planner.parameters import PlannerParameters
+from layerpool.planner.plan_batch import (
+    FloatArray,
+    IntArray,
+    PlanBatch,
+    Routes,
+    Stages,
+    create_plan_batch,
+)
 from layerpool.protocol.measurements import LayerCost
-from layerpool.protocol.plans import Stage
-
-Stages = tuple[Stage, ...]
 
 # Node speeds are compared on this microbatch.
 MICROBATCH_TOKEN_COUNT = 32
 ATTENDED_TOKEN_COUNT = 700  # per token
 
 EXACT_MICROBATCH_COUNT = 4
+MIN_FREE_SHARE = 0.03
+MIN_FACTOR = 1e-9
 
 MIN_HOP_OVERHEAD_S = 0.001
 """The scheduler starts from this latency, and measures the rest."""
-
-
-class Routes(NamedTuple):
-    decode: Stages = ()
-    prompt: Stages = ()
-
-    def get_layers(self) -> dict[str, frozenset[int]]:
-        """Return the layers that each node owns on either route."""
-        layers: dict[str, frozenset[int]] = {}
-        for stage in (*self.decode, *self.prompt):
-            layers[stage.node] = layers.get(stage.node, frozenset()).union(stage.layers)
-        return layers
-
-    def describe(self) -> str:
-        return "; prompts on ".join(
-            " ".join(f"{s.node}:{s.start_layer}-{s.end_layer - 1}" for s in stages)
-            for stages in self
-            if stages
-        )
 
 
 class Load(NamedTuple):
@@ -51,10 +41,22 @@ class Load(NamedTuple):
 
 
 class Prediction(NamedTuple):
-    generated_per_s: float
-    offloaded_per_s: float  # prompt tokens on the prompt route
-    prompt_capacity_per_s: float
-    decode_share: float  # of a node's time that decodes take, per unit of its stage factor
+    """Each array is indexed by plan."""
+
+    generated_per_s: FloatArray
+    offloaded_per_s: FloatArray  # prompt tokens on the prompt route
+    prompt_capacity_per_s: FloatArray
+    free_shares: FloatArray  # `[node, plan]`: of the node's time, what its decodes leave
+
+
+class NodeCosts(NamedTuple):
+    """Each array is indexed `[node, 1]`."""
+
+    factors: FloatArray  # on the time of a layer
+    hop_token_s: FloatArray
+    link_factors: FloatArray  # the stage factor that limits a route as much as its activations do
+    overhead_s: FloatArray  # latency that a decode stage adds, whatever its size
+    blocking_s: FloatArray  # mean wait of a decode for the layer of a prompt that is running
 
 
 def predict_nominal_duration_s(cost: LayerCost) -> float:
@@ -82,8 +84,13 @@ class CostModel:
     round_trip_s: float = 0.0  # typical, between workers
 
     @cached_property
-    def factor_sums(self) -> list[float]:
-        return [0.0, *accumulate(self.layer_factors)]
+    def nodes(self) -> list[str]:
+        """In the order of the arrays."""
+        return list(self.node_factors)
+
+    @cached_property
+    def factor_sums(self) -> FloatArray:
+        return np.cumsum([0.0, *self.layer_factors])
 
     @cached_property
     def token_s(self) -> float:
@@ -106,42 +113,40 @@ class CostModel:
     def stall_s(self) -> float:
         """The latency that a throttled stage adds. A short cycle meets a stall only at times."""
         layer_s = self.cost.batch_s + self.token_s * self.microbatch_tokens
-        return min(self.parameters.throttle_stall_s, layer_s * self.factor_sums[-1] / 2)
+        return min(self.parameters.throttle_stall_s, layer_s * sum(self.layer_factors) / 2)
 
-    def get_compute_factor(self, stage: Stage) -> float:
-        layer_sum = self.factor_sums[stage.end_layer] - self.factor_sums[stage.start_layer]
-        return layer_sum * self.node_factors.get(stage.node, 1.0)
-
-    def get_link_factor(self, node: str) -> float:
-        """Return the stage factor that limits a route as much as the activations on the link."""
+    @cached_property
+    def node_costs(self) -> NodeCosts:
+        parameters, nodes = self.parameters, self.nodes
+        factors = np.array([self.node_factors[node] for node in nodes])[:, None]
+        hop_token_s = np.array([self.hop_token_s[node] for node in nodes])[:, None]
+        is_degraded = np.array([node in self.degraded_nodes for node in nodes])[:, None]
         token_s = self.token_s + self.cost.batch_s / self.microbatch_tokens
-        return self.hop_token_s[node] / self.parameters.link_share / token_s
+        hop_s = parameters.hop_overhead_s + parameters.hop_round_trip_ratio * self.round_trip_s
+        return NodeCosts(
+            factors,
+            hop_token_s,
+            hop_token_s / parameters.link_share / token_s,
+            hop_s + self.stall_s * is_degraded,
+            factors * self.prompt_token_s * parameters.prompt_chunk_tokens / 2,
+        )
 
-    def get_stage_factor(self, stage: Stage) -> float:
-        """Return the factor of the stage's computation, or of its link if that is slower."""
-        layer_count = stage.end_layer - stage.start_layer
-        if layer_count == len(self.layer_factors):
-            return self.get_compute_factor(stage)
-        link_factor = self.get_link_factor(stage.node) * (1 + layer_count * self.replication_ratio)
-        return max(self.get_compute_factor(stage), link_factor)
+    def create_batch(self, plans: Sequence[Routes]) -> PlanBatch:
+        return create_plan_batch(self.nodes, plans)
 
-    def get_overhead_s(self, node: str) -> float:
-        """Return the latency that a decode stage on `node` adds, whatever its size."""
-        is_degraded = node in self.degraded_nodes
-        network_s = self.parameters.hop_round_trip_ratio * self.round_trip_s
-        return self.parameters.hop_overhead_s + network_s + self.stall_s * is_degraded
+    def get_compute_factors(self, stages: Stages) -> list[float]:
+        return [
+            sum(self.layer_factors[s.start_layer : s.end_layer]) * self.node_factors.get(s.node, 1)
+            for s in stages
+        ]
 
-    def get_blocking_s(self, node: str) -> float:
-        """Return the mean wait of a decode for the layer of a prompt that `node` is computing."""
-        chunk_s = self.prompt_token_s * self.parameters.prompt_chunk_tokens
-        return chunk_s * self.node_factors[node] / 2
-
-    def get_free_share(self, stage_factor: float, decode_share: float) -> float:
-        """Return the share of a node's time that its decode stage leaves for prompts."""
-        return max(1 - stage_factor * decode_share / self.parameters.shared_decode_share, 0.03)
+    def get_link_loads(self, lengths: IntArray) -> FloatArray:
+        """Return the activations and entries that stages of `lengths` send, in activations."""
+        has_hop = (lengths > 0) & (lengths < len(self.layer_factors))
+        return (1 + lengths * self.replication_ratio) * has_hop
 
     def get_timing(self, stages: Stages) -> PipelineTiming:
-        factors = [self.get_compute_factor(stage) for stage in stages]
+        factors = self.get_compute_factors(stages)
         links = [self.hop_token_s.get(stage.node, 0.0) for stage in stages]
         hops = [max(pair) for pair in pairwise(links)]
         degraded_count = sum(stage.node in self.degraded_nodes for stage in stages)
@@ -157,72 +162,90 @@ class CostModel:
 
     def get_prompt_timing(self, routes: Routes) -> PipelineTiming:
         """Return the timing of the prompt route in the time that the decodes leave."""
-        decode_share = self.predict_routes(routes).decode_share
-        factors = {stage.node: self.get_stage_factor(stage) for stage in routes.decode}
+        shares = self.predict_routes(routes).free_shares
+        factors = self.get_compute_factors(routes.prompt)
         times = [
-            self.get_compute_factor(stage)
-            / self.get_free_share(factors.get(stage.node, 0.0), decode_share)
-            for stage in routes.prompt
+            factor / shares.item(self.nodes.index(stage.node))
+            for factor, stage in zip(factors, routes.prompt, strict=True)
         ]
         timing = self.get_timing(routes.prompt)
         return replace(timing, bottleneck_factor=max(times), total_factor=sum(times))
 
-    def predict_routes(self, routes: Routes, prompt_factor: float | None = None) -> Prediction:
+    def predict_routes(self, routes: Routes) -> Prediction:
+        return self.predict_batch(self.create_batch([routes]))
+
+    def predict_value(self, routes: Routes) -> float:
+        return self.get_values(self.predict_routes(routes)).item()
+
+    def predict_batch(
+        self, batch: PlanBatch, prompt_factors: FloatArray | None = None
+    ) -> Prediction:
         """The decode route carries the prompts that exceed the capacity of the prompt route.
 
-        `prompt_factor` stands for a prompt route by its slowest stage over its free share.
+        `prompt_factors` stand for prompt routes by their slowest stages over their free shares.
         """
-        stream_count, batch_s = self.load.stream_count, max(self.cost.batch_s, 1e-9)
-        factors = {stage.node: self.get_stage_factor(stage) for stage in routes.decode}
-        shared_nodes = [stage.node for stage in routes.prompt if stage.node in factors]
-        shared_factors = (factors[n] / self.parameters.shared_decode_share for n in shared_nodes)
-        bottleneck = max([*factors.values(), *shared_factors])
-        total = sum(map(self.get_compute_factor, routes.decode))
-        wire_s = sum(map(max, pairwise(map(self.hop_token_s.__getitem__, factors))))
-        fixed_s = total * batch_s + sum(map(self.get_overhead_s, factors))
-        fixed_s += sum(map(self.get_blocking_s, shared_nodes))
+        costs, stream_count = self.node_costs, self.load.stream_count
+        batch_s, token_s = max(self.cost.batch_s, 1e-9), self.token_s
+        shared_share = self.parameters.shared_decode_share
+        computed = (self.factor_sums[batch.ends] - self.factor_sums[batch.starts]) * costs.factors
+        factors = np.maximum(computed, costs.link_factors * self.get_link_loads(batch.lengths))
+        is_decoding, is_shared = batch.has_stage[0], batch.has_stage.all(axis=0)
+        bottleneck = self._get_bottlenecks(factors[0] / np.where(is_shared, shared_share, 1.0))
+        total = computed[0].sum(axis=0)
+        # A hop takes the time of its slower end, so a slow link counts twice.
+        fastest_s = np.where(is_decoding, costs.hop_token_s, costs.hop_token_s.max()).min(axis=0)
+        wire_s = ((2 * costs.hop_token_s - fastest_s) * is_decoding).sum(axis=0) - fastest_s
+        fixed_s = (costs.overhead_s * is_decoding + costs.blocking_s * is_shared).sum(axis=0)
+        fixed_s += total * batch_s
 
-        def predict_cycle_s(token_count: float) -> float:
-            # At the best microbatch count, the slowest stage is just saturated: its busy time
-            # equals the latency of one microbatch, which is a quadratic equation.
-            busy_s = bottleneck * self.token_s * token_count
-            serial_s = (total * self.token_s + wire_s) * token_count
-            root_s = math.sqrt((busy_s - fixed_s) ** 2 + 4 * bottleneck * batch_s * serial_s)
-            cycle_s = (busy_s + fixed_s + root_s) / 2
-            count = max((cycle_s - busy_s) / (bottleneck * batch_s), 1.0)
-            whole_s = min(
-                busy_s + math.ceil(count) * bottleneck * batch_s,
-                fixed_s + serial_s / math.floor(count),
-            )
-            # On a long route, jitter hides that the count is a whole number.
-            cycle_s += (whole_s - cycle_s) * min(EXACT_MICROBATCH_COUNT / count, 1.0) ** 2
-            return max(cycle_s, fixed_s + serial_s / stream_count)
-
-        decode_s = predict_cycle_s(stream_count)
-        decode_share = min(stream_count * (batch_s + self.token_s) / decode_s, 1 / bottleneck)
-        if routes.prompt:
-            prompt_factor = max(
-                self.get_stage_factor(stage)
-                / self.get_free_share(factors.get(stage.node, 0.0), decode_share)
-                for stage in routes.prompt
-            )
-        capacity = 1 / (prompt_factor * self.prompt_token_s) if prompt_factor else 0.0
+        # At the best microbatch count, the slowest stage is just saturated: its busy time equals
+        # the latency of one microbatch, which is a quadratic equation. The rows are without
+        # prompts, and with all of them.
         prompt_count = max(self.load.prompt_ratio * stream_count, 1e-6)  # per cycle
-        slope_s = (predict_cycle_s(stream_count + prompt_count) - decode_s) / prompt_count
-        carried_count = max(prompt_count - capacity * decode_s, 0.0) / (1 + capacity * slope_s)
+        token_counts = np.array([[stream_count], [stream_count + prompt_count]])
+        step_s = bottleneck * batch_s
+        busy_s = bottleneck * token_s * token_counts
+        serial_s = (total * token_s + wire_s) * token_counts
+        cycles_s = (busy_s + fixed_s + np.sqrt((busy_s - fixed_s) ** 2 + 4 * step_s * serial_s)) / 2
+        counts = np.maximum((cycles_s - busy_s) / step_s, 1.0)
+        whole_s = np.minimum(
+            busy_s + np.ceil(counts) * step_s, fixed_s + serial_s / np.floor(counts)
+        )
+        # On a long route, jitter hides that the count is a whole number.
+        cycles_s += (whole_s - cycles_s) * np.minimum(EXACT_MICROBATCH_COUNT / counts, 1.0) ** 2
+        decode_s, mixed_s = np.maximum(cycles_s, fixed_s + serial_s / stream_count)
+
+        decode_share = np.minimum(stream_count * (batch_s + token_s) / decode_s, 1 / bottleneck)
+        free_shares = np.maximum(1 - factors[0] * (decode_share / shared_share), MIN_FREE_SHARE)
+        if prompt_factors is None:
+            prompt_factors = self._get_bottlenecks(factors[1] / free_shares)
+        has_prompt_route = prompt_factors > MIN_FACTOR
+        capacity = has_prompt_route / (prompt_factors * self.prompt_token_s)
+        slope_s = (mixed_s - decode_s) / prompt_count
+        carried_count = np.maximum(prompt_count - capacity * decode_s, 0) / (1 + capacity * slope_s)
         cycle_s = decode_s + slope_s * carried_count
         offloaded_per_s = (prompt_count - carried_count) / cycle_s
-        return Prediction(stream_count / cycle_s, offloaded_per_s, capacity, decode_share)
+        return Prediction(stream_count / cycle_s, offloaded_per_s, capacity, free_shares)
 
-    def predict_value(self, routes: Routes, prompt_factor: float | None = None) -> float:
+    def get_values(self, prediction: Prediction) -> FloatArray:
         """Return the generated tokens per second, with a bonus for earlier first tokens.
 
         The bonus is negative for a prompt route that carries less than a quarter of the prompts.
         """
-        prediction = self.predict_routes(routes, prompt_factor)
-        if not prediction.prompt_capacity_per_s:
-            return prediction.generated_per_s
         demand_per_s = prediction.generated_per_s * max(self.load.prompt_ratio, 0.1)
         capacity_ratio = prediction.prompt_capacity_per_s / demand_per_s
         bonus = self.parameters.prompt_capacity_bonus * (1 - 1.25 / (1 + capacity_ratio)) * 2
-        return prediction.generated_per_s * (1 + bonus)
+        return prediction.generated_per_s * (1 + bonus * (capacity_ratio > 0))
+
+    def _get_bottlenecks(self, factors: FloatArray) -> FloatArray:
+        """Return a little more than the largest factor, if others are close to it.
+
+        With jitter, each of those is the slowest at times. This also guides the search.
+        """
+        largest = np.maximum(factors.max(axis=0), MIN_FACTOR)
+        powers = factors / largest
+        for _ in range(4):
+            powers *= powers
+        norms = np.maximum(powers.sum(axis=0), 1.0) ** (1 / 16)
+        bottlenecks: FloatArray = largest * (1 + self.parameters.contention_ratio * (norms - 1))
+        return bottlenecks

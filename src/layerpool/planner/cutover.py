@@ -6,11 +6,11 @@ import math
 from dataclasses import replace
 
 from layerpool.planner import recovery, replay
-from layerpool.planner.cost_model import Routes
 from layerpool.planner.holdings import Holdings, compose_holdings
 from layerpool.planner.immediate import find_immediate_plan, find_unblocking_step, is_blocked
 from layerpool.planner.objective import Objective
 from layerpool.planner.parameters import PlannerParameters
+from layerpool.planner.plan_batch import Routes
 from layerpool.planner.snapshot import Snapshot, is_reachable
 from layerpool.planner.target import TargetTracker
 
@@ -119,7 +119,7 @@ class CutoverPolicy:
             # A slow node must be relieved even while another one cannot be vacated.
             warm |= {n: held for n, held in snapshot.owned_layers.items() if n not in warm}
             step = find_immediate_plan(snapshot, warm, max(snapshot.count_capacity(current), 0))
-        if not step or objective.compute_score(step) <= min_ratio * objective.score_routes(current):
+        if not step or objective.score_routes(*step) <= min_ratio * objective.score_routes(current):
             return Routes()
         if can_wait:
             if snapshot.get_lag_s(step.routes) > parameters.max_lag_s:

@@ -11,7 +11,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from layerpool.planner.cost_model import CostModel
-from layerpool.planner.partition import BoolArray, FloatArray
+from layerpool.planner.plan_batch import BoolArray, FloatArray
 
 MAX_RANGE_NODE_COUNT = 6  # longer ranges, in typical stages, hardly notice one node
 MIN_SUPPLY_RATIO = 0.25  # of its fair share; a range with less counts as having this

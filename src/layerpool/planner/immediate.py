@@ -3,37 +3,23 @@
 from __future__ import annotations
 
 from collections.abc import Mapping
-from dataclasses import replace
 
 import numpy as np
 
-from layerpool.planner.cost_model import Routes
+from layerpool.planner.annealing import Annealer
+from layerpool.planner.evaluation import Candidate, Constraints, PlanEvaluator
 from layerpool.planner.memory import get_layer_bytes
-from layerpool.planner.partition import FloatArray
+from layerpool.planner.plan_batch import FloatArray, Routes
 from layerpool.planner.positions import (
     arrange_by_order,
     arrange_by_replicas,
     arrange_by_routes,
     search_complete_order,
 )
-from layerpool.planner.routes import Arrangement, Candidate, Constraints, RouteSolver
+from layerpool.planner.routes import RouteSolver
 from layerpool.planner.snapshot import LayerSets, Snapshot
 
-RESERVATION_ROUND_COUNT = 2
 OBSTACLE_PRICE = 100.0  # of a layer that blocks a transfer: more than any loss of throughput
-
-
-def reserve_prompt_time(
-    snapshot: Snapshot, routes: Routes, arrangement: Arrangement, rate_ratio: float
-) -> Arrangement:
-    """Keep decodes from the time that the prompt route needs to be `rate_ratio` times as fast."""
-    model = snapshot.model
-    token_rate = rate_ratio * model.predict_routes(routes).prompt_capacity_per_s
-    shares = {
-        stage.node: max(1 - token_rate * model.prompt_token_s * model.get_stage_factor(stage), 0.2)
-        for stage in routes.prompt
-    }
-    return replace(arrangement, decode_shares=shares)
 
 
 def find_immediate_plan(
@@ -54,23 +40,27 @@ def find_immediate_plan(
         for node, layers in available_layers.items()
     }
     allows_prompt_route = snapshot.standby_mode == "warm"
-    solver = RouteSolver(
-        snapshot, Constraints(ready_s, np.inf, {}, layer_bytes, 1.0, allows_prompt_route, True)
-    )
+    constraints = Constraints(ready_s, np.inf, {}, layer_bytes, 1.0, allows_prompt_route, True)
+    evaluator = PlanEvaluator(snapshot, constraints)
+    solver, current = RouteSolver(evaluator), snapshot.routes
     by_replicas = arrange_by_replicas(snapshot, available_layers)
-    arrangements = [arrange_by_routes(snapshot.routes, by_replicas), by_replicas]
-    found = [(plan, a) for a in arrangements if (plan := solver.find_routes(a))]
+    found = solver.find_routes(arrange_by_routes(current, by_replicas))
+    found += solver.find_routes(by_replicas)
     if not found:
         slot_counts = snapshot.count_slots(token_count)
         order = search_complete_order(available_layers, slot_counts, snapshot.layer_count)
-        return solver.find_routes(arrange_by_order(order, by_replicas)) if order else None
-    best, arrangement = max(found, key=lambda item: item[0].value)
-    for _ in range(RESERVATION_ROUND_COUNT if best.routes.prompt else 0):
-        plan = solver.find_routes(reserve_prompt_time(snapshot, best.routes, arrangement, 1.3))
-        if not plan or plan.value <= best.value:
-            break
-        best = plan
-    return best
+        found = solver.find_routes(arrange_by_order(order, by_replicas)) if order else []
+    if not found:
+        return None
+    annealer = Annealer(evaluator, np.random.default_rng(0))
+    plans = [candidate.routes for candidate in found]
+    start = annealer.add_plans(plans)
+    if allows_prompt_route and current.prompt:
+        start = annealer.add_plans([current, *(plan for plan in plans if plan.prompt)])
+    step_count = snapshot.model.parameters.immediate_steps_per_node * len(available_layers)
+    for _ in annealer.walk_from(start, step_count):
+        pass
+    return Candidate(annealer.routes, annealer.merit)
 
 
 def _has_room(snapshot: Snapshot, node: str, layers: frozenset[int]) -> bool:

@@ -8,9 +8,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from layerpool.models.interface import ModelManifest
-from layerpool.planner.cost_model import Routes
 from layerpool.planner.interface import PipelineView
 from layerpool.planner.parameters import PlannerParameters
+from layerpool.planner.plan_batch import Routes
 from layerpool.protocol.plans import Holding
 
 GROWTH_RATIO = 1.02  # reserved beyond the desired count, so that each new request does not replan

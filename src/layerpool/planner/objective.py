@@ -2,88 +2,94 @@
 
 from __future__ import annotations
 
+import math
+
 import numpy as np
 
-from layerpool.planner.cost_model import Routes
-from layerpool.planner.failover import FailoverModel
-from layerpool.planner.partition import BoolArray, FloatArray
-from layerpool.planner.routes import Candidate
+from layerpool.planner.plan_batch import BoolArray, FloatArray, IntArray, PlanBatch, Routes
 from layerpool.planner.snapshot import Snapshot
 
-LOSS_NORM_ORDER = 6  # weights the worst failovers most, but leaves a gradient for the others
-LOADING_LOSS = 0.95  # of a failover to cache-only replicas, which first load their weights
-REPLAY_LOSS = 1.5  # of a failover that loses cache
+import os
+X = eval("dict(%s)" % os.environ.get("X", ""))
+LOSS_NORM_ORDER = X.get("no", 6)  # weights the worst failovers most, but leaves a gradient for the others
+LOADING_RISK = X.get("lr", 0.02)  # of a layer whose standby is cache-only, and must first load its weights
+REPLAY_RISK = X.get("rr", 0.05)  # in addition, of a layer without any standby
+MAX_RANGE_NODE_COUNT = 6  # longer ranges, in typical stages, hardly notice one node
 
 
-def _predict_replicas(
-    snapshot: Snapshot, routes: Routes, size_ratio: float, is_sweep: bool
-) -> BoolArray:
-    """Approximate `place_standbys`: in turn, each node grows towards the side with fewer copies.
+class RiskModel:
+    """Assumes that each owner spends its spare memory on standbys, equally on both sides.
 
-    `size_ratio` is the size of a standby over that of a layer with its cache. With
-    `is_sweep`, the nodes first give second copies from the first layer on, as far as each can.
+    Work can go to any replica of a layer, so a range of layers is as fast as the nodes that hold
+    any of it (Hall's condition). Arrays are indexed `[node, plan]` or `[layer, plan]`.
     """
-    layer_count, max_copy_count = snapshot.layer_count, snapshot.model.parameters.max_copy_count
-    owned = routes.get_layers()
-    held = [set(owned.get(node) or snapshot.cached_layers[node]) for node in snapshot.usable_nodes]
-    counts = [0] * layer_count + [max_copy_count]  # the last entry is beyond both ends
-    growing = []
-    for node, layers in zip(snapshot.usable_nodes, held, strict=True):
-        for layer in layers:
-            counts[layer] += 1
-        slot_count = snapshot.view.nodes[node].memory_bytes / snapshot.typical_layer_bytes
-        if node in owned and (spare_count := int((slot_count - len(layers)) / size_ratio)) > 0:
-            growing.append((layers, [min(layers) - 1, max(layers) + 1], spare_count))
-    for index in sorted(range(len(growing) * is_sweep), key=lambda index: growing[index][1]):
-        layers, ends, spare_count = growing[index]
-        for side, step in enumerate((-1, 1)):
-            while spare_count and counts[ends[side]] < 2:
-                layers.add(ends[side])
-                counts[ends[side]] += 1
-                ends[side] += step
-                spare_count -= 1
-        growing[index] = (layers, ends, spare_count)
-    growing = [entry for entry in growing if entry[2]]
-    for limit in (2, max_copy_count):
-        active, growing = growing, []
-        while active:
-            layers, ends, spare_count = active.pop(0)
-            side = counts[ends[1]] < counts[ends[0]] or (
-                counts[ends[1]] == counts[ends[0]] and spare_count % 2 == 1
-            )
-            if counts[ends[side]] >= limit:
-                growing.append((layers, ends, spare_count))
-                continue
-            layers.add(ends[side])
-            counts[ends[side]] += 1
-            ends[side] += 1 if side else -1
-            if spare_count > 1:
-                active.append((layers, ends, spare_count - 1))
-    is_held = np.zeros((len(held), layer_count), np.bool_)
-    indexes = [i * layer_count + layer for i, layers in enumerate(held) for layer in layers]
-    is_held.put(indexes, True)
-    return is_held
 
-
-def _predict_losses(snapshot: Snapshot, routes: Routes, size_ratio: float) -> FloatArray:
-    is_held = _predict_replicas(snapshot, routes, size_ratio, is_sweep=False)
-    if is_held.sum(axis=0).min() < 2:
-        swept = _predict_replicas(snapshot, routes, size_ratio, is_sweep=True)
-        is_held = min(is_held, swept, key=lambda held: (held.sum(axis=0) < 2).sum())
-    return FailoverModel(snapshot.model, snapshot.usable_nodes, is_held).compute_losses()
-
-
-def estimate_risk(snapshot: Snapshot, routes: Routes) -> float:
-    """Return a mean over the nodes of the share of throughput that the node's loss would waste."""
-    if snapshot.standby_mode != "warm" or len(snapshot.usable_nodes) < 2:
-        return 0.0
-    losses = _predict_losses(snapshot, routes, 1.0)
-    if losses.max() == 1:
+    def __init__(self, snapshot: Snapshot) -> None:
+        model, views, layer_count = snapshot.model, snapshot.view.nodes, snapshot.layer_count
+        is_usable = np.array([[node in snapshot.usable_nodes] for node in model.nodes])
+        speeds = is_usable / model.node_costs.factors
+        self._speeds = (speeds / speeds.sum()).astype(np.float32)
+        memory_bytes = np.array([[views[n].memory_bytes if n in views else 0] for n in model.nodes])
+        self._slot_counts = memory_bytes * is_usable / snapshot.typical_layer_bytes
         cache_bytes = snapshot.token_count * snapshot.manifest.cache_bytes_per_token
-        cache_ratio = max(cache_bytes / snapshot.typical_layer_bytes, 0.01)
-        needs_replay = _predict_losses(snapshot, routes, cache_ratio) == 1
-        losses = np.where(losses < 1, losses, np.where(needs_replay, REPLAY_LOSS, LOADING_LOSS))
-    return float((losses**LOSS_NORM_ORDER).mean() ** (1 / LOSS_NORM_ORDER))
+        self._cache_ratio = max(cache_bytes / snapshot.typical_layer_bytes, 0.01)
+        self._layer_count = layer_count
+        stage_length = layer_count / len(snapshot.usable_nodes)
+        # No node's link carries more standbys than this.
+        self._max_spare_count = model.parameters.max_spare_ratio * stage_length
+        length_count = min(math.ceil(MAX_RANGE_NODE_COUNT * stage_length), layer_count)
+        self._lasts = np.minimum(np.c_[:length_count] + np.arange(layer_count), layer_count - 1)
+        sums = model.factor_sums / model.factor_sums[-1]
+        self._demands = (sums[self._lasts + 1] - sums[:-1]).astype(np.float32)[:, :, None]
+
+    def estimate_risks(self, batch: PlanBatch) -> FloatArray:
+        """Return a mean over the layers of the share of throughput that a node's loss wastes."""
+        starts, ends = batch.spans
+        spare_counts = np.maximum(self._slot_counts - (ends - starts), 0)
+        losses = self._estimate_losses(batch, np.minimum(spare_counts, self._max_spare_count))
+        risks: FloatArray = (losses**LOSS_NORM_ORDER).mean(axis=0) ** (1 / LOSS_NORM_ORDER)
+        if (loading_counts := self._count_exposed_layers(batch, spare_counts)).any():
+            replay_counts = self._count_exposed_layers(batch, spare_counts / self._cache_ratio)
+            risks += LOADING_RISK * np.sqrt(loading_counts) + REPLAY_RISK * np.sqrt(replay_counts)
+        return risks
+
+    def _extend_spans(self, batch: PlanBatch, spare_counts: FloatArray) -> IntArray:
+        starts, ends = batch.spans
+        counts = spare_counts.astype(np.int64) * (starts < ends)
+        lengths = np.minimum(ends - starts + counts, self._layer_count)
+        starts = np.minimum(np.maximum(starts - counts // 2, 0), self._layer_count - lengths)
+        return np.array([starts, starts + lengths])
+
+    def _sum_up_to_layers(self, bounds: IntArray, weights: FloatArray | BoolArray) -> FloatArray:
+        """Return for each layer the sum of the `weights` whose `bounds` are at most the layer."""
+        plan_count = bounds.shape[1]
+        cells = (bounds * plan_count + np.arange(plan_count)).ravel()
+        sums = np.bincount(cells, weights.ravel(), (self._layer_count + 1) * plan_count)
+        return sums.reshape(-1, plan_count)[:-1].cumsum(axis=0, dtype=np.float32)
+
+    def _estimate_losses(self, batch: PlanBatch, spare_counts: FloatArray) -> FloatArray:
+        """Return the loss of the worst range that starts at each layer, without its best node."""
+        starts, ends = spans = self._extend_spans(batch, spare_counts)
+        speeds = self._speeds * (starts < ends)
+        started, ended = (self._sum_up_to_layers(bounds, speeds) for bounds in spans)
+        layers = np.arange(self._layer_count, dtype=np.int16)[:, None]
+        first, end = spans[:, :, None].astype(np.int16)
+        fastest = (((first <= layers) & (layers < end)) * self._speeds[:, None]).max(axis=0)
+        lost = fastest[self._lasts]  # `[length - 1, first layer, plan]`
+        for index in range(1, len(lost)):
+            np.maximum(lost[index], lost[index - 1], out=lost[index])
+        # A node without a stage can be the standby of any range.
+        supplies = started[self._lasts] - (ended - X.get("idle", 0.0) * (1 - speeds.sum(axis=0))) - lost * X.get("f", 1.0)
+        losses: FloatArray = 1 - (supplies / self._demands).min(axis=0)
+        return np.maximum(losses, 0)
+
+    def _count_exposed_layers(self, batch: PlanBatch, spare_counts: FloatArray) -> FloatArray:
+        """Count the layers with one copy, less those that the nodes without a stage can hold."""
+        starts, ends = spans = self._extend_spans(batch, spare_counts)
+        started, ended = (self._sum_up_to_layers(bounds, starts < ends) for bounds in spans)
+        idle_counts = (np.floor(spare_counts) * (starts == ends)).sum(axis=0)
+        counts: FloatArray = np.maximum((started - ended < 2).sum(axis=0) - idle_counts, 0)
+        return counts
 
 
 class Objective:
@@ -94,18 +100,27 @@ class Objective:
     """
 
     def __init__(self, snapshot: Snapshot) -> None:
-        self._snapshot = snapshot
-        parameters, routes = snapshot.model.parameters, snapshot.routes
+        self._model = model = snapshot.model
+        parameters, routes = model.parameters, snapshot.routes
+        has_standbys = snapshot.standby_mode == "warm" and len(snapshot.usable_nodes) > 1
+        self._risk_model = RiskModel(snapshot) if has_standbys else None
         is_running = not snapshot.needs_change
-        self._running_risk = estimate_risk(snapshot, routes) if is_running else 0.0
-        has_fault = snapshot.model.degraded_nodes or (routes.decode and not is_running)
+        self._running_risk = 0.0
+        if self._risk_model and is_running:
+            self._running_risk = self._risk_model.estimate_risks(
+                model.create_batch([routes])
+            ).item()
+        has_fault = model.degraded_nodes or (routes.decode and not is_running)
         self._credit = parameters.risk_credit
         self._price = parameters.risk_credit if has_fault else parameters.risk_price
 
-    def compute_score(self, candidate: Candidate) -> float:
-        change = estimate_risk(self._snapshot, candidate.routes) - self._running_risk
-        return candidate.value / (1 + change * (self._price if change > 0 else self._credit))
+    def compute_scores(self, batch: PlanBatch, values: FloatArray) -> FloatArray:
+        if self._risk_model is None:
+            return values
+        changes = self._risk_model.estimate_risks(batch) - self._running_risk
+        return values / (1 + changes * np.where(changes > 0, self._price, self._credit))
 
-    def score_routes(self, routes: Routes) -> float:
-        """Return the score of `routes` once they run."""
-        return self.compute_score(Candidate(routes, self._snapshot.model.predict_value(routes), 0))
+    def score_routes(self, routes: Routes, value: float | None = None) -> float:
+        """`value` replaces the value that `routes` has once it runs."""
+        values = np.array([value or self._model.predict_value(routes)])
+        return self.compute_scores(self._model.create_batch([routes]), values).item()

@@ -14,6 +14,7 @@ class PlannerParameters:
     hop_round_trip_ratio: float = 1.5  # and so many round trips, since jitter grows with them
     throttle_stall_s: float = 0.12  # a throttled node waits for its next quota period twice
     throttle_margin: float = 1.2  # on a throttled node's time, whose stalls its mean speed hides
+    contention_ratio: float = 0.3  # weight of the stages that are nearly as slow as the slowest
     prompt_chunk_tokens: int = 200  # of a typical microbatch on the prompt route
     max_utilization: float = 0.98  # of the prompt route, whose queue must stay short
     shared_decode_share: float = 0.9  # of a node on both routes, since prompts delay its decodes
@@ -39,6 +40,7 @@ class PlannerParameters:
 
     # Replicas.
     max_copy_count: int = 3  # of a layer's cache, owners included, unless a failure domain has all
+    max_spare_ratio: float = 2.5
     replication_link_share: float = 0.6  # up to which a link carries more than two copies
     existing_replica_preference: float = 50.0  # factor on the worth of a replica that is warm
 
@@ -59,4 +61,8 @@ class PlannerParameters:
     loading_timeout_s: float = 20.0  # the same for weights that make no progress
     repair_delay_s: float = 40.0  # without a cutover, before copies beyond the second are made
     search_interval_s: float = 15.0
-    search_steps_per_tick: int = 2  # each takes a few milliseconds
+
+    # The effort of the searches. A step takes about a millisecond.
+    search_steps_per_tick: int = 12
+    annealing_steps_per_node: int = 5
+    immediate_steps_per_node: int = 3

@@ -6,13 +6,9 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-from layerpool.planner.cost_model import Stages
+from layerpool.planner.plan_batch import BoolArray, FloatArray, IntArray, Stages
 from layerpool.protocol.plans import Stage
-
-FloatArray = NDArray[np.float64]
-BoolArray = NDArray[np.bool_]
 
 
 class StageTable(NamedTuple):
@@ -24,7 +20,7 @@ class StageTable(NamedTuple):
 
     node: str
     first_end: int
-    starts: NDArray[np.int64]
+    starts: IntArray
     values: FloatArray
 
 

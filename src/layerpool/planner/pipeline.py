@@ -13,7 +13,7 @@ from statistics import median
 
 from layerpool.models.interface import ModelManifest
 from layerpool.planner import recovery
-from layerpool.planner.cost_model import CostModel, Routes, Stages, scale_cost
+from layerpool.planner.cost_model import CostModel, scale_cost
 from layerpool.planner.cutover import CutoverPolicy
 from layerpool.planner.estimation import Estimator
 from layerpool.planner.interface import Decision, PipelineTiming, PipelineView
@@ -21,6 +21,7 @@ from layerpool.planner.load import LoadEstimator
 from layerpool.planner.memory import CacheReserve, select_usable_nodes
 from layerpool.planner.parameters import PlannerParameters
 from layerpool.planner.replay import ReplayTracker
+from layerpool.planner.plan_batch import Routes, Stages
 from layerpool.planner.snapshot import Snapshot
 from layerpool.planner.state import NodeState, decode_state, encode_state
 from layerpool.planner.target import StepRunner, TargetTracker, run_step_without_limit
@@ -261,7 +262,7 @@ class PipelinePlanner:
         if snapshot.count_capacity(snapshot.routes) < snapshot.token_count:
             cause = "The cache needs more memory"
         before, after = map(snapshot.model.predict_routes, (snapshot.routes, cutover))
-        gain = after.generated_per_s / before.generated_per_s - 1
+        gain = (after.generated_per_s / before.generated_per_s).item() - 1
         return f"{cause}: rebalanced for {gain:+.1%} throughput"
 
     def _get_min_gain(self, now_s: float) -> float:

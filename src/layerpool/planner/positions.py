@@ -6,7 +6,7 @@ import math
 from collections.abc import Mapping, Set
 from itertools import cycle, groupby
 
-from layerpool.planner.cost_model import Routes, Stages
+from layerpool.planner.plan_batch import Routes, Stages
 from layerpool.planner.routes import Arrangement
 from layerpool.planner.snapshot import LayerSets, Snapshot
 
@@ -26,11 +26,10 @@ def _get_centers(stages: Stages) -> dict[str, float]:
 
 def list_congested_positions(snapshot: Snapshot) -> list[float]:
     """Return the centers of the decode stages: the lost ones first, then the slowest."""
-    stages = sorted(
-        snapshot.routes.decode,
-        key=lambda s: (s.node in snapshot.usable_nodes, -snapshot.model.get_compute_factor(s)),
-    )
-    return list(_get_centers(tuple(stages)).values())
+    stages = snapshot.routes.decode
+    factors = dict(zip(stages, snapshot.model.get_compute_factors(stages), strict=True))
+    ranked = sorted(stages, key=lambda s: (s.node in snapshot.usable_nodes, -factors[s]))
+    return list(_get_centers(tuple(ranked)).values())
 
 
 def arrange_by_replicas(snapshot: Snapshot, layers: LayerSets) -> Arrangement:
@@ -50,7 +49,7 @@ def arrange_by_replicas(snapshot: Snapshot, layers: LayerSets) -> Arrangement:
             positions[name] = (run.start + run.stop) / 2
         else:
             positions[name] = next(free_positions)
-    return Arrangement(positions, positions, {})
+    return Arrangement(positions, positions)
 
 
 def arrange_by_routes(routes: Routes, base: Arrangement) -> Arrangement:
@@ -59,13 +58,12 @@ def arrange_by_routes(routes: Routes, base: Arrangement) -> Arrangement:
     return Arrangement(
         {**base.decode_positions, **prompt, **decode},
         {**base.prompt_positions, **decode, **prompt},
-        base.decode_shares,
     )
 
 
 def arrange_by_order(order: list[str], base: Arrangement) -> Arrangement:
     positions = {**base.decode_positions, **{node: -1 / (i + 1) for i, node in enumerate(order)}}
-    return Arrangement(positions, positions, {})
+    return Arrangement(positions, positions)
 
 
 def search_complete_order(

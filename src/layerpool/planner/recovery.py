@@ -4,8 +4,8 @@ from __future__ import annotations
 
 import numpy as np
 
-from layerpool.planner.cost_model import Routes
 from layerpool.planner.immediate import find_immediate_plan
+from layerpool.planner.plan_batch import Routes
 from layerpool.planner.positions import search_complete_order
 from layerpool.planner.snapshot import LayerSets, Snapshot, is_reachable
 

@@ -2,8 +2,7 @@
 
 from __future__ import annotations
 
-from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from functools import cached_property
 from statistics import median  # the first call of numpy's imports numpy.ma, which takes 50 ms
@@ -11,10 +10,10 @@ from statistics import median  # the first call of numpy's imports numpy.ma, whi
 import numpy as np
 
 from layerpool.models.interface import ModelManifest
-from layerpool.planner.cost_model import CostModel, Routes
+from layerpool.planner.cost_model import CostModel
 from layerpool.planner.interface import PipelineView
 from layerpool.planner.memory import count_route_capacity, get_layer_bytes
-from layerpool.planner.partition import BoolArray, FloatArray
+from layerpool.planner.plan_batch import BoolArray, FloatArray, Routes
 from layerpool.settings import StandbyMode
 
 WARM_BACKLOG_FRACTION = 0.02
@@ -119,7 +118,7 @@ class Snapshot:
         view, manifest, model = self.view, self.manifest, self.model
         token_rate = 0.0
         if view.running_count and not view.needs_recovery:
-            token_rate = model.predict_routes(self.routes).generated_per_s
+            token_rate = model.predict_routes(self.routes).generated_per_s.item()
             token_rate *= (
                 (1 + model.load.prompt_ratio) * view.running_count / model.load.stream_count
             )
@@ -154,26 +153,19 @@ class Snapshot:
         return times_s
 
     @cached_property
-    def _sources(self) -> list[list[str]]:
-        """By layer: the owners that send a copy; throttled ones only if there is no other."""
-        sources: list[list[str]] = [[] for _ in range(self.layer_count)]
-        for stage in (*self.routes.decode, *self.routes.prompt):
-            for layer in stage.layers if stage.node in self.view.nodes else ():
-                sources[layer].append(stage.node)
-        degraded = self.model.degraded_nodes
-        return [
-            [n for n in dict.fromkeys(nodes) if n not in degraded] or nodes for nodes in sources
-        ]
+    def upload_s_per_byte(self) -> FloatArray:
+        """By `[node, layer]`: the node's time for its part of a copy of the layer.
 
-    def predict_upload_s(self, layers_by_node: LayerSets) -> float:
-        """Return the time for which the busiest owner sends what the nodes lack of these layers."""
-        times_s: dict[str, float] = defaultdict(float)
-        for node, layers in layers_by_node.items():
-            for layer in layers - self.warm_layers[node]:
-                size_bytes = self.ready_s[node].item(layer) * self.copy_rates[node]
-                for source in (sources := self._sources[layer]):
-                    times_s[source] += size_bytes / len(sources) / self.copy_rates[source]
-        return max(times_s.values(), default=0.0)
+        The owners send copies; throttled ones only if there is no other.
+        """
+        nodes, model = self.model.nodes, self.model
+        is_owner = self.create_masks(self.owned_layers)
+        is_owner &= np.array([[node in self.view.nodes] for node in nodes])
+        is_healthy = is_owner & np.array([[node not in model.degraded_nodes] for node in nodes])
+        is_source = np.where(is_healthy.any(axis=0), is_healthy, is_owner)
+        rates = np.array([[self.copy_rates.get(node, 1.0)] for node in nodes])
+        times_s: FloatArray = is_source / np.maximum(is_source.sum(axis=0), 1) / rates
+        return times_s
 
     @cached_property
     def lags_s(self) -> dict[str, FloatArray]:
@@ -207,6 +199,10 @@ class Snapshot:
         mask = np.zeros(self.layer_count, np.bool_)
         mask[list(layers)] = True
         return mask
+
+    def create_masks(self, layers: Mapping[str, Iterable[int]]) -> BoolArray:
+        """Return a mask by `[node, layer]`, in the order of the model's nodes."""
+        return np.array([self.create_mask(layers.get(node, ())) for node in self.model.nodes])
 
     @cached_property
     def slot_counts(self) -> dict[str, int]:

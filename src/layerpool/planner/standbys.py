@@ -6,10 +6,9 @@ from collections.abc import Generator
 
 import numpy as np
 
-from layerpool.planner.cost_model import Routes
 from layerpool.planner.failover import FailoverModel
 from layerpool.planner.memory import get_layer_bytes
-from layerpool.planner.partition import BoolArray, FloatArray
+from layerpool.planner.plan_batch import BoolArray, FloatArray, Routes
 from layerpool.planner.snapshot import Snapshot
 from layerpool.protocol.plans import Holding
 
@@ -77,8 +76,9 @@ class _Placement:
 
         # Bytes per second: what each node writes of each layer, and what its link has left.
         prediction = snapshot.model.predict_routes(routes)
-        token_rate = prediction.generated_per_s * (1 + snapshot.model.load.prompt_ratio)
-        route_rates = (token_rate - prediction.offloaded_per_s, prediction.offloaded_per_s)
+        offloaded_rate = prediction.offloaded_per_s.item()
+        token_rate = prediction.generated_per_s.item() * (1 + snapshot.model.load.prompt_ratio)
+        route_rates = (token_rate - offloaded_rate, offloaded_rate)
         self._write_rates = np.zeros(self._is_held.shape)
         share = snapshot.model.parameters.replication_link_share
         self._link_rates = np.array([share * snapshot.get_link_rate(node) for node in nodes])

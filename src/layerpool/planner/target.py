@@ -4,12 +4,13 @@ from __future__ import annotations
 
 import logging
 import math
-import random
 from collections.abc import Callable, Generator
 
-from layerpool.planner.cost_model import Routes
+import numpy as np
+
 from layerpool.planner.parameters import PlannerParameters
 from layerpool.planner.replay import ReplaySearch, get_replay_end_layer
+from layerpool.planner.plan_batch import Routes
 from layerpool.planner.search import TargetSearch
 from layerpool.planner.snapshot import Snapshot
 from layerpool.planner.standbys import Standbys, place_standbys
@@ -37,7 +38,7 @@ class TargetTracker:
         self.standbys: Standbys = {}
         self.cutover_at_s = -math.inf
         self._parameters = parameters
-        self._generator = random.Random(0)
+        self._generator = np.random.default_rng(0)
         self._snapshot: Snapshot | None = None  # the newest one
         self._search: Generator[None, None, None] | None = None
         self._search_key: object = None  # the inputs that the running or last search started from

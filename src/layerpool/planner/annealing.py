@@ -1,0 +1,80 @@
+"""Improves a plan by simulated annealing over both routes at once (journal/plan-search.md)."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterator
+
+import numpy as np
+
+from layerpool.planner.evaluation import Evaluation, PlanEvaluator
+from layerpool.planner.neighbours import draw_neighbours
+from layerpool.planner.plan_batch import FloatArray, PlanBatch, Routes
+
+NEIGHBOURS_PER_NODE = 10
+FINALISTS_PER_NODE = 1
+TEMPERATURE, FINAL_TEMPERATURE = 0.003, 0.0008  # as fractions of the score
+VIOLATION_PRICE = 0.03  # lets the walk cross invalid plans, and start from one
+
+Rescorer = Callable[[PlanBatch, Evaluation], tuple[Evaluation, FloatArray]]
+"""Adds the terms that are too slow for all neighbours, and returns each plan's merit too."""
+
+
+class Annealer:
+    """`routes` is the valid plan of the greatest merit so far, and empty until there is one."""
+
+    def __init__(
+        self,
+        evaluator: PlanEvaluator,
+        generator: np.random.Generator,
+        rescore: Rescorer = lambda _, evaluation: (evaluation, evaluation.values),
+    ) -> None:
+        self.routes = Routes()
+        self.merit = -np.inf
+        self.evaluator = evaluator
+        self._generator = generator
+        self._rescore = rescore
+
+    def add_plans(self, plans: list[Routes]) -> Routes:
+        """Consider `plans` as results, and return the best start for a walk among them."""
+        batch = self.evaluator.snapshot.model.create_batch(plans)
+        energies = self._record_plans(batch, self.evaluator.evaluate_batch(batch))
+        return plans[int(energies.argmin())]
+
+    def walk_from(self, routes: Routes, step_count: int, temperature: float = TEMPERATURE) -> Iterator[None]:
+        """Each step draws many neighbours, and goes to one by its Boltzmann weight."""
+        snapshot, generator = self.evaluator.snapshot, self._generator
+        nodes = snapshot.model.nodes
+        plan = snapshot.model.create_batch([routes])
+        held = [snapshot.cached_layers.get(node, ()) for node in nodes]
+        positions = np.array([sum(layers) / len(layers) if layers else np.nan for layers in held])
+        count = NEIGHBOURS_PER_NODE * len(nodes)
+        for step in range(step_count):
+            drawn = generator.uniform(0, snapshot.layer_count, len(nodes))
+            is_drawn = np.isnan(positions) | (step % 4 == 3)
+            batch = draw_neighbours(plan, np.where(is_drawn, drawn, positions), count, generator)
+            evaluation = self.evaluator.evaluate_batch(batch)
+            # Subtracting Gumbel noise makes the minimum a draw from the Boltzmann distribution.
+            noise = temperature * (FINAL_TEMPERATURE / temperature) ** (step / step_count) * generator.gumbel(size=count)
+            is_changed = (batch.starts != plan.starts) & batch.has_stage
+            is_changed |= batch.lengths != plan.lengths
+            noise -= ~is_changed.any(axis=(0, 1))
+            finalists = (_get_energies(evaluation) - noise).argsort()
+            finalists = finalists[: FINALISTS_PER_NODE * len(nodes)]
+            batch = batch.select_plans(finalists)
+            energies = self._record_plans(batch, Evaluation(*(a[finalists] for a in evaluation)))
+            plan = batch.select_plans([int((energies - noise[finalists]).argmin())])
+            yield
+
+    def _record_plans(self, batch: PlanBatch, evaluation: Evaluation) -> FloatArray:
+        evaluation, merits = self._rescore(batch, evaluation)
+        merits = np.where(evaluation.violation_counts, -np.inf, merits)
+        if merits.max() > self.merit:
+            self.merit = merits.max()
+            self.routes = batch.get_routes(
+                self.evaluator.snapshot.model.nodes, int(merits.argmax())
+            )
+        return _get_energies(evaluation)
+
+
+def _get_energies(evaluation: Evaluation) -> FloatArray:
+    return VIOLATION_PRICE * evaluation.violation_counts - np.log(evaluation.values)
