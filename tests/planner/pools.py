@@ -133,9 +133,9 @@ class Pool:
                 assert all(a.end_layer == b.start_layer for a, b in pairwise(stages))
                 assert len({stage.node for stage in stages}) == len(stages)
             assert self.needs_recovery or not decision.loses_cache
-            for name, layers in routes.get_layers().items():
+            assert all(self.nodes[n].loaded >= held for n, held in routes.get_layers().items())
+            for name, layers in Routes(routes.decode).get_layers().items():
                 node = self.nodes[name]
-                assert layers <= node.loaded
                 has_no_cache = decision.loses_cache or not (
                     self.routes.decode and self.stream_count
                 )

@@ -40,7 +40,9 @@ class Annealer:
         energies = self._record_plans(batch, self.evaluator.evaluate_batch(batch))
         return plans[int(energies.argmin())]
 
-    def walk_from(self, routes: Routes, step_count: int, temperature: float = TEMPERATURE) -> Iterator[None]:
+    def walk_from(
+        self, routes: Routes, step_count: int, temperature: float = TEMPERATURE
+    ) -> Iterator[None]:
         """Each step draws many neighbours, and goes to one by its Boltzmann weight."""
         snapshot, generator = self.evaluator.snapshot, self._generator
         nodes = snapshot.model.nodes
@@ -54,7 +56,11 @@ class Annealer:
             batch = draw_neighbours(plan, np.where(is_drawn, drawn, positions), count, generator)
             evaluation = self.evaluator.evaluate_batch(batch)
             # Subtracting Gumbel noise makes the minimum a draw from the Boltzmann distribution.
-            noise = temperature * (FINAL_TEMPERATURE / temperature) ** (step / step_count) * generator.gumbel(size=count)
+            noise = (
+                temperature
+                * (FINAL_TEMPERATURE / temperature) ** (step / step_count)
+                * generator.gumbel(size=count)
+            )
             is_changed = (batch.starts != plan.starts) & batch.has_stage
             is_changed |= batch.lengths != plan.lengths
             noise -= ~is_changed.any(axis=(0, 1))

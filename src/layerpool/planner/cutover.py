@@ -90,7 +90,7 @@ class CutoverPolicy:
             return Routes()
         objective = Objective(snapshot)
         can_wait = not (has_event or is_forced)
-        if not has_event and is_reachable(target, snapshot.warm_layers):
+        if not has_event and snapshot.is_ready(target):
             if can_wait and snapshot.get_lag_s(target) > parameters.max_lag_s:
                 return Routes()
             if is_forced or objective.score_routes(target) > objective.score_routes(current):
@@ -98,7 +98,8 @@ class CutoverPolicy:
         is_paused = any(view.nodes[node].is_paused for node in snapshot.owned_layers)
         timeout_s = parameters.pause_timeout_s if is_paused else parameters.drain_timeout_s
         is_overdue = now_s - self._forced_since_s > timeout_s
-        step_key = (current, target, snapshot.warm_layers, is_forced, is_overdue)
+        replicas = (snapshot.warm_layers, snapshot.loaded_layers)
+        step_key = (current, target, replicas, is_forced, is_overdue)
         if step_key == self._step_key and not has_event:
             return Routes()
         self._step_key = step_key
@@ -117,7 +118,11 @@ class CutoverPolicy:
             min_ratio = 0.0 if is_urgent else 1 - parameters.vacate_tolerance
         elif is_forced and has_event:
             # A slow node must be relieved even while another one cannot be vacated.
-            warm |= {n: held for n, held in snapshot.owned_layers.items() if n not in warm}
+            warm |= {
+                n: held & snapshot.warm_layers[n]
+                for n, held in snapshot.owned_layers.items()
+                if n not in warm
+            }
             step = find_immediate_plan(snapshot, warm, max(snapshot.count_capacity(current), 0))
         if not step or objective.score_routes(*step) <= min_ratio * objective.score_routes(current):
             return Routes()
@@ -139,7 +144,7 @@ class CutoverPolicy:
         if not snapshot.view.stages:
             if self._target.is_searching or not is_loaded:
                 return Routes(), False
-            return target, not is_reachable(target, snapshot.warm_layers)
+            return target, not snapshot.is_ready(target)
         if (failover := recovery.find_warm_failover(snapshot)).decode:
             self._target.set_routes(failover)
             return failover, False

@@ -16,13 +16,14 @@ from layerpool.planner.snapshot import LayerSets, Snapshot
 class Constraints:
     """What a node may own. Each mapping has every node that may own anything."""
 
-    ready_s: Mapping[str, FloatArray]  # by layer; infinite if it is excluded
+    # Both are by layer, and infinite if it is excluded. An immediate plan has prices here.
+    weights_s: Mapping[str, FloatArray]  # until it can own the layer on the prompt route
+    cache_s: Mapping[str, FloatArray]  # in addition, on the decode route
     max_ready_s: float  # for the sum over a node's layers
     retained_layers: LayerSets  # occupy memory in addition to its new stages
     layer_bytes: FloatArray
     copy_price_per_s: float
     allows_prompt_route: bool
-    is_immediate: bool = False  # nothing is copied, so `ready_s` holds only prices
 
 
 class Candidate(NamedTuple):
@@ -59,39 +60,51 @@ class PlanEvaluator:
         self.starts = np.maximum(np.arange(layer_count + 1) - np.c_[: self._max_length + 1], 0)
 
         excluded = np.full(layer_count, np.inf)
-        ready_s = np.array([constraints.ready_s.get(node, excluded) for node in nodes])
-        self._ready_s = np.where(ready_s == np.inf, 0.0, ready_s)
+        times_s = np.array(
+            [
+                [times.get(node, excluded) for node in nodes]
+                for times in (constraints.weights_s, constraints.cache_s)
+            ]
+        )
+        is_excluded, self.is_decode_excluded = times_s == np.inf
+        weights_s, self.cache_s = np.where(times_s == np.inf, 0.0, times_s)
         is_retained = snapshot.create_masks(constraints.retained_layers)
         free_bytes = (memory_bytes - is_retained @ layer_bytes)[:, None, None]
         free_bytes = free_bytes - self.sum_spans(layer_bytes * ~is_retained)
         free_counts = np.floor((free_bytes + 0.5) / layer_bytes.max())
-        self.violation_counts = self.sum_spans(ready_s == np.inf) - np.minimum(free_counts, 0)
-        span_s = self.sum_spans(self._ready_s)
-        self.prices = constraints.copy_price_per_s * span_s
-        if not constraints.is_immediate:
-            late_s = np.maximum(span_s - constraints.max_ready_s - 1e-9, 0)
-            self.violation_counts += np.ceil(late_s / snapshot.copy_duration_s)
-            is_last = snapshot.create_masks(snapshot.last_standbys)
-            exposed_counts = is_last.sum(axis=1)[:, None, None] - self.sum_spans(is_last)
-            exposed_counts = np.maximum(exposed_counts - np.maximum(free_counts, 0), 0)
-            self.prices += model.parameters.exposure_price * exposed_counts * (span_s > 1e-9)
+        self.violation_counts = self.sum_spans(is_excluded) - np.minimum(free_counts, 0)
+        self.weights_s = self.sum_spans(weights_s)
+
+        parameters, is_last = model.parameters, snapshot.create_masks(snapshot.last_standbys)
+        exposed_counts = is_last.sum(axis=1)[:, None, None] - self.sum_spans(is_last)
+        exposed_counts = np.maximum(exposed_counts - np.maximum(free_counts, 0), 0)
+        is_growing = self.sum_spans(~snapshot.create_masks(snapshot.warm_layers)) > 0
+        self.prices = constraints.copy_price_per_s * self.weights_s
+        self.prices += parameters.exposure_price * exposed_counts * is_growing
+
         is_new = [
             ~snapshot.create_masks({s.node: s.layers for s in stages}) & bool(stages)
             for stages in snapshot.routes
         ]
-        self.move_prices = model.parameters.move_price / layer_count * np.array(is_new)
-        self._move_price_sums = sum_prefixes(self.move_prices)
+        self.stage_prices: FloatArray = parameters.move_price / layer_count * np.array(is_new)  # by layer
+        self.stage_prices[0] += constraints.copy_price_per_s * self.cache_s
+        is_cold = ~snapshot.create_masks(snapshot.cached_layers) & bool(snapshot.view.stages)
+        self.stage_prices[1] += parameters.cold_prompt_price * is_cold
+        self._price_sums = sum_prefixes(self.stage_prices)
+        self._decode_sums = sum_prefixes(np.array([self.cache_s, self.is_decode_excluded]))
         self._row_offsets = (layer_count + 1) * np.arange(2 * len(nodes)).reshape(2, -1, 1)
 
     def sum_spans(self, values: FloatArray | BoolArray) -> FloatArray:
         """Convert the last axis from layers to `[length, end]`."""
         sums = sum_prefixes(values)
-        return sums[..., None, :] - sums.take(self.starts, axis=-1)
+        span_sums: FloatArray = sums[..., None, :] - sums.take(self.starts, axis=-1)
+        return span_sums
 
     def find_cells(self, node_indexes: IntArray, starts: IntArray, ends: IntArray) -> IntArray:
         """Return the flat indexes of these spans in the tables."""
         rows = node_indexes * (self._max_length + 1) + np.minimum(ends - starts, self._max_length)
-        return rows * (self.snapshot.layer_count + 1) + ends
+        cells: IntArray = rows * (self.snapshot.layer_count + 1) + ends
+        return cells
 
     def select_best(self, plans: list[Routes]) -> Candidate | None:
         """Return None if no plan is valid."""
@@ -102,21 +115,30 @@ class PlanEvaluator:
         return None if violation_counts[index] else Candidate(plans[index], values.item(index))
 
     def evaluate_batch(self, batch: PlanBatch) -> Evaluation:
-        model, sums, offsets = self.snapshot.model, self._move_price_sums, self._row_offsets
-        cells = self.find_cells(np.arange(len(model.nodes))[:, None], *batch.spans)
-        price = self.prices.take(cells).sum(axis=0)
-        price += (sums.take(batch.ends + offsets) - sums.take(batch.starts + offsets)).sum((0, 1))
+        model, sums = self.snapshot.model, self._price_sums
+        cells = self._find_plan_cells(batch)
+        starts, ends = batch.starts + self._row_offsets, batch.ends + self._row_offsets
+        price = self.prices.take(cells).sum(0) + (sums.take(ends) - sums.take(starts)).sum((0, 1))
         if self.snapshot.routes.prompt:
             price += model.parameters.route_removal_price * ~batch.has_stage[1].any(axis=0)
+        cache_s, violations = (a.take(ends[0]) - a.take(starts[0]) for a in self._decode_sums)
+        violations += self.violation_counts.take(cells)
+        if self.constraints.max_ready_s < np.inf:
+            late_s = self.weights_s.take(cells) + cache_s - (self.constraints.max_ready_s + 1e-9)
+            violations += np.ceil(np.maximum(late_s, 0) / self.snapshot.copy_duration_s)
         values = model.get_values(model.predict_batch(batch))
-        return Evaluation(values / (1 + price), self.violation_counts.take(cells).sum(axis=0))
+        return Evaluation(values / (1 + price), violations.sum(axis=0))
 
     def predict_ready_s(self, batch: PlanBatch) -> FloatArray:
-        """Return the time of the busiest receiver or source of each plan's copies."""
+        """Return the time of the busiest receiver, or the busiest source of cache."""
         snapshot, layers = self.snapshot, np.arange(self.snapshot.layer_count, dtype=np.int16)
-        starts, ends = batch.spans[..., None].astype(np.int16)
-        times_s = ((starts <= layers) & (layers < ends)) * self._ready_s[:, None]
+        starts, ends = (a[0, :, :, None].astype(np.int16) for a in (batch.starts, batch.ends))
+        cache_s = ((starts <= layers) & (layers < ends)) * self.cache_s[:, None]
         rates = np.array([snapshot.copy_rates.get(node, 0.0) for node in snapshot.model.nodes])
-        upload_s = np.einsum("n,npl->pl", rates, times_s) @ snapshot.upload_s_per_byte.T
-        ready_s: FloatArray = np.maximum(times_s.sum(axis=2), upload_s.T).max(axis=0)
+        upload_s = np.einsum("n,npl->pl", rates, cache_s) @ snapshot.upload_s_per_byte.T
+        download_s = cache_s.sum(axis=2) + self.weights_s.take(self._find_plan_cells(batch))
+        ready_s: FloatArray = np.maximum(download_s, upload_s.T).max(axis=0)
         return ready_s
+
+    def _find_plan_cells(self, batch: PlanBatch) -> IntArray:
+        return self.find_cells(np.arange(len(self.cache_s))[:, None], *batch.spans)

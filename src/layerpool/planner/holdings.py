@@ -74,7 +74,7 @@ def compose_holdings(
         is_urgent = target_value > (1 + snapshot.model.parameters.urgent_gain) * value
     replay_end_layer = get_replay_end_layer(snapshot)  # a copy of the cache before it saves nothing
     is_exposed = snapshot.copy_counts < 2
-    holdings = {}
+    holdings, decode_layers = {}, Routes(target.decode).get_layers()
     for name, node in view.nodes.items():
         warm, cached = snapshot.warm_layers[name], snapshot.cached_layers[name]
         expected = target_layers.get(name, frozenset())
@@ -83,9 +83,10 @@ def compose_holdings(
         if keeps_only_copies:
             only_copies = (layer for layer in sorted(cached) if snapshot.copy_counts[layer] <= 1)
             candidates += [Holding(layer, has_weights=False) for layer in only_copies]
+        decoded = {layer for layer in decode_layers.get(name, ()) if layer >= replay_end_layer}
         candidates += [
-            Holding(i, has_cache=i >= replay_end_layer or i in cached, is_urgent=is_urgent)
-            for i in _sort_by_distance(expected, anchors)
+            Holding(layer, layer in decoded or layer in cached, is_urgent)
+            for layer in _sort_by_distance(expected, anchors)
         ]
         if releases_owned:
             candidates += map(Holding, sorted(warm & snapshot.owned_layers.get(name, frozenset())))
@@ -99,7 +100,7 @@ def compose_holdings(
                 ]
             cache_only = {h.layer for h in planned if not h.has_weights}
             protected = _sort_by_distance(last_copies[name], anchors)
-            candidates += [Holding(layer, has_weights=False) for layer in protected]
+            candidates += [Holding(i, is_urgent=True, has_weights=False) for i in protected]
             candidates += [Holding(i) for i in protected if i in warm and i not in cache_only]
             candidates += [h for h in planned if h.has_cache and (h.layer in warm or not is_halted)]
             if keeps_surplus_cache:
@@ -109,7 +110,12 @@ def compose_holdings(
             if snapshot.standby_mode != "off" or view.needs_recovery:
                 loaded = _sort_by_distance(node.loaded_layers, anchors)
                 candidates += [Holding(layer, has_cache=False) for layer in loaded]
+        # A new prompt owner's copy of the cache can wait while two other nodes have one.
+        owned = [
+            Holding(i, is_urgent=i in cached or snapshot.copy_counts.item(i) < 2)
+            for i in sorted(required[name])
+        ]
         holdings[name] = fit_holdings(
-            snapshot.manifest, node.memory_bytes, snapshot.token_count, required[name], candidates
+            snapshot.manifest, node.memory_bytes, snapshot.token_count, owned, candidates
         )
     return holdings

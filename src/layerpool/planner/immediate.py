@@ -27,20 +27,27 @@ def find_immediate_plan(
     available_layers: LayerSets,
     token_count: int,
     prices: Mapping[str, FloatArray] | None = None,
+    prompt_layers: LayerSets | None = None,
 ) -> Candidate | None:
-    """Return the best plan in which each node owns only its `available_layers`.
+    """Return the best plan in which each node decodes only its `available_layers`.
 
-    `prices` are by node and layer, as fractions of the throughput; by default, of the lag.
+    Its prompts run on its `prompt_layers`; by default, on any that it has loaded. `prices` are by
+    node and layer, as fractions of the throughput; by default, those of a decode owner's lag.
     """
+    lag_price, weights_s, cache_s = snapshot.model.parameters.lag_price_per_s, {}, {}
+    for node, layers in available_layers.items():
+        if prompt_layers or node in snapshot.usable_nodes:
+            loaded = (prompt_layers or snapshot.loaded_layers)[node]
+        else:
+            loaded = layers
+        lag_prices = 0.0 if prices else lag_price * snapshot.lags_s[node]
+        weights_s[node] = np.where(
+            snapshot.create_mask(loaded), prices[node] if prices else 0.0, np.inf
+        )
+        cache_s[node] = np.where(snapshot.create_mask(layers), lag_prices, np.inf)
     layer_bytes = get_layer_bytes(snapshot.manifest, token_count)
-    lag_price = snapshot.model.parameters.lag_price_per_s
-    prices = prices or {node: lag_price * lags_s for node, lags_s in snapshot.lags_s.items()}
-    ready_s = {
-        node: np.where(snapshot.create_mask(layers), prices[node], np.inf)
-        for node, layers in available_layers.items()
-    }
     allows_prompt_route = snapshot.standby_mode == "warm"
-    constraints = Constraints(ready_s, np.inf, {}, layer_bytes, 1.0, allows_prompt_route, True)
+    constraints = Constraints(weights_s, cache_s, np.inf, {}, layer_bytes, 1.0, allows_prompt_route)
     evaluator = PlanEvaluator(snapshot, constraints)
     solver, current = RouteSolver(evaluator), snapshot.routes
     by_replicas = arrange_by_replicas(snapshot, available_layers)
@@ -108,7 +115,7 @@ def find_unblocking_step(snapshot: Snapshot, target: Routes) -> Routes:
 
     available = {}
     for node in sorted({*snapshot.usable_nodes, *owned}):
-        kept = snapshot.warm_layers[node] if node in snapshot.usable_nodes else owned[node]
+        kept = snapshot.loaded_layers[node] if node in snapshot.usable_nodes else owned[node]
         is_tight = node in expected and not _has_room(snapshot, node, kept | expected[node])
         available[node] = (
             kept & (expected[node] | owned.get(node, frozenset())) if is_tight else kept
@@ -117,6 +124,8 @@ def find_unblocking_step(snapshot: Snapshot, target: Routes) -> Routes:
         node: np.where(snapshot.create_mask(obstacles.get(node, ())), OBSTACLE_PRICE, 0.0)
         for node in available
     }
-    step = find_immediate_plan(snapshot, available, 0, prices)
+    token_count = min(max(snapshot.count_capacity(snapshot.routes), 0), snapshot.token_count)
+    warm = {node: layers & snapshot.warm_layers[node] for node, layers in available.items()}
+    step = find_immediate_plan(snapshot, warm, token_count, prices, available)
     is_closer = step and count_obstacles(step.routes) < count_obstacles(snapshot.routes)
     return step.routes if step and is_closer else Routes()

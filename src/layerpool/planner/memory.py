@@ -150,14 +150,14 @@ def fit_holdings(
     manifest: ModelManifest,
     memory_bytes: int,
     token_count: int,
-    required_layers: Collection[int],
+    required: Iterable[Holding],
     candidates: Iterable[Holding],
 ) -> tuple[Holding, ...]:
-    """Return `required_layers`, then each candidate that fits.
+    """Return `required`, then each candidate that fits.
 
     A later candidate for a layer adds its weights or its cache to the earlier one.
     """
-    holdings = {layer: Holding(layer, is_urgent=True) for layer in sorted(required_layers)}
+    holdings = {holding.layer: holding for holding in required}
     memory_bytes -= sum(get_holding_bytes(manifest, h, token_count) for h in holdings.values())
     for candidate in candidates:
         size_bytes = 0

@@ -10,9 +10,14 @@ from layerpool.planner.plan_batch import BoolArray, FloatArray, IntArray, PlanBa
 from layerpool.planner.snapshot import Snapshot
 
 import os
+
 X = eval("dict(%s)" % os.environ.get("X", ""))
-LOSS_NORM_ORDER = X.get("no", 6)  # weights the worst failovers most, but leaves a gradient for the others
-LOADING_RISK = X.get("lr", 0.02)  # of a layer whose standby is cache-only, and must first load its weights
+LOSS_NORM_ORDER = X.get(
+    "no", 6
+)  # weights the worst failovers most, but leaves a gradient for the others
+LOADING_RISK = X.get(
+    "lr", 0.02
+)  # of a layer whose standby is cache-only, and must first load its weights
 REPLAY_RISK = X.get("rr", 0.05)  # in addition, of a layer without any standby
 MAX_RANGE_NODE_COUNT = 6  # longer ranges, in typical stages, hardly notice one node
 
@@ -79,7 +84,11 @@ class RiskModel:
         for index in range(1, len(lost)):
             np.maximum(lost[index], lost[index - 1], out=lost[index])
         # A node without a stage can be the standby of any range.
-        supplies = started[self._lasts] - (ended - X.get("idle", 0.0) * (1 - speeds.sum(axis=0))) - lost * X.get("f", 1.0)
+        supplies = (
+            started[self._lasts]
+            - (ended - X.get("idle", 0.0) * (1 - speeds.sum(axis=0)))
+            - lost * X.get("f", 1.0)
+        )
         losses: FloatArray = 1 - (supplies / self._demands).min(axis=0)
         return np.maximum(losses, 0)
 

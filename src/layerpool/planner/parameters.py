@@ -29,11 +29,12 @@ class PlannerParameters:
     route_removal_price: float = 0.06  # since the prompt route takes long to come back
     copy_price_per_s: float = 8e-5  # of one second of one node's transfers
     lag_price_per_s: float = 0.04  # of the entries that a new owner must pull after a cutover
+    cold_prompt_price: float = 0.001  # of a layer whose new prompt owner must still copy its cache
     exposure_price: float = 0.01  # of evicting the last standby of one layer
     risk_price: float = 1.0  # of the loss of throughput that one node's failure would cause
     risk_credit: float = 0.12  # the same during a fault, and for a plan that lowers the loss
     min_gain: float = 0.015  # below which the plan stays
-    urgent_gain: float = 0.15  # above which the target's copies take most of each link
+    urgent_gain: float = 0.03  # above which the target's copies take most of each link
     noise_gain_ratio: float = 0.9  # added to `min_gain` per unit of speed noise, once settled
     settling_s: float = 240.0  # after a change of nodes or load, noise does not raise `min_gain`
     calibration_s: float = 35.0  # the same for the first samples of a new pool
@@ -64,5 +65,5 @@ class PlannerParameters:
 
     # The effort of the searches. A step takes about a millisecond.
     search_steps_per_tick: int = 12
-    annealing_steps_per_node: int = 5
-    immediate_steps_per_node: int = 3
+    annealing_steps_per_node: int = 3
+    immediate_steps_per_node: int = 2

@@ -70,7 +70,7 @@ class PlanBatch:
 
 
 def create_plan_batch(nodes: Sequence[str], plans: Sequence[Routes]) -> PlanBatch:
-    """The stage of a node that is not in `nodes` goes to a neighbour."""
+    """The stage of a node that is not in `nodes` goes to a neighbour, or else to the first node."""
     indexes = {node: index for index, node in enumerate(nodes)}
     starts, ends = np.zeros((2, 2, len(nodes), len(plans)), np.int64)
     for plan_index, routes in enumerate(plans):
@@ -82,4 +82,6 @@ def create_plan_batch(nodes: Sequence[str], plans: Sequence[Routes]) -> PlanBatc
                     starts[cell] = start
                 if cell:
                     ends[cell] = start = stage.end_layer
+            if stages and not cell:
+                ends[route_index, 0, plan_index] = stages[-1].end_layer
     return PlanBatch(starts, ends)

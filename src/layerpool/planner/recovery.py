@@ -7,7 +7,7 @@ import numpy as np
 from layerpool.planner.immediate import find_immediate_plan
 from layerpool.planner.plan_batch import Routes
 from layerpool.planner.positions import search_complete_order
-from layerpool.planner.snapshot import LayerSets, Snapshot, is_reachable
+from layerpool.planner.snapshot import LayerSets, Snapshot
 
 REPLAY_PRICE = 4.0  # of a replay through the whole model
 
@@ -21,7 +21,7 @@ def find_warm_failover(snapshot: Snapshot) -> Routes:
     """Return the best plan that loses no cache, however unbalanced; empty if there is none."""
     warm, routes = snapshot.warm_layers, snapshot.routes
     min_count = snapshot.manifest.min_context_tokens
-    if is_reachable(routes, warm) and snapshot.count_capacity(routes) >= min_count:
+    if snapshot.is_ready(routes) and snapshot.count_capacity(routes) >= min_count:
         return routes
     usable = {node: warm[node] for node in snapshot.usable_nodes}
     # A leaving node's cache is worth more than its early release.

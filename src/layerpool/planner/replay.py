@@ -14,9 +14,9 @@ from dataclasses import replace
 
 import numpy as np
 
-from layerpool.planner.cost_model import Routes, Stages
 from layerpool.planner.interface import PipelineView
-from layerpool.planner.partition import BoolArray, FloatArray, StageTable, minimize_sum
+from layerpool.planner.partition import StageTable, minimize_sum
+from layerpool.planner.plan_batch import BoolArray, FloatArray, Routes, Stages
 from layerpool.planner.positions import arrange_by_replicas, arrange_by_routes
 from layerpool.planner.snapshot import DEFAULT_LINK_BYTES_PER_S, Snapshot
 

@@ -13,7 +13,7 @@ import numpy as np
 
 from layerpool.planner.evaluation import Candidate, PlanEvaluator
 from layerpool.planner.partition import StageTable, minimize_maximum, minimize_sum
-from layerpool.planner.plan_batch import FloatArray, IntArray, PlanBatch, Routes, Stages
+from layerpool.planner.plan_batch import BoolArray, FloatArray, IntArray, PlanBatch, Routes, Stages
 
 # Limits on the slowest stage that are tried, as multiples of the smallest feasible one.
 DECODE_LIMIT_RATIOS = np.array([1, 1.025, *1.06 ** np.arange(1, 14), 2.5, 3.2, 5, 1e6])
@@ -35,6 +35,7 @@ class _NodeStages(NamedTuple):
     first_end: int
     starts: IntArray
     factors: FloatArray  # infinite if the stage is infeasible
+    can_decode: BoolArray
     decode_prices: FloatArray
     prompt_prices: FloatArray
 
@@ -47,14 +48,17 @@ class RouteSolver:
         self._constraints = constraints = evaluator.constraints
         # The share of throughput that one second of latency on the decode route costs.
         layer_s = model.cost.batch_s + model.token_s * model.microbatch_tokens
-        speeds = [1 / model.node_factors[node] for node in constraints.ready_s] or [1.0]
+        speeds = [1 / model.node_factors[node] for node in constraints.weights_s] or [1.0]
         cycle_s = layer_s * sum(model.layer_factors) / max(speeds)
         self._latency_price = max(model.cost.batch_s / layer_s, 0.05) / cycle_s
         self._factor_price = self._latency_price * layer_s
         self._layer_factors = evaluator.sum_spans(np.array(model.layer_factors))
-        self._move_prices = evaluator.sum_spans(evaluator.move_prices)
+        self._stage_prices = evaluator.sum_spans(evaluator.stage_prices)
+        self._cache_s = evaluator.sum_spans(evaluator.cache_s)
+        self._can_decode = evaluator.sum_spans(evaluator.is_decode_excluded) == 0
+        self._can_decode &= evaluator.weights_s + self._cache_s <= constraints.max_ready_s
         self._nodes = {
-            node: stages for node in constraints.ready_s if (stages := self._list_stages(node))
+            node: stages for node in constraints.weights_s if (stages := self._list_stages(node))
         }
 
     def find_routes(self, arrangement: Arrangement) -> list[Candidate]:
@@ -70,6 +74,7 @@ class RouteSolver:
         index, costs = model.nodes.index(node), model.node_costs
         lengths = np.arange(len(evaluator.starts))[:, None]
         is_feasible = evaluator.violation_counts[index] == 0
+        is_feasible &= evaluator.weights_s[index] <= self._constraints.max_ready_s
         is_feasible &= (lengths > 0) & (np.arange(self._snapshot.layer_count + 1) >= lengths)
         if not is_feasible.any():
             return None
@@ -78,14 +83,17 @@ class RouteSolver:
         cells = (rows, slice(feasible_ends[0], feasible_ends[-1] + 1))
         factors = self._layer_factors[cells] * costs.factors[index]
         decode_prices, prompt_prices = (
-            evaluator.prices[index][cells] + prices[index][cells] for prices in self._move_prices
+            evaluator.prices[index][cells] + prices[index][cells] for prices in self._stage_prices
         )
         latency_s = costs.overhead_s[index] + costs.hop_token_s[index] * model.microbatch_tokens
         decode_prices += self._factor_price * factors + self._latency_price * latency_s
         link_factors = costs.link_factors[index] * model.get_link_loads(lengths[rows])
         factors = np.where(is_feasible[cells], np.maximum(factors, link_factors), np.inf)
         starts = evaluator.starts[cells]
-        return _NodeStages(index, cells[1].start, starts, factors, decode_prices, prompt_prices)
+        can_decode = self._can_decode[index][cells]
+        return _NodeStages(
+            index, cells[1].start, starts, factors, can_decode, decode_prices, prompt_prices
+        )
 
     def _sort_nodes(self, positions: Mapping[str, float]) -> list[tuple[str, _NodeStages]]:
         return sorted(self._nodes.items(), key=lambda item: (positions[item[0]], item[0]))
@@ -94,7 +102,12 @@ class RouteSolver:
         """For each limit on the slowest stage, return the route with the least latency."""
         layer_count = self._snapshot.layer_count
         tables = [
-            StageTable(node, stages.first_end, stages.starts, stages.factors[None])
+            StageTable(
+                node,
+                stages.first_end,
+                stages.starts,
+                np.where(stages.can_decode, stages.factors, np.inf)[None],
+            )
             for node, stages in self._sort_nodes(arrangement.decode_positions)
         ]
         bottleneck = minimize_maximum(tables, layer_count)[0]
@@ -146,7 +159,10 @@ class RouteSolver:
             ends = stages.first_end + np.arange(stages.starts.shape[1])
             starts = np.where(start < end, np.minimum(stages.starts, start), stages.starts)
             cells = evaluator.find_cells(np.array(index), starts, np.maximum(ends, end))
+            ready_s = evaluator.weights_s.take(cells)
+            ready_s += self._cache_s.take(evaluator.find_cells(np.array(index), start, end))
             is_feasible = evaluator.violation_counts.take(cells) == 0
+            is_feasible &= ready_s <= self._constraints.max_ready_s
             values = np.where(is_feasible, stages.factors / free_shares[index], np.inf)
             tables.append(StageTable(node, stages.first_end, stages.starts, values))
         return tables

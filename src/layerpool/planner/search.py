@@ -29,10 +29,11 @@ from layerpool.planner.positions import (
 from layerpool.planner.routes import Arrangement, RouteSolver
 from layerpool.planner.snapshot import LayerSets, Snapshot
 
-COPY_COUNTS = (0.0, 1.1, 2.2, math.inf)  # limits on the layers that a node sends or receives
+COPY_COUNTS = (0.0, 0.6, 1.2, math.inf)  # limits on the layers that a node sends or receives
 REPLAY_COPY_COUNT = 20.0  # a layer whose cache a recovery loses needlessly costs as many copies
 from layerpool.planner.objective import X
-FIRST_PLAN_EFFORT = X.get('E',12)  # times the steps of another search
+
+FIRST_PLAN_EFFORT = X.get("E", 20)  # times the steps of another search
 INCUMBENT_PREFERENCE = 2.0  # on the gain of the target whose transfers are running
 
 
@@ -54,7 +55,7 @@ def _price_lost_cache(snapshot: Snapshot) -> dict[str, FloatArray]:
     for node in snapshot.usable_nodes:
         is_missing = ~has_source & ~snapshot.create_mask(snapshot.cached_layers[node])
         replay_s = REPLAY_COPY_COUNT * snapshot.copy_duration_s * (not is_lost.any())
-        times_s[node] = snapshot.ready_s[node] + replay_s * is_missing
+        times_s[node] = snapshot.cache_s[node] + replay_s * is_missing
     return times_s
 
 
@@ -85,9 +86,11 @@ class TargetSearch:
         if not snapshot.needs_change:
             self._base_score = self._objective.score_routes(snapshot.routes)
         self._step_count = parameters.annealing_steps_per_node * len(snapshot.usable_nodes)
-        ready_s = {node: snapshot.ready_s[node] for node in snapshot.usable_nodes}
         self._constraints = Constraints(
-            _price_lost_cache(snapshot) if view.needs_recovery and view.stages else ready_s,
+            {node: snapshot.weights_s[node] for node in snapshot.usable_nodes},
+            _price_lost_cache(snapshot)
+            if view.needs_recovery and view.stages
+            else snapshot.cache_s,
             math.inf,
             self._get_retained_layers(snapshot.routes),
             snapshot.layer_bytes,
@@ -117,7 +120,7 @@ class TargetSearch:
         if current.prompt and not view.needs_recovery and self._is_memory_short():
             # The prompt route may give up memory first, and be slower during the transfers.
             starts += [result.routes for result in results]
-            results += yield from self._search_limits(transit, [], starts, COPY_COUNTS[1:3])
+            results += yield from self._search_limits(transit, [], starts, COPY_COUNTS[2:])
         if snapshot.needs_change and not results:
             # The layers must pass through nodes whose memory is full, in several cutovers. Only
             # the running order can shift in steps.
@@ -178,7 +181,11 @@ class TargetSearch:
             for group in groups:
                 start = annealer.add_plans(group)
                 is_fallback = len(groups) == 2 and not start.prompt
-                yield from annealer.walk_from(start, step_count // (4 if is_fallback else 1), 0.003 if snapshot.view.stages else X.get('T',0.006))
+                yield from annealer.walk_from(
+                    start,
+                    step_count // (4 if is_fallback else 1),
+                    0.003 if snapshot.view.stages else X.get("T", 0.006),
+                )
             if annealer.routes.decode and (
                 result := self._create_result(evaluator, annealer.routes)
             ):

@@ -73,7 +73,7 @@ class Snapshot:
         """The layers whose cache each node has, nearly complete, with or without the weights."""
         view = self.view
         limit = get_warm_backlog_limit(view.cache_token_count, view.running_count)
-        owned = {} if view.needs_recovery else self.owned_layers
+        owned = {} if view.needs_recovery else Routes(view.stages).get_layers()
         return {
             name: frozenset(
                 layer
@@ -90,7 +90,7 @@ class Snapshot:
 
     @cached_property
     def warm_layers(self) -> LayerSets:
-        """The layers that each node can own at once."""
+        """The layers that each node can own at once on the decode route."""
         return {name: held & self.loaded_layers[name] for name, held in self.cached_layers.items()}
 
     @cached_property
@@ -132,35 +132,43 @@ class Snapshot:
         return rates
 
     @cached_property
-    def ready_s(self) -> dict[str, FloatArray]:
-        """For each node and layer, the transfer time that remains before it can own the layer."""
-        manifest, view = self.manifest, self.view
-        sizes = get_layer_bytes(manifest, 0)
-        times_s = {}
-        for name, node in view.nodes.items():
-            link_rate = self.copy_rates[name]
-            weights_s = sizes / link_rate
+    def weights_s(self) -> dict[str, FloatArray]:
+        """For each node and layer, the time that remains before it has the weights in memory."""
+        sizes, times_s = get_layer_bytes(self.manifest, 0), {}
+        for name, node in self.view.nodes.items():
+            times_s[name] = weights_s = sizes / self.copy_rates[name]
             for layer, completed_bytes in node.received_weight_bytes.items():
-                weights_s[layer] -= completed_bytes / link_rate
+                weights_s[layer] -= completed_bytes / self.copy_rates[name]
             on_disk = list(node.disk_layers)
             disk_rate = node.disk_bytes_per_s or DEFAULT_DISK_BYTES_PER_S
             weights_s[on_disk] = sizes[on_disk] / disk_rate
             weights_s[list(node.loaded_layers)] = 0.0
-            backlogs = np.full(self.layer_count, float(view.cache_token_count))
-            backlogs[list(node.cache_backlogs)] = list(node.cache_backlogs.values())
-            times_s[name] = weights_s + backlogs * manifest.cache_bytes_per_token / link_rate
-            times_s[name][list(self.warm_layers[name])] = 0.0
         return times_s
 
     @cached_property
+    def cache_s(self) -> dict[str, FloatArray]:
+        """The same for the cache, which only an owner on the decode route must have."""
+        times_s = {}
+        for name, node in self.view.nodes.items():
+            backlogs = np.full(self.layer_count, float(self.view.cache_token_count))
+            backlogs[list(node.cache_backlogs)] = list(node.cache_backlogs.values())
+            backlogs[list(self.cached_layers[name])] = 0.0
+            times_s[name] = backlogs * self.manifest.cache_bytes_per_token / self.copy_rates[name]
+        return times_s
+
+    @cached_property
+    def ready_s(self) -> dict[str, FloatArray]:
+        return {name: times_s + self.cache_s[name] for name, times_s in self.weights_s.items()}
+
+    @cached_property
     def upload_s_per_byte(self) -> FloatArray:
-        """By `[node, layer]`: the node's time for its part of a copy of the layer.
+        """By `[node, layer]`: the node's time for its part of a copy of the layer's cache.
 
         The owners send copies; throttled ones only if there is no other.
         """
         nodes, model = self.model.nodes, self.model
         is_owner = self.create_masks(self.owned_layers)
-        is_owner &= np.array([[node in self.view.nodes] for node in nodes])
+        is_owner &= self.create_masks(self.cached_layers)
         is_healthy = is_owner & np.array([[node not in model.degraded_nodes] for node in nodes])
         is_source = np.where(is_healthy.any(axis=0), is_healthy, is_owner)
         rates = np.array([[self.copy_rates.get(node, 1.0)] for node in nodes])
@@ -215,6 +223,14 @@ class Snapshot:
         """Return how many typical layers each node holds with `token_count` cache entries."""
         size = max(median(get_layer_bytes(self.manifest, token_count).tolist()), 1)
         return {name: int(node.memory_bytes // size) for name, node in self.view.nodes.items()}
+
+    def is_ready(self, routes: Routes) -> bool:
+        """Return whether a cutover to `routes` needs no transfer.
+
+        A new owner on the prompt route pulls the cache of the prompts in progress on demand.
+        """
+        is_loaded = is_reachable(routes, self.loaded_layers)
+        return is_loaded and is_reachable(Routes(routes.decode), self.warm_layers)
 
     def is_sustainable(self, routes: Routes) -> bool:
         """Return whether `routes` uses only usable nodes and leaves room for the cache."""

@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterator
+import copy
+from collections.abc import Callable, Iterable, Iterator
 
 from layerpool.models.interface import IndexArray
 from layerpool.protocol.messages import CacheSegment
@@ -30,6 +31,11 @@ class Backlog:
         self.source_entry_count = int(lengths.sum())
         # A gap in a warm replica, as opposed to a copy of the layer.
         self.is_gap = bool(missing_counts[rows].sum() <= MAX_GAP_RATIO * self.source_entry_count)
+
+    def select_sequences(self, sequence_ids: Iterable[int]) -> Backlog:
+        selection = copy.copy(self)
+        selection.lengths = {key: self.lengths[key] for key in sequence_ids if key in self.lengths}
+        return selection
 
 
 class PullTracker:

@@ -149,11 +149,11 @@ class CacheFollower:
         self._owned_layers = node.owned_layers
 
     def _get_handoff_layers(self, source: Source) -> list[int]:
-        """Return the layers that this worker owns in the newest plan, and `source` no longer."""
-        if len(self._node.plans) == 1:
-            return []
-        owners = {layer: get_writers(self._node.plans[-1], layer) for layer in source.layers}
-        return [k for k, n in owners.items() if self._node.name in n and source.name not in n]
+        """Return the layers that this worker decodes in the newest plan, and `source` has left."""
+        node, plan = self._node, self._node.plans[-1]
+        stages = [stage for stage in plan.stages if stage.node == node.name and len(node.plans) > 1]
+        layers = [layer for stage in stages for layer in source.layers if layer in stage.layers]
+        return [layer for layer in layers if source.name not in get_writers(plan, layer)]
 
     def _is_dispensable(self, layer: int) -> bool:
         """Whether two healthy owners have the layer, and nothing waits for this third copy."""
@@ -264,16 +264,21 @@ class CacheFollower:
         node = self._node
         degraded_nodes = node.assignment.degraded_nodes if node.assignment else frozenset()
         is_decoding = any(stage.node == source.name for stage in node.plans[-1].stages)
-        candidates = []
+        candidates, awaited_ids = [], node.get_awaited_sequence_ids()
         for rank, (layer, holding) in enumerate(node.holdings.items()):
             backlog = source.backlogs.get(layer)
             if not backlog or not backlog.lengths or self._is_suspended(layer):
                 continue
-            if source.name in degraded_nodes and layer not in node.owned_layers:
+            is_tail = layer in node.decode_layers or (layer in node.owned_layers and backlog.is_gap)
+            if layer in node.owned_layers and not is_tail and awaited_ids:
+                # A new owner on the prompt route needs only the prompts in progress at once.
+                priority = Priority(TrafficClass.TAIL, rank)
+                candidates.append((priority, backlog.select_sequences(awaited_ids)))
+            if source.name in degraded_nodes and not is_tail:
                 others = (s for s in self._sources.values() if s.name not in degraded_nodes)
                 if any(layer in s.backlogs and s.backlogs[layer].lengths for s in others):
                     continue
-            if layer in node.owned_layers:
+            if is_tail:
                 traffic_class = TrafficClass.TAIL
             elif backlog.is_gap:
                 traffic_class = TrafficClass.LIVE

@@ -82,6 +82,7 @@ class WorkerNode:
         self.plans: tuple[Plan, ...] = ()
         self.holdings: dict[int, Holding] = {}
         self.owned_layers: frozenset[int] = frozenset()
+        self.decode_layers: frozenset[int] = frozenset()  # owned on that route, in any live plan
         self.layers: dict[int, Layer] = {}
         self.sequence_log = SequenceLogReplica()
         self.samples: deque[StageSample] = deque(maxlen=MAX_SAMPLE_COUNT)
@@ -123,6 +124,12 @@ class WorkerNode:
         microbatches += [job.microbatch for job in self.jobs]
         oldest_id = min((m.microbatch_id for m in microbatches if m.route is route), default=None)
         return RouteProgress(oldest_id, self._forwarded_ids[route], oldest_id in self._blocked_ids)
+
+    def get_awaited_sequence_ids(self) -> set[int]:
+        """Return the extents that the blocked microbatches read."""
+        blocked = (entry[0] for key, entry in self._queue.items() if key in self._blocked_ids)
+        rows = [row for microbatch in blocked for row in microbatch.rows]
+        return {key for row in rows for key in (row.sequence_id, *dict(row.prefix))}
 
     def validate_stamp(
         self, stamp: Stamp, layers: list[int], route: Route | None = None
@@ -168,9 +175,10 @@ class WorkerNode:
             return
         self.assignment, self.plans = assignment, assignment.live_plans
         self.owned_layers = epochs.get_owned_layers(self.plans, self.name, self._incarnation)
-        self._sharing.is_decode_owner = any(
-            stage.node == self.name for live_plan in self.plans for stage in live_plan.stages
+        self.decode_layers = self.owned_layers.intersection(
+            layer for p in self.plans for s in p.stages if s.node == self.name for layer in s.layers
         )
+        self._sharing.is_decode_owner = bool(self.decode_layers)
         self.holdings = {holding.layer: holding for holding in assignment.holdings}
         self._align_layers()
         if is_revocation:
