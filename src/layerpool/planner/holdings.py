@@ -5,8 +5,8 @@ from __future__ import annotations
 from collections.abc import Collection, Iterable
 
 from layerpool.planner.memory import fit_holdings
-from layerpool.planner.replay import get_replay_end_layer
 from layerpool.planner.plan_batch import Routes
+from layerpool.planner.replay import get_replay_end_layer
 from layerpool.planner.snapshot import Snapshot
 from layerpool.planner.standbys import Standbys
 from layerpool.protocol.plans import Holding

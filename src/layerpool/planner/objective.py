@@ -3,13 +3,12 @@
 from __future__ import annotations
 
 import math
+import os
 
 import numpy as np
 
 from layerpool.planner.plan_batch import BoolArray, FloatArray, IntArray, PlanBatch, Routes
 from layerpool.planner.snapshot import Snapshot
-
-import os
 
 X = eval("dict(%s)" % os.environ.get("X", ""))
 LOSS_NORM_ORDER = X.get(

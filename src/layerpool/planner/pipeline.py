@@ -20,8 +20,8 @@ from layerpool.planner.interface import Decision, PipelineTiming, PipelineView
 from layerpool.planner.load import LoadEstimator
 from layerpool.planner.memory import CacheReserve, select_usable_nodes
 from layerpool.planner.parameters import PlannerParameters
-from layerpool.planner.replay import ReplayTracker
 from layerpool.planner.plan_batch import Routes, Stages
+from layerpool.planner.replay import ReplayTracker
 from layerpool.planner.snapshot import Snapshot
 from layerpool.planner.state import NodeState, decode_state, encode_state
 from layerpool.planner.target import StepRunner, TargetTracker, run_step_without_limit

@@ -9,8 +9,8 @@ from collections.abc import Callable, Generator
 import numpy as np
 
 from layerpool.planner.parameters import PlannerParameters
-from layerpool.planner.replay import ReplaySearch, get_replay_end_layer
 from layerpool.planner.plan_batch import Routes
+from layerpool.planner.replay import ReplaySearch, get_replay_end_layer
 from layerpool.planner.search import TargetSearch
 from layerpool.planner.snapshot import Snapshot
 from layerpool.planner.standbys import Standbys, place_standbys
