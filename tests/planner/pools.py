@@ -134,13 +134,10 @@ class Pool:
                 assert len({stage.node for stage in stages}) == len(stages)
             assert self.needs_recovery or not decision.loses_cache
             assert all(self.nodes[n].loaded >= held for n, held in routes.get_layers().items())
-            for name, layers in Routes(routes.decode).get_layers().items():
-                node = self.nodes[name]
-                has_no_cache = decision.loses_cache or not (
-                    self.routes.decode and self.stream_count
-                )
-                assert has_no_cache or layers <= node.cached
-                node.cached |= layers
+            if decision.loses_cache or not (self.routes.decode and self.stream_count):
+                for name, layers in routes.get_layers().items():
+                    self.nodes[name].cached |= layers
+            assert all(self.nodes[s.node].cached.issuperset(s.layers) for s in routes.decode)
             self.replay_count += decision.loses_cache
             self.cutovers.append((self.now_s, decision.reason))
             self.routes, self.needs_recovery = routes, False

@@ -2,6 +2,7 @@
 
 import random
 
+import numpy as np
 import pytest
 from hypothesis import Phase, given, settings
 from hypothesis import strategies as st
@@ -167,7 +168,7 @@ def test_a_warm_restart_starts_from_the_layers_on_disk():
     first, second = Pool(EIGHT_NODES, 24, 128).run(5), Pool(EIGHT_NODES, 24, 128)
     for name, node in second.nodes.items():
         node.disk = set(first.nodes[name].disk)
-    second.planner._target._generator.seed(99)
+    second.planner._target._generator = np.random.default_rng(99)
     owned = second.run(5).routes.get_layers()
     assert sum(len(layers - first.nodes[name].disk) for name, layers in owned.items()) <= 2
 

@@ -3,22 +3,17 @@
 from __future__ import annotations
 
 import math
-import os
 
 import numpy as np
 
+from layerpool.planner.failover import MAX_RANGE_NODE_COUNT
 from layerpool.planner.plan_batch import BoolArray, FloatArray, IntArray, PlanBatch, Routes
 from layerpool.planner.snapshot import Snapshot
 
-X = eval("dict(%s)" % os.environ.get("X", ""))
-LOSS_NORM_ORDER = X.get(
-    "no", 6
-)  # weights the worst failovers most, but leaves a gradient for the others
-LOADING_RISK = X.get(
-    "lr", 0.02
-)  # of a layer whose standby is cache-only, and must first load its weights
-REPLAY_RISK = X.get("rr", 0.05)  # in addition, of a layer without any standby
-MAX_RANGE_NODE_COUNT = 6  # longer ranges, in typical stages, hardly notice one node
+LOSS_NORM_ORDER = 6  # weights the worst failovers most, but leaves a gradient for the others
+LOADING_RISK = 0.02  # of a layer whose standby is cache-only, and must first load its weights
+REPLAY_RISK = 0.05  # in addition, of a layer without any standby
+FAULT_EXPOSURE_WEIGHT = 0.3  # on those two, while a fault lasts
 
 
 class RiskModel:
@@ -47,14 +42,18 @@ class RiskModel:
         self._demands = (sums[self._lasts + 1] - sums[:-1]).astype(np.float32)[:, :, None]
 
     def estimate_risks(self, batch: PlanBatch) -> FloatArray:
-        """Return a mean over the layers of the share of throughput that a node's loss wastes."""
+        """Return two rows: the risk of poor failovers, and the risk of missing ones.
+
+        The first is a mean over the layers of the share of throughput that a node's loss wastes.
+        """
         starts, ends = batch.spans
         spare_counts = np.maximum(self._slot_counts - (ends - starts), 0)
         losses = self._estimate_losses(batch, np.minimum(spare_counts, self._max_spare_count))
-        risks: FloatArray = (losses**LOSS_NORM_ORDER).mean(axis=0) ** (1 / LOSS_NORM_ORDER)
+        risks = np.zeros((2, starts.shape[1]))
+        risks[0] = (losses**LOSS_NORM_ORDER).mean(axis=0) ** (1 / LOSS_NORM_ORDER)
         if (loading_counts := self._count_exposed_layers(batch, spare_counts)).any():
             replay_counts = self._count_exposed_layers(batch, spare_counts / self._cache_ratio)
-            risks += LOADING_RISK * np.sqrt(loading_counts) + REPLAY_RISK * np.sqrt(replay_counts)
+            risks[1] = LOADING_RISK * np.sqrt(loading_counts) + REPLAY_RISK * np.sqrt(replay_counts)
         return risks
 
     def _extend_spans(self, batch: PlanBatch, spare_counts: FloatArray) -> IntArray:
@@ -82,12 +81,7 @@ class RiskModel:
         lost = fastest[self._lasts]  # `[length - 1, first layer, plan]`
         for index in range(1, len(lost)):
             np.maximum(lost[index], lost[index - 1], out=lost[index])
-        # A node without a stage can be the standby of any range.
-        supplies = (
-            started[self._lasts]
-            - (ended - X.get("idle", 0.0) * (1 - speeds.sum(axis=0)))
-            - lost * X.get("f", 1.0)
-        )
+        supplies = started[self._lasts] - ended - lost
         losses: FloatArray = 1 - (supplies / self._demands).min(axis=0)
         return np.maximum(losses, 0)
 
@@ -113,20 +107,21 @@ class Objective:
         has_standbys = snapshot.standby_mode == "warm" and len(snapshot.usable_nodes) > 1
         self._risk_model = RiskModel(snapshot) if has_standbys else None
         is_running = not snapshot.needs_change
-        self._running_risk = 0.0
+        self._running_risks = np.zeros((2, 1))
         if self._risk_model and is_running:
-            self._running_risk = self._risk_model.estimate_risks(
-                model.create_batch([routes])
-            ).item()
+            self._running_risks = self._risk_model.estimate_risks(model.create_batch([routes]))
         has_fault = model.degraded_nodes or (routes.decode and not is_running)
         self._credit = parameters.risk_credit
+        self._exposure_weight = FAULT_EXPOSURE_WEIGHT if has_fault else 1.0
         self._price = parameters.risk_credit if has_fault else parameters.risk_price
 
     def compute_scores(self, batch: PlanBatch, values: FloatArray) -> FloatArray:
         if self._risk_model is None:
             return values
-        changes = self._risk_model.estimate_risks(batch) - self._running_risk
-        return values / (1 + changes * np.where(changes > 0, self._price, self._credit))
+        changes, exposures = self._risk_model.estimate_risks(batch) - self._running_risks
+        prices = changes * np.where(changes > 0, self._price, self._credit)
+        scores: FloatArray = values * np.exp(-prices - exposures * self._exposure_weight)
+        return scores
 
     def score_routes(self, routes: Routes, value: float | None = None) -> float:
         """`value` replaces the value that `routes` has once it runs."""

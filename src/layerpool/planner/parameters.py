@@ -23,7 +23,7 @@ class PlannerParameters:
 
     # The objective.
     horizon_s: float = 40.0  # a gain that starts after this time counts half
-    lasting_horizon_s: float = 300.0  # the same without a slowdown, which may end soon
+    lasting_horizon_s: float = 100.0  # the same without a slowdown, which may end soon
     idle_horizon_s: float = 3600.0  # the same while no request waits for the transfers
     move_price: float = 0.015  # of giving all layers of a route new owners
     route_removal_price: float = 0.06  # since the prompt route takes long to come back
@@ -41,7 +41,7 @@ class PlannerParameters:
 
     # Replicas.
     max_copy_count: int = 3  # of a layer's cache, owners included, unless a failure domain has all
-    max_spare_ratio: float = 2.5
+    max_spare_ratio: float = 2.5  # standbys that a node's link carries, in mean stages of one route
     replication_link_share: float = 0.6  # up to which a link carries more than two copies
     existing_replica_preference: float = 50.0  # factor on the worth of a replica that is warm
 

@@ -29,11 +29,11 @@ from layerpool.planner.positions import (
 from layerpool.planner.routes import Arrangement, RouteSolver
 from layerpool.planner.snapshot import LayerSets, Snapshot
 
-COPY_COUNTS = (0.0, 0.6, 1.2, math.inf)  # limits on the layers that a node sends or receives
+COPY_COUNTS = (0.0, 0.6, 1.2, 2.4, math.inf)  # limits on the layers that a node sends or receives
 REPLAY_COPY_COUNT = 20.0  # a layer whose cache a recovery loses needlessly costs as many copies
-from layerpool.planner.objective import X
 
-FIRST_PLAN_EFFORT = X.get("E", 20)  # times the steps of another search
+FIRST_PLAN_TEMPERATURE = 0.006
+FIRST_PLAN_EFFORT = 20  # times the steps of another search
 INCUMBENT_PREFERENCE = 2.0  # on the gain of the target whose transfers are running
 
 
@@ -120,7 +120,7 @@ class TargetSearch:
         if current.prompt and not view.needs_recovery and self._is_memory_short():
             # The prompt route may give up memory first, and be slower during the transfers.
             starts += [result.routes for result in results]
-            results += yield from self._search_limits(transit, [], starts, COPY_COUNTS[2:])
+            results += yield from self._search_limits(transit, [], starts, COPY_COUNTS[2::2])
         if snapshot.needs_change and not results:
             # The layers must pass through nodes whose memory is full, in several cutovers. Only
             # the running order can shift in steps.
@@ -177,15 +177,14 @@ class TargetSearch:
             # A walk neither adds the prompt route nor removes it.
             groups = [[p for p in plans if bool(p.prompt) == has] for has in (False, True)]
             groups = list(filter(None, groups))
-            step_count = self._step_count * (1 if snapshot.view.stages else FIRST_PLAN_EFFORT)
             for group in groups:
                 start = annealer.add_plans(group)
-                is_fallback = len(groups) == 2 and not start.prompt
-                yield from annealer.walk_from(
-                    start,
-                    step_count // (4 if is_fallback else 1),
-                    0.003 if snapshot.view.stages else X.get("T", 0.006),
-                )
+                step_count = self._step_count // (4 if len(groups) == 2 and not start.prompt else 1)
+                if snapshot.view.stages:
+                    yield from annealer.walk_from(start, step_count)
+                else:
+                    step_count *= FIRST_PLAN_EFFORT
+                    yield from annealer.walk_from(start, step_count, FIRST_PLAN_TEMPERATURE)
             if annealer.routes.decode and (
                 result := self._create_result(evaluator, annealer.routes)
             ):

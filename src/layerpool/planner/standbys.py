@@ -17,6 +17,7 @@ Standbys = dict[str, list[Holding]]
 
 REPLICAS_PER_STEP = 8
 REPLICAS_PER_GAIN_UPDATE = 2
+NEAR_DISTANCE_RATIO = 0.06  # of the layers; weights this near let a prompt stage shift at once
 MIN_DISTANCE_RATIO = 0.15  # of the layers, between a distant copy and its node's other replicas
 
 
@@ -37,13 +38,17 @@ def place_standbys(
                 if prepare:
                     prepare(placements[-1])
                 yield from placements[-1].add_replicas(max_copy_count=2)
+                if snapshot.standby_mode == "warm":
+                    placements[-1].has_weights = False  # for the layers that are still exposed
+                    yield from placements[-1].add_replicas(max_copy_count=2)
     placement = min(placements, key=_Placement.count_exposed_stages)
     placement.add_missing_weights()
     if snapshot.standby_mode == "warm":
         yield from placement.add_replicas(snapshot.model.parameters.max_copy_count, adds_copies)
+    placement.add_weight_replicas(NEAR_DISTANCE_RATIO)
     if not snapshot.view.running_count:
         placement.add_distant_weights()
-    placement.add_weight_replicas()
+    placement.add_weight_replicas(MIN_DISTANCE_RATIO)
     return placement.standbys
 
 
@@ -55,7 +60,7 @@ class _Placement:
         self._snapshot = snapshot
         self._routes = routes
         self._nodes = nodes = snapshot.usable_nodes
-        self._has_weights = has_weights
+        self.has_weights = has_weights
         self._has_cache = snapshot.standby_mode == "warm"
         owned = routes.get_layers()
         self._is_held = np.array([snapshot.create_mask(owned.get(node, ())) for node in nodes])
@@ -165,12 +170,12 @@ class _Placement:
 
     def add_missing_weights(self) -> None:
         """Complete the cache-only replicas as far as memory allows."""
-        for index, node in enumerate(self._nodes if not self._has_weights else ()):
-            for holding in list(self.standbys[node]):
+        for index, node in enumerate(self._nodes):
+            for holding in [h for h in self.standbys[node] if not h.has_weights]:
                 if self._weight_bytes[holding.layer] <= self._free_bytes[index]:
                     self._free_bytes[index] -= self._weight_bytes[holding.layer]
                     self.standbys[node].append(Holding(holding.layer))
-        self._has_weights = True
+        self.has_weights = True
 
     def add_distant_weights(self) -> None:
         """Get each layer onto a disk far from its holders, and adjacent ones onto different nodes.
@@ -193,24 +198,29 @@ class _Placement:
                 self._free_bytes[index] -= self._weight_bytes[layer]
                 self.standbys[self._nodes[index]].append(Holding(layer, has_cache=False))
 
-    def add_weight_replicas(self) -> None:
-        """Fill the remaining memory with the nearest layers' weights, and room for their cache."""
+    def add_weight_replicas(self, max_distance_ratio: float) -> None:
+        """Fill the remaining memory with the nearest layers' weights."""
         view, layers = self._snapshot.view, np.arange(len(self._full_bytes))
         is_idle = not view.running_count or not self._has_cache  # otherwise the disks suffice
+        sizes = self._weight_bytes if self._has_cache else self._full_bytes
         for index, node in enumerate(self._nodes):
             held = np.flatnonzero(self._is_held[index])
             if len(held) and node not in self._snapshot.model.degraded_nodes:
                 stored_layers = view.nodes[node].disk_layers | view.nodes[node].loaded_layers
+                planned_layers = {holding.layer for holding in self.standbys[node]}
                 distances = np.abs(layers[:, None] - held).min(axis=1)
+                max_distance = max(max_distance_ratio * len(layers), len(held) / 2)
+                is_near = (distances > 0) & (distances <= max_distance)
                 # A small shift of the stages then replaces no weights.
-                distances = distances / np.minimum(self._preferences[index], 4)
-                for layer in np.argsort(distances, kind="stable")[len(held) : 3 * len(held)]:
-                    self._free_bytes[index] -= self._full_bytes[layer]
-                    if self._free_bytes[index] >= 0 and (is_idle or layer in stored_layers):
-                        self.standbys[node].append(Holding(int(layer), has_cache=False))
+                order = np.argsort(distances / np.minimum(self._preferences[index], 4), kind="stable")
+                for layer in order[is_near[order]].tolist():
+                    is_available = (is_idle or layer in stored_layers) and layer not in planned_layers
+                    if is_available and sizes[layer] <= self._free_bytes[index]:
+                        self._free_bytes[index] -= sizes[layer]
+                        self.standbys[node].append(Holding(layer, has_cache=False))
 
     def _get_replica_bytes(self) -> FloatArray:
-        return self._full_bytes if self._has_weights else self._full_bytes - self._weight_bytes
+        return self._full_bytes if self.has_weights else self._full_bytes - self._weight_bytes
 
     def _get_candidates(self) -> BoolArray:
         is_held = self._is_held
@@ -239,7 +249,7 @@ class _Placement:
     def _add_replica(self, index: int, layer: int) -> None:
         is_urgent = bool(self._has_cache and self._is_held[:, layer].sum() < 2)
         is_urgent &= bool(self._snapshot.view.running_count)
-        holding = Holding(layer, self._has_cache, is_urgent, self._has_weights)
+        holding = Holding(layer, self._has_cache, is_urgent, self.has_weights)
         self.standbys[self._nodes[index]].append(holding)
         self._free_bytes[index] -= self._get_replica_bytes()[layer]
         self._is_held[index, layer] = True

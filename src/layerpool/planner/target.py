@@ -110,7 +110,9 @@ class TargetTracker:
         nodes = (snapshot.usable_nodes, snapshot.slot_counts, model.degraded_nodes)
         link_rates = [node.link_bytes_per_s for node in snapshot.view.nodes.values()]
         load = (model.load.stream_count, model.load.prompt_ratio)
-        key = (target, nodes, link_rates, load, adds_copies)
+        # Under load, only weights that are on the disk fill the spare memory.
+        disk_layers = [n.disk_layers for n in snapshot.view.nodes.values() if view.running_count]
+        key = (target, nodes, link_rates, load, adds_copies, disk_layers)
         if target.decode and key != self._placement_key:
             self.standbys = yield from place_standbys(snapshot, target, adds_copies)
             self._placement_key = key
