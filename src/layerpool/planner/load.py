@@ -58,7 +58,9 @@ class LoadEstimator:
         if is_changed and self._summed_s >= MIN_RATIO_MEASURED_S:
             self._prompt_ratio = prompt_ratio
         context_tokens = max(view.cache_token_count, view.context_token_count) / view.running_count
-        self._context_tokens = context_tokens + (self._context_tokens - context_tokens) * decay
+        # The plain mean, until it is as long as the decaying one.
+        weight = max(1 - decay, elapsed_s / max(self._summed_s, 1e-9))
+        self._context_tokens += weight * (context_tokens - self._context_tokens)
 
         # A long queue says little about the number of streams that will run at once.
         count = view.running_count + min(view.waiting_count, view.running_count)
