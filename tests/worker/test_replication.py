@@ -252,6 +252,22 @@ async def test_handoff_waits_for_the_former_owner_and_is_not_paced(pipeline):
     assert np.array_equal(read_entries(decode.cache, 1), create_entries(1, 0, 2000))
 
 
+async def test_a_new_prompt_owner_pulls_only_the_prompts_in_progress_at_once(pipeline):
+    decode, prompt, replica = pipeline.replicas.values()
+    await pipeline.start_replication(NAMES[:2])
+    decode.write_entries(1, 0, 2000)
+    prompt.write_entries(2, 0, 100)
+    await decode.wait_for_entries(2, 100)
+
+    replica.endpoint.link.ingress.delay_copies(10 * TIMEOUT_S)
+    replica.node.get_awaited_sequence_ids = lambda: {2}
+    moved = replace(pipeline.plan, epoch=2, prompt_stages=(Stage("replica", 0, 1),))
+    pipeline.assign_layer(NAMES, (pipeline.plan, moved))
+    await replica.wait_for_entries(2, 100)
+    assert replica.follower.get_handoff_serial(pipeline.serial) == pipeline.serial
+    assert len(read_entries(replica.cache, 1)) == 0
+
+
 def apply_entries(cache, start, end, entries=None):
     entries = create_entries(1, start, end) if entries is None else entries
     segment = CacheSegment([0], [1], [start], [end - start])

@@ -10,9 +10,10 @@ from layerpool.planner.evaluation import Evaluation, PlanEvaluator
 from layerpool.planner.neighbours import draw_neighbours
 from layerpool.planner.plan_batch import FloatArray, PlanBatch, Routes
 
-NEIGHBOURS_PER_NODE = 10
-FINALISTS_PER_NODE = 1
-TEMPERATURE, FINAL_TEMPERATURE = 0.003, 0.0008  # as fractions of the score
+NEIGHBOUR_COUNT = 200  # in each step; fewer would hardly shorten it
+FINALIST_COUNT = 24
+MIN_NODE_COUNT = 6  # a smaller pool gets as many steps as one of this size
+TEMPERATURE, FINAL_TEMPERATURE = 0.24, 0.06  # in the score's share of one layer
 VIOLATION_PRICE = 0.03  # lets the walk cross invalid plans, and start from one
 
 Rescorer = Callable[[PlanBatch, Evaluation], tuple[Evaluation, FloatArray]]
@@ -41,7 +42,7 @@ class Annealer:
         return plans[int(energies.argmin())]
 
     def walk_from(
-        self, routes: Routes, step_count: int, temperature: float = TEMPERATURE
+        self, routes: Routes, steps_per_node: float, temperature: float = TEMPERATURE
     ) -> Iterator[None]:
         """Each step draws many neighbours, and goes to one by its Boltzmann weight."""
         snapshot, generator = self.evaluator.snapshot, self._generator
@@ -49,7 +50,7 @@ class Annealer:
         plan = snapshot.model.create_batch([routes])
         held = [snapshot.cached_layers.get(node, ()) for node in nodes]
         positions = np.array([sum(layers) / len(layers) if layers else np.nan for layers in held])
-        count = NEIGHBOURS_PER_NODE * len(nodes)
+        count, step_count = NEIGHBOUR_COUNT, int(steps_per_node * max(len(nodes), MIN_NODE_COUNT))
         for step in range(step_count):
             drawn = generator.uniform(0, snapshot.layer_count, len(nodes))
             is_drawn = np.isnan(positions) | (step % 4 == 3)
@@ -61,11 +62,12 @@ class Annealer:
                 * (FINAL_TEMPERATURE / temperature) ** (step / step_count)
                 * generator.gumbel(size=count)
             )
+            noise /= snapshot.layer_count
             is_changed = (batch.starts != plan.starts) & batch.has_stage
             is_changed |= batch.lengths != plan.lengths
             noise -= ~is_changed.any(axis=(0, 1))
             finalists = (_get_energies(evaluation) - noise).argsort()
-            finalists = finalists[: FINALISTS_PER_NODE * len(nodes)]
+            finalists = finalists[:FINALIST_COUNT]
             batch = batch.select_plans(finalists)
             energies = self._record_plans(batch, Evaluation(*(a[finalists] for a in evaluation)))
             plan = batch.select_plans([int((energies - noise[finalists]).argmin())])

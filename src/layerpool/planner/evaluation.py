@@ -86,9 +86,7 @@ class PlanEvaluator:
             ~snapshot.create_masks({s.node: s.layers for s in stages}) & bool(stages)
             for stages in snapshot.routes
         ]
-        self.stage_prices: FloatArray = (
-            parameters.move_price / layer_count * np.array(is_new)
-        )  # by layer
+        self.stage_prices = np.where(is_new, parameters.move_price / layer_count, 0.0)  # by layer
         self.stage_prices[0] += constraints.copy_price_per_s * self.cache_s
         is_cold = ~snapshot.create_masks(snapshot.cached_layers) & bool(snapshot.view.stages)
         self.stage_prices[1] += parameters.cold_prompt_price * is_cold

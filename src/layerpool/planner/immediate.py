@@ -64,8 +64,7 @@ def find_immediate_plan(
     start = annealer.add_plans(plans)
     if allows_prompt_route and current.prompt:
         start = annealer.add_plans([current, *(plan for plan in plans if plan.prompt)])
-    step_count = snapshot.model.parameters.immediate_steps_per_node * len(available_layers)
-    for _ in annealer.walk_from(start, step_count):
+    for _ in annealer.walk_from(start, snapshot.model.parameters.immediate_steps_per_node):
         pass
     return Candidate(annealer.routes, annealer.merit)
 

@@ -65,5 +65,5 @@ class PlannerParameters:
 
     # The effort of the searches. A step takes about a millisecond.
     search_steps_per_tick: int = 12
-    annealing_steps_per_node: int = 3
-    immediate_steps_per_node: int = 2
+    annealing_steps_per_node: float = 3
+    immediate_steps_per_node: float = 2

@@ -32,7 +32,7 @@ from layerpool.planner.snapshot import LayerSets, Snapshot
 COPY_COUNTS = (0.0, 0.6, 1.2, 2.4, math.inf)  # limits on the layers that a node sends or receives
 REPLAY_COPY_COUNT = 20.0  # a layer whose cache a recovery loses needlessly costs as many copies
 
-FIRST_PLAN_TEMPERATURE = 0.006
+FIRST_PLAN_TEMPERATURE = 0.5
 FIRST_PLAN_EFFORT = 20  # times the steps of another search
 INCUMBENT_PREFERENCE = 2.0  # on the gain of the target whose transfers are running
 
@@ -85,7 +85,6 @@ class TargetSearch:
         self._base_score = 0.0
         if not snapshot.needs_change:
             self._base_score = self._objective.score_routes(snapshot.routes)
-        self._step_count = parameters.annealing_steps_per_node * len(snapshot.usable_nodes)
         self._constraints = Constraints(
             {node: snapshot.weights_s[node] for node in snapshot.usable_nodes},
             _price_lost_cache(snapshot)
@@ -179,7 +178,8 @@ class TargetSearch:
             groups = list(filter(None, groups))
             for group in groups:
                 start = annealer.add_plans(group)
-                step_count = self._step_count // (4 if len(groups) == 2 and not start.prompt else 1)
+                step_count = snapshot.model.parameters.annealing_steps_per_node
+                step_count /= 4 if len(groups) == 2 and not start.prompt else 1
                 if snapshot.view.stages:
                     yield from annealer.walk_from(start, step_count)
                 else:

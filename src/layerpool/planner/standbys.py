@@ -212,9 +212,13 @@ class _Placement:
                 max_distance = max(max_distance_ratio * len(layers), len(held) / 2)
                 is_near = (distances > 0) & (distances <= max_distance)
                 # A small shift of the stages then replaces no weights.
-                order = np.argsort(distances / np.minimum(self._preferences[index], 4), kind="stable")
+                order = np.argsort(
+                    distances / np.minimum(self._preferences[index], 4), kind="stable"
+                )
                 for layer in order[is_near[order]].tolist():
-                    is_available = (is_idle or layer in stored_layers) and layer not in planned_layers
+                    is_available = (
+                        is_idle or layer in stored_layers
+                    ) and layer not in planned_layers
                     if is_available and sizes[layer] <= self._free_bytes[index]:
                         self._free_bytes[index] -= sizes[layer]
                         self.standbys[node].append(Holding(layer, has_cache=False))
