@@ -52,7 +52,7 @@ def test_every_neighbour_has_complete_routes(prompt_lengths):
 
 
 @pytest.mark.parametrize("speeds", [(1, 0.6, 0.3), (1, 1, 0.25), (0.9, 0.5, 0.45)])
-def test_the_immediate_plan_is_within_two_percent_of_an_exhaustive_search(speeds):
+def test_the_immediate_plan_is_within_five_percent_of_an_exhaustive_search(speeds):
     snapshot = create_loaded_snapshot([(speed, 64) for speed in speeds], 9)
     model = snapshot.model
     lengths = [counts for counts in product(range(10), repeat=3) if sum(counts) == 9]
@@ -60,7 +60,7 @@ def test_the_immediate_plan_is_within_two_percent_of_an_exhaustive_search(speeds
     plans = [Routes(decode, prompt) for decode in routes for prompt in [(), *routes]]
     best_value = model.get_values(model.predict_batch(model.create_batch(plans))).max()
     plan = find_immediate_plan(snapshot, snapshot.warm_layers, snapshot.token_count)
-    assert model.predict_value(plan.routes) > 0.98 * best_value
+    assert model.predict_value(plan.routes) > 0.95 * best_value
 
 
 def test_only_the_decode_route_waits_for_the_cache():

@@ -51,23 +51,20 @@ class Annealer:
         held = [snapshot.cached_layers.get(node, ()) for node in nodes]
         positions = np.array([sum(layers) / len(layers) if layers else np.nan for layers in held])
         count, step_count = NEIGHBOUR_COUNT, int(steps_per_node * max(len(nodes), MIN_NODE_COUNT))
+        temperatures = (
+            np.geomspace(temperature, FINAL_TEMPERATURE, step_count) / snapshot.layer_count
+        )
         for step in range(step_count):
             drawn = generator.uniform(0, snapshot.layer_count, len(nodes))
             is_drawn = np.isnan(positions) | (step % 4 == 3)
             batch = draw_neighbours(plan, np.where(is_drawn, drawn, positions), count, generator)
             evaluation = self.evaluator.evaluate_batch(batch)
             # Subtracting Gumbel noise makes the minimum a draw from the Boltzmann distribution.
-            noise = (
-                temperature
-                * (FINAL_TEMPERATURE / temperature) ** (step / step_count)
-                * generator.gumbel(size=count)
-            )
-            noise /= snapshot.layer_count
+            noise = temperatures[step] * generator.gumbel(size=count)
             is_changed = (batch.starts != plan.starts) & batch.has_stage
             is_changed |= batch.lengths != plan.lengths
             noise -= ~is_changed.any(axis=(0, 1))
-            finalists = (_get_energies(evaluation) - noise).argsort()
-            finalists = finalists[:FINALIST_COUNT]
+            finalists = (_get_energies(evaluation) - noise).argsort()[:FINALIST_COUNT]
             batch = batch.select_plans(finalists)
             energies = self._record_plans(batch, Evaluation(*(a[finalists] for a in evaluation)))
             plan = batch.select_plans([int((energies - noise[finalists]).argmin())])
