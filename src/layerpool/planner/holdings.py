@@ -22,7 +22,10 @@ def _sort_by_distance(layers: Iterable[int], anchors: Collection[int]) -> list[i
 def _select_last_copies(
     snapshot: Snapshot, owned: dict[str, set[int]], standbys: Standbys
 ) -> dict[str, list[int]]:
-    """Select for each layer the existing caches that make two together with its owners'."""
+    """Select for each layer the existing caches that make two together with its owners'.
+
+    The second one is in another failure domain, if there is such a copy.
+    """
     selected: dict[str, list[int]] = {name: [] for name in snapshot.view.nodes}
     if snapshot.standby_mode != "warm" and not snapshot.view.needs_recovery:
         return selected
@@ -33,10 +36,22 @@ def _select_last_copies(
             holders[layer].append(node)
     for layer, nodes in enumerate(holders):
         nodes.sort(key=lambda node: (layer not in owned[node], (node, layer) not in planned))
-        for node in nodes[:2]:
+        domains = snapshot.domains
+        others = [node for node in nodes if domains[node] != domains[nodes[0]]]
+        for node in dict.fromkeys(nodes[:1] + (others or nodes[1:])[:1]):
             if layer not in owned[node]:
                 selected[node].append(layer)
     return selected
+
+
+def _promote_domain_copies(snapshot: Snapshot, node: str, holdings: list[Holding]) -> list[Holding]:
+    """Return, as urgent, the caches among `holdings` that so far only one other domain has."""
+    counts, domain = snapshot.domain_copy_counts, snapshot.domains[node]
+    return [
+        Holding(h.layer, is_urgent=True, has_weights=False)
+        for h in holdings
+        if h.has_cache and len(counts[h.layer]) == 1 and domain not in counts[h.layer]
+    ]
 
 
 def compose_holdings(
@@ -115,6 +130,8 @@ def compose_holdings(
             Holding(i, is_urgent=i in cached or snapshot.copy_counts.item(i) < 2)
             for i in sorted(required[name])
         ]
+        if snapshot.has_domains and view.running_count and not view.keeps_replay_plan:
+            candidates = _promote_domain_copies(snapshot, name, candidates) + candidates
         holdings[name] = fit_holdings(
             snapshot.manifest, node.memory_bytes, snapshot.token_count, owned, candidates
         )

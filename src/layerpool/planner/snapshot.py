@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections import Counter
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from functools import cached_property
@@ -101,14 +102,34 @@ class Snapshot:
         return counts
 
     @cached_property
+    def has_domains(self) -> bool:
+        return len({self.view.nodes[name].failure_domain for name in self.usable_nodes}) > 1
+
+    @cached_property
+    def domains(self) -> dict[str, str]:
+        """The failure domain of each node; its own if it has no label, or if all have the same."""
+        nodes = self.view.nodes
+        return {n: (self.has_domains and nodes[n].failure_domain) or f" {n}" for n in nodes}
+
+    @cached_property
+    def domain_copy_counts(self) -> list[Counter[str]]:
+        """By layer and failure domain: the usable nodes that have the layer's cache."""
+        counts: list[Counter[str]] = [Counter() for _ in range(self.layer_count)]
+        for name in self.usable_nodes:
+            for layer in self.cached_layers[name]:
+                counts[layer][self.domains[name]] += 1
+        return counts
+
+    @cached_property
     def last_standbys(self) -> LayerSets:
-        """The standbys without which the loss of one owner would need a replay."""
+        """The standbys without which the loss of one failure domain would need a replay."""
         if self.standby_mode != "warm":
             return dict.fromkeys(self.view.nodes, frozenset())
+        counts = self.domain_copy_counts
         return {
-            name: frozenset(i for i in held if self.copy_counts[i] == 2).difference(
-                self.owned_layers.get(name, ())
-            )
+            name: frozenset(
+                i for i in held if len(counts[i]) == 2 and counts[i][self.domains[name]] <= 1
+            ).difference(self.owned_layers.get(name, ()))
             for name, held in self.cached_layers.items()
         }
 

@@ -71,7 +71,7 @@ class _Placement:
         self._full_bytes = snapshot.layer_bytes
         memory_bytes = np.array([snapshot.view.nodes[node].memory_bytes for node in nodes], float)
         self._free_bytes = memory_bytes - self._is_held @ self._full_bytes
-        domains = [snapshot.view.nodes[node].failure_domain or f" {node}" for node in nodes]
+        domains = [snapshot.domains[node] for node in nodes]
         self._is_same_domain = np.equal.outer(domains, domains)
         self._failover = FailoverModel(snapshot.model, nodes, self._is_held)
         ready_s = np.array([snapshot.ready_s[node] for node in nodes])
@@ -153,8 +153,12 @@ class _Placement:
                 # A throttled node needs its replicas again when its slowdown ends.
                 is_needed = copy_counts < max_copy_count + (self._exists & self._is_degraded)
                 is_needed &= self._exists | (adds_copies & ~self._is_degraded)
-                is_needed |= is_in_one_domain & adds_domain
-                is_allowed &= is_needed & (self._has_link_capacity() | is_in_one_domain)
+                is_adjacent, is_allowed = is_allowed, is_allowed & is_needed
+                is_allowed &= self._has_link_capacity() | is_in_one_domain
+                # A copy in another domain goes first, if need be apart from its node's stages.
+                is_protecting = is_in_one_domain & adds_domain & self._has_memory()
+                options = (is_protecting & is_adjacent, is_protecting & (copy_counts > 1))
+                is_allowed = next((option for option in options if option.any()), is_allowed)
             else:
                 is_allowed &= copy_counts < max_copy_count
             if not is_allowed.any():
@@ -232,9 +236,12 @@ class _Placement:
         is_adjacent[:, 1:] |= is_held[:, :-1]
         is_adjacent[:, :-1] |= is_held[:, 1:]
         is_adjacent[~is_held.any(axis=1)] = True
-        has_memory = self._get_replica_bytes() <= self._free_bytes[:, None]
-        is_candidate: BoolArray = is_adjacent & ~is_held & has_memory
+        is_candidate: BoolArray = is_adjacent & ~is_held & self._has_memory()
         return is_candidate
+
+    def _has_memory(self) -> BoolArray:
+        has_memory: BoolArray = self._get_replica_bytes() <= self._free_bytes[:, None]
+        return has_memory
 
     def _has_link_capacity(self) -> BoolArray:
         """Return whether a replica fits its node's link and the links of the layer's owners."""
