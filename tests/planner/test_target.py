@@ -21,10 +21,14 @@ def test_slice_ends_at_its_step_count_or_its_deadline(
             step_count += 1
             yield
 
+    def try_run_step(run_step):
+        has_time = step_count * step_duration_s <= 0.03
+        return has_time and target.run_step_without_limit(run_step)
+
     tracker = target.TargetTracker(PlannerParameters(search_steps_per_tick=2))
     tracker._search = run_search()
 
-    tracker.advance_search(needs_recovery, lambda: step_count * step_duration_s > 0.03)
+    tracker.advance_search(needs_recovery, try_run_step)
 
     assert step_count == expected_step_count
     assert tracker.is_searching

@@ -10,7 +10,6 @@ from collections import Counter
 
 import pytest
 
-from layerpool.scheduler import prompt_route
 from layerpool.simulation.clock import InvariantError
 from tests.simulation.pool import SimulatedPool
 from tests.simulation.test_routes import randomize_routes
@@ -21,7 +20,6 @@ def run_pool(pool):
     with pytest.MonkeyPatch.context() as monkeypatch:
         if pool.seed % 2:
             randomize_routes(monkeypatch, pool.seed)
-            monkeypatch.setattr(prompt_route, "MIN_CONTINUATION_TOKENS", 4)  # contexts are short
         pool.run()
 
 
