@@ -21,7 +21,8 @@ def create_pool():
 
 def test_a_copy_that_adds_the_second_domain_is_urgent():
     pool = create_pool()
-    pool.remove_node("node-00")
+    for index in range(0, 12, 3):
+        pool.remove_node(f"node-{index:02}")
     copy_count = 0
     for _ in range(100):
         exposed_layers = get_exposed_layers(pool)
