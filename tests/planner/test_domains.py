@@ -25,9 +25,8 @@ def test_a_copy_that_adds_the_second_domain_is_urgent():
         pool.remove_node(f"node-{index:02}")
     copy_count = 0
     for _ in range(100):
-        exposed_layers = get_exposed_layers(pool)
+        exposed_layers = get_exposed_layers(pool.run(5, copy_interval_s=1000))
         cached = {name: set(node.cached) for name, node in pool.nodes.items()}
-        pool.run(2.5, copy_interval_s=1000)
         for name, holdings in pool.decision.holdings.items():
             domain = pool.nodes[name].failure_domain
             members = [other for other in cached if pool.nodes[other].failure_domain == domain]

@@ -131,7 +131,7 @@ def compose_holdings(
             for i in sorted(required[name])
         ]
         if snapshot.has_domains and view.running_count and not view.keeps_replay_plan:
-            candidates = _promote_domain_copies(snapshot, name, candidates) + candidates
+            candidates = _promote_domain_copies(snapshot, name, owned + candidates) + candidates
         holdings[name] = fit_holdings(
             snapshot.manifest, node.memory_bytes, snapshot.token_count, owned, candidates
         )
