@@ -92,6 +92,10 @@ class PlanEvaluator:
         self.stage_prices[1] += parameters.cold_prompt_price * is_cold
         self._price_sums = sum_prefixes(self.stage_prices)
         self._decode_sums = sum_prefixes(np.array([self.cache_s, self.is_decode_excluded]))
+        domains = np.array([snapshot.domains.get(node, "") for node in nodes])
+        self._colocated_pairs = np.nonzero(
+            (domains[:, None] == domains) & ~np.eye(len(nodes), dtype=bool)
+        )
         self._row_offsets = (layer_count + 1) * np.arange(2 * len(nodes)).reshape(2, -1, 1)
 
     def sum_spans(self, values: FloatArray | BoolArray) -> FloatArray:
@@ -121,6 +125,8 @@ class PlanEvaluator:
         price = self.prices.take(cells).sum(0) + (sums.take(ends) - sums.take(starts)).sum((0, 1))
         if self.snapshot.routes.prompt:
             price += model.parameters.route_removal_price * ~batch.has_stage[1].any(axis=0)
+        if self.snapshot.has_domains:
+            price += model.parameters.colocation_price * self._count_colocated_layers(batch)
         cache_s, violations = (a.take(ends[0]) - a.take(starts[0]) for a in self._decode_sums)
         violations += self.violation_counts.take(cells)
         if self.constraints.max_ready_s < np.inf:
@@ -139,6 +145,14 @@ class PlanEvaluator:
         download_s = cache_s.sum(axis=2) + self.weights_s.take(self._find_plan_cells(batch))
         ready_s: FloatArray = np.maximum(download_s, upload_s.T).max(axis=0)
         return ready_s
+
+    def _count_colocated_layers(self, batch: PlanBatch) -> IntArray:
+        """Count the layers whose two owners are different nodes of one failure domain."""
+        first, second = self._colocated_pairs
+        starts = np.maximum(batch.starts[0, first], batch.starts[1, second])
+        ends = np.minimum(batch.ends[0, first], batch.ends[1, second])
+        counts: IntArray = np.maximum(ends - starts, 0).sum(axis=0)
+        return counts
 
     def _find_plan_cells(self, batch: PlanBatch) -> IntArray:
         return self.find_cells(np.arange(len(self.cache_s))[:, None], *batch.spans)

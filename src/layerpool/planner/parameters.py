@@ -31,6 +31,7 @@ class PlannerParameters:
     lag_price_per_s: float = 0.04  # of the entries that a new owner must pull after a cutover
     cold_prompt_price: float = 0.001  # of a layer whose new prompt owner must still copy its cache
     exposure_price: float = 0.01  # of evicting the last standby of one layer
+    colocation_price: float = 0.002  # of a layer whose two owners share a failure domain
     risk_price: float = 1.0  # of the loss of throughput that one node's failure would cause
     risk_credit: float = 0.12  # the same during a fault, and for a plan that lowers the loss
     min_gain: float = 0.015  # below which the plan stays
