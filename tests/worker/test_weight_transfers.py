@@ -146,6 +146,22 @@ async def test_weights_come_from_the_disks_of_several_peers_and_not_from_the_ori
     await wait_until(worker.get_path(3).exists)
 
 
+async def test_a_download_leaves_a_source_that_becomes_throttled(pool):
+    worker, source, _ = pool.peers
+    source.store_layers([3])
+    client, read_chunk = worker.runtime.loader.client, source.server._read_chunk
+
+    async def throttle_and_read_chunk(request):
+        client.degraded_nodes = {source.name}
+        return await read_chunk(request)
+
+    source.server._read_chunk = throttle_and_read_chunk
+    worker.assign_holdings(Holding(3, is_urgent=True))
+    await worker.wait_for_layer(3)
+    assert 0 < source.server.sent_bytes == pool.layer_bytes - pool.origin.server.sent_bytes
+    assert pool.origin.server.sent_bytes > 0
+
+
 async def test_a_corrupt_source_among_several_is_identified(pool):
     worker, corrupt, healthy = pool.peers
     for source in (corrupt, healthy):

@@ -187,6 +187,7 @@ class WeightClient:
         """COMPLETE means that no range was left to request."""
         link, outcome = self._endpoint.link, Outcome.COMPLETE
         busy_until_s = -math.inf  # a source that has sent a chunk is waited for until then
+        was_throttled = name in self.degraded_nodes
 
         async def request_chunks(client: ChunkClient, task_index: int) -> None:
             nonlocal outcome, busy_until_s
@@ -196,6 +197,9 @@ class WeightClient:
                 traffic_class, rank = get_priority()
                 priority = Priority(traffic_class, rank + (name in self.decode_nodes) / 8)
                 is_throttled = name in self.degraded_nodes
+                if is_throttled and not was_throttled:  # its caches may have no other source
+                    outcome = Outcome.FAILED
+                    break
                 size_bytes = link.get_chunk_bytes(traffic_class, is_throttled)
                 async with link.ingress.reserve_chunk(
                     priority, size_bytes, not is_throttled
