@@ -44,9 +44,9 @@ def sum_prefixes(values: FloatArray | BoolArray) -> FloatArray:
 
 
 class PlanEvaluator:
-    """A node must hold every layer from its first to its last, to shift its stages in a failover.
+    """A node's two stages must touch, because only then can it shift them in a failover.
 
-    The tables describe that span. They are indexed `[node, length, end]`, in the model's order.
+    The tables describe the span of both. They are indexed `[node, length, end]`, in the model's order.
     """
 
     def __init__(self, snapshot: Snapshot, constraints: Constraints) -> None:
@@ -129,6 +129,7 @@ class PlanEvaluator:
             price += model.parameters.colocation_price * self._count_colocated_layers(batch)
         cache_s, violations = (a.take(ends[0]) - a.take(starts[0]) for a in self._decode_sums)
         violations += self.violation_counts.take(cells)
+        violations += batch.spans[1] - batch.spans[0] > batch.lengths.sum(axis=0)
         if self.constraints.max_ready_s < np.inf:
             late_s = self.weights_s.take(cells) + cache_s - (self.constraints.max_ready_s + 1e-9)
             violations += np.ceil(np.maximum(late_s, 0) / self.snapshot.copy_duration_s)

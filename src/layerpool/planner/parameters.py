@@ -29,7 +29,7 @@ class PlannerParameters:
     route_removal_price: float = 0.06  # since the prompt route takes long to come back
     copy_price_per_s: float = 8e-5  # of one second of one node's transfers
     lag_price_per_s: float = 0.04  # of the entries that a new owner must pull after a cutover
-    cold_prompt_price: float = 0.001  # of a layer whose new prompt owner must still copy its cache
+    cold_prompt_price: float = 0.002  # of a layer whose new prompt owner must still copy its cache
     exposure_price: float = 0.01  # of evicting the last standby of one layer
     colocation_price: float = 0.002  # of a layer whose two owners share a failure domain
     risk_price: float = 1.0  # of the loss of throughput that one node's failure would cause

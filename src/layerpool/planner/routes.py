@@ -162,6 +162,7 @@ class RouteSolver:
             ready_s = evaluator.weights_s.take(cells)
             ready_s += self._cache_s.take(evaluator.find_cells(np.array(index), start, end))
             is_feasible = evaluator.violation_counts.take(cells) == 0
+            is_feasible &= (start == end) | ((stages.starts <= end) & (start <= ends))
             is_feasible &= ready_s <= self._constraints.max_ready_s
             values = np.where(is_feasible, stages.factors / free_shares[index], np.inf)
             tables.append(StageTable(node, stages.first_end, stages.starts, values))
