@@ -10,7 +10,7 @@ from layerpool.planner.failover import MAX_RANGE_NODE_COUNT
 from layerpool.planner.plan_batch import BoolArray, FloatArray, IntArray, PlanBatch, Routes
 from layerpool.planner.snapshot import Snapshot
 
-LOSS_NORM_ORDER = 6  # weights the worst failovers most, but leaves a gradient for the others
+LOSS_NORM_ORDER = 10  # weights the worst failovers most, but leaves a gradient for the others
 LOADING_RISK = 0.02  # of a layer whose standby is cache-only, and must first load its weights
 REPLAY_RISK = 0.05  # in addition, of a layer without any standby
 FAULT_EXPOSURE_WEIGHT = 0.3  # on those two, while a fault lasts

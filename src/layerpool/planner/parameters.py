@@ -32,7 +32,7 @@ class PlannerParameters:
     cold_prompt_price: float = 0.002  # of a layer whose new prompt owner must still copy its cache
     exposure_price: float = 0.01  # of evicting the last standby of one layer
     colocation_price: float = 0.002  # of a layer whose two owners share a failure domain
-    risk_price: float = 1.0  # of the loss of throughput that one node's failure would cause
+    risk_price: float = 0.8  # of the loss of throughput that one node's failure would cause
     risk_credit: float = 0.12  # the same during a fault, and for a plan that lowers the loss
     min_gain: float = 0.015  # below which the plan stays
     urgent_gain: float = 0.03  # above which the target's copies take most of each link
@@ -41,8 +41,8 @@ class PlannerParameters:
     calibration_s: float = 35.0  # the same for the first samples of a new pool
 
     # Replicas.
-    max_copy_count: int = 3  # of a layer's cache, owners included, unless a failure domain has all
-    max_spare_ratio: float = 2.5  # standbys that a node's link carries, in mean stages of one route
+    max_copy_count: int = 4  # of a layer's cache, owners included, unless a failure domain has all
+    max_spare_ratio: float = 3.5  # standbys that a node's link carries, in mean stages of one route
     replication_link_share: float = 0.6  # up to which a link carries more than two copies
     existing_replica_preference: float = 50.0  # factor on the worth of a replica that is warm
 

@@ -31,16 +31,19 @@ def place_standbys(
     if snapshot.standby_mode == "off":
         return {}
     placements: list[_Placement] = []
+    strategies = (_Placement.keep_second_copies, None, _Placement.sweep_exposed_layers)
     for has_weights in (True, False) if snapshot.standby_mode == "warm" else (True,):
-        for prepare in (_Placement.keep_second_copies, None, _Placement.sweep_exposed_layers):
-            if not placements or placements[-1].count_exposed_stages():
+        for placement in placements:  # first try to complete these with cache-only copies
+            placement.has_weights = False
+            yield from placement.add_replicas(max_copy_count=2)
+        for prepare in strategies:
+            if all(map(_Placement.count_exposed_stages, placements)):
                 placements.append(_Placement(snapshot, routes, has_weights))
                 if prepare:
                     prepare(placements[-1])
                 yield from placements[-1].add_replicas(max_copy_count=2)
-                if snapshot.standby_mode == "warm":
-                    placements[-1].has_weights = False  # for the layers that are still exposed
-                    yield from placements[-1].add_replicas(max_copy_count=2)
+        if not all(map(_Placement.count_exposed_stages, placements)):
+            break
     placement = min(placements, key=_Placement.count_exposed_stages)
     placement.add_missing_weights()
     if snapshot.standby_mode == "warm":
@@ -129,14 +132,18 @@ class _Placement:
 
         The failovers are unbalanced, but no memory is left behind.
         """
-        for stage in self._routes.decode:
-            for is_forward in (True, False):
-                for layer in stage.layers if is_forward else reversed(stage.layers):
-                    neighbour = layer + (-1 if is_forward else 1)
-                    if self._is_held[:, layer].sum() < 2 and 0 <= neighbour < len(self._full_bytes):
-                        is_allowed = self._get_candidates()[:, layer] & self._is_held[:, neighbour]
-                        if is_allowed.any():
-                            self._add_replica(int((is_allowed * self._free_bytes).argmax()), layer)
+        layers, sizes = np.arange(len(self._full_bytes)), self._get_replica_bytes()
+        for layer in layers.tolist():
+            options = []
+            for index, is_held in enumerate(self._is_held):
+                if self._is_held[:, layer].sum() < 2 and is_held.any() and not is_held[layer]:
+                    nearest = layers[is_held][np.abs(layers[is_held] - layer).argmin()]
+                    step = 1 if nearest < layer else -1
+                    added = list(range(nearest + step, layer + step, step))
+                    if sizes[added].sum() <= self._free_bytes[index]:
+                        options.append((-step, len(added), index, added))
+            for added_layer in min(options)[3] if options else ():
+                self._add_replica(min(options)[2], added_layer)
 
     def add_replicas(
         self, max_copy_count: int, adds_copies: bool = True
