@@ -46,7 +46,7 @@ def sum_prefixes(values: FloatArray | BoolArray) -> FloatArray:
 class PlanEvaluator:
     """A node's two stages must touch, because only then can it shift them in a failover.
 
-    The tables describe the span of both. They are indexed `[node, length, end]`, in the model's order.
+    The tables describe the span of both. They are indexed `[node, length, end]`.
     """
 
     def __init__(self, snapshot: Snapshot, constraints: Constraints) -> None:
