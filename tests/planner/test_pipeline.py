@@ -21,9 +21,14 @@ def get_largest_owner(pool):
 
 def test_the_fastest_nodes_decode_and_the_others_prefill():
     pool = Pool(EIGHT_NODES, 24, 128).run(20)
-    decoders, prefillers = ({stage.node for stage in stages} for stages in pool.routes)
-    assert {"node-00", "node-01"} <= decoders
-    assert {"node-06", "node-07"} <= prefillers - decoders
+    fastest = {"node-00", "node-01", "node-02"}
+    decode_count, prompt_count = (
+        sum(len(stage.layers) for stage in stages if stage.node in fastest)
+        for stages in pool.routes
+    )
+    assert pool.routes.prompt
+    assert decode_count >= 20
+    assert prompt_count <= 4
 
 
 @pytest.mark.parametrize("standby_mode", ["weights", "off"])
