@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from layerpool.planner.annealing import Annealer
+from layerpool.planner.annealing import TEMPERATURE, Annealer
 from layerpool.planner.evaluation import Constraints, Evaluation, PlanEvaluator
 from layerpool.planner.immediate import find_unblocking_step, is_blocked
 from layerpool.planner.memory import sort_by_memory
@@ -31,7 +31,6 @@ from layerpool.planner.snapshot import LayerSets, Snapshot
 
 COPY_COUNTS = (0.0, 0.6, 1.2, 2.4, math.inf)  # limits on the layers that a node sends or receives
 REPLAY_COPY_COUNT = 20.0  # a layer whose cache a recovery loses needlessly costs as many copies
-
 FIRST_PLAN_TEMPERATURE = 0.5
 FIRST_PLAN_EFFORT = 20  # times the steps of another search
 INCUMBENT_PREFERENCE = 2.0  # on the gain of the target whose transfers are running
@@ -113,7 +112,8 @@ class TargetSearch:
             if order := search_complete_order(cached, snapshot.slot_counts, snapshot.layer_count):
                 arrangements.append(arrange_by_order(order, base))
         starts = [routes for routes in (current, incumbent) if routes.decode]
-        results = yield from self._search_limits(constraints, arrangements, starts, COPY_COUNTS)
+        copy_counts = COPY_COUNTS if view.stages else COPY_COUNTS[-2:]
+        results = yield from self._search_limits(constraints, arrangements, starts, copy_counts)
         retained_layers = self._get_retained_layers(Routes(current.decode))
         transit = replace(constraints, retained_layers=retained_layers)
         if current.prompt and not view.needs_recovery and self._is_memory_short():
@@ -172,24 +172,29 @@ class TargetSearch:
             if arrangements and not plans:
                 continue
             plans += [plan for plan in starts if constraints.allows_prompt_route or not plan.prompt]
-            annealer = Annealer(evaluator, self._generator, partial(self._rescore_plans, evaluator))
-            # A walk neither adds the prompt route nor removes it.
-            groups = [[p for p in plans if bool(p.prompt) == has] for has in (False, True)]
-            groups = list(filter(None, groups))
-            for group in groups:
-                start = annealer.add_plans(group)
-                step_count = snapshot.model.parameters.annealing_steps_per_node
-                step_count /= 4 if len(groups) == 2 and not start.prompt else 1
-                if snapshot.view.stages:
-                    yield from annealer.walk_from(start, step_count)
-                else:
-                    step_count *= FIRST_PLAN_EFFORT
-                    yield from annealer.walk_from(start, step_count, FIRST_PLAN_TEMPERATURE)
-            if annealer.routes.decode and (
-                result := self._create_result(evaluator, annealer.routes)
-            ):
+            routes = yield from self._anneal_plans(evaluator, plans)
+            if routes.decode and (result := self._create_result(evaluator, routes)):
                 results.append(result)
         return results
+
+    def _anneal_plans(
+        self, evaluator: PlanEvaluator, plans: list[Routes]
+    ) -> Generator[None, None, Routes]:
+        """A walk neither adds the prompt route nor removes it, so there is one of each kind."""
+        annealer = Annealer(evaluator, self._generator, partial(self._rescore_plans, evaluator))
+        step_count = self._snapshot.model.parameters.annealing_steps_per_node
+        temperature = TEMPERATURE
+        if not self._snapshot.view.stages:
+            step_count, temperature = step_count * FIRST_PLAN_EFFORT, FIRST_PLAN_TEMPERATURE
+        single, double = ([p for p in plans if bool(p.prompt) == has] for has in (False, True))
+        if single:
+            start = annealer.add_plans(single)
+            yield from annealer.walk_from(start, step_count / (4 if double else 1), temperature)
+            if evaluator.constraints.allows_prompt_route and annealer.routes.decode and not double:
+                double = [Routes(annealer.routes.decode, annealer.routes.decode)]
+        if double:
+            yield from annealer.walk_from(annealer.add_plans(double), step_count, temperature)
+        return annealer.routes
 
     def _rescore_plans(
         self, evaluator: PlanEvaluator, batch: PlanBatch, evaluation: Evaluation
