@@ -26,8 +26,11 @@ class GenerationRequest(msgspec.Struct, frozen=True, kw_only=True):
     def is_finished(self, output_token_ids: list[int], end_token_ids: tuple[int, ...]) -> bool:
         if len(output_token_ids) >= self.max_tokens:
             return True
-        return bool(output_token_ids) and output_token_ids[-1] in self.get_final_token_ids(
-            end_token_ids
+        if not output_token_ids:
+            return False
+        token_id = output_token_ids[-1]
+        return token_id in self.stop_token_ids or (
+            token_id in end_token_ids and not self.ignore_eos
         )
 
     def get_final_token_ids(self, end_token_ids: tuple[int, ...]) -> tuple[int, ...]:

@@ -6,7 +6,7 @@ import math
 
 import numpy as np
 
-from layerpool.models.interface import ModelManifest
+from layerpool.models.interface import BLOCK_TOKEN_COUNT, ModelManifest
 from layerpool.planner.interface import PipelineTiming
 from layerpool.protocol.messages import (
     LogEntry,
@@ -470,14 +470,15 @@ class Scheduler:
         del self.in_flight[batch.microbatch_id]
         self.committed_token_count += len(batch.token_ids)
         sampled_token_ids = iter(batch.sampled_token_ids or ())
+        is_decode = batch.route is Route.DECODE
         for row, sequence in zip(batch.rows, batch.sequences, strict=True):
             token_id = next(sampled_token_ids) if row.sampling else None
             if self.admitted.get(row.sequence_id) is not sequence:
                 continue
             sequence.commit_row(row)
             self.changed_sequences.add(sequence)
-            if batch.route is Route.DECODE:
-                self.prefixes.publish_blocks(sequence)
+            if is_decode and sequence.committed_length % BLOCK_TOKEN_COUNT < row.token_count:
+                self.prefixes.publish_blocks(sequence)  # the row has completed a block
             output = sequence.output_token_ids
             if token_id is None or row.token_index != len(output):
                 if sequence.needs_handover:
@@ -489,6 +490,7 @@ class Scheduler:
             runs.append(TokenRun(sequence.request_id, row.token_index, [token_id], cached_count))
             assert sequence.request is not None
             if sequence.request.is_finished(output, self._manifest.end_token_ids):
+                self.prefixes.publish_blocks(sequence)  # an adopted one may have completed none
                 self._remove_sequence(now_s, sequence)
                 finished.append(sequence)
             else:

@@ -134,9 +134,10 @@ class Sequence:
 
     @property
     def trusted_cache(self) -> TrustedCache:
-        offset = self.prefix_length
-        retained_lengths = tuple((end, max(n - offset, 0)) for end, n in self.trusted_lengths)
-        return TrustedCache(self.sequence_id, self.committed_length - offset, retained_lengths)
+        offset, lengths = self.prefix_length, self.retained_lengths
+        if lengths:
+            lengths = tuple((end, max(n - offset, 0)) for end, n in self.trusted_lengths)
+        return TrustedCache(self.sequence_id, self.committed_length - offset, lengths)
 
     def set_prefix(self, prefix: Prefix) -> None:
         self.prefix, self.prefix_length = prefix, sum(length for _, length in prefix)
@@ -144,7 +145,9 @@ class Sequence:
     def get_token_ids(self, start: int, end: int) -> list[int]:
         assert self.request is not None
         offset = self.prompt_length
-        output = self.output_token_ids[max(start - offset, 0) : max(end - offset, 0)]
+        if start >= offset:
+            return self.output_token_ids[start - offset : end - offset]
+        output = self.output_token_ids[: max(end - offset, 0)]
         return self.request.prompt_token_ids[start:end] + output
 
     def get_exit_layer(self, end: int, layer_count: int) -> int:
