@@ -94,13 +94,17 @@ class _ChunkEncoder:
     def encode_tokens(self, tokens: list[OutputToken]) -> bytes:
         """Takes every token from index 0, and returns the chunks of those after the cursor."""
         self.token_count += len(tokens)
+        if len(tokens) == 1:
+            return self._encode_token(*tokens[0])
         return b"".join([self._encode_token(*token) for token in tokens])
 
     def _encode_token(
         self, index: int, token_id: int, text: str, finish_reason: FinishReason | None
     ) -> bytes:
         chunk, choice = self._chunk, self._choice
-        content, call_deltas = self._parser.parse_next(text, finish_reason is not None)
+        content, call_deltas = text, None
+        if self._record.call_heads:
+            content, call_deltas = self._parser.parse_next(text, finish_reason is not None)
         self._text_offset += len(text)
         if index <= self._cursor:
             return b""
@@ -112,7 +116,7 @@ class _ChunkEncoder:
                 choice["delta"]["tool_calls"] = list(map(self._describe_delta, call_deltas))
         else:
             choice["text"] = text
-        choice["finish_reason"] = _get_finish_reason(finish_reason, self._parser)
+        choice["finish_reason"] = finish_reason and _get_finish_reason(finish_reason, self._parser)
         choice["token_index"] = index
         if self._has_logprobs:
             entries = [self._generation.describe_logprobs(index)]
@@ -169,10 +173,15 @@ async def generate_chunks(choices: list[Generation], cursors: list[int]) -> Asyn
         envelope["usage"] = None
     encoders = [_ChunkEncoder(item, envelope, cursors[index]) for index, item in enumerate(choices)]
     try:
-        async with contextlib.aclosing(_read_choices(choices)) as batches:
-            async for choice_index, tokens in batches:
-                if data := encoders[choice_index].encode_tokens(tokens):
+        if len(choices) == 1:  # without the merging generator, which each token would pass
+            async for tokens in choices[0].read_tokens():
+                if data := encoders[0].encode_tokens(tokens):
                     yield data
+        else:
+            async with contextlib.aclosing(_read_choices(choices)) as batches:
+                async for choice_index, tokens in batches:
+                    if data := encoders[choice_index].encode_tokens(tokens):
+                        yield data
         last_index = max(encoder.token_count for encoder in encoders) - 1
         if (cursor := max(cursors)) > last_index:
             raise ParameterError("starting_after", f"is {cursor}; the last index is {last_index}")

@@ -30,6 +30,11 @@ class _Connection:
         self.transport = transport
         self.last_write_s = get_time_s()
 
+    async def write_events(self, events: AsyncGenerator[bytes]) -> None:
+        async for data in events:
+            self.last_write_s = get_time_s()
+            await self.response.write(data)
+
 
 class EventStreams:
     def __init__(self, write_timeout_s: float, is_isolated: Callable[[], bool]) -> None:
@@ -49,9 +54,8 @@ class EventStreams:
         try:
             await response.prepare(request)
             self._connections.add(connection)
-            async for data in events:
-                connection.last_write_s = get_time_s()
-                await response.write(data)
+            # In the handler's task, each token would resume the coroutines of all middlewares.
+            await asyncio.create_task(connection.write_events(events))
         except ConnectionError:
             pass
         finally:

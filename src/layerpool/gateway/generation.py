@@ -200,7 +200,11 @@ class Generation:
             if not token_ids:
                 if not is_waiting:
                     return
-                await self._wait_for_tokens(start)
+                if self._stream is None:
+                    await self._start_stream()
+                else:
+                    await self._stream.wait_for_tokens(start)
+                    self.poll()
                 continue
             batch: list[OutputToken] = []
             for index, token_id in enumerate(token_ids, start):
@@ -234,18 +238,15 @@ class Generation:
         key_id = self.record.request.api_key_id
         self._api_keys.concurrency.remove_requests(key_id, [self.request_id])
 
-    async def _wait_for_tokens(self, known_count: int) -> None:
+    async def _start_stream(self) -> None:
         self.start_computation()
         if (task := self._slot_task) is not None:
             await asyncio.wait([task])
             if not task.cancelled():
                 task.result()
-            return
-        if self._stream is None:
+        elif self._stream is None:
             assert self.error is not None
             raise self.error
-        await self._stream.wait_for_tokens(known_count)
-        self.poll()
 
     def _get_logprobs(self) -> list[TokenLogprobs]:
         if self._stream is not None and self.record.request.has_logprobs:

@@ -63,6 +63,7 @@ class Metrics:
         self.gateway_id = get_random().randbytes(8).hex()  # identifies the source of `history`
         self.history: deque[TrafficSample] = deque(maxlen=HISTORY_SAMPLE_COUNT)
         self.prefix_query_count = self.prefix_hit_count = 0
+        self._generated_token_count = 0  # not yet in `_generated_tokens`, whose lock is slow
         self._interval_token_count = 0
         self._interval_gaps_s: list[float] = []
 
@@ -76,7 +77,7 @@ class Metrics:
         self.prefix_hit_count += cached_token_count
 
     def record_tokens(self, token_count: int, elapsed_s: float, is_first: bool) -> None:
-        self._generated_tokens.inc(token_count)
+        self._generated_token_count += token_count
         self._interval_token_count += token_count
         if is_first:
             self._first_token_time.observe(elapsed_s)
@@ -110,6 +111,8 @@ class Metrics:
             self._interval_token_count, self._interval_gaps_s = 0, []
 
     def render_text(self, status: PoolStatus | None) -> bytes:
+        self._generated_tokens.inc(self._generated_token_count)
+        self._generated_token_count = 0
         text = generate_latest(self._registry)
         return text if status is None else text + generate_latest(_StatusCollector(status))
 

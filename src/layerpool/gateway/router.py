@@ -71,6 +71,7 @@ class RoutedStream:
         self.token_ids = token_ids
         self.pipeline_id = pipeline_id
         self.cached_token_count = 0
+        self.has_logprobs = request.has_logprobs
         self.logprobs: dict[int, TokenLogprobs] = {}
         self.is_finished = False
         self.error: str | None = None
@@ -187,14 +188,13 @@ class Router:
         for run in message.runs:
             for stream in list(self._streams.get(run.request_id, ())):
                 offset = len(stream.token_ids) - run.first_token_index
-                if 0 <= offset < len(run.token_ids) and (
-                    run.logprobs or not stream.request.has_logprobs
-                ):
+                if 0 <= offset < len(run.token_ids) and (run.logprobs or not stream.has_logprobs):
                     stream.cached_token_count = stream.cached_token_count or run.cached_token_count
                     if run.logprobs:
                         first_index = len(stream.token_ids)
                         stream.logprobs.update(enumerate(run.logprobs[offset:], first_index))
-                    self._waiting_counts[stream.request.api_key_id] -= not stream.token_ids
+                    if not stream.token_ids:
+                        self._waiting_counts[stream.request.api_key_id] -= 1
                     stream.token_ids += run.token_ids[offset:]
                     if stream.request.is_finished(stream.token_ids, self._manifest.end_token_ids):
                         stream.close()
