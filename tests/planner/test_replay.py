@@ -30,16 +30,19 @@ def run_until_recovered(pool):
     assert pool.replay_count == 1
 
 
+def get_replay_bottleneck(pool, end_layer):
+    return max(
+        len(range(s.start_layer, min(s.end_layer, end_layer))) / pool.nodes[s.node].speed
+        for s in pool.routes.decode
+    )
+
+
 def test_the_replayed_layers_get_more_than_their_share_of_the_speed(pool):
     end_layer = remove_holders(pool, 10)
     cached = {name: set(node.cached) for name, node in pool.nodes.items()}
     run_until_recovered(pool)
-    stages = pool.routes.decode
-    slowest = max(
-        len(range(s.start_layer, min(s.end_layer, end_layer))) / pool.nodes[s.node].speed
-        for s in stages
-    )
-    assert slowest < 0.75 * LAYER_COUNT / sum(node.speed for node in pool.nodes.values())
+    stages, speed_sum = pool.routes.decode, sum(node.speed for node in pool.nodes.values())
+    assert get_replay_bottleneck(pool, end_layer) < 0.75 * LAYER_COUNT / speed_sum
     assert all(i in cached[s.node] for s in stages for i in s.layers if i >= end_layer)
 
 
@@ -52,22 +55,26 @@ def test_no_cache_is_copied_for_a_layer_that_the_replay_recomputes(pool):
         assert not {layer for layer in node.cached - cached[name] - owned if layer < end_layer}
 
 
-def test_the_plan_stays_until_the_replay_has_ended(pool):
-    remove_holders(pool, 10)
+def test_plans_suit_the_replay_until_it_has_ended(pool):
+    end_layer = remove_holders(pool, 10)
     pool.replay_token_count = 100_000
     run_until_recovered(pool)
-    routes, rate = pool.routes, pool.predict_rate()
-    assert pool.run(100).routes == routes
+    bottleneck = get_replay_bottleneck(pool, end_layer)
+    assert get_replay_bottleneck(pool.run(100), end_layer) <= bottleneck
+    rate = pool.predict_rate()
     pool.replay_token_count = 0
     assert pool.run(100).predict_rate() > 1.3 * rate
 
 
-def test_a_node_that_joins_during_the_replay_gets_layers(pool):
-    remove_holders(pool, 10)
-    pool.replay_token_count = 100_000
+def test_nodes_that_join_during_a_long_replay_speed_it_up(pool):
+    end_layer = remove_holders(pool, 10)
+    pool.replay_token_count = 2_000_000
     run_until_recovered(pool)
-    pool.add_node("joiner", 1, 40)
-    assert "joiner" in pool.run(100).routes.get_layers()
+    bottleneck = get_replay_bottleneck(pool.run(100), end_layer)
+    for index in range(3):
+        pool.add_node(f"joiner-{index}", 1, 40)
+    assert get_replay_bottleneck(pool.run(100), end_layer) < 0.85 * bottleneck
+    assert pool.replay_count == 1
 
 
 def test_replays_of_preempted_streams_do_not_stop_the_rebalancing(pool):

@@ -37,9 +37,13 @@ class CutoverPolicy:
                 self._forced_since_s = now_s
             return self._select_failover(now_s, snapshot)
         self._remaining_s, self._progress_at_s = math.inf, now_s
-        is_held = snapshot.view.keeps_replay_plan or not snapshot.view.is_rebalancing_enabled
-        if not is_forced and is_held:
+        if not is_forced and not snapshot.view.is_rebalancing_enabled:
             return Routes(), False
+        if not is_forced and snapshot.view.replay_end_layer:
+            target = self._target.routes
+            is_due = target != snapshot.routes and snapshot.is_ready(target)
+            is_due = is_due and snapshot.get_lag_s(target) <= self._parameters.max_lag_s
+            return target if is_due else Routes(), False
         return self._select_step(now_s, snapshot, min_gain, has_event), False
 
     def select_holdings(
@@ -48,7 +52,7 @@ class CutoverPolicy:
         view, target, parameters = snapshot.view, self._target, self._parameters
         # Old replicas stay warm until their replacements are.
         is_incomplete = target.is_searching or target.routes != snapshot.routes
-        is_incomplete |= view.keeps_replay_plan
+        is_incomplete |= bool(view.replay_end_layer)
         is_incomplete |= any(
             holding.has_cache and holding.layer not in cached_layers
             for node, cached_layers in snapshot.cached_layers.items()
@@ -156,7 +160,7 @@ class CutoverPolicy:
             self._remaining_s, self._progress_at_s = remaining_s, now_s
         # Copying the surviving cache, or loading the weights beside it, is faster than a replay.
         is_copying = now_s - self._progress_at_s < parameters.return_timeout_s
-        needs_replay = bool(replay.get_replay_end_layer(snapshot))
+        needs_replay = bool(replay.get_lost_end_layer(snapshot))
         if needs_replay and is_loaded and replay.keeps_later_caches(snapshot, target.decode):
             return target, True
         is_waiting = snapshot.copy_counts.all() or (needs_replay and not is_loaded)

@@ -6,7 +6,7 @@ from collections.abc import Collection, Iterable
 
 from layerpool.planner.memory import fit_holdings
 from layerpool.planner.plan_batch import Routes
-from layerpool.planner.replay import get_replay_end_layer
+from layerpool.planner.replay import get_lost_end_layer
 from layerpool.planner.snapshot import Snapshot
 from layerpool.planner.standbys import Standbys
 from layerpool.protocol.plans import Holding
@@ -84,10 +84,11 @@ def compose_holdings(
     is_halted = view.needs_recovery and view.stages and not cutover.decode
     is_urgent = snapshot.needs_change or not view.running_count or not target.decode
     is_urgent |= bool(snapshot.model.degraded_nodes) and not view.prompt_stages
+    is_urgent |= bool(view.replay_end_layer)
     if not is_urgent:  # fast copies delay activations, which a small gain does not repay
         value, target_value = map(snapshot.model.predict_value, (snapshot.routes, target))
         is_urgent = target_value > (1 + snapshot.model.parameters.urgent_gain) * value
-    replay_end_layer = get_replay_end_layer(snapshot)  # a copy of the cache before it saves nothing
+    lost_end_layer = get_lost_end_layer(snapshot)  # a copy of the cache before it saves nothing
     is_exposed = snapshot.copy_counts < 2
     holdings, decode_layers = {}, Routes(target.decode).get_layers()
     for name, node in view.nodes.items():
@@ -98,7 +99,7 @@ def compose_holdings(
         if keeps_only_copies:
             only_copies = (layer for layer in sorted(cached) if snapshot.copy_counts[layer] <= 1)
             candidates += [Holding(layer, has_weights=False) for layer in only_copies]
-        decoded = {layer for layer in decode_layers.get(name, ()) if layer >= replay_end_layer}
+        decoded = {layer for layer in decode_layers.get(name, ()) if layer >= lost_end_layer}
         candidates += [
             Holding(layer, layer in decoded or layer in cached, is_urgent)
             for layer in _sort_by_distance(expected, anchors)
@@ -107,7 +108,7 @@ def compose_holdings(
             candidates += map(Holding, sorted(warm & snapshot.owned_layers.get(name, frozenset())))
         if name in snapshot.usable_nodes or required[name] or view.needs_recovery:
             planned = standbys.get(name, [])
-            if view.keeps_replay_plan:  # copies would delay its activations
+            if view.replay_end_layer:  # copies would delay its activations
                 planned = [
                     Holding(h.layer, has_weights=h.layer in node.loaded_layers)
                     for h in planned
@@ -130,7 +131,7 @@ def compose_holdings(
             Holding(i, is_urgent=i in cached or snapshot.copy_counts.item(i) < 2)
             for i in sorted(required[name])
         ]
-        if snapshot.has_domains and view.running_count and not view.keeps_replay_plan:
+        if snapshot.has_domains and view.running_count and not view.replay_end_layer:
             candidates = _promote_domain_copies(snapshot, name, owned + candidates) + candidates
         holdings[name] = fit_holdings(
             snapshot.manifest, node.memory_bytes, snapshot.token_count, owned, candidates

@@ -43,7 +43,7 @@ class PipelineView:
     context_token_count: int = 0  # of the running streams; each counts the blocks that they share
     prefixed_token_count: int = 0  # the part of those in streams that reuse a prefix
     replay_token_count: int = 0  # that paused streams must recompute
-    keeps_replay_plan: bool = False  # set by the planner: `stages` suit the running replay
+    replay_end_layer: int = 0  # set by the planner while `stages` are made for a running replay
 
 
 @dataclass(frozen=True)

@@ -41,7 +41,7 @@ class LoadEstimator:
             self._prompt_sum = self._generated_sum = self._summed_s = 0.0
         if not view.is_rebalancing_enabled or view.needs_recovery or not view.running_count:
             return
-        if view.keeps_replay_plan:
+        if view.replay_end_layer:
             return
         elapsed_s = min(now_s - previous_s, 1.0)
         self._measured_s += elapsed_s

@@ -233,7 +233,7 @@ class PipelinePlanner:
             return Decision(False, dict.fromkeys(view.nodes, ()))
         min_gain, is_settling = self._get_min_gain(now_s), now_s < self._settled_at_s
         has_cause = is_settling or (view.running_count and self._stream_count)
-        has_cause = has_cause and not view.keeps_replay_plan
+        has_cause = has_cause and not view.replay_end_layer
         search_gain = min_gain if view.is_rebalancing_enabled and has_cause else math.inf
         self._target.update_search(now_s, snapshot, search_gain, bool(event), is_settling)
         cutover, loses_cache = self._cutovers.select_cutover(now_s, snapshot, min_gain, bool(event))
@@ -242,8 +242,8 @@ class PipelinePlanner:
         holdings = self._cutovers.select_holdings(now_s, snapshot, cutover, self._decision.holdings)
         if not cutover.decode:
             return Decision(True, holdings, loses_cache=loses_cache)
-        if loses_cache and cutover == self._target.routes:
-            self._replay.record_plan(view, cutover.decode)
+        if cutover == self._target.routes:
+            self._replay.record_plan(snapshot, cutover.decode)
         self._target.cutover_at_s = now_s
         reason = self._describe_cutover(now_s, snapshot, cutover, event)
         return Decision(True, holdings, cutover.decode, reason, loses_cache, (), cutover.prompt)
@@ -258,6 +258,8 @@ class PipelinePlanner:
             return f"Lost {', '.join(lost_nodes)}" if lost_nodes else "Resumed"
         if event:
             return event
+        if snapshot.view.replay_end_layer and not snapshot.needs_change:
+            return "Rebalanced for the replay"
         cause = self._cause if now_s < self._settled_at_s else "Measurements changed"
         if snapshot.count_capacity(snapshot.routes) < snapshot.token_count:
             cause = "The cache needs more memory"

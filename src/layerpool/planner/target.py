@@ -10,7 +10,7 @@ import numpy as np
 
 from layerpool.planner.parameters import PlannerParameters
 from layerpool.planner.plan_batch import Routes
-from layerpool.planner.replay import ReplaySearch, get_replay_end_layer
+from layerpool.planner.replay import ReplaySearch, needs_replay_plan
 from layerpool.planner.search import TargetSearch
 from layerpool.planner.snapshot import Snapshot
 from layerpool.planner.standbys import Standbys, place_standbys
@@ -91,7 +91,7 @@ class TargetTracker:
     ) -> Generator[None, None, None]:
         view, target = snapshot.view, snapshot.routes
         replay_plan = Routes()
-        if get_replay_end_layer(snapshot):
+        if needs_replay_plan(snapshot):
             replay_plan = yield from ReplaySearch(snapshot).find_plan(self.routes)
         if replay_plan.decode:
             target = replay_plan
