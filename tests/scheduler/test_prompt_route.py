@@ -43,14 +43,19 @@ class TwoRoutes(Pipeline):
 
 
 @pytest.mark.parametrize(
-    ("new_token_count", "is_warm", "expected_route"),
-    [(60, True, Route.PROMPT), (500, False, Route.DECODE), (20, True, Route.DECODE)],
+    ("new_token_count", "pull_token_s", "expected_route"),
+    [
+        (60, 0, Route.PROMPT),
+        (60, 1e-3, Route.PROMPT),
+        (500, 1, Route.DECODE),
+        (20, 0, Route.DECODE),
+    ],
 )
-def test_continuation_takes_a_prompt_route_with_warm_cache(
-    new_token_count, is_warm, expected_route
+def test_continuation_takes_a_prompt_route_that_gets_its_prefix_soon(
+    new_token_count, pull_token_s, expected_route
 ):
     pipeline = TwoRoutes()
-    pipeline.scheduler.is_prompt_route_warm = is_warm
+    pipeline.scheduler.prefix_pull_token_s = pull_token_s
     for name, length in (("first", 320), ("second", 320 + new_token_count)):
         sequence = pipeline.submit_request(name, prompt_length=length, cache_group="group")
         pipeline.run_until(lambda: sequence.output_token_ids)  # noqa: B023

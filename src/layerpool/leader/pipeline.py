@@ -401,7 +401,7 @@ class PipelineController:
                     self.placement.update_scheduler(now_s, healthy, is_pinned=False)
         if self.phase is Phase.RUNNING:
             self.placement.update_scheduler(now_s, healthy)
-            self.scheduler.is_prompt_route_warm = self.placement.is_prompt_route_warm(healthy)
+            self.scheduler.prefix_pull_token_s = self.placement.predict_prefix_pull_s(healthy)
         if not self.epochs.pending_plan:
             for member in self.members.connected.values():
                 self._send_assignment(member, is_pinned=self.phase is not Phase.RECOVERING)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections import deque
 from collections.abc import Collection
 
@@ -120,12 +121,16 @@ class PlannerAdapter:
                 capacities.append(count_cache_capacity(self._manifest, memory_bytes, holdings))
         return max(min(capacities, default=0), 0)
 
-    def is_prompt_route_warm(self, healthy: dict[str, Member]) -> bool:
-        return all(
-            stage.node in healthy
-            and self._get_warm_layers(healthy[stage.node]).issuperset(stage.layers)
-            for stage in self._epochs.prompt_stages
-        )
+    def predict_prefix_pull_s(self, healthy: dict[str, Member]) -> float:
+        """Return the time in which the prompt route's owners pull one token of a reused prefix."""
+        duration_s = 0.0
+        for stage in self._epochs.prompt_stages:
+            if not (member := healthy.get(stage.node)):
+                return math.inf
+            cold_count = len(set(stage.layers) - self._get_warm_layers(member))
+            size_bytes = cold_count * self._manifest.cache_bytes_per_token
+            duration_s += size_bytes / max(self.get_link_rate(member), 1.0)
+        return duration_s
 
     def update_scheduler(
         self, now_s: float, healthy: dict[str, Member], is_pinned: bool = True

@@ -40,6 +40,8 @@ It cannot move back, so a long one would slow them long after the prompt route h
 """
 LARGE_OVERFLOW_RATIO = 0.4
 SUSPENSION_S = 30.0
+MAX_PREFIX_PULL_S = 5.0
+"""New owners pull a reused prefix on demand. A longer one is continued on the decode route."""
 
 
 def predict_bottleneck_s(
@@ -54,7 +56,7 @@ class PromptRoutePolicy:
     def __init__(self) -> None:
         self.timing: PipelineTiming | None = None  # None while the route must not be used
         self.chunk_duration_s = 0.0  # of one layer
-        self.has_warm_cache = False  # its owners have the prefixes that sequences may share
+        self.prefix_pull_token_s = math.inf
         self._max_token_count = 0.0  # of a prompt that the route accepts
         self.max_overflow_token_count = math.inf
         self._tokens_per_s = 0.0  # at the largest chunk
@@ -127,7 +129,9 @@ class PromptRoutePolicy:
         """Whether the prompt route would compute the next tokens of `sequence` if it had time."""
         remaining_count = sequence.prompt_route_end - sequence.issued_length
         min_count = 1 if sequence.needs_handover else MAX_DECODE_ROW_TOKENS
-        start = sequence.prefix_length if self.has_warm_cache else 0
+        start = sequence.prefix_length
+        if start and start * self.prefix_pull_token_s > MAX_PREFIX_PULL_S:
+            start = 0
         return (
             self.timing is not None
             and (sequence.needs_handover or sequence.issued_length == start)

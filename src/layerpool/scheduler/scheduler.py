@@ -51,7 +51,7 @@ class Scheduler:
         self.timing: PipelineTiming | None = None
         self.prompt_timing: PipelineTiming | None = None
         self.has_prompt_route = False  # in the newest plan
-        self.is_prompt_route_warm = False  # its owners have a current copy of the cache
+        self.prefix_pull_token_s = math.inf  # 0 if the prompt route's owners have all of the cache
         self.admission_capacity = 0  # cache entries per layer
         self.preemption_capacity = 0
         self.demand = Demand()  # of both routes
@@ -363,7 +363,7 @@ class Scheduler:
         )
         if self.timing is None:
             return
-        self._prompt_policy.has_warm_cache = self.is_prompt_route_warm
+        self._prompt_policy.prefix_pull_token_s = self.prefix_pull_token_s
         self._prompt_policy.update_policy(
             now_s,
             elapsed_s,
