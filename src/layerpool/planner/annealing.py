@@ -13,7 +13,7 @@ from layerpool.planner.plan_batch import FloatArray, PlanBatch, Routes
 NEIGHBOUR_COUNT = 200  # in each step; fewer would hardly shorten it
 FINALIST_COUNT = 24
 MIN_NODE_COUNT = 6  # a smaller pool gets as many steps as one of this size
-TEMPERATURE, FINAL_TEMPERATURE = 0.24, 0.06  # in the score's share of one layer
+TEMPERATURES = (0.24, 0.06)  # at the start and the end, in one layer's share of the score
 VIOLATION_PRICE = 0.03  # lets the walk cross invalid plans, and start from one
 
 Rescorer = Callable[[PlanBatch, Evaluation], tuple[Evaluation, FloatArray]]
@@ -41,9 +41,7 @@ class Annealer:
         energies = self._record_plans(batch, self.evaluator.evaluate_batch(batch))
         return plans[int(energies.argmin())]
 
-    def walk_from(
-        self, routes: Routes, steps_per_node: float, temperature: float = TEMPERATURE
-    ) -> Iterator[None]:
+    def walk_from(self, routes: Routes, steps_per_node: float) -> Iterator[None]:
         """Each step draws many neighbours, and goes to one by its Boltzmann weight."""
         snapshot, generator = self.evaluator.snapshot, self._generator
         nodes = snapshot.model.nodes
@@ -51,9 +49,7 @@ class Annealer:
         held = [snapshot.cached_layers.get(node, ()) for node in nodes]
         positions = np.array([sum(layers) / len(layers) if layers else np.nan for layers in held])
         count, step_count = NEIGHBOUR_COUNT, int(steps_per_node * max(len(nodes), MIN_NODE_COUNT))
-        temperatures = (
-            np.geomspace(temperature, FINAL_TEMPERATURE, step_count) / snapshot.layer_count
-        )
+        temperatures = np.geomspace(*TEMPERATURES, step_count) / snapshot.layer_count
         for step in range(step_count):
             drawn = generator.uniform(0, snapshot.layer_count, len(nodes))
             is_drawn = np.isnan(positions) | (step % 4 == 3)

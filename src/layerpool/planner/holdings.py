@@ -19,6 +19,14 @@ def _sort_by_distance(layers: Iterable[int], anchors: Collection[int]) -> list[i
     return sorted(layers, key=lambda i: (min((abs(i - a) for a in anchors), default=0), i))
 
 
+def _find_first_layers(snapshot: Snapshot, layers: Collection[int]) -> list[int]:
+    """A new stage can start to serve, with a part of `layers`, only between two running ones."""
+    bounds = {stage.end_layer for stages in snapshot.routes for stage in stages} | {0}
+    ends = ((min(layers), min(layers)), (max(layers), max(layers) + 1)) if layers else ()
+    ranked = sorted(ends, key=lambda end: min(abs(end[1] - bound) for bound in bounds))
+    return [layer for layer, _ in ranked[:1]]
+
+
 def _select_last_copies(
     snapshot: Snapshot, owned: dict[str, set[int]], standbys: Standbys
 ) -> dict[str, list[int]]:
@@ -94,7 +102,9 @@ def compose_holdings(
     for name, node in view.nodes.items():
         warm, cached = snapshot.warm_layers[name], snapshot.cached_layers[name]
         expected = target_layers.get(name, frozenset())
-        anchors = expected & warm or required[name] or expected
+        anchors = (
+            expected & required[name] or _find_first_layers(snapshot, expected) or required[name]
+        )
         candidates = []
         if keeps_only_copies:
             only_copies = (layer for layer in sorted(cached) if snapshot.copy_counts[layer] <= 1)

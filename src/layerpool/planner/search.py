@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from layerpool.planner.annealing import TEMPERATURE, Annealer
+from layerpool.planner.annealing import Annealer
 from layerpool.planner.evaluation import Constraints, Evaluation, PlanEvaluator
 from layerpool.planner.immediate import find_unblocking_step, is_blocked
 from layerpool.planner.memory import sort_by_memory
@@ -31,7 +31,6 @@ from layerpool.planner.snapshot import LayerSets, Snapshot
 
 COPY_COUNTS = (0.0, 0.6, 1.2, 2.4, math.inf)  # limits on the layers that a node sends or receives
 REPLAY_COPY_COUNT = 20.0  # a layer whose cache a recovery loses needlessly costs as many copies
-FIRST_PLAN_TEMPERATURE = 0.5
 FIRST_PLAN_EFFORT = 20  # times the steps of another search
 INCUMBENT_PREFERENCE = 2.0  # on the gain of the target whose transfers are running
 
@@ -183,17 +182,15 @@ class TargetSearch:
         """A walk neither adds the prompt route nor removes it, so there is one of each kind."""
         annealer = Annealer(evaluator, self._generator, partial(self._rescore_plans, evaluator))
         step_count = self._snapshot.model.parameters.annealing_steps_per_node
-        temperature = TEMPERATURE
-        if not self._snapshot.view.stages:
-            step_count, temperature = step_count * FIRST_PLAN_EFFORT, FIRST_PLAN_TEMPERATURE
+        step_count *= 1 if self._snapshot.view.stages else FIRST_PLAN_EFFORT
         single, double = ([p for p in plans if bool(p.prompt) == has] for has in (False, True))
         if single:
             start = annealer.add_plans(single)
-            yield from annealer.walk_from(start, step_count / (4 if double else 1), temperature)
+            yield from annealer.walk_from(start, step_count / (4 if double else 1))
             if evaluator.constraints.allows_prompt_route and annealer.routes.decode and not double:
                 double = [Routes(annealer.routes.decode, annealer.routes.decode)]
         if double:
-            yield from annealer.walk_from(annealer.add_plans(double), step_count, temperature)
+            yield from annealer.walk_from(annealer.add_plans(double), step_count)
         return annealer.routes
 
     def _rescore_plans(

@@ -17,7 +17,7 @@ Standbys = dict[str, list[Holding]]
 
 REPLICAS_PER_STEP = 8
 REPLICAS_PER_GAIN_UPDATE = 2
-NEAR_DISTANCE_RATIO = 0.06  # of the layers; weights this near let a prompt stage shift at once
+NEAR_DISTANCE_RATIO = 0.05  # of the layers; weights this near let a prompt stage shift at once
 MIN_DISTANCE_RATIO = 0.15  # of the layers, between a distant copy and its node's other replicas
 
 
@@ -51,7 +51,7 @@ def place_standbys(
     placement.add_weight_replicas(NEAR_DISTANCE_RATIO)
     if not snapshot.view.running_count:
         placement.add_distant_weights()
-    placement.add_weight_replicas(MIN_DISTANCE_RATIO)
+    placement.add_weight_replicas(2 * NEAR_DISTANCE_RATIO)
     return placement.standbys
 
 

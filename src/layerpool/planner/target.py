@@ -62,9 +62,12 @@ class TargetTracker:
             self.routes = Routes() if snapshot.needs_change else snapshot.routes
         modes = (snapshot.needs_change, view.needs_recovery, view.is_rebalancing_enabled)
         key = (snapshot.routes, snapshot.slot_counts, snapshot.usable_nodes, modes)
-        is_recent = is_settling or now_s < self.cutover_at_s + 2 * parameters.repair_delay_s
-        is_active = is_recent or self.routes != snapshot.routes
-        interval_s = parameters.search_interval_s * (1 if is_active else SETTLED_INTERVAL_FACTOR)
+        # The search is random, so it is repeated most often right after a change.
+        interval_s = parameters.search_interval_s
+        age_s = now_s - self.cutover_at_s
+        if self.routes == snapshot.routes:
+            max_factor = 1 if is_settling else SETTLED_INTERVAL_FACTOR
+            interval_s = min(age_s / 2, interval_s * max_factor)
         is_due = not self.is_searching and now_s - self._searched_at_s > interval_s
         is_due &= bool(view.stages or not self.routes.decode)  # a first plan is not revised
         if has_event or key != self._search_key or is_due:
