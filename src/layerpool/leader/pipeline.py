@@ -428,14 +428,17 @@ class PipelineController:
         age_s = now_s - self.epochs.last_change_s
         if self.phase is Phase.FENCING:
             return "an owner did not answer the fence" if age_s > FENCE_TIMEOUT_S else None
-        if len(self.epochs.live_plans) > 1 and age_s > SETTLE_TIMEOUT_S:
+        is_settling = len(self.epochs.live_plans) > 1
+        if is_settling and age_s > SETTLE_TIMEOUT_S:
             return "a cutover did not settle"
         suspects: list[str] = []
         for route, detector in self._stalls.items():
             oldest_id = self.scheduler.get_oldest_awaited_id(route)
             routes = (get_route_stages(p, route) for p in reversed(self.epochs.live_plans))
             stages = next(filter(None, routes), ())
-            suspects = suspects or detector.find_suspects(now_s, oldest_id, stages, healthy)
+            suspects = suspects or detector.find_suspects(
+                now_s, oldest_id, stages, healthy, is_settling
+            )
         return self._exclusions.diagnose_stall(now_s, suspects, healthy)
 
     def _reset_stall_deadlines(self, now_s: float) -> None:

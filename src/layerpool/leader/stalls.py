@@ -8,6 +8,8 @@ from layerpool.protocol.routes import Route
 
 STALL_TIMEOUT_S = 0.5
 """After this time the suspects test their links; nothing is revoked before that test ends."""
+BLOCKED_HANDOFF_TIMEOUT_S = 2.0
+"""For a new owner that waits for its cache. A revocation would replay what it still lacks."""
 BLOCKED_PROMPT_TIMEOUT_S = 10.0
 """No running stream waits for the prompt route, so its new owners get longer to catch up."""
 MAX_COMPUTE_DURATION_S = 120.0
@@ -28,6 +30,7 @@ class StallDetector:
         microbatch_id: int | None,
         stages: tuple[Stage, ...],
         members: dict[str, Member],
+        is_settling: bool = False,
     ) -> list[str]:
         """Return the ends of the hop at which the oldest microbatch stalls, or nothing."""
         if microbatch_id is None:
@@ -46,6 +49,8 @@ class StallDetector:
         timeout_s = STALL_TIMEOUT_S
         if holders and self._route is Route.PROMPT:
             timeout_s = BLOCKED_PROMPT_TIMEOUT_S
+        elif holders and is_settling:
+            timeout_s = BLOCKED_HANDOFF_TIMEOUT_S
         if now_s - self._progress_s < timeout_s:
             return []
         if holders or not pending:

@@ -67,7 +67,9 @@ class PlanEvaluator:
             ]
         )
         is_excluded, self.is_decode_excluded = times_s == np.inf
-        weights_s, self.cache_s = np.where(times_s == np.inf, 0.0, times_s)
+        weights_s, self.cache_s = self._times_s = np.where(times_s == np.inf, 0.0, times_s)
+        self._transfer_bytes = self._times_s * [[snapshot.copy_rates.get(n, 0.0)] for n in nodes]
+        self._transfer_bytes[0] *= ~snapshot.create_masks({n: views[n].disk_layers for n in views})
         is_retained = snapshot.create_masks(constraints.retained_layers)
         free_bytes = (memory_bytes - is_retained @ layer_bytes)[:, None, None]
         free_bytes = free_bytes - self.sum_spans(layer_bytes * ~is_retained)
@@ -137,23 +139,22 @@ class PlanEvaluator:
         return Evaluation(values / (1 + price), violations.sum(axis=0))
 
     def predict_ready_s(self, batch: PlanBatch) -> FloatArray:
-        """Return the time of the busiest receiver, or the busiest source of cache."""
-        snapshot, layers = self.snapshot, np.arange(self.snapshot.layer_count, dtype=np.int16)
-        starts, ends = (a[0, :, :, None].astype(np.int16) for a in (batch.starts, batch.ends))
-        cache_s = ((starts <= layers) & (layers < ends)) * self.cache_s[:, None]
-        rates = np.array([snapshot.copy_rates.get(node, 0.0) for node in snapshot.model.nodes])
-        upload_s = np.einsum("n,npl->pl", rates, cache_s) @ snapshot.upload_s_per_byte.T
-        download_s = cache_s.sum(axis=2) + self.weights_s.take(self._find_plan_cells(batch))
-        ready_s: FloatArray = np.maximum(download_s, upload_s.T).max(axis=0)
+        """Return the time of the busiest receiver or source of each plan's copies."""
+        layers = np.arange(self.snapshot.layer_count, dtype=np.int16)
+        download_s = upload_s = np.zeros(1)
+        for (starts, ends), times_s, sizes, upload_s_per_byte in zip(
+            (batch.spans, (batch.starts[0], batch.ends[0])),
+            self._times_s,
+            self._transfer_bytes,
+            self.snapshot.upload_s_per_byte,
+            strict=True,
+        ):
+            first, end = np.array([starts, ends], np.int16)[..., None]
+            is_needed = ((first <= layers) & (layers < end)).astype(np.float32)
+            download_s = download_s + np.einsum("npl,nl->np", is_needed, times_s)
+            upload_s = upload_s + upload_s_per_byte @ np.einsum("npl,nl->lp", is_needed, sizes)
+        ready_s: FloatArray = np.maximum(download_s, upload_s).max(axis=0)
         return ready_s
-
-    def _count_colocated_layers(self, batch: PlanBatch) -> IntArray:
-        """Count the layers whose two owners are different nodes of one failure domain."""
-        first, second = self._colocated_pairs
-        starts = np.maximum(batch.starts[0, first], batch.starts[1, second])
-        ends = np.minimum(batch.ends[0, first], batch.ends[1, second])
-        counts: IntArray = np.maximum(ends - starts, 0).sum(axis=0)
-        return counts
 
     def _find_plan_cells(self, batch: PlanBatch) -> IntArray:
         return self.find_cells(np.arange(len(self.cache_s))[:, None], *batch.spans)

@@ -7,7 +7,7 @@ from collections.abc import Collection, Iterable
 from layerpool.planner.memory import fit_holdings
 from layerpool.planner.plan_batch import Routes
 from layerpool.planner.replay import get_lost_end_layer
-from layerpool.planner.snapshot import Snapshot
+from layerpool.planner.snapshot import Snapshot, is_reachable
 from layerpool.planner.standbys import Standbys
 from layerpool.protocol.plans import Holding
 
@@ -99,6 +99,8 @@ def compose_holdings(
     lost_end_layer = get_lost_end_layer(snapshot)  # a copy of the cache before it saves nothing
     is_exposed = snapshot.copy_counts < 2
     holdings, decode_layers = {}, Routes(target.decode).get_layers()
+    # The copies for the decode route go first: they gain more, and can serve without the others.
+    is_decode_ready = is_reachable(Routes(target.decode), snapshot.warm_layers) or not view.stages
     for name, node in view.nodes.items():
         warm, cached = snapshot.warm_layers[name], snapshot.cached_layers[name]
         expected = target_layers.get(name, frozenset())
@@ -111,7 +113,11 @@ def compose_holdings(
             candidates += [Holding(layer, has_weights=False) for layer in only_copies]
         decoded = {layer for layer in decode_layers.get(name, ()) if layer >= lost_end_layer}
         candidates += [
-            Holding(layer, layer in decoded or layer in cached, is_urgent)
+            Holding(
+                layer,
+                has_cache=layer in decoded or layer in cached,
+                is_urgent=is_urgent and (is_decode_ready or layer in decode_layers.get(name, ())),
+            )
             for layer in _sort_by_distance(expected, anchors)
         ]
         if releases_owned:

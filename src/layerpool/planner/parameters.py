@@ -28,7 +28,7 @@ class PlannerParameters:
     move_price: float = 0.015  # of giving all layers of a route new owners
     route_removal_price: float = 0.06  # since the prompt route takes long to come back
     copy_price_per_s: float = 8e-5  # of one second of one node's transfers
-    lag_price_per_s: float = 0.04  # of the entries that a new owner must pull after a cutover
+    lag_price_per_s: float = 0.2  # of the entries that a new owner must pull after a cutover
     cold_prompt_price: float = 0.002  # of a layer whose new prompt owner must still copy its cache
     exposure_price: float = 0.01  # of evicting the last standby of one layer
     colocation_price: float = 0.002  # of a layer whose two owners share a failure domain
@@ -55,7 +55,7 @@ class PlannerParameters:
     queue_tolerance: float = 0.07  # share of the requests that may wait; half of it for cache
 
     # Timeouts.
-    max_lag_s: float = 0.6  # for which a cutover that can wait may pause the streams
+    max_lag_s: float = 0.2  # for which a cutover that can wait may pause the streams
     pause_timeout_s: float = 8.0  # a paused node waits this long for a balanced plan
     drain_timeout_s: float = 120.0  # the same for a drained one
     vacate_tolerance: float = 0.12  # the loss at which a plan counts as balanced

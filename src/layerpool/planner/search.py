@@ -214,9 +214,10 @@ class TargetSearch:
         score = self._objective.score_routes(routes, candidate.value)
         ready_s = evaluator.predict_ready_s(snapshot.model.create_batch([routes])).item()
         gain = score - self._base_score
-        if gain > 0 and not snapshot.needs_change and is_blocked(snapshot, routes):
+        if gain > 0 and not snapshot.view.needs_recovery and is_blocked(snapshot, routes):
             step = find_unblocking_step(snapshot, routes)
             values = map(snapshot.model.predict_value, (snapshot.routes, step))
             loss = next(values) - next(values) if step.decode else math.inf
             gain -= max(loss, 0) * max(ready_s, 1e-9) / self._horizon_s
+            gain = max(gain, 1e-9) if snapshot.needs_change else gain
         return _Result(gain * self._horizon_s / (self._horizon_s + ready_s), score, routes)

@@ -19,6 +19,7 @@ from layerpool.settings import StandbyMode
 
 WARM_BACKLOG_FRACTION = 0.02
 WARM_BACKLOG_PER_SEQUENCE = 4  # about two seconds of entries
+TRANSIT_BACKLOG_PER_SEQUENCE = 2
 MIN_WARM_BACKLOG = 256
 DEFAULT_LINK_BYTES_PER_S = 117e6  # until a link is measured
 DEFAULT_DISK_BYTES_PER_S = 500e6
@@ -183,27 +184,29 @@ class Snapshot:
 
     @cached_property
     def upload_s_per_byte(self) -> FloatArray:
-        """By `[node, layer]`: the node's time for its part of a copy of the layer's cache.
+        """By `[weights or cache, node, layer]`: the node's time for its part of a copy.
 
-        The owners send copies; throttled ones only if there is no other.
+        Cache comes from the owners. A throttled node is a source only if there is no other.
         """
-        nodes, model = self.model.nodes, self.model
-        is_owner = self.create_masks(self.owned_layers)
-        is_owner &= self.create_masks(self.cached_layers)
-        is_healthy = is_owner & np.array([[node not in model.degraded_nodes] for node in nodes])
-        is_source = np.where(is_healthy.any(axis=0), is_healthy, is_owner)
+        nodes, views = self.model.nodes, self.view.nodes
+        stored_layers = {name: n.loaded_layers | n.disk_layers for name, n in views.items()}
+        has_cache = self.create_masks(self.owned_layers) & self.create_masks(self.cached_layers)
+        is_holder = np.array([self.create_masks(stored_layers), has_cache])
+        is_healthy = is_holder & np.array([[n not in self.model.degraded_nodes] for n in nodes])
+        is_source = np.where(is_healthy.any(axis=1, keepdims=True), is_healthy, is_holder)
         rates = np.array([[self.copy_rates.get(node, 1.0)] for node in nodes])
-        times_s: FloatArray = is_source / np.maximum(is_source.sum(axis=0), 1) / rates
+        times_s: FloatArray = is_source / np.maximum(is_source.sum(1, keepdims=True), 1) / rates
         return times_s
 
     @cached_property
     def lags_s(self) -> dict[str, FloatArray]:
-        """For each node and layer, the time for which tokens would wait for its missing entries."""
+        """For each node and layer, the time to pull the entries that are not merely in transit."""
+        transit_count = TRANSIT_BACKLOG_PER_SEQUENCE * self.view.running_count
         lags_s = {name: np.zeros(self.layer_count) for name in self.view.nodes}
         for name, node in self.view.nodes.items():
             entry_s = self.manifest.cache_bytes_per_token / self.get_link_rate(name)
             for layer, backlog in node.cache_backlogs.items():
-                lags_s[name][layer] = backlog * entry_s
+                lags_s[name][layer] = max(backlog - transit_count, 0) * entry_s
         return lags_s
 
     def get_lag_s(self, routes: Routes) -> float:

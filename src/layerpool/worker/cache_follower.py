@@ -269,10 +269,10 @@ class CacheFollower:
             backlog = source.backlogs.get(layer)
             if not backlog or not backlog.lengths or self._is_suspended(layer):
                 continue
-            is_tail = layer in node.decode_layers or (layer in node.owned_layers and backlog.is_gap)
+            is_tail = layer in node.decode_layers
             if layer in node.owned_layers and not is_tail and awaited_ids:
                 # A new owner on the prompt route needs only the prompts in progress at once.
-                priority = Priority(TrafficClass.TAIL, rank)
+                priority = Priority(TrafficClass.LIVE, rank)
                 candidates.append((priority, backlog.select_sequences(awaited_ids)))
             if source.name in degraded_nodes and not is_tail:
                 others = (s for s in self._sources.values() if s.name not in degraded_nodes)
