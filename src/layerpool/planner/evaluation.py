@@ -141,18 +141,12 @@ class PlanEvaluator:
     def predict_ready_s(self, batch: PlanBatch) -> FloatArray:
         """Return the time of the busiest receiver or source of each plan's copies."""
         layers = np.arange(self.snapshot.layer_count, dtype=np.int16)
-        download_s = upload_s = np.zeros(1)
-        for (starts, ends), times_s, sizes, upload_s_per_byte in zip(
-            (batch.spans, (batch.starts[0], batch.ends[0])),
-            self._times_s,
-            self._transfer_bytes,
-            self.snapshot.upload_s_per_byte,
-            strict=True,
-        ):
-            first, end = np.array([starts, ends], np.int16)[..., None]
-            is_needed = ((first <= layers) & (layers < end)).astype(np.float32)
-            download_s = download_s + np.einsum("npl,nl->np", is_needed, times_s)
-            upload_s = upload_s + upload_s_per_byte @ np.einsum("npl,nl->lp", is_needed, sizes)
+        # A node needs the weights of its span, and the cache of its decode stage.
+        bounds = np.array([batch.spans, [batch.starts[0], batch.ends[0]]], np.int16)[..., None]
+        is_needed = ((bounds[:, 0] <= layers) & (layers < bounds[:, 1])).astype(np.float64)
+        download_s = np.einsum("knpl,knl->np", is_needed, self._times_s)
+        upload_bytes = np.einsum("knpl,knl->klp", is_needed, self._transfer_bytes)
+        upload_s = (self.snapshot.upload_s_per_byte @ upload_bytes).sum(axis=0)
         ready_s: FloatArray = np.maximum(download_s, upload_s).max(axis=0)
         return ready_s
 
