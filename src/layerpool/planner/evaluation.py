@@ -150,5 +150,13 @@ class PlanEvaluator:
         ready_s: FloatArray = np.maximum(download_s, upload_s).max(axis=0)
         return ready_s
 
+    def _count_colocated_layers(self, batch: PlanBatch) -> IntArray:
+        """Count the layers whose two owners are different nodes of one failure domain."""
+        first, second = self._colocated_pairs
+        starts = np.maximum(batch.starts[0, first], batch.starts[1, second])
+        ends = np.minimum(batch.ends[0, first], batch.ends[1, second])
+        counts: IntArray = np.maximum(ends - starts, 0).sum(axis=0)
+        return counts
+
     def _find_plan_cells(self, batch: PlanBatch) -> IntArray:
         return self.find_cells(np.arange(len(self.cache_s))[:, None], *batch.spans)
