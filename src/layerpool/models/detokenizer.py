@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Container, Sequence
+from collections.abc import Callable, Container, Sequence
 
 import tokenizers
 
@@ -17,6 +17,9 @@ class StreamDetokenizer:
     It decodes a window of recent tokens, and holds back the two kinds of text that a later token
     can change. One is a final replacement character. The other is a run of byte-fallback tokens,
     all of which become replacement characters if any part of the run is invalid UTF-8.
+
+    `get_independent_text` returns a token's text if no other token can change it, or else "". The
+    window is empty after such a token, and a run of them needs no decoding.
     """
 
     def __init__(
@@ -24,11 +27,13 @@ class StreamDetokenizer:
         tokenizer: tokenizers.CompiledTokenizer,
         special_token_ids: Container[int],
         fallback_token_ids: Container[int],
+        get_independent_text: Callable[[int], str],
         prompt_token_ids: Sequence[int],
     ) -> None:
         self._tokenizer = tokenizer
         self._special_token_ids = special_token_ids
         self._fallback_token_ids = fallback_token_ids
+        self._get_independent_text = get_independent_text
         self._window: list[int] = []
         context_count = 0
         for token_id in filter(self._has_text, reversed(prompt_token_ids)):
@@ -40,6 +45,11 @@ class StreamDetokenizer:
         self._emitted_text = tokenizer.decode(self._window)  # of the window
 
     def decode_next(self, token_id: int) -> str:
+        if text := self._get_independent_text(token_id):
+            if self._window:
+                text = self.decode_pending() + text
+                self._window, self._emitted_text = [], ""
+            return text
         if not self._has_text(token_id):
             return ""
         self._window.append(token_id)

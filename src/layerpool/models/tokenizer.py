@@ -6,7 +6,7 @@ import json
 import re
 import threading
 from collections.abc import Sequence
-from functools import cached_property
+from functools import cache, cached_property
 from pathlib import Path
 from typing import Any
 
@@ -57,6 +57,8 @@ class ModelTokenizer:
         for value in range(256) if _has_byte_fallback(editable.decoder) else ():
             if (token_id := self._tokenizer.token_to_id(f"<0x{value:02X}>")) is not None:
                 self._fallback_bytes[token_id] = bytes([value])
+        self._is_byte_level = isinstance(editable.decoder, tokenizers.decoders.ByteLevel)
+        self._get_independent_text = cache(self._decode_independent_text)
         self._anchor_token_ids = encode_text(self._tokenizer, "a", add_special_tokens=False)
         self._anchor_length = len(self._tokenizer.decode(self._anchor_token_ids))
         self._grammar_compiler: GrammarCompiler | None = None
@@ -103,7 +105,11 @@ class ModelTokenizer:
 
     def create_detokenizer(self, prompt_token_ids: Sequence[int] = ()) -> StreamDetokenizer:
         return StreamDetokenizer(
-            self._tokenizer, self._special_id_set, self._fallback_bytes, prompt_token_ids
+            self._tokenizer,
+            self._special_id_set,
+            self._fallback_bytes,
+            self._get_independent_text,
+            prompt_token_ids,
         )
 
     def decode_bytes(self, token_id: int) -> bytes:
@@ -124,6 +130,13 @@ class ModelTokenizer:
                 tokens = list(map(self.decode_bytes, range(vocabulary_size)))
                 self._grammar_compiler = GrammarCompiler(tokens, self._special_id_set)
             return self._grammar_compiler
+
+    def _decode_independent_text(self, token_id: int) -> str:
+        """A byte-level decoder only concatenates, so a token of whole characters is independent."""
+        if not self._is_byte_level or self._tokenizer.id_to_token(token_id) is None:
+            return ""
+        text = self._tokenizer.decode([token_id])
+        return "" if REPLACEMENT_CHARACTER in text else text
 
     @cached_property
     def _control_token_ids(self) -> list[int]:
