@@ -107,7 +107,7 @@ class SamplingParameters(msgspec.Struct, frozen=True, array_like=True, omit_defa
     row_options: RowOptions | None = None
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class BatchLayout:
     """Maps the tokens of a microbatch to sequences and cache slots.
 

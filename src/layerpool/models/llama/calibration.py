@@ -93,7 +93,8 @@ class Calibrator:
         )
         cache = np.zeros((token_count, self._config.cache_bytes_per_token), np.uint8)
         decoder = Decoder(self._config, self._kernels, sections)
-        self._hidden, buffer = decoder.run_forward(self._hidden, layout, cache)
+        output, buffer = decoder.run_forward(self._hidden.view(np.uint8), layout, cache)
+        self._hidden = output.view(np.float32)
         mean_squares = {}
         for name, inputs in decoder.split_inputs(buffer).items():
             # The first token of a sequence has activations far larger than all others.

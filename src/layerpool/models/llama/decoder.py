@@ -3,13 +3,15 @@
 from __future__ import annotations
 
 import ctypes
+from functools import lru_cache
 
 import numpy as np
+from numpy.typing import NDArray
 
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout, ByteArray
 from layerpool.models.llama.blobs import Section
 from layerpool.models.llama.config import MAX_HEAD_SIZE, LlamaConfig
-from layerpool.models.llama.kernels import Kernels, get_address
+from layerpool.models.llama.kernels import Kernels, get_address, read_address
 from layerpool.models.llama.matrices import NativeMatrix
 from layerpool.models.llama.weights import FloatArray, decode_rows
 
@@ -28,6 +30,22 @@ class _NativeDecoder(ctypes.Structure):
     )
 
 
+@lru_cache(maxsize=1)  # the layers of a stage get the same layout
+def _convert_layout(layout: BatchLayout) -> tuple[tuple[int, ...], NDArray[np.int32]]:
+    """Return the arguments of `run_decoder` from `token_rows` on, and an array that they need."""
+    token_count = len(layout.token_rows)
+    block_tables = np.ascontiguousarray(layout.block_tables)
+    table_width = block_tables.shape[1]
+    arguments = (
+        get_address(layout.token_rows, np.int64, token_count),
+        get_address(layout.token_positions, np.int64, token_count),
+        get_address(block_tables, np.int32, len(layout.token_counts), table_width),
+        token_count,
+        table_width,
+    )
+    return arguments, block_tables
+
+
 class Decoder:
     def __init__(
         self, config: LlamaConfig, kernels: Kernels, sections: dict[Section, ByteArray]
@@ -35,7 +53,9 @@ class Decoder:
         head_size, query_head_count = config.head_size, config.query_head_count
         if head_size % 16 or head_size > MAX_HEAD_SIZE or query_head_count % config.key_head_count:
             raise ValueError(f"unsupported {head_size=} or {query_head_count=}")
-        self._config, self._kernels = config, kernels
+        self._kernels = kernels
+        self._activation_bytes = config.activation_bytes
+        self._cache_entry_bytes = config.cache_bytes_per_token
         self._sections = sections  # the native structure holds only addresses
         self._vectors = {
             section.name: decode_rows(data, section.weight_type)[0]
@@ -63,29 +83,30 @@ class Decoder:
         self._buffer_size = sum(self._input_sizes) + max(output_sizes)  # per token
 
     def run_forward(
-        self, hidden: FloatArray, layout: BatchLayout, cache: ByteArray
-    ) -> tuple[FloatArray, FloatArray]:
-        """Write `cache`, and return the new residual stream and the buffer of native/decoder.c."""
+        self, activations: ByteArray, layout: BatchLayout, cache: ByteArray
+    ) -> tuple[ByteArray, FloatArray]:
+        """Write `cache`, and return the new residual stream and the buffer of native/decoder.c.
+
+        The weights of the previous layer have evicted the interpreter from the processor's caches,
+        so each call of numpy here costs microseconds (journal/quantization.md).
+        """
         if not cache.flags.writeable:
             raise ValueError("cache is read-only")
+        arguments, _block_tables = _convert_layout(layout)
         token_count = len(layout.token_rows)
-        block_tables = np.ascontiguousarray(layout.block_tables)
-        table_width = block_tables.shape[1]
-        output = np.empty((token_count, self._config.hidden_size), np.float32)
+        shape = (token_count, self._activation_bytes)
+        output = np.empty(shape, np.uint8)
         buffer = np.empty(token_count * self._buffer_size, np.float32)
         self._kernels.call_kernel(
             "run_decoder",
             ctypes.addressof(self._native),
-            get_address(hidden, np.float32, *output.shape),
-            output.ctypes.data,
-            buffer.ctypes.data,
-            get_address(cache, np.uint8, len(cache), self._config.cache_bytes_per_token),
-            get_address(layout.token_rows, np.int64, token_count),
-            get_address(layout.token_positions, np.int64, token_count),
-            get_address(block_tables, np.int32, len(layout.token_counts), table_width),
-            token_count,
+            get_address(activations, np.uint8, *shape),
+            read_address(output),
+            read_address(buffer),
+            get_address(cache, np.uint8, len(cache), self._cache_entry_bytes),
+            *arguments[:4],
             len(cache) // BLOCK_TOKEN_COUNT,
-            table_width,
+            arguments[4],
         )
         return output, buffer
 

@@ -68,13 +68,20 @@ def list_instruction_sets() -> list[str]:
     return [name for name in INSTRUCTION_SETS if library.supports_instruction_set(name.encode())]
 
 
+def read_address(array: NDArray[Any]) -> int:
+    """`array` must be contiguous. The buffer protocol is several times faster than `ctypes`."""
+    if array.size and array.flags.writeable:
+        return ctypes.addressof(ctypes.c_char.from_buffer(array))  # type: ignore[arg-type]
+    return array.ctypes.data
+
+
 def get_address(array: NDArray[Any], dtype: DTypeLike, *shape: int) -> int:
     if array.dtype != dtype or array.shape != shape or not array.flags.c_contiguous:
         raise ValueError(
             f"expected a contiguous {np.dtype(dtype)} array of shape {shape}; "
             f"got {array.dtype} of shape {array.shape} with strides {array.strides}"
         )
-    return array.ctypes.data
+    return read_address(array)
 
 
 def _require_vector_multiple(name: str, size: int) -> None:

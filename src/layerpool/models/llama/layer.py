@@ -39,8 +39,9 @@ class LlamaLayer:
         return decode_rows(table[token_ids], self._embedding_type).view(np.uint8)
 
     def forward(self, activations: ByteArray, layout: BatchLayout, cache: ByteArray) -> ByteArray:
-        hidden, _ = self._decoder.run_forward(_view_as_floats(activations), layout, cache)
-        return hidden.view(np.uint8)
+        if activations.base is not None:  # the output of a layer is contiguous and aligned
+            activations = _view_as_floats(activations).view(np.uint8)
+        return self._decoder.run_forward(activations, layout, cache)[0]
 
     def compute_logits(self, activations: ByteArray) -> FloatArray:
         """Return `[row, vocabulary]`. Only the last layer supports this."""
