@@ -1,6 +1,8 @@
 """Serves a real checkpoint on workers with 4, 1 and 1 threads, against the subsets of a drain.
 
 python -m benchmarks.uneven_threads MODEL_DIRECTORY [--window-s 30] [--constant-load-s 660]
+
+`--cores` pins the workers to six cores in this order, and keeps all other processes off them.
 """
 
 from __future__ import annotations
@@ -10,6 +12,7 @@ import asyncio
 import os
 import random
 import tempfile
+from collections.abc import Sequence
 from pathlib import Path
 
 from layerpool.client import AsyncClient
@@ -24,6 +27,15 @@ MEMORY_BYTES = 16 * 10**9
 
 
 class UnevenPool(LocalPool):
+    worker_cores: Sequence[int] = ()
+
+    def start_host(self, host: str) -> None:
+        super().start_host(host)
+        if self.worker_cores and host in THREAD_COUNTS:
+            names = [name for name, count in THREAD_COUNTS.items() for _ in range(count)]
+            pairs = zip(names, self.worker_cores, strict=True)
+            os.sched_setaffinity(self.get_pid(host), {core for name, core in pairs if name == host})
+
     def _get_worker_arguments(self, host: str) -> list[str]:
         thread_count = str(THREAD_COUNTS.get(host, 1))
         return [*super()._get_worker_arguments(host), "--threads", thread_count, "--nice", "0"]
@@ -101,7 +113,11 @@ def main() -> None:
     parser.add_argument("model_directory", type=Path)
     parser.add_argument("--window-s", type=float, default=30.0)
     parser.add_argument("--constant-load-s", type=float, default=660.0)
+    parser.add_argument("--cores", type=int, nargs=sum(THREAD_COUNTS.values()), default=())
     arguments = parser.parse_args()
+    if arguments.cores:
+        UnevenPool.worker_cores = arguments.cores
+        os.sched_setaffinity(0, os.sched_getaffinity(0).difference(arguments.cores))
     spec = PoolSpec(
         arguments.model_directory, tuple(WorkerSpec(name, MEMORY_BYTES) for name in THREAD_COUNTS)
     )
