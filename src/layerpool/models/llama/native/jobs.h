@@ -25,7 +25,9 @@
 #define DEPTH_BLOCK_SIZE 512
 #define MAX_TASK_ROW_COUNT 192
 #define MAX_TASK_PANEL_COUNT 4
-#define MAX_ONE_TILE_TASK_PANEL_COUNT 16 /* nothing prefetches the first weights of a task */
+#define CACHE_LINE_BYTES 64
+#define PREFETCH_DISTANCE_BYTES 4096
+#define NIBBLE_PREFETCH_DISTANCE_BYTES 8192
 #define MULTIPLY_SCRATCH_SIZE (MAX_TASK_PANEL_COUNT * MAX_TASK_ROW_COUNT * PANEL_COLUMN_COUNT)
 
 /* As MatrixFormat in matrices.py. */
@@ -34,6 +36,12 @@ typedef enum {
     FORMAT_Q8_0, FORMAT_Q4_0, FORMAT_Q4_K,
 } MatrixFormat;
 
+/* Panels that no thread has claimed yet. */
+typedef struct {
+    _Alignas(CACHE_LINE_BYTES) _Atomic int64_t next;
+    int64_t end;
+} PanelRange;
+
 typedef struct {
     const float *input;      /* [row, depth] */
     const uint8_t *panels;   /* [stored panel, bytes of a panel] */
@@ -41,8 +49,9 @@ typedef struct {
     float *output;           /* [row, row_stride] */
     float *packed_input;     /* [depth block][tile][depth index][row of the tile] */
     float *scratch;          /* [thread, MULTIPLY_SCRATCH_SIZE] */
+    PanelRange *ranges;      /* [range_count]; only with one tile */
     int64_t row_count, column_count, row_stride, depth, panel_count, stored_panel_count;
-    int64_t tile_count, row_block_count, task_panel_count;
+    int64_t tile_count, row_block_count, task_panel_count, range_count;
     MatrixFormat format;
 } MultiplyJob;
 

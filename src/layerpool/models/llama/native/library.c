@@ -43,14 +43,17 @@ EXPORT Status multiply_matrix(Context *context, const float *input, const Matrix
     if (!row_count) return STATUS_OK;
     int64_t column_count = matrix->column_count, depth = matrix->depth, format = matrix->format;
     int64_t scratch_size = context->thread_count * MULTIPLY_SCRATCH_SIZE;
-    float *scratch = reserve_workspace(context, (scratch_size + row_count * depth) * sizeof(float));
-    if (!scratch) return STATUS_OUT_OF_MEMORY;
+    PanelRange *ranges =
+        reserve_workspace(context, context->thread_count * sizeof(PanelRange) +
+                                       (scratch_size + row_count * depth) * sizeof(float));
+    if (!ranges) return STATUS_OUT_OF_MEMORY;
+    float *scratch = (float *)(ranges + context->thread_count);
     int64_t tile_row_count = is_quantized(format)
                                  ? context->instruction_set->quantized_tile_row_count
                                  : context->instruction_set->tile_row_count;
     MultiplyJob job = {
         .input = input, .panels = matrix->panels, .addend = addend, .output = output,
-        .packed_input = scratch + scratch_size, .scratch = scratch,
+        .packed_input = scratch + scratch_size, .scratch = scratch, .ranges = ranges,
         .row_count = row_count, .column_count = column_count, .depth = depth,
         .row_stride = row_stride,
         .panel_count = divide_rounding_up(column_count, PANEL_COLUMN_COUNT),
@@ -60,12 +63,20 @@ EXPORT Status multiply_matrix(Context *context, const float *input, const Matrix
     job.row_block_count = divide_rounding_up(job.tile_count, MAX_TASK_ROW_COUNT / tile_row_count);
     /* At least four tasks a thread where possible, to balance the load. */
     job.task_panel_count = get_minimum(
-        job.tile_count == 1 ? MAX_ONE_TILE_TASK_PANEL_COUNT : MAX_TASK_PANEL_COUNT,
+        MAX_TASK_PANEL_COUNT,
         get_maximum(1, job.panel_count * job.row_block_count / (4 * context->thread_count)));
+    int64_t task_count =
+        job.row_block_count * divide_rounding_up(job.panel_count, job.task_panel_count);
+    if (job.tile_count == 1) {
+        task_count = job.range_count = get_minimum(context->thread_count, job.panel_count);
+        for (int64_t index = 0; index < task_count; index++) {
+            ranges[index].next = index * job.panel_count / task_count;
+            ranges[index].end = (index + 1) * job.panel_count / task_count;
+        }
+    }
     run_tasks(context->pool, context->instruction_set->pack_input, &job,
               job.tile_count * divide_rounding_up(depth, DEPTH_BLOCK_SIZE));
-    run_tasks(context->pool, context->instruction_set->multiply_panels, &job,
-              job.row_block_count * divide_rounding_up(job.panel_count, job.task_panel_count));
+    run_tasks(context->pool, context->instruction_set->multiply_panels, &job, task_count);
     return STATUS_OK;
 }
 

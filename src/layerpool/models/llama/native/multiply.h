@@ -9,7 +9,6 @@
  */
 
 #define HALF_PANEL (PANEL_COLUMN_COUNT / 2)
-#define CACHE_LINE_BYTES 64
 
 typedef struct {
     const float *input;
@@ -189,6 +188,11 @@ INLINE void multiply_depth_block(const MultiplyJob *job, int64_t first_tile, int
         divide_rounding_up(get_panel_bytes(job->format, DEPTH_BLOCK_SIZE),
                            count_prefetches(job->format, DEPTH_BLOCK_SIZE) * pass_count);
     const uint8_t *weights = get_weights(job, panel, start);
+    /* A single pass in address order needs no whole block ahead, which crowds the first-level cache. */
+    if (job->tile_count == 1 && (tile_pass_count == 1 || is_quantized(job->format)))
+        next_weights = weights + (job->format == FORMAT_Q4_K || job->format == FORMAT_Q4_0
+                                      ? NIBBLE_PREFETCH_DISTANCE_BYTES
+                                      : PREFETCH_DISTANCE_BYTES);
     Tile tile = {NULL, weights, sums, depth, (uintptr_t)next_weights, prefetch_step};
     for (int64_t index = first_tile; index < end_tile; index++) {
         int64_t row = get_tile_start(job, index), row_count = get_tile_start(job, index + 1) - row;
@@ -201,32 +205,26 @@ INLINE void multiply_depth_block(const MultiplyJob *job, int64_t first_tile, int
     }
 }
 
-/* One task computes task_panel_count panels for one block of rows. */
-static void multiply_panels(const void *argument, int64_t task_index, int thread_index) {
-    const MultiplyJob *job = argument;
-    int64_t row_block = task_index % job->row_block_count;
+/* Computes panel_count panels for one block of rows. */
+static void multiply_row_block(const MultiplyJob *job, int64_t row_block, int64_t first_panel,
+                               int64_t panel_count, float *sums) {
     int64_t first_tile = row_block * job->tile_count / job->row_block_count;
     int64_t end_tile = (row_block + 1) * job->tile_count / job->row_block_count;
     int64_t first_row = get_tile_start(job, first_tile);
     int64_t row_count = get_tile_start(job, end_tile) - first_row;
-    int64_t first_panel = task_index / job->row_block_count * job->task_panel_count;
-    int64_t panel_count = get_minimum(job->task_panel_count, job->panel_count - first_panel);
-    float *sums = job->scratch + thread_index * MULTIPLY_SCRATCH_SIZE;
     memset(sums, 0, panel_count * row_count * PANEL_COLUMN_COUNT * sizeof(float));
 
-    /* Several tiles reuse their inputs across panels. One tile reads the weights in address order. */
-    int64_t run_size = end_tile - first_tile > 1 ? panel_count : 1;
-    for (int64_t run = first_panel; run < first_panel + panel_count; run += run_size)
-        for (int64_t start = 0; start < job->depth; start += DEPTH_BLOCK_SIZE)
-            for (int64_t panel = run; panel < run + run_size; panel++) {
-                int64_t next_start = start + DEPTH_BLOCK_SIZE;
-                const uint8_t *next_weights =
-                    panel + 1 < run + run_size ? get_weights(job, panel + 1, start)
-                    : next_start < job->depth  ? get_weights(job, run, next_start)
-                                               : get_weights(job, run + run_size, 0);
-                multiply_depth_block(job, first_tile, end_tile, panel, start, next_weights,
-                                     sums + (panel - first_panel) * row_count * PANEL_COLUMN_COUNT);
-            }
+    int64_t end_panel = first_panel + panel_count;
+    for (int64_t start = 0; start < job->depth; start += DEPTH_BLOCK_SIZE)
+        for (int64_t panel = first_panel; panel < end_panel; panel++) {
+            int64_t next_start = start + DEPTH_BLOCK_SIZE;
+            const uint8_t *next_weights =
+                panel + 1 < end_panel     ? get_weights(job, panel + 1, start)
+                : next_start < job->depth ? get_weights(job, first_panel, next_start)
+                                          : get_weights(job, end_panel, 0);
+            multiply_depth_block(job, first_tile, end_tile, panel, start, next_weights,
+                                 sums + (panel - first_panel) * row_count * PANEL_COLUMN_COUNT);
+        }
 
     for (int64_t row = 0; row < row_count; row++)
         for (int64_t panel = 0; panel < panel_count; panel++) {
@@ -238,4 +236,25 @@ static void multiply_panels(const void *argument, int64_t task_index, int thread
                 job->output[offset + index] =
                     job->addend ? job->addend[offset + index] + source[index] : source[index];
         }
+}
+
+/* With several tiles, which reuse their inputs across panels, one task computes task_panel_count
+ * panels for one block of rows.
+ *
+ * One tile is limited by memory. Each thread then reads its own range of panels in address order,
+ * so that its prefetches are never wasted, and afterwards takes panels from the other ranges. */
+static void multiply_panels(const void *argument, int64_t task_index, int thread_index) {
+    const MultiplyJob *job = argument;
+    float *sums = job->scratch + thread_index * MULTIPLY_SCRATCH_SIZE;
+    if (job->tile_count > 1) {
+        int64_t first_panel = task_index / job->row_block_count * job->task_panel_count;
+        multiply_row_block(job, task_index % job->row_block_count, first_panel,
+                           get_minimum(job->task_panel_count, job->panel_count - first_panel), sums);
+        return;
+    }
+    for (int64_t offset = 0; offset < job->range_count; offset++) {
+        PanelRange *range = &job->ranges[(thread_index + offset) % job->range_count];
+        for (int64_t panel; range->next < range->end && (panel = range->next++) < range->end;)
+            multiply_row_block(job, 0, panel, 1, sums);
+    }
 }
