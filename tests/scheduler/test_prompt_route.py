@@ -63,6 +63,21 @@ def test_continuation_takes_a_prompt_route_that_gets_its_prefix_soon(
     assert positions[: new_token_count - 1] == list(range(320, length - 1))
 
 
+def test_short_continuation_avoids_a_delayed_prompt_route():
+    pipeline = TwoRoutes()
+    pipeline.scheduler.prefix_pull_token_s = 0
+    first = pipeline.submit_request("first", prompt_length=320, cache_group="group")
+    pipeline.run_until(lambda: first.output_token_ids)
+    pipeline.submit_request("delayed", prompt_length=500)
+    batches = pipeline.issue_microbatches()
+    pipeline.now_s += 15
+    for batch in batches:
+        pipeline.return_result(batch)
+    second = pipeline.submit_request("second", prompt_length=380, cache_group="group")
+    pipeline.run_until(lambda: second.output_token_ids)
+    assert pipeline.get_positions(second, Route.DECODE)[:60] == list(range(320, 380))
+
+
 def test_chunks_are_small_after_a_high_rate_of_short_prompts():
     pipeline = TwoRoutes()
     timing = PipelineTiming(LayerCost(0.002, 0.0001, 0.0), 20, 60, 0, 0, 0)

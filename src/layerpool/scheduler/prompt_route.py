@@ -40,6 +40,9 @@ It cannot move back, so a long one would slow them long after the prompt route h
 """
 LARGE_OVERFLOW_RATIO = 0.4
 SUSPENSION_S = 30.0
+SHORT_CONTINUATION_TOKENS, MAX_CONTINUATION_DELAY_S = 96, 2.0
+"""Fewer tokens after a reused prefix take the decode route while the prompt route takes longer."""
+OVERTAKEN_QUEUE_RATIO = 4  # a short prompt waits for about 1 / this of the backlog
 MAX_PREFIX_PULL_S = 5.0
 """New owners pull a reused prefix on demand. A longer one is continued on the decode route."""
 
@@ -61,6 +64,8 @@ class PromptRoutePolicy:
         self.max_overflow_token_count = math.inf
         self._tokens_per_s = 0.0  # at the largest chunk
         self._typical_prompt_count = MAX_CHUNK_TOKENS / MAX_CHUNK_PROMPT_RATIO  # a geometric mean
+        self._round_trip_s = 0.0  # of recent chunks
+        self._is_delayed = False
         self._window_s = 0.0
         self._busy_until_s = -math.inf  # of the slowest stage, if it were the first
         self._issued_tokens_per_s = 0.0
@@ -79,6 +84,7 @@ class PromptRoutePolicy:
         decode_timing: PipelineTiming,
     ) -> None:
         self._issued_tokens_per_s *= math.exp(-elapsed_s / RATE_DECAY_S)
+        self._round_trip_s *= math.exp(-min(elapsed_s, 1) / RATE_DECAY_S)  # an idle route has none
         self.timing = timing if now_s >= self._suspension_end_s else None
         if (timing := self.timing) is None:
             return
@@ -128,7 +134,11 @@ class PromptRoutePolicy:
     def accepts_sequence(self, sequence: Sequence) -> bool:
         """Whether the prompt route would compute the next tokens of `sequence` if it had time."""
         remaining_count = sequence.prompt_route_end - sequence.issued_length
-        min_count = 1 if sequence.needs_handover else MAX_DECODE_ROW_TOKENS
+        min_count = MAX_DECODE_ROW_TOKENS
+        if sequence.needs_handover:
+            min_count = 1
+        elif sequence.prefix and self._is_delayed:
+            min_count = SHORT_CONTINUATION_TOKENS
         start = sequence.prefix_length
         if start and start * self.prefix_pull_token_s > MAX_PREFIX_PULL_S:
             start = 0
@@ -142,8 +152,11 @@ class PromptRoutePolicy:
     def get_overflow_ratio(self, backlog: Demand, running_count: int) -> float:
         """Return the share of the prompt route's backlog that it does not need to stay busy.
 
-        Also sets `max_overflow_token_count`.
+        Also sets `max_overflow_token_count`, and whether the route accepts short continuations.
         """
+        queue_s = backlog.prefill_token_count / max(self._tokens_per_s, 1e-9)
+        delay_s = self._round_trip_s + queue_s / OVERTAKEN_QUEUE_RATIO
+        self._is_delayed = delay_s > MAX_CONTINUATION_DELAY_S
         if not (token_count := backlog.prefill_token_count):
             return 0.0
         max_duration_s = float(np.interp(running_count, RESERVE_STREAM_COUNTS, RESERVE_DURATIONS_S))
@@ -184,6 +197,7 @@ class PromptRoutePolicy:
 
     def record_round_trip(self, duration_s: float, token_count: int, attended_count: float) -> None:
         """Pace faster if the route is faster than its timing says."""
+        self._round_trip_s += ROUND_TRIP_WEIGHT * (duration_s - self._round_trip_s)
         if self.timing:
             predicted_s = self.timing.predict_cycle_s(1, token_count, attended_count)
             ratio = min(duration_s / max(predicted_s, 1e-9), 1.0)
