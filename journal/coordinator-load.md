@@ -1,0 +1,49 @@
+# The load of a coordinator's event loop
+
+## Problem
+
+With 330 workers, four of five coordinators' event loops took 0.84 to 0.98 cores, and one lost its lease
+(separate-machines.md). Each coordinator led about four pipelines. Each pipeline's search had a slice of 30 ms in every
+tick of 100 ms, and ran at least one step however late the tick was, so four searches could take the whole loop.
+
+## Method
+
+No cluster was available, and 70 real workers need 70 cores. `benchmarks/scenarios/company-64.toml` is one coordinator's
+share of company.toml: four pipelines and 1,066 streams. It ran in the simulator, with a profiling timer that sampled the
+callbacks of all coordinators every 10 ms of CPU time. That CPU time over the simulated time is the load of one
+coordinator that leads all four pipelines. It lacks TLS, HTTP and system calls, so a real loop is busier.
+
+The simulator charges nothing for a search. For the runs with the budget, the measuring script gave the four pipelines one
+budget and charged it each step's real CPU time. In the run before, the 30 ms slice did not apply either, which overstates
+its peaks. Each figure is from one run, on a machine at a load average of 20 to 36.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Search on a thread | Not built. The loop would wait for the interpreter lock after each system call, and the CPU time stays in one core. |
+| Search in a process | Not built. Each search would serialize its snapshot, and the simulator would need a second path. It is the next step if the minimum share proves too small. |
+| One slice of 30 ms for the first pipeline that ticks | Not built. Ticks keep their phases, so one pipeline would starve. |
+| A token bucket for each pipeline, filled from a common share | Chosen. The share is what other work leaves of 70% of the loop, and at least 10%; it is 10% whenever a tick is 50 ms late. A long step is repaid by ticks without any. A recovering pipeline weighs four times as much. |
+
+## Measurements
+
+| | Before (ba9fd64) | With the budget (2fd9aeb and fb6934d) |
+| --- | --- | --- |
+| Load, mean and worst 10 s, in cores | 0.71, 1.28 | 0.55, 0.73 |
+| Searches, the same | 0.24, 0.65 | 0.12, 0.27 |
+| A tick at p99, and the longest | 88 ms, 238 ms | 47 ms, 224 ms |
+| From the start to the first plans | 59 s | 88 s |
+| Share of the ceiling | 89% | 88% |
+| Worst 30 s after the joins, against the 30 s before them | 100% | 102% |
+| Longest pause before the coordinator's death | 2.0 s | 2.4 s |
+| Longest pause after it | 6.7 s | 6.8 s |
+| Pauses above 2.5 s once the new leaders ran | 1,338, up to 3.3 s | none |
+
+The budget costs time to plan: the start took half as long again. The longest tick is not bounded by it, since the search among
+the present replicas, for which a failover waits, runs outside it. The last row is the gain of another fix, which this run
+found: a new leader took a throttled node for recovered (estimation.md).
+
+The rest of the profile is flat: about 0.3 to 0.5 cores, in which no function has a tenth of a core. `Scheduler.refresh_budget` summed
+every sequence's cache twice. Summing it once took a refresh of 400 streams from 0.63-0.71 ms to 0.29-0.40 ms in three alternated
+runs of a loop, but only from 5.9% to 5.2% of a core in the simulation, whose sequences are probably not in the processor's cache.
