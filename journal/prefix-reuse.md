@@ -23,7 +23,7 @@ creation joins block tables, and only the leader counts references. `LiveSequenc
 
 - A block is indexed when the decode route has it, not when the prompt route commits it. Otherwise a reader could
   block running streams. So a request waits for another's prompt only if they share a quarter of what remains.
-- A sequence with a prefix takes the prompt route only while that route's owners are warm.
+- A sequence with a prefix takes the prompt route if that route's owners can pull what they lack of it within 5 s.
 - A fence that breaks a prefix readmits its readers, which match what survives. They lose their own extents, but the
   shared part is replayed once.
 - A read renews an extent only if it reaches the extent's end. Otherwise the readers of a system prompt would keep its
@@ -34,47 +34,73 @@ creation joins block tables, and only the leader counts references. `LiveSequenc
 - A gateway remembers only the last whole block of each prompt. A next turn contains that block; another conversation
   behind the same system prompt usually does not, so a system prompt does not attract all load to one pipeline.
 
-## Measurements
+## What limits conversations.toml
 
-All are single runs, on a 32-core machine under other load.
+All figures are single runs of `layerpool simulate benchmarks/scenarios/conversations.toml`. The goal is three times the
+tokens/s of `--no-prefix-reuse`, with a median first token within 3 s.
 
-`layerpool simulate benchmarks/scenarios/conversations.toml`:
+The first version gave 2.74 times. I suspected the hit rate, and counted for each request the tokens that a cache
+without eviction would have saved. Until the crash the two were within 5%: about 140 of 2,000 prompt tokens were computed. The
+limit is the token gap. 300 clients think for 27 s and then read 305 tokens, so the rate is
+`300 * 305 / (27 s + first token + 305 * gap)`. Three times 165 tokens/s needs a mean gap of 0.50 s. The healthy decode route
+has 0.51 s without any prompt token, and the two faults take 12% of the pool's speed. The run without reuse has no such limit, and
+profits from the streams that the cheap warm-up started: its prompts alone would allow about 140 tokens/s while the pool is healthy.
 
-| Variant | Tokens/s | Median first token | Median gap | Longest pause |
-| --- | --- | --- | --- | --- |
-| `--no-prefix-reuse` | 162.3 | 148 s | 0.80 s | 1.67 s |
-| Reuse, `MIN_CONTINUATION_TOKENS = 32` | 450.0 | 3.88 s | 0.54 s | 1.50 s |
-| Reuse, 96 (chosen) | 444.5 | 2.73 s | 0.57 s | 1.88 s |
+The planner's search was replaced during this work, which changed the victims of the events.
 
-The gain is 2.74 times, below the target of 3. Without reuse the rate still falls during the run, from 182 to 139
-tokens/s by phase, because the streams that the cheap warm-up started are ending.
+| Search | Change, added to the row above unless stated | Tokens/s | Median first token |
+| --- | --- | --- | --- |
+| Old | `--no-prefix-reuse` | 161 | 143 s |
+| Old | Reuse; continuations of up to 96 tokens on the decode route | 442 | 2.73 s |
+| Old | Only those of up to 32 tokens; the planner's context length starts from its measurements | 458 | 3.52 s |
+| Old | Chunks of at most 35% of a typical prompt; 16,384 tokens kept free instead of 10% of the cache; the queue charges only uncached tokens | 464 (2.88x) | 2.57 s |
+| New | `--no-prefix-reuse` | 165 | 143 s |
+| New | Reuse as above, stopped at 360 s | About 370 after the render | |
+| New | Prompt owners without the whole cache pull a prefix on demand | 452 | 3.33 s |
+| New | Up to 96 tokens take the decode route while the prompt route takes over 2 s (chosen) | 448 (2.72x) | 2.91 s |
 
-`MIN_CONTINUATION_TOKENS` alone, in 110 s of that scenario without its events. It was tuned on this scenario only.
+The last run has a median gap of 0.55 s and a longest pause of 1.5 s. The new search loses a desktop of speed 0.95 to the crash,
+and the old one lost one of 0.3; with the old search, a variant of the third row whose crash hit a decode node gave 431 tokens/s.
 
-| Value | Tokens/s | Median first token |
-| --- | --- | --- |
-| 32 | 494.7 | 4.04 s |
-| 80 | 477.1 | 2.76 s |
-| 128 | 452.7 | 2.55 s |
+- Continuations on the decode route were a tenth of its tokens, and cost 6% of the healthy rate (470 against 500 tokens/s). They
+  were there because a chunk of 100 tokens takes 3.5 s through the prompt route, and one of 32 takes 1.3 s. By calculation, the small chunk
+  keeps about 80% of the route's capacity.
+- A slower pool has more running streams, which evicted the waiting conversations, whose turns then slowed it further. After
+  a crash, a turn computed 250 to 300 tokens instead of 120, while 47,000 entries of the cache were kept free. With the smaller reserve, the old search's run had no such miss.
+- The planner assumed a context of 970 tokens at the start, where it was 2,250. Correcting it changed no plan.
+- The new search gives prompt layers to nodes without their cache. Waiting for those copies kept every turn on the decode route for two minutes.
 
-Simulated tokens/s without shared prefixes, with reuse on and off: 376.6 and 373.9 in `small-render.toml`; 548.1 and
-506.8 in `render.toml`. No two prompts there share a block: the runs chose different plans after the throttle, so a
-single pair cannot resolve 2%. Under cProfile, the whole simulation of `small-render.toml` took 71.9 s and 70.8 s.
-Most of the difference was late pushes to truncated extents, which are now dropped on arrival.
+No gain: chunks of at least 16 instead of 32 tokens (first token 0.2 s earlier while healthy, no earlier after the render); chunks of at most an eighth of the
+backlog; a narrower window with a stronger preference for short prompts; and a planner that follows changes of the load of 10% instead of 25%.
+Those runs were stopped early. Not built: sampling the first token on the prompt route, which saves 0.7 s but makes a slow handover a pause;
+and streams on the prompt route's idle time, which by calculation lose what the others gain.
 
-`pytest -s tests/pool/measure_prefix_reuse.py`: SmolLM2-135M-Instruct on three workers, behind a system prompt of
-about 1,300 tokens. Times to the first token:
+Left: the healthy plan's prompt route is half idle. The old search rated a plan with more decode nodes 4% better, but did not
+reach it within the 120 s before the render.
 
-| Case | Reuse | No reuse |
-| --- | --- | --- |
-| Turn 1 | 1.91 s | 1.61 s |
-| Turn 10 | 0.12 s | 1.56 s |
-| Turn 11, sent right after the largest owner was killed | 0.11 s | 2.05 s |
-| Thirty users at once, no system prompt (median) | 0.93 s | 1.26 s |
-| The same, behind a new system prompt | 2.04 s | not measured |
-| The same, behind a cached one | 0.46 s | |
+## First tokens of a real model
 
-An earlier run gave 0.99 s and 1.87 s for the thirty users. The run without a system prompt is the pool's first load.
+`MODEL_DIRECTORY=bf16 pytest -s tests/pool/measure_prefix_reuse.py -k True`: SmolLM2-1.7B-Instruct on three workers with one
+thread each, behind a system prompt of 1,300 tokens. One run, at a load average of 20 to 24 on 32 cores.
+
+| Case | Time to the first token |
+| --- | --- |
+| Turn 1 | 16.3 s |
+| Turn 10 | 0.82 s; turns 2 to 9 took 0.5 to 1.2 s |
+| Turn 11, sent right after the largest owner was killed | 0.67 s |
+| Thirty users at once, no system prompt (median; three repetitions) | 9.7, 7.7 and 10.6 s |
+| The same, behind a cached system prompt | 3.9, 4.8 and 4.2 s |
+| The same, behind a new one | 19.3, 19.6 and 20.4 s |
+
+A cached system prompt is faster than none, because the template then adds its own, which is shorter than a block. A new one
+must be computed once, which alone takes 1.7 times as long as the users wait without it.
+
+With the 135M model, turns 1, 10 and 11 took 1.91, 0.12 and 0.11 s, and 1.61, 1.56 and 2.05 s without reuse.
+
+## Cost without shared prefixes
+
+[token-overhead.md](token-overhead.md) has the CPU time. Simulated tokens/s of the first version, with reuse on and off, were 376.6 and 373.9 in
+`small-render.toml`, and 548.1 and 506.8 in `render.toml`, whose runs chose different plans after the throttle.
 
 ## Failures and wrong guesses
 
