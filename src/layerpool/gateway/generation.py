@@ -196,15 +196,15 @@ class Generation:
         decoder = self.create_decoder()
         while decoder.finish_reason is None:
             start = decoder.token_count
+            if is_waiting and (stream := self._stream) and len(stream.token_ids) <= start:
+                await stream.wait_for_tokens(start)
+                self.poll()
             token_ids = self.token_ids[start : start + MAX_BATCH_TOKEN_COUNT]
             if not token_ids:
                 if not is_waiting:
                     return
                 if self._stream is None:
                     await self._start_stream()
-                else:
-                    await self._stream.wait_for_tokens(start)
-                    self.poll()
                 continue
             batch: list[OutputToken] = []
             for index, token_id in enumerate(token_ids, start):

@@ -3,12 +3,19 @@
 from __future__ import annotations
 
 import asyncio
+from bisect import bisect_left
 from collections import deque
 from collections.abc import Callable, Iterator
+from itertools import accumulate
 
 import msgspec
 from prometheus_client import CollectorRegistry, Counter, Histogram, generate_latest
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.core import (
+    CounterMetricFamily,
+    GaugeMetricFamily,
+    HistogramMetricFamily,
+    Metric,
+)
 from prometheus_client.registry import Collector
 
 from layerpool.environment import get_random, get_time_s, get_unix_time_s
@@ -27,6 +34,30 @@ class TrafficSample(msgspec.Struct, frozen=True):
     mean_gap_s: float | None
     max_gap_s: float | None
     is_ready: bool
+
+
+class _GapHistogram(Collector):
+    """Each token has a gap, and `Histogram.observe` takes two locks."""
+
+    def __init__(self, model_name: str) -> None:
+        self._model_name = model_name
+        self._counts = [0] * (len(_GAP_BUCKETS_S) + 1)
+        self._sum_s = 0.0
+
+    def record_gap(self, gap_s: float) -> None:
+        self._counts[bisect_left(_GAP_BUCKETS_S, gap_s)] += 1
+        self._sum_s += gap_s
+
+    def collect(self) -> Iterator[Metric]:
+        family = HistogramMetricFamily(
+            "layerpool_inter_token_latency_seconds",
+            "Time between tokens of a request.",
+            labels=["model_name"],
+        )
+        bounds = [*(str(float(bound)) for bound in _GAP_BUCKETS_S), "+Inf"]
+        buckets = list(zip(bounds, accumulate(self._counts), strict=True))
+        family.add_metric([self._model_name], buckets, self._sum_s)
+        yield family
 
 
 class Metrics:
@@ -54,9 +85,8 @@ class Metrics:
         self._first_token_time = self._create_histogram(
             "time_to_first_token_seconds", "From admission to the first token.", _LATENCY_BUCKETS_S
         )
-        self._gap = self._create_histogram(
-            "inter_token_latency_seconds", "Time between tokens of a request.", _GAP_BUCKETS_S
-        )
+        self._gaps = _GapHistogram(model_name)
+        self._registry.register(self._gaps)
         self._latency = self._create_histogram(
             "e2e_request_latency_seconds", "From admission to the last token.", _LATENCY_BUCKETS_S
         )
@@ -82,7 +112,7 @@ class Metrics:
         if is_first:
             self._first_token_time.observe(elapsed_s)
         else:
-            self._gap.observe(elapsed_s)
+            self._gaps.record_gap(elapsed_s)
             self._interval_gaps_s.append(elapsed_s)
 
     def record_completion(self, elapsed_s: float) -> None:

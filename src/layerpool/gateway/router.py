@@ -76,11 +76,13 @@ class RoutedStream:
         self.is_finished = False
         self.error: str | None = None
         self._router = router
+        self._loop: asyncio.AbstractEventLoop | None = None
         self._waiters: list[asyncio.Future[None]] = []
 
     async def wait_for_tokens(self, known_count: int) -> None:
         while len(self.token_ids) <= known_count and not self.is_finished:
-            waiter = asyncio.get_running_loop().create_future()
+            self._loop = self._loop or asyncio.get_running_loop()  # which calls getpid
+            waiter = self._loop.create_future()
             if self._waiters:
                 self._waiters = [other for other in self._waiters if not other.done()]
             self._waiters.append(waiter)
