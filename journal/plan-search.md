@@ -1,0 +1,65 @@
+# Searching both routes at once, and prompt owners without cache
+
+## Problem
+
+The first undisturbed real run of office-day.toml with [two routes](objective.md) reached **73%** of the ceiling (ba9fd64, one machine, 1.3% steal).
+Release 0.1.0 had 86.5%, and the simulator said 89 to 99%. Its record showed:
+
+- After the first render, the immediate search found no useful pair of routes, and fell back to one route at 69%. Four desktops idled.
+- The target that would restore the prompt route needed up to seven layers on one node, each with its cache. It changed twice, and never arrived.
+- The three desktops that render were neighbours and held each other's third copies. With all three slow, the pool ran at 42 to 50%.
+
+## Instruments
+
+A 24-node simulation takes ten minutes on a busy machine, which is too slow for choices inside the search. Two throwaway scripts drove the
+production planner instead. Their truth is the planner's own cost model, so they only rank searches and layouts, and overstate throughput by 5 to 10 points.
+
+- **Snapshots** of a pool just after a render, searched again with other methods.
+- **Profiles:** warm a pool up, slow each of its twelve fastest nodes in turn, and take the immediate plan's share of the ceiling.
+
+## The search
+
+The dynamic program fixed the decode route first. It could not give a little decode time away to make a prompt route possible.
+
+| Snapshot | Dynamic program | Annealing, no copy | One layer for each node | Eight times the steps |
+| --- | --- | --- | --- | --- |
+| real-size, desk-06 slow | 0.93 | 1.05 | 1.06 | 1.06 |
+| real-size, desk-14 slow | 0.87 | 0.87 | 0.97 | 0.97 |
+| half-memory, desk-14 slow | 0.85 | 0.85 | 0.84 | 0.88 |
+| office-day, desk-20 slow | 1.12 | 1.12 | 1.16 | 1.16 |
+
+| Option | Result |
+| --- | --- |
+| One program over both routes' boundaries | Not built: about 400,000 transitions for each limit on the decode stages, and the order stays fixed. |
+| An annealer in C | Not built: it would repeat the cost model, and make every coordinator need the compiled module. Eight times the steps gained at most four points. |
+| **200 neighbours in one numpy pass, and one drawn by its Boltzmann weight** | About 120,000 plans a second. The cost model has only this form. A target search takes 1.5 s of CPU time for 24 nodes, an immediate one 80 ms. |
+
+The risk had to become an array operation too, so that the walk sees it. It is computed for the best 24 neighbours of each step.
+
+| Mean and worst immediate plan, by profile | half-memory | real-size | office-day |
+| --- | --- | --- | --- |
+| First plan by the previous search | 0.90, 0.80 | 0.80, 0.57 | 1.03, 0.90 |
+| Annealing; risk linearized at 80%, exposure as a step | 0.88, 0.72 | 0.80, 0.47 | 1.07, 0.97 |
+| Annealing; Hall's ratio for each range, exposure by the count of layers | 0.92, 0.83 | 0.87, 0.74 | 1.07, 0.98 |
+| And prompt owners without cache | 0.92, 0.83 | 0.88, 0.77 | 1.10, 1.04 |
+| And a fourth copy where links allow (five pools instead of three) | 0.92, 0.82 | 0.88, 0.76 | 1.12, 1.02 |
+
+All rows use the new immediate search except the first. A higher price or norm for the risk did not improve the worst case at real size: 0.71 to 0.76.
+
+## Prompt owners without cache
+
+A prompt's layers read only that prompt's own entries. So a new owner on the prompt route needs the weights and the prompts in progress, which are
+about 2% of the cache. It pulls those when a chunk is blocked, and the rest as a repair. A move then takes half the time over the link, 3.5 s from the disk,
+and none from spare memory, which costs no link time because weights do not change. Spare memory therefore holds the weights of the eight layers on each side of a node's replicas.
+
+The gain is largest where memory is ample. At real size no node has room for a further layer's weights.
+
+## Mistakes
+
+- A plan whose nodes were all absent had no stage, and so an infinite value.
+- Two stages of one node with loaded weights between them counted as contiguous. The layers between had no cache, so failovers could not use them.
+- Completing the first placement of standbys with cache-only copies hid the sweep that would have found full ones: at real size, 0.8 nodes in each pool could not fail without a disk read.
+- The pulls of a new prompt owner first had the class of a cutover's tail. They delayed the decode route's own tails, for a pause of 3.4 s.
+- A planned cutover accepted a copy at 98%. The missing 2% are whole sequences; their pull outlasted the stall timeout, and the revocation replayed them (6.1 s).
+- Weights within twelve layers took a 128 GB desktop over two minutes to read.
+- The time to ready ignored that one slow node may be the only source of several layers' weights. After one crash, the copy that mattered took 60 s behind five others.
