@@ -24,6 +24,7 @@ class PlannerParameters:
     # The objective.
     horizon_s: float = 40.0  # a gain that starts after this time counts half
     lasting_horizon_s: float = 100.0  # the same without a slowdown, which may end soon
+    vacating_horizon_s: float = 500.0  # the same for the whole score, while a node must be vacated
     idle_horizon_s: float = 3600.0  # the same while no request waits for the transfers
     move_price: float = 0.015  # of giving all layers of a route new owners
     route_removal_price: float = 0.06  # since the prompt route takes long to come back

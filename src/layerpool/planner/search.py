@@ -80,6 +80,9 @@ class TargetSearch:
         self._generator = generator
         self._horizon_s = _get_horizon_s(snapshot)
         view, parameters = snapshot.view, snapshot.model.parameters
+        # The running plan serves while a node is vacated, so a good plan is worth waiting for.
+        is_vacating = snapshot.needs_change and not view.needs_recovery
+        self._discount_s = max(self._horizon_s, parameters.vacating_horizon_s * is_vacating)
         self._base_score = 0.0
         if not snapshot.needs_change:
             self._base_score = self._objective.score_routes(snapshot.routes)
@@ -199,7 +202,7 @@ class TargetSearch:
         scores = self._objective.compute_scores(batch, evaluation.values)
         ready_s = evaluator.predict_ready_s(batch)
         gains = scores - self._base_score
-        gains *= np.where(gains > 0, self._horizon_s / (self._horizon_s + ready_s), 1)
+        gains *= np.where(gains > 0, self._discount_s / (self._discount_s + ready_s), 1)
         # A receiver's limit is a constraint. A source's only guides the walk.
         late_s = np.maximum(ready_s - evaluator.constraints.max_ready_s, 0)
         guides = scores * (1 - 0.01 * np.minimum(late_s / self._snapshot.copy_duration_s, 50))
@@ -220,4 +223,4 @@ class TargetSearch:
             loss = next(values) - next(values) if step.decode else math.inf
             gain -= max(loss, 0) * max(ready_s, 1e-9) / self._horizon_s
             gain = max(gain, 1e-9) if snapshot.needs_change else gain
-        return _Result(gain * self._horizon_s / (self._horizon_s + ready_s), score, routes)
+        return _Result(gain * self._discount_s / (self._discount_s + ready_s), score, routes)
