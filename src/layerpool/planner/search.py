@@ -98,10 +98,11 @@ class TargetSearch:
             snapshot.standby_mode == "warm" and not (view.stages and view.needs_recovery),
         )
 
-    def find_target(self, incumbent: Routes) -> Generator[None, None, Routes]:
+    def find_target(self, incumbent: Routes, is_committed: bool) -> Generator[None, None, Routes]:
         """Return the plan to aim for; the running one if none gains enough, or none if none fits.
 
-        Yields after each step, which takes a few milliseconds at most.
+        With `is_committed`, no worse plan replaces `incumbent`, however soon it is ready: that
+        could undo a step that freed memory. Yields after each step of a few milliseconds.
         """
         snapshot, constraints = self._snapshot, self._constraints
         view, current = snapshot.view, snapshot.routes
@@ -135,6 +136,8 @@ class TargetSearch:
             evaluator = PlanEvaluator(snapshot, transit)
             result = self._create_result(evaluator, incumbent)
             if result and 3 * (result.score - self._base_score) > min_score - self._base_score:
+                if is_committed and result.gain > 0:
+                    results = [other for other in results if other.score > result.score]
                 results.append(result._replace(gain=result.gain * INCUMBENT_PREFERENCE))
         default = _Result(0.0, 0.0, Routes() if snapshot.needs_change else current)
         return max([default, *results], key=lambda result: result.gain).routes
