@@ -90,8 +90,18 @@ class PlanEvaluator:
         ]
         self.stage_prices = np.where(is_new, parameters.move_price / layer_count, 0.0)  # by layer
         self.stage_prices[0] += constraints.copy_price_per_s * self.cache_s
-        is_cold = ~snapshot.create_masks(snapshot.cached_layers) & bool(snapshot.view.stages)
-        self.stage_prices[1] += parameters.cold_prompt_price * is_cold
+        is_followed = snapshot.create_masks(snapshot.followed_layers)
+        if snapshot.view.stages:
+            self.stage_prices[1] += parameters.cache_copy_price * ~is_followed
+            # A node that moves away from its replicas loses them.
+            is_near = is_followed.copy()
+            is_near[:, 1:] |= is_followed[:, :-1]
+            is_near[:, :-1] |= is_followed[:, 1:]
+            is_moving = self.sum_spans(is_near) == 0
+            is_moving[:, 0] = False
+            self.prices += (
+                parameters.cache_copy_price * is_followed.sum(1)[:, None, None] * is_moving
+            )
         self._price_sums = sum_prefixes(self.stage_prices)
         self._decode_sums = sum_prefixes(np.array([self.cache_s, self.is_decode_excluded]))
         domains = np.array([snapshot.domains.get(node, "") for node in nodes])

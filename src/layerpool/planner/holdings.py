@@ -4,6 +4,8 @@ from __future__ import annotations
 
 from collections.abc import Collection, Iterable
 
+from msgspec.structs import replace
+
 from layerpool.planner.memory import fit_holdings
 from layerpool.planner.plan_batch import Routes
 from layerpool.planner.replay import get_lost_end_layer
@@ -130,6 +132,8 @@ def compose_holdings(
                     for h in planned
                     if h.has_cache and (h.layer in cached or is_exposed[h.layer])
                 ]
+            if is_urgent and not is_decode_ready:  # a repair would share its source's link
+                planned = [replace(holding, is_urgent=False) for holding in planned]
             cache_only = {h.layer for h in planned if not h.has_weights}
             protected = _sort_by_distance(last_copies[name], anchors)
             candidates += [Holding(i, is_urgent=True, has_weights=False) for i in protected]

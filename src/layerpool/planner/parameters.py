@@ -30,7 +30,7 @@ class PlannerParameters:
     route_removal_price: float = 0.06  # since the prompt route takes long to come back
     copy_price_per_s: float = 8e-5  # of one second of one node's transfers
     lag_price_per_s: float = 0.2  # of the entries that a new owner must pull after a cutover
-    cold_prompt_price: float = 0.002  # of a layer whose new prompt owner must still copy its cache
+    cache_copy_price: float = 0.003  # of a layer's cache that a node must copy later, or gives up
     exposure_price: float = 0.01  # of evicting the last standby of one layer
     colocation_price: float = 0.002  # of a layer whose two owners share a failure domain
     risk_price: float = 0.8  # of the loss of throughput that one node's failure would cause

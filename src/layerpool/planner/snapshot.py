@@ -18,6 +18,7 @@ from layerpool.planner.plan_batch import BoolArray, FloatArray, Routes
 from layerpool.settings import StandbyMode
 
 WARM_BACKLOG_FRACTION = 0.02
+FOLLOWED_BACKLOG_FRACTION = 0.25  # an overloaded link suspends a replica for some seconds
 WARM_BACKLOG_PER_SEQUENCE = 4  # about two seconds of entries
 TRANSIT_BACKLOG_PER_SEQUENCE = 2
 MIN_WARM_BACKLOG = 256
@@ -84,6 +85,18 @@ class Snapshot:
                 or layer in owned.get(name, ())
             )
             for name, node in view.nodes.items()
+        }
+
+    @cached_property
+    def followed_layers(self) -> LayerSets:
+        """The layers whose cache a node has, will have as their owner, or can soon complete."""
+        limit = FOLLOWED_BACKLOG_FRACTION * self.view.cache_token_count
+        return {
+            name: self.cached_layers[name].union(
+                self.owned_layers.get(name, ()),
+                (layer for layer, backlog in node.cache_backlogs.items() if backlog <= limit),
+            )
+            for name, node in self.view.nodes.items()
         }
 
     @cached_property

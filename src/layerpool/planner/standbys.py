@@ -67,7 +67,7 @@ class _Placement:
         self._has_cache = snapshot.standby_mode == "warm"
         owned = routes.get_layers()
         self._is_held = np.array([snapshot.create_mask(owned.get(node, ())) for node in nodes])
-        existing = snapshot.cached_layers if self._has_cache else snapshot.loaded_layers
+        existing = snapshot.followed_layers if self._has_cache else snapshot.loaded_layers
         self._exists = np.array([snapshot.create_mask(existing[node]) for node in nodes])
         self._is_degraded = np.array([[node in snapshot.model.degraded_nodes] for node in nodes])
         self._weight_bytes = get_layer_bytes(snapshot.manifest, 0)
