@@ -57,6 +57,15 @@ With a later planner, the holders were seven nodes with 33% of the speed:
 
 That plan started after 8 s with a slowest stage of 9.0, and left two fast nodes idle. The copies for 7.3 took 240 s, and then gave 24%.
 
+At commit 92ccddc, with the warm-up's wait for standbys cut from 30 to 2 s to save simulation time:
+
+| Disks | Victims, and their share of the speed | First stream | Half | All | Longest later pause |
+| --- | --- | --- | --- | --- | --- |
+| Of a first hour | 7, 32% | 33 s | 139 s | 478 s | 2.6 s |
+| `disk_gb = 200` | 6, 25% | 19 s | 101 s | 397 s | 2.3 s |
+
+`steady.toml` ran at 107% of the ceiling for 90 s, with and without the distant weights.
+
 ## Tried and left
 
 | Option | Result |
@@ -68,7 +77,8 @@ That plan started after 8 s with a slowest stage of 9.0, and left two fast nodes
 | A second route for the replay (not built) | Each route needs all replayed layers, so every node would download twice as many. A route that ends at the last lost layer avoids that and could use the later layers' nodes: at most 19%. |
 | Computing the layers before the lost ones while the weights load (not built) | About 12% of the work, and 1.2 GB of buffered activations. |
 
-After the replay the later layers are overloaded. With the planner of that day, throughput stayed near half of the ceiling for the two minutes that were simulated.
+After the replay the later layers are overloaded. The next plan came 30 to 45 s later, and 90 s after the replay the pool ran at 60 to 65% of the ceiling,
+with the requests that had queued meanwhile.
 
 A pool of eight real processes replayed 47 streams with exact tokens, and later paused them for at most 2.2 s.
 
