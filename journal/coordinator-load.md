@@ -44,6 +44,12 @@ The budget costs time to plan: the start took half as long again. The longest ti
 the present replicas, for which a failover waits, runs outside it. The last row is the gain of another fix, which this run
 found: a new leader took a throttled node for recovered (estimation.md).
 
+A third run had the budget and the annealing search (d69d015), which searched throughout. The load was 0.68 cores, at most 0.76
+in 10 s, and a tick took 34 ms at p99. The pauses were 2.4 s and 7.1 s. It reached 86% of the ceiling, and **missed the rule for
+joiners**: the worst 30 s had 93.6% of the 30 s before the joins. Two pipelines' token gaps rose by a third or more, one while it
+copied layers to its joiners and one after a cutover that predicted a gain of 7%; some owners' links were 84 to 99% busy. This is not
+fixed, and it is not known how much of it the budget's slower searches cause.
+
 The rest of the profile is flat: about 0.3 to 0.5 cores, in which no function has a tenth of a core. `Scheduler.refresh_budget` summed
 every sequence's cache twice. Summing it once took a refresh of 400 streams from 0.63-0.71 ms to 0.29-0.40 ms in three alternated
 runs of a loop, but only from 5.9% to 5.2% of a core in the simulation, whose sequences are probably not in the processor's cache.
