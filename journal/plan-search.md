@@ -50,7 +50,7 @@ All rows use the new immediate search except the first. A higher price or norm f
 
 A prompt's layers read only that prompt's own entries. So a new owner on the prompt route needs the weights and the prompts in progress, which are
 about 2% of the cache. It pulls those when a chunk is blocked, and the rest as a repair. A move then takes half the time over the link, 3.5 s from the disk,
-and none from spare memory, which costs no link time because weights do not change. Spare memory therefore holds the weights of the eight layers on each side of a node's replicas.
+and none from spare memory, which costs no link time because weights do not change. Spare memory therefore holds the weights of the five layers on each side of a node's replicas.
 
 The gain is largest where memory is ample. At real size no node has room for a further layer's weights.
 
@@ -61,5 +61,9 @@ The gain is largest where memory is ample. At real size no node has room for a f
 - Completing the first placement of standbys with cache-only copies hid the sweep that would have found full ones: at real size, 0.8 nodes in each pool could not fail without a disk read.
 - The pulls of a new prompt owner first had the class of a cutover's tail. They delayed the decode route's own tails, for a pause of 3.4 s.
 - A planned cutover accepted a copy at 98%. The missing 2% are whole sequences; their pull outlasted the stall timeout, and the revocation replayed them (6.1 s).
-- Weights within twelve layers took a 128 GB desktop over two minutes to read.
+- Weights within twelve layers took a 128 GB desktop over two minutes to read, and within eight 90 to 120 s. Profiles were the same with five.
+- A move to layers without cache cost as much as staying on half-copied ones, and giving up replicas cost nothing. A throttled desktop went to a distant layer for a
+  negligible gain, and after its recovery changed its stage three times without ever becoming a standby.
+- After a cutover that freed memory for a target, the next search preferred the way back, which was ready at once. At real size the pool alternated every 5 to 10 s.
+- During a drain the whole score was discounted by the time to ready, as in a recovery. A plan at 63% that was ready at once then beat one at 100% in 40 s.
 - The time to ready ignored that one slow node may be the only source of several layers' weights. After one crash, the copy that mattered took 60 s behind five others.

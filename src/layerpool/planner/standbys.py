@@ -17,7 +17,7 @@ Standbys = dict[str, list[Holding]]
 
 REPLICAS_PER_STEP = 8
 REPLICAS_PER_GAIN_UPDATE = 2
-NEAR_DISTANCE_RATIO = 0.05  # of the layers; weights this near let a prompt stage shift at once
+NEAR_DISTANCE_RATIO = 0.035  # of the layers; weights this near let a prompt stage shift at once
 MIN_DISTANCE_RATIO = 0.15  # of the layers, between a distant copy and its node's other replicas
 
 
@@ -220,7 +220,9 @@ class _Placement:
                 stored_layers = view.nodes[node].disk_layers | view.nodes[node].loaded_layers
                 planned_layers = {holding.layer for holding in self.standbys[node]}
                 distances = np.abs(layers[:, None] - held).min(axis=1)
-                max_distance = max(max_distance_ratio * len(layers), len(held) / 2)
+                max_distance = max(
+                    max_distance_ratio * len(layers), 2 if self._has_cache else len(held)
+                )
                 is_near = (distances > 0) & (distances <= max_distance)
                 # A small shift of the stages then replaces no weights.
                 order = np.argsort(
