@@ -42,8 +42,8 @@ class PlannerParameters:
     calibration_s: float = 35.0  # the same for the first samples of a new pool
 
     # Replicas.
-    max_copy_count: int = 4  # of a layer's cache, owners included, unless a failure domain has all
-    max_spare_ratio: float = 3.5  # standbys that a node's link carries, in mean stages of one route
+    max_copy_count: int = 3  # of a layer's cache, owners included, unless a failure domain has all
+    max_spare_ratio: float = 2.5  # standbys that a node's link carries, in mean stages of one route
     replication_link_share: float = 0.6  # up to which a link carries more than two copies
     existing_replica_preference: float = 50.0  # factor on the worth of a replica that is warm
 
