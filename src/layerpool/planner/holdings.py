@@ -97,7 +97,9 @@ def compose_holdings(
     is_urgent |= bool(view.replay_end_layer)
     if not is_urgent:  # fast copies delay activations, which a small gain does not repay
         value, target_value = map(snapshot.model.predict_value, (snapshot.routes, target))
-        is_urgent = target_value > (1 + snapshot.model.parameters.urgent_gain) * value
+        parameters, has_slowdown = snapshot.model.parameters, bool(snapshot.model.degraded_nodes)
+        gain = parameters.urgent_gain if has_slowdown else parameters.lasting_urgent_gain
+        is_urgent = target_value > (1 + gain) * value
     lost_end_layer = get_lost_end_layer(snapshot)  # a copy of the cache before it saves nothing
     is_exposed = snapshot.copy_counts < 2
     holdings, decode_layers = {}, Routes(target.decode).get_layers()

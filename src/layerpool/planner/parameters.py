@@ -37,6 +37,7 @@ class PlannerParameters:
     risk_credit: float = 0.12  # the same during a fault, and for a plan that lowers the loss
     min_gain: float = 0.015  # below which the plan stays
     urgent_gain: float = 0.03  # above which the target's copies take most of each link
+    lasting_urgent_gain: float = 0.15  # the same without a slowdown
     noise_gain_ratio: float = 0.9  # added to `min_gain` per unit of speed noise, once settled
     settling_s: float = 240.0  # after a change of nodes or load, noise does not raise `min_gain`
     calibration_s: float = 35.0  # the same for the first samples of a new pool
