@@ -63,5 +63,4 @@ alternated runs each, on a machine with a load of 30 to 70 on 32 cores.
 | Tokens/s | 480 to 788, median 541 | 453 to 823, median 604 |
 | Coordinator CPU for each token | 167 to 182 µs, median 173 | 177 to 208 µs, median 179 |
 
-The noise hides a difference of 1% in throughput. The 6 µs include exact decoding and the saving of recent tokens. They
-are 0.4% of one core at 600 tokens/s, and on no worker.
+The noise hid a difference of 6%. [token-overhead.md](token-overhead.md) has a measure that resolves it, and its removal.

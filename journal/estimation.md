@@ -65,6 +65,17 @@ Two earlier runs were worse. In one, all three reached 99%, 71% and 54% of the b
 core, and those of single threads as little as 38%. So the slowdowns were real, and this machine cannot
 confirm either goal. The benchmark needs six idle cores.
 
+Pinning alone did not give it those: other processes still ran there, and the workers' threads waited for 23 to 77% of their running time.
+`SCHED_IDLE` on the others did not help, because the kernel's autogroups divide a core by session first.
+
+On six reserved cores ([figures](../docs/checkpoints.md#uneven-workers)), the result was 100%, 90% and 100%, and one cutover at 62 s.
+
+- All windows at 16 streams had the same decode route. They differ by the machine's memory bandwidth, and by the pushes to standbys: the 4-thread worker's event loop used 12% of a core.
+- When the drained workers returned, the planner gave one of them five decode layers in four cutovers, for a predicted gain of 44%. That minute
+  had 86 tokens/s, against 113 afterwards. The worker was then degraded to 33%, which was the late cutover. Its event loop and its copies
+  share its only core with the compute thread, which probably caused that slowdown; the other load was not on that core.
+- The benchmark's prompts have 16 tokens, so they never take the prompt route. The planner counts them as if they did, and keeps that idle route.
+
 ## A throttled node after a change of leader
 
 In a simulation of four pipelines, a new leader declared a throttled node recovered after 6 s, and gave it 12 layers. Streams

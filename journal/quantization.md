@@ -85,9 +85,35 @@ rounds, and the seventh of 60:
 BF16 itself ranged from 5.4 to 23.6 tokens/s, as other processes took the cores. The median misses the 8-bit goal;
 the two fastest runs meet it (1.76 and 1.79). The multiplications alone gave 1.86x and 3.22x in the least disturbed run; the
 rest is attention (2.5 ms a token, on a cache with a page for each entry), Python (1.9 ms), and threads that
-lose their core while they hold a task. An idle machine must decide it.
+lose their core while they hold a task.
+
+## The fixed cost of a token
+
+The output head is already Q8_0. On quiet cores, `int8` took 21.4 ms a token and BF16 36.9 ms, which leaves about 4 ms that does not
+shrink with the weights. A profile gave 1 to 3 ms of Python, whose code and objects each layer's weights evict from the
+caches, and 1 ms of attention; threads also waited for 7% of the time at the ends of multiplications. The variants below ran alternately in one
+process, two tokens at a time; each figure is the median speed ratio of 25 to 50 pairs.
+
+| Change, alone | BF16 | `int8` | `int4` | Kept |
+| --- | --- | --- | --- | --- |
+| Each thread reads one range of panels, and then helps the others | 0.98 to 1.01 | 1.02 | 0.97 to 0.99 | With the next |
+| A prefetch distance of 4 KiB instead of a depth block (32, 17 and 9 KiB) | 1.03 | 1.04 | 0.98 | Yes |
+| Both | 1.05 | 1.06 | 1.00 | Yes, with 8 KiB at 4 bits |
+| Both, with 2 KiB | 1.00 | 1.05 | 0.96 | |
+| Ranges, and a prefetch 16 KiB further ahead into the second-level cache | | 0.97 | 0.91 | |
+| Non-temporal prefetches | 1.06 | 1.01 | 1.03 | Not tried with the short distance |
+| Weights on huge pages, against small ones | 1.12 | 1.07 | 1.12 | No: workers use them only from 256 MiB a layer |
+
+I had expected the quantized formats to need a longer distance; they needed a shorter one. Converting the layout once for each
+stage, and taking addresses from the buffer protocol, lowered Python's time from 2.2 and 2.5 ms to 1.4 and 1.8 ms in two pairs of runs.
+
+The short distance on the quantized formats alone gave a ratio of 1.77 to 1.80, but only by leaving BF16 5% slower than it can be. With it on all
+formats, seven runs on reserved cores gave 1.60, 1.61, 1.62, 1.66, 1.72, 1.77 and 1.72 for `int8`, and 2.66, 2.66, 2.69, 2.80, 2.79, 2.85 and 2.93 for `int4`, while
+BF16 fell from 25 to 17 tokens/s with the machine's other load. So **the 8-bit goal is missed**, and the 4-bit one when memory is fastest. The
+multiplications alone were 1.69x: a quantized matrix is read at 70 GB/s and a BF16 one at 78. The fixed cost of starting and ending each of the 97
+multiplications is the likely cause, but was not isolated. Prefetching the next matrix while a thread waits, and one native call for a whole stage, are not built.
 
 ## Not tried
 
-Error feedback between columns (GPTQ), a Q6_K kernel, a 4-bit head, huge pages, and AMX. At 64 rows the quantized
+Error feedback between columns (GPTQ), a Q6_K kernel, a 4-bit head, and AMX. At 64 rows the quantized
 kernels reach half of the dot product roofline: each block of 8 dot products needs 3 or 4 float32 operations.
