@@ -1,5 +1,6 @@
 # One objective for two routes
 
+[plan-search.md](plan-search.md) has since replaced the search and the risk's formula, and changed some prices.
 This planner replaces the one of [planner.md](planner.md) and [standby-placement.md](standby-placement.md), whose
 estimation it keeps. Figures are from `layerpool simulate` or `sweep`, one run each unless stated, on commits between
 68d515b and 48bc74d. The simulator differs from single real runs by up to 13 points

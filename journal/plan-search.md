@@ -54,6 +54,36 @@ and none from spare memory, which costs no link time because weights do not chan
 
 The gain is largest where memory is ample. At real size no node has room for a further layer's weights.
 
+## Whole runs in the simulator
+
+office-day.toml with seeds 17, 1, 2 and 3, which change the first plan and the requests. Each row adds to the one above.
+
+| Planner | Share of the ceiling |
+| --- | --- |
+| ba9fd64 | 92% (seed 17) |
+| Annealing | 89, 99 and 91% |
+| Prompt owners without cache; copies urgent from a gain of 3% | 97, 100, 94 and 93% |
+| The decode route's copies first; uploads of weights in the time to ready | 97, 99, 94 and 91% |
+| Prices for abandoned replicas; drains wait for a good plan; targets are kept | **99, 99, 99 and 94%** |
+| The same with a fourth copy | 100, 97, 95 and 96% |
+
+The fourth copy also made the warm-up's standbys settle later, so `max_copy_count` stays 3. With copies urgent from 3% in a healthy pool too, the worst 30 s after
+the joins of a 64-node pool fell to 94%; the threshold is 15% there.
+
+## Real size
+
+With 168 slots for two copies of 80 layers, each of the five slowest desktops must be the only standby of seven layers. A render on either decode owner leaves it three or four to decode, beside
+their prompts, and no faster node has a free slot. The profiles' worst victim therefore stays at 0.72 to 0.82 in 16 first plans. These did not raise it:
+
+| Tried | Worst victim, mean of the pools |
+| --- | --- |
+| The present risk | 0.78 |
+| Norm of order 4 instead of 10 | 0.75 |
+| The missing speed of a range instead of its ratio | 0.68 to 0.76 |
+| Three times the steps | 0.75 |
+
+Selecting the best of four first plans by their real failovers would gain about 0.03, by that spread. It was not built.
+
 ## Mistakes
 
 - A plan whose nodes were all absent had no stage, and so an infinite value.
