@@ -97,3 +97,5 @@ Selecting the best of four first plans by their real failovers would gain about 
 - After a cutover that freed memory for a target, the next search preferred the way back, which was ready at once. At real size the pool alternated every 5 to 10 s.
 - During a drain the whole score was discounted by the time to ready, as in a recovery. A plan at 63% that was ready at once then beat one at 100% in 40 s.
 - The time to ready ignored that one slow node may be the only source of several layers' weights. After one crash, the copy that mattered took 60 s behind five others.
+- An immediate plan gave a full node a prompt layer whose weights it had, while its old layers were still pinned. The cache capacity fell until the cutover settled, and after 6 s
+  streams were preempted: 18 of them and a pause of 5.9 s in one simulation. A pause of 10.1 s in one real run of 8a9c344 probably had that cause; its log was not kept.

@@ -201,3 +201,18 @@ def test_desktops_that_join_an_idle_pool_reach_the_throughput_of_a_first_plan():
         pool.add_node(f"joiner-{index}", *node)
         pool.run(10)
     assert pool.run(400).predict_rate() > 0.9 * expected_rate
+
+
+@pytest.mark.parametrize("index", range(8))
+def test_the_old_and_the_new_layers_of_a_cutover_fit_together(index):
+    """Otherwise the cache capacity falls until the cutover settles, which preempts streams."""
+    pool = Pool([(speed, 19) for speed, _ in EIGHT_NODES], 24, 160).run(20)
+    name, old_layers = f"node-{index:02}", pool.routes.get_layers()
+    for node_name, layers in old_layers.items():
+        pool.nodes[node_name].loaded |= {max(min(layers) - 1, 0), min(max(layers) + 1, 23)}
+    pool.planner._estimator._degrade_node(
+        pool.now_s, name, 4 * pool.planner._estimator.nodes[name].layer_s
+    )
+    slot_counts = pool.planner._snapshot.slot_counts
+    for node_name, layers in pool.run(0.1).routes.get_layers().items():
+        assert len(layers.union(old_layers.get(node_name, ()))) <= slot_counts[node_name]

@@ -94,7 +94,9 @@ class CutoverPolicy:
             return Routes()
         objective = Objective(snapshot)
         can_wait = not (has_event or is_forced)
-        if not has_event and snapshot.is_ready(target):
+        # The caches of new prompt layers need memory from the cutover on.
+        has_room = is_reachable(target, snapshot.warm_layers) or not is_blocked(snapshot, target)
+        if not has_event and snapshot.is_ready(target) and has_room:
             if can_wait and snapshot.get_lag_s(target) > parameters.max_lag_s:
                 return Routes()
             if is_forced or objective.score_routes(target) > objective.score_routes(current):

@@ -20,7 +20,7 @@ class Constraints:
     weights_s: Mapping[str, FloatArray]  # until it can own the layer on the prompt route
     cache_s: Mapping[str, FloatArray]  # in addition, on the decode route
     max_ready_s: float  # for the sum over a node's layers
-    retained_layers: LayerSets  # occupy memory in addition to its new stages
+    retained_layers: LayerSets  # occupy memory beside stages that need any new replica
     layer_bytes: FloatArray
     copy_price_per_s: float
     allows_prompt_route: bool
@@ -71,8 +71,11 @@ class PlanEvaluator:
         self._transfer_bytes = self._times_s * [[snapshot.copy_rates.get(n, 0.0)] for n in nodes]
         self._transfer_bytes[0] *= ~snapshot.create_masks({n: views[n].disk_layers for n in views})
         is_retained = snapshot.create_masks(constraints.retained_layers)
-        free_bytes = (memory_bytes - is_retained @ layer_bytes)[:, None, None]
-        free_bytes = free_bytes - self.sum_spans(layer_bytes * ~is_retained)
+        is_growing = self.sum_spans(~snapshot.create_masks(snapshot.warm_layers) & ~is_retained) > 0
+        retained_bytes = (is_retained @ layer_bytes)[:, None, None]
+        retained_bytes = retained_bytes - self.sum_spans(layer_bytes * is_retained)
+        free_bytes = memory_bytes[:, None, None] - self.sum_spans(layer_bytes)
+        free_bytes = free_bytes - retained_bytes * is_growing
         free_counts = np.floor((free_bytes + 0.5) / layer_bytes.max())
         self.violation_counts = self.sum_spans(is_excluded) - np.minimum(free_counts, 0)
         self.weights_s = self.sum_spans(weights_s)
@@ -80,7 +83,6 @@ class PlanEvaluator:
         parameters, is_last = model.parameters, snapshot.create_masks(snapshot.last_standbys)
         exposed_counts = is_last.sum(axis=1)[:, None, None] - self.sum_spans(is_last)
         exposed_counts = np.maximum(exposed_counts - np.maximum(free_counts, 0), 0)
-        is_growing = self.sum_spans(~snapshot.create_masks(snapshot.warm_layers)) > 0
         self.prices = constraints.copy_price_per_s * self.weights_s
         self.prices += parameters.exposure_price * exposed_counts * is_growing
 

@@ -46,8 +46,17 @@ def find_immediate_plan(
         )
         cache_s[node] = np.where(snapshot.create_mask(layers), lag_prices, np.inf)
     layer_bytes = get_layer_bytes(snapshot.manifest, token_count)
+    # Until a cutover settles, a new prompt layer's cache needs room beside the old layers.
+    view, owned = snapshot.view, snapshot.owned_layers
+    retained = {
+        node: view.pinned_layers.get(node, frozenset()).union(owned.get(node, ()))
+        for node in available_layers
+        if not view.needs_recovery
+    }
     allows_prompt_route = snapshot.standby_mode == "warm"
-    constraints = Constraints(weights_s, cache_s, np.inf, {}, layer_bytes, 1.0, allows_prompt_route)
+    constraints = Constraints(
+        weights_s, cache_s, np.inf, retained, layer_bytes, 1.0, allows_prompt_route
+    )
     evaluator = PlanEvaluator(snapshot, constraints)
     solver, current = RouteSolver(evaluator), snapshot.routes
     by_replicas = arrange_by_replicas(snapshot, available_layers)
