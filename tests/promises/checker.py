@@ -329,6 +329,24 @@ def count_migrations(history):
     return sum(old[0] == new[0] and plans[old] != plans[new] for old, new in pairs)
 
 
+def count_prompt_move_faults(history):
+    """Count by kind the faults during which a layer changed its owner on the prompt route."""
+    first_observations = {}
+    for item in (x for x in history.observations if x.stages):
+        first_observations.setdefault((item.pipeline_id, item.epoch), item)
+    move_times = [
+        new.time_s
+        for old, new in itertools.pairwise(item for _, item in sorted(first_observations.items()))
+        if old.pipeline_id == new.pipeline_id and old.prompt_stages and new.prompt_stages
+        if old.prompt_stages != new.prompt_stages
+    ]
+    return Counter(
+        fault.kind
+        for fault in history.faults
+        if any(fault.start_s <= time_s <= fault.end_s for time_s in move_times)
+    )
+
+
 def summarize_history(history):
     """Return counts, and the longest pause of each fault that overlapped no other one."""
     pauses, pauses_by_kind = list_pauses(history), defaultdict(list)
@@ -351,6 +369,7 @@ def summarize_history(history):
             {(item.pipeline_id, item.epoch) for item in history.observations if item.prompt_stages}
         ),
         "two_route_fault_count": sum(fault.has_prompt_route for fault in history.faults),
+        "prompt_move_faults": count_prompt_move_faults(history),
         "preemption_count": history.preemption_count,
         "migration_count": count_migrations(history),
         "planned_migration_count": len(history.planned_epochs),

@@ -99,6 +99,10 @@ class Injection:
         index = owners.index(host) if host in owners else 0
         return owners[max(index - 1, 0) : index + 2]
 
+    def list_cache_holders(self, layer):
+        nodes = get_newest_status(self._driver.recorder)["nodes"]
+        return [x["name"] for x in nodes if layer in x["owned_layers"] + x["standby_layers"]]
+
     def claim_host(self, role):
         """`role` is owner, leader, worker, gateway or a host's name."""
         excluded_hosts = self._driver.excluded_hosts.get(self._fault.kind, set())

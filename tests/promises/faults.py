@@ -207,6 +207,15 @@ def remove_workers(injection, is_model_too_large):
             time.sleep(injection.generator.uniform(4, 15))
 
 
+def kill_cache_holders(injection):
+    """Every copy of one layer's cache is lost, so the remaining workers must replay."""
+    layer = injection.generator.randrange(injection.pool.model.manifest.layer_count)
+    injection.add_detail(f"layer {layer}")
+    hosts = [injection.claim_host(name) for name in injection.list_cache_holders(layer)]
+    with disable_hosts(injection, hosts, "keep"):
+        time.sleep(injection.generator.uniform(4, 12))
+
+
 def remove_majority(injection):
     owner = injection.claim_host("owner")  # without a leader the status names no owners
     hosts = [injection.claim_host("gateway") for _ in range(len(injection.coordinators) // 2 + 1)]
@@ -254,6 +263,7 @@ def roll_back_store(injection):
 
 OPTIONAL_FAULTS = {  # run alone, and only if `--kinds` names them
     "long_throttle": partial(move_layers, is_drain=False, throttle_duration_s=25),
+    "lost_cache": kill_cache_holders,
 }
 
 

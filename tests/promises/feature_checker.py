@@ -1,4 +1,4 @@
-"""The rules for reused prefixes, usage counts and JSON schemas. `checker` verifies their tokens."""
+"""The rules for reused prefixes, usage counts, JSON schemas and the resumes of a limited key."""
 
 import json
 import math
@@ -13,7 +13,8 @@ BLOCK_TOKEN_COUNT = 32
 
 
 def check_feature_history(history):
-    return [*check_usage(history), *check_prefix_isolation(history), *check_schemas(history)]
+    checks = check_usage, check_prefix_isolation, check_schemas, check_resume_limit
+    return [violation for check in checks for violation in check(history)]
 
 
 def get_cached_token_count(exchange):
@@ -79,6 +80,30 @@ def check_schemas(history):
             except (json.JSONDecodeError, jsonschema.ValidationError):
                 message = f"{request.request_id}: {text!r} is no instance of its schema"
                 yield Violation("schema", chunks[-1].time_s, message)
+
+
+def check_resume_limit(history):
+    """In the idle pool, each resume completes, and at most `max_concurrency` generate at once.
+
+    Only the middle half of a stream counts: its first tokens may be stored ones, and its last ones
+    may arrive after its slot is free.
+    """
+    intervals = []
+    for request in history.idle_pool_requests:
+        if request.max_concurrency and len(request.exchanges) > 1:
+            resume = request.exchanges[-1]
+            if resume.ending == "done":
+                margin_count = len(resume.chunks) // 4
+                first, last = resume.chunks[margin_count], resume.chunks[-1 - margin_count]
+                intervals.append((first.time_s, last.time_s, request.max_concurrency))
+            else:
+                message = f"{request.request_id}: a resume has the ending {resume.ending!r}"
+                yield Violation("overload", resume.sent_s, f"{message}; expected 'done'")
+    for time_s, _, limit in intervals:
+        if (running_count := sum(start <= time_s <= end for start, end, _ in intervals)) > limit:
+            message = f"{running_count} resumes of one key generate at once; its limit is {limit}"
+            yield Violation("overload", time_s, message)
+            return
 
 
 def summarize_feature_history(history):

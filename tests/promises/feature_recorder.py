@@ -15,6 +15,7 @@ MAX_CONVERSATION_TOKENS = 700
 MAX_TURN_OUTPUT_TOKENS = 80
 BURST_INTERVAL_S = 8.0
 KEY_CONCURRENCY_LIMIT = 3
+RESUME_TOKEN_COUNT = 160
 DEAD_COORDINATOR_COUNT_S = 10.0  # for which the requests of a dead coordinator still count
 SCHEMAS = [
     {
@@ -59,11 +60,12 @@ class FeatureRecorder(ApiRecorder):
         self._cache_groups = {}  # key index -> `Request.cache_group`
 
     def audit_features(self):
-        """Check in the idle pool that prefixes are reused, and that a key's limit is free."""
+        """Check in the idle pool that prefixes are reused, and test a key's limit."""
         if self._conversation_concurrency:
             self._run_coroutine(asyncio.wait_for(self._audit_prefix_reuse(), FINISH_TIMEOUT_S))
         if self._burst_size:
             self._run_coroutine(asyncio.wait_for(self._audit_key_limit(), FINISH_TIMEOUT_S))
+            self._run_coroutine(asyncio.wait_for(self._record_limited_resumes(), FINISH_TIMEOUT_S))
 
     async def _start(self):
         await super()._start()
@@ -176,3 +178,21 @@ class FeatureRecorder(ApiRecorder):
         if statuses != [200] * KEY_CONCURRENCY_LIMIT + [429]:
             message = f"an idle key with a limit of {KEY_CONCURRENCY_LIMIT} got {statuses}"
             self._history.add_violation("overload", message)
+
+    async def _record_limited_resumes(self):
+        """Disconnect from twice the key's limit of requests, and resume them all at once."""
+        generator, urls, requests = random.Random(f"{self._seed}/resumes"), self._cluster.urls, []
+        while len(requests) < 2 * KEY_CONCURRENCY_LIMIT:
+            request = self._create_limited_request(generator)
+            request.body["max_tokens"] = RESUME_TOKEN_COUNT
+            request.exchanges.append(Exchange(urls[0], get_time_s()))
+            await self._run_exchange(request, request.exchanges[0], 0)
+            if request.request_id:
+                requests.append(request)
+            await asyncio.sleep(0.1)
+        for index, request in enumerate(requests):
+            request.exchanges.append(Exchange(urls[index % len(urls)], get_time_s()))
+        await asyncio.gather(*(self._run_exchange(x, x.exchanges[-1], None) for x in requests))
+        for request in requests:
+            request.outcome = "completed" if request.exchanges[-1].ending == "done" else "error"
+        self._history.idle_pool_requests += requests

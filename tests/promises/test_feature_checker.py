@@ -57,3 +57,21 @@ def test_answer_must_fit_its_schema(text, finish_reason, expected):
     body = {"response_format": {"json_schema": {"schema": {"type": "array"}}}}
     exchange = Exchange("url", 1.0, status=200, chunks=[Chunk(0, 5, text, finish_reason, 2.0)])
     assert list_broken_promises(Request(body, "cmpl-1", [exchange])) == expected
+
+
+@pytest.mark.parametrize(
+    "start_times, ending, expected",
+    [
+        ([0, 0, 7], "done", []),
+        ([0, 0, 2], "done", ["overload"]),
+        ([0], "refused", ["overload"]),
+    ],
+)
+def test_resumes_obey_the_concurrency_limit(start_times, ending, expected):
+    requests = []
+    for start_s in start_times:
+        chunks = [Chunk(index, 5, "a", None, start_s + index) for index in range(8)]
+        exchanges = [Exchange("url", 0.0), Exchange("url", 0.0, chunks=chunks, ending=ending)]
+        requests.append(Request({}, "cmpl-1", exchanges, max_concurrency=2))
+    violations = check_feature_history(History(idle_pool_requests=requests))
+    assert [violation.promise for violation in violations] == expected
