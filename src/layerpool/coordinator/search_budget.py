@@ -13,7 +13,7 @@ from layerpool.environment import get_thread_time_s, get_time_s
 
 MAX_LOOP_UTILIZATION = 0.7
 MIN_SEARCH_SHARE = 0.1  # a saturated coordinator's pipelines must still recover and rebalance
-MAX_SLICE_S = 0.03  # of one tick; a step that exceeds it is repaid by later ticks
+MAX_SLICE_S = 0.03  # of one tick; a step's excess is subtracted from later ticks' credit
 MAX_TICK_DELAY_S = 0.05  # beyond it, the loop is saturated or its process is short of CPU time
 MEASUREMENT_INTERVAL_S = 0.5
 RECOVERY_WEIGHT = 4.0  # of a pipeline that serves nothing until its search ends

@@ -20,18 +20,18 @@ class ContextLimit:
 
     def set_memory(self, now_s: float, memory_bytes: Iterable[int] | None) -> None:
         """`memory_bytes` is of the healthy members, or None while no plan runs."""
-        ranked = None if memory_bytes is None else sorted(memory_bytes, reverse=True)
-        if ranked != self._memory_bytes:
-            self._memory_bytes, self._changed_s = ranked, now_s
-            self.token_count = self._compute_token_count(ranked) if ranked else None
+        sorted_bytes = None if memory_bytes is None else sorted(memory_bytes, reverse=True)
+        if sorted_bytes != self._memory_bytes:
+            self._memory_bytes, self._changed_s = sorted_bytes, now_s
+            self.token_count = self._compute_token_count(sorted_bytes) if sorted_bytes else None
 
     def get_stable_token_count(self, now_s: float) -> int | None:
         """An admitted request waits `OVERSIZED_TIMEOUT_S` for memory that was lost to return."""
         return self.token_count if now_s - self._changed_s >= OVERSIZED_TIMEOUT_S else None
 
-    def _compute_token_count(self, ranked_bytes: list[int]) -> int | None:
+    def _compute_token_count(self, sorted_bytes: list[int]) -> int | None:
         manifest = self._manifest
-        memory_bytes = ranked_bytes[1:] + ranked_bytes[:1]  # as `sort_by_memory` orders the nodes
+        memory_bytes = sorted_bytes[1:] + sorted_bytes[:1]  # as `sort_by_memory` orders the nodes
         if can_hold_model(manifest, memory_bytes, manifest.max_context_tokens):
             return None
         counts = range(BLOCK_TOKEN_COUNT, manifest.max_context_tokens, BLOCK_TOKEN_COUNT)

@@ -11,17 +11,17 @@ from layerpool.planner.neighbours import draw_neighbours
 from layerpool.planner.plan_batch import FloatArray, PlanBatch, Routes
 
 NEIGHBOUR_COUNT = 200  # in each step; fewer would hardly shorten it
-FINALIST_COUNT = 24
+RESCORED_COUNT = 24  # the neighbours of a step that the `Rescorer` gets
 MIN_NODE_COUNT = 6  # a smaller pool gets as many steps as one of this size
 TEMPERATURES = (0.24, 0.06)  # at the start and the end, in one layer's share of the score
 VIOLATION_PRICE = 0.03  # lets the walk cross invalid plans, and start from one
 
 Rescorer = Callable[[PlanBatch, Evaluation], tuple[Evaluation, FloatArray]]
-"""Adds the terms that are too slow for all neighbours, and returns each plan's merit too."""
+"""Adds the terms that are too slow for all neighbours. Also returns the objective values."""
 
 
 class Annealer:
-    """`routes` is the valid plan of the greatest merit so far, and empty until there is one."""
+    """`routes` is the valid plan with the highest objective value so far; empty if none is."""
 
     def __init__(
         self,
@@ -30,7 +30,7 @@ class Annealer:
         rescore: Rescorer = lambda _, evaluation: (evaluation, evaluation.values),
     ) -> None:
         self.routes = Routes()
-        self.merit = -np.inf
+        self.best_value = -np.inf
         self.evaluator = evaluator
         self._generator = generator
         self._rescore = rescore
@@ -41,38 +41,39 @@ class Annealer:
         energies = self._record_plans(batch, self.evaluator.evaluate_batch(batch))
         return plans[int(energies.argmin())]
 
-    def walk_from(self, routes: Routes, steps_per_node: float) -> Iterator[None]:
+    def run_annealing(self, routes: Routes, steps_per_node: float) -> Iterator[None]:
         """Each step draws many neighbours, and goes to one by its Boltzmann weight."""
         snapshot, generator = self.evaluator.snapshot, self._generator
         nodes = snapshot.model.nodes
         plan = snapshot.model.create_batch([routes])
         held = [snapshot.cached_layers.get(node, ()) for node in nodes]
         positions = np.array([sum(layers) / len(layers) if layers else np.nan for layers in held])
-        count, step_count = NEIGHBOUR_COUNT, int(steps_per_node * max(len(nodes), MIN_NODE_COUNT))
+        step_count = int(steps_per_node * max(len(nodes), MIN_NODE_COUNT))
         temperatures = np.geomspace(*TEMPERATURES, step_count) / snapshot.layer_count
         for step in range(step_count):
-            drawn = generator.uniform(0, snapshot.layer_count, len(nodes))
-            is_drawn = np.isnan(positions) | (step % 4 == 3)
-            batch = draw_neighbours(plan, np.where(is_drawn, drawn, positions), count, generator)
+            random_positions = generator.uniform(0, snapshot.layer_count, len(nodes))
+            is_random = np.isnan(positions) | (step % 4 == 3)
+            idle_positions = np.where(is_random, random_positions, positions)
+            batch = draw_neighbours(plan, idle_positions, NEIGHBOUR_COUNT, generator)
             evaluation = self.evaluator.evaluate_batch(batch)
             # Subtracting Gumbel noise makes the minimum a draw from the Boltzmann distribution.
-            noise = temperatures[step] * generator.gumbel(size=count)
+            noise = temperatures[step] * generator.gumbel(size=NEIGHBOUR_COUNT)
             is_changed = (batch.starts != plan.starts) & batch.has_stage
             is_changed |= batch.lengths != plan.lengths
             noise -= ~is_changed.any(axis=(0, 1))
-            finalists = (_get_energies(evaluation) - noise).argsort()[:FINALIST_COUNT]
-            batch = batch.select_plans(finalists)
-            energies = self._record_plans(batch, Evaluation(*(a[finalists] for a in evaluation)))
-            plan = batch.select_plans([int((energies - noise[finalists]).argmin())])
+            indexes = (_get_energies(evaluation) - noise).argsort()[:RESCORED_COUNT]
+            batch = batch.select_plans(indexes)
+            energies = self._record_plans(batch, Evaluation(*(a[indexes] for a in evaluation)))
+            plan = batch.select_plans([int((energies - noise[indexes]).argmin())])
             yield
 
     def _record_plans(self, batch: PlanBatch, evaluation: Evaluation) -> FloatArray:
-        evaluation, merits = self._rescore(batch, evaluation)
-        merits = np.where(evaluation.violation_counts, -np.inf, merits)
-        if merits.max() > self.merit:
-            self.merit = merits.max()
+        evaluation, values = self._rescore(batch, evaluation)
+        values = np.where(evaluation.violation_counts, -np.inf, values)
+        if values.max() > self.best_value:
+            self.best_value = values.max()
             self.routes = batch.get_routes(
-                self.evaluator.snapshot.model.nodes, int(merits.argmax())
+                self.evaluator.snapshot.model.nodes, int(values.argmax())
             )
         return _get_energies(evaluation)
 

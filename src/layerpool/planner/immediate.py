@@ -73,9 +73,9 @@ def find_immediate_plan(
     start = annealer.add_plans(plans)
     if allows_prompt_route and current.prompt:
         start = annealer.add_plans([current, *(plan for plan in plans if plan.prompt)])
-    for _ in annealer.walk_from(start, snapshot.model.parameters.immediate_steps_per_node):
+    for _ in annealer.run_annealing(start, snapshot.model.parameters.immediate_steps_per_node):
         pass
-    return Candidate(annealer.routes, annealer.merit)
+    return Candidate(annealer.routes, annealer.best_value)
 
 
 def _has_room(snapshot: Snapshot, node: str, layers: frozenset[int]) -> bool:

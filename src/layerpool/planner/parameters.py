@@ -66,7 +66,7 @@ class PlannerParameters:
     repair_delay_s: float = 40.0  # without a cutover, before copies beyond the second are made
     search_interval_s: float = 15.0
 
-    # The effort of the searches. A step takes about a millisecond.
+    # The step counts of the searches. A step takes about a millisecond.
     search_steps_per_tick: int = 12
     annealing_steps_per_node: float = 3
     immediate_steps_per_node: float = 2

@@ -14,6 +14,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from layerpool.planner.evaluation import sum_prefixes
 from layerpool.planner.interface import PipelineView
 from layerpool.planner.memory import get_layer_bytes
 from layerpool.planner.partition import StageTable, minimize_sum
@@ -107,7 +108,7 @@ class ReplaySearch:
         ]
         self._source_counts = np.array([len(sources) or 1 for sources in self._sources])
 
-        # A later layer is as heavy as a replayed one where its decodes would fill the gap.
+        # A later layer has the weight 1 if its decodes would take `MAX_DECODE_GAP_S`.
         speed_sum = sum(1 / model.node_factors[node] for node in snapshot.usable_nodes)
         microbatch_count = min(len(snapshot.usable_nodes), model.load.stream_count)
         decode_s = microbatch_count * model.cost.batch_s + model.load.stream_count * model.token_s
@@ -175,7 +176,7 @@ class ReplaySearch:
         starts = np.maximum(ends - lengths, 0)
 
         def sum_stages(values: FloatArray | BoolArray) -> FloatArray:
-            prefix_sums = np.concatenate(([0.0], np.cumsum(values)))
+            prefix_sums = sum_prefixes(values)
             sums: FloatArray = prefix_sums - prefix_sums[starts]
             return sums
 

@@ -18,7 +18,7 @@ from layerpool.planner.plan_batch import BoolArray, FloatArray, IntArray, PlanBa
 # Limits on the slowest stage that are tried, as multiples of the smallest feasible one.
 DECODE_LIMIT_RATIOS = np.array([1, 1.025, *1.06 ** np.arange(1, 14), 2.5, 3.2, 5, 1e6])
 PROMPT_LIMIT_RATIOS = np.array([1, 1.25])
-FINALIST_COUNT = 2  # decode routes for which the prompt route is worked out
+DECODE_CANDIDATE_COUNT = 2  # decode routes for which a prompt route is computed
 
 
 class Arrangement(NamedTuple):
@@ -134,7 +134,7 @@ class RouteSolver:
         bottlenecks = minimize_maximum(tables, layer_count)
         values = model.get_values(model.predict_batch(batch, bottlenecks))
         ranked = [i for i in np.argsort(-values, kind="stable").tolist() if bottlenecks[i] < np.inf]
-        for index in ranked[:FINALIST_COUNT]:
+        for index in ranked[:DECODE_CANDIDATE_COUNT]:
             limits = bottlenecks[index] * PROMPT_LIMIT_RATIOS[:, None, None] * (1 + 1e-9)
             blocking_s = model.node_costs.blocking_s[:, 0] * batch.has_stage[0, :, index]
             priced_tables = []

@@ -31,7 +31,7 @@ from layerpool.planner.snapshot import LayerSets, Snapshot
 
 COPY_COUNTS = (0.0, 0.6, 1.2, 2.4, math.inf)  # limits on the layers that a node sends or receives
 REPLAY_COPY_COUNT = 20.0  # a layer whose cache a recovery loses needlessly costs as many copies
-FIRST_PLAN_EFFORT = 20  # times the steps of another search
+FIRST_PLAN_STEP_FACTOR = 20  # times the steps of another search
 INCUMBENT_PREFERENCE = 2.0  # on the gain of the target whose transfers are running
 
 
@@ -98,10 +98,10 @@ class TargetSearch:
             snapshot.standby_mode == "warm" and not (view.stages and view.needs_recovery),
         )
 
-    def find_target(self, incumbent: Routes, is_committed: bool) -> Generator[None, None, Routes]:
+    def find_target(self, incumbent: Routes, is_monotonic: bool) -> Generator[None, None, Routes]:
         """Return the plan to aim for; the running one if none gains enough, or none if none fits.
 
-        With `is_committed`, no worse plan replaces `incumbent`, however soon it is ready: that
+        With `is_monotonic`, no worse plan replaces `incumbent`, however soon it is ready: that
         could undo a step that freed memory. Yields after each step of a few milliseconds.
         """
         snapshot, constraints = self._snapshot, self._constraints
@@ -136,7 +136,7 @@ class TargetSearch:
             evaluator = PlanEvaluator(snapshot, transit)
             result = self._create_result(evaluator, incumbent)
             if result and 3 * (result.score - self._base_score) > min_score - self._base_score:
-                if is_committed and result.gain > 0:
+                if is_monotonic and result.gain > 0:
                     results = [other for other in results if other.score > result.score]
                 results.append(result._replace(gain=result.gain * INCUMBENT_PREFERENCE))
         default = _Result(0.0, 0.0, Routes() if snapshot.needs_change else current)
@@ -188,15 +188,17 @@ class TargetSearch:
         """A walk neither adds the prompt route nor removes it, so there is one of each kind."""
         annealer = Annealer(evaluator, self._generator, partial(self._rescore_plans, evaluator))
         step_count = self._snapshot.model.parameters.annealing_steps_per_node
-        step_count *= 1 if self._snapshot.view.stages else FIRST_PLAN_EFFORT
-        single, double = ([p for p in plans if bool(p.prompt) == has] for has in (False, True))
-        if single:
-            start = annealer.add_plans(single)
-            yield from annealer.walk_from(start, step_count / (4 if double else 1))
-            if evaluator.constraints.allows_prompt_route and annealer.routes.decode and not double:
-                double = [Routes(annealer.routes.decode, annealer.routes.decode)]
-        if double:
-            yield from annealer.walk_from(annealer.add_plans(double), step_count)
+        step_count *= 1 if self._snapshot.view.stages else FIRST_PLAN_STEP_FACTOR
+        one_route_plans = [plan for plan in plans if not plan.prompt]
+        two_route_plans = [plan for plan in plans if plan.prompt]
+        if one_route_plans:
+            start = annealer.add_plans(one_route_plans)
+            yield from annealer.run_annealing(start, step_count / (4 if two_route_plans else 1))
+            stages = annealer.routes.decode
+            if evaluator.constraints.allows_prompt_route and stages and not two_route_plans:
+                two_route_plans = [Routes(stages, stages)]
+        if two_route_plans:
+            yield from annealer.run_annealing(annealer.add_plans(two_route_plans), step_count)
         return annealer.routes
 
     def _rescore_plans(
@@ -206,10 +208,10 @@ class TargetSearch:
         ready_s = evaluator.predict_ready_s(batch)
         gains = scores - self._base_score
         gains *= np.where(gains > 0, self._discount_s / (self._discount_s + ready_s), 1)
-        # A receiver's limit is a constraint. A source's only guides the walk.
+        # `max_ready_s` is a constraint for a receiver, and only a penalty for a source.
         late_s = np.maximum(ready_s - evaluator.constraints.max_ready_s, 0)
-        guides = scores * (1 - 0.01 * np.minimum(late_s / self._snapshot.copy_duration_s, 50))
-        return evaluation._replace(values=guides), gains
+        penalized = scores * (1 - 0.01 * np.minimum(late_s / self._snapshot.copy_duration_s, 50))
+        return evaluation._replace(values=penalized), gains
 
     def _create_result(self, evaluator: PlanEvaluator, routes: Routes) -> _Result | None:
         snapshot = self._snapshot

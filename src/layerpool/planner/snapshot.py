@@ -182,7 +182,7 @@ class Snapshot:
 
     @cached_property
     def cache_s(self) -> dict[str, FloatArray]:
-        """The same for the cache, which only an owner on the decode route must have."""
+        """Like `weights_s`, for the cache, which only an owner on the decode route must have."""
         times_s = {}
         for name, node in self.view.nodes.items():
             backlogs = np.full(self.layer_count, float(self.view.cache_token_count))

@@ -163,8 +163,8 @@ class _Placement:
                 is_adjacent, is_allowed = is_allowed, is_allowed & is_needed
                 is_allowed &= self._has_link_capacity() | is_in_one_domain
                 # A copy in another domain goes first, if need be apart from its node's stages.
-                is_protecting = is_in_one_domain & adds_domain & self._has_memory()
-                options = (is_protecting & is_adjacent, is_protecting & (copy_counts > 1))
+                is_cross_domain = is_in_one_domain & adds_domain & self._has_memory()
+                options = (is_cross_domain & is_adjacent, is_cross_domain & (copy_counts > 1))
                 is_allowed = next((option for option in options if option.any()), is_allowed)
             else:
                 is_allowed &= copy_counts < max_copy_count

@@ -43,7 +43,7 @@ class TargetTracker:
         self._search: Generator[None, None, None] | None = None
         self._search_key: object = None  # the inputs that the running or last search started from
         self._searched_at_s = -math.inf
-        self._is_committed = False  # a search chose `routes` after the last event
+        self._is_monotonic = False  # a search chose `routes` after the last event
         self._placement_key: object = None  # the inputs that decided `standbys`
 
     @property
@@ -71,7 +71,7 @@ class TargetTracker:
             interval_s = min(age_s / 2, interval_s * max_factor)
         is_due = not self.is_searching and now_s - self._searched_at_s > interval_s
         is_due &= bool(view.stages or not self.routes.decode)  # a first plan is not revised
-        self._is_committed &= not (has_event or snapshot.needs_change)
+        self._is_monotonic &= not (has_event or snapshot.needs_change)
         if has_event or key != self._search_key or is_due:
             self._search_key, self._searched_at_s = key, now_s
             self._search = self._run_search(now_s, snapshot, min_gain)
@@ -102,8 +102,8 @@ class TargetTracker:
             target = replay_plan
         elif snapshot.needs_change or min_gain < math.inf:
             search = TargetSearch(snapshot, min_gain, self._generator)
-            target = yield from search.find_target(self.routes, self._is_committed)
-            self._is_committed = not snapshot.needs_change
+            target = yield from search.find_target(self.routes, self._is_monotonic)
+            self._is_monotonic = not snapshot.needs_change
         if target.decode and target not in (self.routes, snapshot.routes):
             logger.info("preparing the plan %s", target.describe())
         if view.stages:  # the first plan waits for its standbys, so that disks can be filled

@@ -66,7 +66,7 @@ class MicrobatchBuilder:
         admit_sequence: Callable[[float, Sequence], None],
     ) -> None:
         self.has_overflow = False  # the decode route also takes what the prompt route accepts
-        self.full_depth_ratio = 1.0  # of a replay's budget, for a row that passes all layers
+        self.all_layers_ratio = 1.0  # of a replay's budget, for a row that passes all layers
         self._manifest = manifest
         self._queues = queues
         self._prompt_policy = prompt_policy
@@ -151,7 +151,7 @@ class MicrobatchBuilder:
             if batch.route is Route.PROMPT or sequence.has_early_exit:
                 end = sequence.prompt_route_end
             elif sequence.unissued_count > MAX_DECODE_ROW_TOKENS:
-                token_s /= self.full_depth_ratio
+                token_s /= self.all_layers_ratio
             affordable_count = max(round(min(free_s / token_s, free_count)), int(not batch.rows))
             token_count = min(end - sequence.issued_length, affordable_count)
             if token_count == 0:

@@ -63,7 +63,7 @@ class PromptRoutePolicy:
         self._max_token_count = 0.0  # of a prompt that the route accepts
         self.max_overflow_token_count = math.inf
         self._tokens_per_s = 0.0  # at the largest chunk
-        self._typical_prompt_count = MAX_CHUNK_TOKENS / MAX_CHUNK_PROMPT_RATIO  # a geometric mean
+        self._mean_prompt_length = MAX_CHUNK_TOKENS / MAX_CHUNK_PROMPT_RATIO  # geometric
         self._round_trip_s = 0.0  # of recent chunks
         self._is_delayed = False
         self._window_s = 0.0
@@ -105,7 +105,7 @@ class PromptRoutePolicy:
         max_count = min(
             MAX_CHUNK_COST_RATIO * overhead_count,
             latency_count,
-            max(MAX_CHUNK_PROMPT_RATIO * self._typical_prompt_count, fastest_count),
+            max(MAX_CHUNK_PROMPT_RATIO * self._mean_prompt_length, fastest_count),
             MAX_CHUNK_TOKENS,
         )
         max_count = max(max_count, MIN_CHUNK_TOKENS)
@@ -183,8 +183,8 @@ class PromptRoutePolicy:
 
     def record_prompt(self, token_count: int) -> None:
         """`token_count` excludes the reused prefix."""
-        ratio = token_count / self._typical_prompt_count
-        self._typical_prompt_count *= ratio**PROMPT_LENGTH_WEIGHT
+        ratio = token_count / self._mean_prompt_length
+        self._mean_prompt_length *= ratio**PROMPT_LENGTH_WEIGHT
 
     def record_chunk(self, now_s: float, token_count: int, attended_count: float) -> float:
         """Return the chunk's predicted time on the slowest stage."""

@@ -376,7 +376,7 @@ class Scheduler:
             interactive, batch = batch, interactive
         allows_prefill = now_s >= self._prefill_resume_s and not self._has_deferred_rows()
         timing = get_replay_timing(self.timing, pending, self.budget, self._manifest.layer_count)
-        self._builder.full_depth_ratio = timing.bottleneck_factor / self.timing.bottleneck_factor
+        self._builder.all_layers_ratio = timing.bottleneck_factor / self.timing.bottleneck_factor
         self.budget = self._policy.compute_budget(
             timing, interactive, batch, elapsed_s, allows_prefill
         )

@@ -69,7 +69,7 @@ def list_instruction_sets() -> list[str]:
 
 
 def read_address(array: NDArray[Any]) -> int:
-    """`array` must be contiguous. The buffer protocol is several times faster than `ctypes`."""
+    """`array` must be contiguous. The buffer protocol is several times faster than `.ctypes`."""
     if array.size and array.flags.writeable:
         return ctypes.addressof(ctypes.c_char.from_buffer(array))  # type: ignore[arg-type]
     return array.ctypes.data

@@ -40,7 +40,7 @@ def resolve_selector(
     connection_counts: Mapping[str, int],
     generator: random.Random,
 ) -> str | None:
-    """Return the host of a selector of one host, or None if there is none at present."""
+    """Resolve any selector but `holders:M-N`. Return None if no host matches at present."""
     if is_host_name(selector):
         return selector
     if selector == "gateway":
