@@ -7,9 +7,9 @@ runs on separate machines, good and bad. The code changed between
 them, and each figure is from one run, so the tables cannot attribute a gain to one commit.
 
 **Result: every compared token is exact, and no render or single crash paused a stream for 3 s in the last runs.
-The return to 80% within 60 s held in two of three real-size runs and in two of three half-memory runs; the other
-two never recovered.** Joiners add little, the loss of six desktops needed a replay of over 270 s, and the one run
-with 300 desktops was invalid.
+On 081adcb, the return to 80% within 60 s held in two of three real-size runs and in two of three half-memory runs;
+the other two never recovered. Neither did the one real-size run of the later 82c1542.** Joiners add little, the
+loss of six desktops needed a replay of over 270 s, and the one run with 300 desktops was invalid.
 
 ## Method
 
@@ -37,6 +37,51 @@ step lasted up to 200 s longer than `bench` makes it.
 it as a render. The tables give the median and the maximum over the workers' machines, in cores.
 
 ## The last runs
+
+### Real size on 82c1542
+
+One run of the unchanged real-size.toml at `--scale 1`, with no other pool beside it. **It missed 80% in every
+phase, the healthy one included.** All 352,402 compared tokens were exact. No request failed or was refused: 1,756
+completed and 819 were cancelled by the load generator, both counted with the warm-up.
+
+| Phase | Victim | Rate | Recovery | Pause | Fewest running streams | Moved layers |
+| --- | --- | --- | --- | --- | --- | --- |
+| Healthy | | **73%** | | 1.3 s | 389 | 27 |
+| Render | desk-01 | **71%** | **never** | 2.0 s | 389 | 32 |
+| Crash | desk-19 | 76% | never | 2.1 s | 388 | 41 |
+
+The first token took 7.7 s at the median, and 49 s at p99. The machines were like those of 081adcb below: steal time
+was 0.08 cores at the median and 0.45 at most, the round trip 3.3 ms, the 512 KiB answer 13.2 ms, and the bulk rate
+113 MB/s, with 50 on the slowest link. The leader's machine lost 0.24 cores. The warm-up's last wait for standbys
+was again cut off after 30 s.
+
+| Time | Cutover | Moved layers | Predicted gain |
+| --- | --- | --- | --- |
+| -373 s | The healthy desk-23 is revoked; one route remains | 77 | |
+| -23 s | The prompt route returns | 71 | 38.6% |
+| 6 s | Both routes are rebalanced | 27 | 10.5% |
+| 31 s | desk-01 gives its decode layers 0-6 to desk-07 and desk-21, and takes their prompt layers | 19 | |
+| 90 s | The target of 40 s: desk-01 keeps five prompt layers | 7 | 9.6% |
+| 131 s | The target of 99 s: desk-01 keeps two, and desk-07 takes a fourth decode layer | 6 | 6.1% |
+| 270 s | desk-19 is revoked; both routes remain | 19 | |
+| 280, 333 and 386 s | Steps towards the targets of 280 and 343 s | 1, 7 and 14 | -0.4%, 4.3% and 2.6% |
+
+- **A healthy node was revoked in the prefill step.** The heartbeats of desk-23 were late while it sent 70 to 80 MB/s.
+  Its control connection stayed open, it lost under 0.25 cores, and it was a spare within 2 s. The records do not show
+  whether its link or its event loop delayed them. The warm-up disables rebalancing, so the pool kept one route for
+  350 s, and the step took 354 s against 155 s on 081adcb.
+- **The healthy phase had twice the prompt load of 081adcb's first run**: 638 against 320 tokens/s, counted at each
+  stream's first token. The decode route computed 550 tokens/s from 8 to 29 s, and only about 400 were generated.
+  The phase also began 23 s after the return to two routes, so it does not show a steady state.
+- **After the render, layers 0-5 of both routes stayed on the three slowest nodes.** From 131 s, desk-07 (speed 0.25)
+  ran four decode layers and was 95% busy. Before the crash, the next decode stage was 80% busy, and the other eleven
+  39% to 68%. The cutover of 131 s lowered the rate from 405 to 377 tokens/s. The leader set no further target, and
+  no weights were copied in the 135 s before the crash. One run cannot tell how much of this follows from the
+  placement that the revocation left, and how much from the victim: the run of 081adcb with `layer:0` also missed,
+  but its first run recovered with a victim that owned the same layers.
+- **The crash kept both routes**, and moved 19 layers where five of the six revocations on 081adcb moved 61 to 77.
+
+### Several scenarios on 081adcb and c049d5c
 
 Commit 081adcb. No request failed or was refused, and at least 382 streams ran throughout.
 
