@@ -82,6 +82,10 @@ their prompts, and no faster node has a free slot. The profiles' worst victim th
 | The missing speed of a range instead of its ratio | 0.68 to 0.76 |
 | Three times the steps | 0.75 |
 
+In real-size.toml, `most_layers` is a tie that usually selects the first layer's owner, and first plans often put the slowest desktops beside it. That owner's profile was 0.82, against 0.88 for the mean victim,
+and only one side can relieve it later. Weighting the ranges at the model's ends by 1.2 gave 0.84, and by 1.4 0.88, while the worst of all victims fell from 0.78 to 0.76 and 0.75.
+The weight is 1.3: a trade between victims, and no gain for the worst case.
+
 Selecting the best of four first plans by their real failovers would gain about 0.03, by that spread. It was not built.
 
 ## Mistakes

@@ -216,3 +216,20 @@ def test_the_old_and_the_new_layers_of_a_cutover_fit_together(index):
     slot_counts = pool.planner._snapshot.slot_counts
     for node_name, layers in pool.run(0.1).routes.get_layers().items():
         assert len(layers.union(old_layers.get(node_name, ()))) <= slot_counts[node_name]
+
+
+def test_a_former_prompt_owner_keeps_its_cache_until_the_new_one_has_it():
+    pool = Pool([(speed, 48) for speed, _ in EIGHT_NODES], 24, 128).run(20)
+    former_owners = {layer: stage.node for stage in pool.routes.prompt for layer in stage.layers}
+    victim = max(pool.routes.prompt, key=lambda stage: len(stage.layers)).node
+    for node in pool.nodes.values():
+        node.loaded |= set(range(24))
+    estimator = pool.planner._estimator
+    estimator._degrade_node(pool.now_s, victim, 4 * estimator.nodes[victim].layer_s)
+    checked_count = 0
+    for _ in range(100):
+        for stage in pool.run(0.1).routes.prompt:
+            for layer in set(stage.layers) - pool.nodes[stage.node].cached:
+                assert layer in pool.nodes[former_owners[layer]].cached
+                checked_count += 1
+    assert checked_count

@@ -206,3 +206,17 @@ async def test_client_disconnects_from_a_revoked_server_and_refuses_it(server):
     with pytest.raises(PeerRefusedError, match="'server' is revoked"):
         async with server.client.connect(server.address, "control"):
             pass
+
+
+async def test_a_revocation_during_a_handshake_still_gives_the_reason(server):
+    revoked_certificates = RevokedCertificates(("token",), {"desk": 1})
+    receive_hello = server.endpoint._receive_hello
+
+    async def revoke_and_receive_hello(connection):
+        server.endpoint.set_revoked_certificates(revoked_certificates)
+        return await receive_hello(connection)
+
+    server.endpoint._receive_hello = revoke_and_receive_hello
+    with pytest.raises(PeerRefusedError, match="'desk' is revoked"):
+        async with server.client.connect(server.address, "control"):
+            pass

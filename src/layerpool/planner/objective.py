@@ -11,6 +11,7 @@ from layerpool.planner.plan_batch import BoolArray, FloatArray, IntArray, PlanBa
 from layerpool.planner.snapshot import Snapshot
 
 LOSS_NORM_ORDER = 10  # weights the worst failovers most, but leaves a gradient for the others
+END_WEIGHT = 1.3  # of a range at an end of the model, which only one side can relieve
 LOADING_RISK = 0.02  # of a layer whose standby is cache-only, and must first load its weights
 REPLAY_RISK = 0.05  # in addition, of a layer without any standby
 FAULT_EXPOSURE_WEIGHT = 0.3  # on those two, while a fault lasts
@@ -39,7 +40,9 @@ class RiskModel:
         length_count = min(math.ceil(MAX_RANGE_NODE_COUNT * stage_length), layer_count)
         self._lasts = np.minimum(np.c_[:length_count] + np.arange(layer_count), layer_count - 1)
         sums = model.factor_sums / model.factor_sums[-1]
-        self._demands = (sums[self._lasts + 1] - sums[:-1]).astype(np.float32)[:, :, None]
+        demands = sums[self._lasts + 1] - sums[:-1]
+        demands[(np.arange(layer_count) == 0) | (self._lasts == layer_count - 1)] *= END_WEIGHT
+        self._demands = demands.astype(np.float32)[:, :, None]
 
     def estimate_risks(self, batch: PlanBatch) -> FloatArray:
         """Return two rows: the risk of poor failovers, and the risk of missing ones.

@@ -46,7 +46,8 @@ class Endpoint:
         """Close and refuse all connections with revoked peers, in both directions."""
         self._revoked_certificates = revoked_certificates
         for connection in self._connections:
-            if self._is_revoked(connection.peer):
+            # A handshake in progress ends with a refusal that tells the peer the reason.
+            if connection.peer_incarnation and self._is_revoked(connection.peer):
                 connection.close()
 
     @contextlib.asynccontextmanager
