@@ -89,6 +89,9 @@ class Injection:
             "owner": [
                 x["node"] for item in pipelines for x in item["stages"] + item["prompt_stages"]
             ],
+            "prompt_owner": [
+                x["node"] for item in pipelines for x in item["prompt_stages"] or item["stages"]
+            ],
             "leader": [item["leader"] for item in pipelines],
             "worker": self.workers,
             "gateway": self.coordinators,
@@ -104,7 +107,7 @@ class Injection:
         return [x["name"] for x in nodes if layer in x["owned_layers"] + x["standby_layers"]]
 
     def claim_host(self, role):
-        """`role` is owner, leader, worker, gateway or a host's name."""
+        """`role` is owner, prompt_owner, leader, worker, gateway or a host's name."""
         excluded_hosts = self._driver.excluded_hosts.get(self._fault.kind, set())
         with self._driver.lock:
             if not (hosts := sorted(set(self.list_hosts(role)) - self._claims - excluded_hosts)):

@@ -166,9 +166,9 @@ def interrupt_migration(injection, victim):
             injection.hold_fault()
 
 
-def move_layers(injection, is_drain, throttle_duration_s=6):
+def move_layers(injection, is_drain, throttle_duration_s=6, role="owner"):
     """Alone, a drain or a throttle to 30% must not pause a stream for more than 3 s."""
-    host = injection.claim_host("owner")
+    host = injection.claim_host(role)
     time.sleep(1)
     with injection.record_window("planned_move"):
         if is_drain:
@@ -263,6 +263,8 @@ def roll_back_store(injection):
 
 OPTIONAL_FAULTS = {  # run alone, and only if `--kinds` names them
     "long_throttle": partial(move_layers, is_drain=False, throttle_duration_s=25),
+    "prompt_drain": partial(move_layers, is_drain=True, role="prompt_owner"),
+    "kill_prompt_owner": partial(disable_host, role="prompt_owner", method="keep"),
     "lost_cache": kill_cache_holders,
 }
 
