@@ -416,6 +416,49 @@ These runs left out separate machines, power losses, clock jumps, several pipeli
 HTTPS, the upgrade of service units, and a real checkpoint under faults. Tool calls, `n` and `logprobs` had one manual
 resume each after a coordinator's kill, with identical chunks. All runs together counted only 78 preemptions.
 
+## The check after the annealing search and the replay plan
+
+A model that had written neither the product nor the check compared the rules with the design and the docs again. It added:
+
+| Promise | Evidence |
+| --- | --- |
+| A resume waits for its key's concurrency limit | In the idle pool, six resumes of a key with a limit of 3 start at once, on all coordinators. In seed 801 three began within 0.4 s, and three after 10.4 to 10.7 s. |
+| A replay changes no token | `lost_cache` kills every holder of one layer's cache. |
+| A prompt layer moves with its weights alone | `prompt_drain` and `kill_prompt_owner`; `prompt_move_faults` counts the faults during which the prompt route's stages changed. |
+
+Each seed ran once, on four cores of a machine of 32 with a load average of 34 to 57. `G` and the tokens are as above. The runs
+of b70ffef had the check of 71d8dbd.
+
+| Commit | Seed | Options | Faults (on both routes; moving prompt layers) | Tokens | Reused prompt tokens | Preemptions | Longest pause | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| b70ffef | 801 | `G --workers 10 --coordinators 5 --concurrency 12 --burst-size 120 --max-waiting-requests 64` | 24 (3; 1) | 25,869 | 13,536 | 17 | 39.2 s | Exit code 1: finding 24 |
+| b70ffef | 802 | `G --workers 9 --pipelines 2 --memory-share 0.6 --concurrency 16` | 25 (13; 0) | 33,761 | 25,248 | 0 | 25.6 s | Clean |
+| b70ffef | 803 | `G --concurrency 16 --memory-share 0.8 --prompt-route-timeout-s 8`, 9 kinds | 22 (17; 4) | 49,493 | 53,952 | 0 | 9.4 s | Clean; `lost_cache` paused streams for 8.2 and 7.7 s |
+| b70ffef | 804 | `G --coordinators 1 --concurrency 28 --cache-bytes-per-token 2048 --memory-share 0.6 --burst-size 20`, 7 kinds | 14 (0; 0) | 26,570 | 13,216 | 49 | 28.5 s | Clean |
+| 02f55a3 | 805 | `G --workers 8 --coordinators 1 --concurrency 16 --memory-share 0.9 --prompt-route-timeout-s 15`, 4 kinds | 18 (6; 2) | 104,573 | 144,128 | 0 | 1.5 s | Clean |
+| 02f55a3 | 806 | `soak G --workers 5 --concurrency 16 --memory-share 0.7 --duration-s 600 --retention-s 120` | 148 (46; 7) | 159,864 | 186,336 | 42 | 16.1 s | Clean |
+| 2054c55 | 807 | `--conversation-concurrency 10 --schema-concurrency 2 --workers 8 --coordinators 1 --concurrency 24 --max-output-tokens 120 --memory-share 0.8 --prompt-route-timeout-s 12`, 2 kinds | 16 (8; 1) | 96,643 | 157,888 | 0 | 0.9 s | Clean |
+| 2054c55 | 808 | `G --concurrency 16 --memory-share 0.7 --prompt-route-timeout-s 5 --persistent` | 7 (7; 1) | 71,174 | 63,520 | 0 | 10.9 s | Clean |
+
+24. **Requests were refused during a throttle** (seed 801): 18 got 429 `pool_overloaded` in its first 2.1 s. In the second before it,
+    all 120 requests of one key's burst had been admitted, over five coordinators, so 119 requests waited in a queue of 64.
+    A coordinator limits a key's share only among its own requests, and learns of the others' from the leader's next report.
+    The throttle did not cause the refusals, but one key did exclude the others. Neither the rule nor the router was changed,
+    and the run was not repeated; `docs/configuration.md` now states the limit.
+25. **A drain seldom moves prompt layers in these pools.** No drain of seeds 803 and 805 did, which is why `prompt_drain` was added.
+    In seed 807 one of 12 did. The others began with one route, or the planner removed the prompt route.
+26. **Plans change often on shared cores.** Seed 803 had eight cutovers in the 22 s after its last fault.
+27. **The longest pauses of seed 801 were resumes of the key with a concurrency limit,** 39 s after a restart of the whole pool.
+    No other stream paused for 30 s in that fault.
+
+In the soak, a worker that never restarted stayed at 257 to 269 MB and 23 or 24 file descriptors. The two coordinators that never restarted
+went from 122 to 124 MB and from 118 to 129 MB, and their etcd members from 69 and 67 MB to 132 and 125 MB. The second one's file descriptors went from 53
+to 81, and back to 74. etcd's database was level at 15 MB for the second half. Ten minutes do not show that these are bounded.
+
+These runs left out separate machines, power losses, clock jumps, P5's throughput, the upgrade, a real checkpoint, and a prompt above the
+pool's memory. A client cannot see whether a former prompt owner keeps its cache until the new one has it; the simulation's invariant
+requires only that some live owner has it.
+
 ## Not covered
 
 - Throughput after a throttle (P5), and the order of a handover (P6): a client cannot see the latter.
