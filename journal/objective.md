@@ -82,3 +82,43 @@ reached 81%, with 8.7% of the CPU time withheld: 69% before the first event, and
 - **A replay** uses the routes of the failover, not a placement made for it ([routes.md](routes.md#a-replay)).
 - **Constants.** The aim was under half of the old planner's 93. There are about 40 parameters and 75 module constants; the sweep
   was too slow to test the removal of each.
+
+## The last figures of this search
+
+| Scenario | Where, and commit | Share of the ceiling | Pause | Recovery |
+| --- | --- | --- | --- | --- |
+| render, its first 150 s; three runs | One machine, 48bc74d | 103 to 106% before the render, 94 to 101% after it | 2.3 s | 0, 0 and 6 s (goal: 10 s) |
+| office-day | One machine, c049d5c, with 9% of the CPU time withheld | **81%** (goal: 100%) | 2.4 s | **Not within 70 s** of its first two renders |
+| light: 8 streams | One machine, 081adcb | 84% | 1.0 s | 11 s |
+| half-memory; three runs | 24 machines, 081adcb | 83 to 91% healthy, 70 to 81% after the render, **58** to 68% after the crash | 2.7 s | 1 s, 37 s and **not in 180 s** |
+| gray-failure | 24 machines, c049d5c | 85%; no healthy node excluded | 3.5 s (goal: 5 s) | |
+| rejoin | 24 machines, c049d5c | **64%** after the return (goal: 85%) | 2.3 s | |
+| join | 24 machines, 0ca0a63 | **75%** after the joins (goal: 85%) | 1.1 s | |
+| power-strip | 24 machines, c049d5c | 68% after losing two desktops; **20%** after six more | 2.3 s; then a replay of **over 270 s** | |
+
+All compared tokens equalled the reference. The first token came after 6 to 9 s at the median in render, office-day, half-memory and
+real-size, and after 19 to 60 s at p99. No run of office-day had an undisturbed machine; it simulates at 95%.
+
+### Simulated
+
+`layerpool simulate` and `sweep` [differ from real runs](../docs/simulation.md#accuracy) by up to 13 points. One run each.
+
+| `layerpool sweep`, commit 48bc74d | Cases | Recovery: median, worst | Worst pause | Other |
+| --- | --- | --- | --- | --- |
+| `real-size.toml --hardware separate-machines` | 24 | 0 s, **61 s** | 2.3 s | |
+| `--pool-count 20 --seed 100 --victim-count 5` | 92 | 2 s; **8 cases never** | 2.8 s | Those stay at 66 to 76%. Healthy pools: 92% at the median, 63% at worst. |
+| `--pool-count 6 --seed 200 --max-node-count 12 --victim-count 3 --fault render-crash --memory-ratio 2` | 17 | 44 s; **5 cases never** | 1.8 s; **14.7 s** at the crash | No replay |
+| `steady.toml --fault double-crash --victim-count 24` | 24 | | 2.1 s | No replay |
+
+| `layerpool simulate` | Commit | Result |
+| --- | --- | --- |
+| noise | 3fd8cc8 | 92%; **one move at 88 s** (goal: none after 60 s) |
+| busy-afternoon | 3fd8cc8 | First token after **8.5 s** at the median (goal: 7 s) and 21 s at p99; median gap 0.33 s; pause 1.6 s |
+| crash-cold | 3fd8cc8 | 83% after the crash; pause 2.1 s. Its selectors name only two desktops, so it needs no replay. |
+| conversations, against `--no-prefix-reuse` | 53b733b | **2.7 times** the tokens/s (goal: 3); first token after 2.7 s at the median; pause 1.9 s |
+
+Two cases are far from their goals:
+
+- With `--standby-mode off`, render stays at **60%**: the throttled desktop is the only source of its caches.
+- If every holder of twelve layers is lost at peak load, half of the streams resume after **259 s**, and 9% not within **555 s**
+  (goals: 80 s and 260 s). [journal/routes.md](routes.md#a-replay) has the causes.

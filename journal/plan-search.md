@@ -70,6 +70,20 @@ office-day.toml with seeds 17, 1, 2 and 3, which change the first plan and the r
 The fourth copy also made the warm-up's standbys settle later, so `max_copy_count` stays 3. With copies urgent from 3% in a healthy pool too, the worst 30 s after
 the joins of a 64-node pool fell to 94%; the threshold is 15% there.
 
+## Real runs
+
+The first 270 s of office-day.toml, alternately on an otherwise idle machine. 8a9c344 is the third row above, with a fourth copy.
+
+| | 68d515b | 8a9c344 |
+| --- | --- | --- |
+| Share of the ceiling | 73.5, 86.8, 85.5% | 94.1, 88.3, 96.9% |
+| CPU time withheld | 21.5, 0.9, 0.1% | 9.3, 0.1, 0.0% |
+| Longest pause | 2.2, 2.3, 2.0 s | 2.6, 10.1, 2.5 s |
+| Recovery from the first render | never, 13, 18 s | 0, 20, 0 s |
+
+The whole scenario reached 91% on 82c1542, with 6.3% withheld. Its worst minute, with three desktops slow, was at 75%. A run of an intermediate commit at a load
+average of 36 reached 79%, which says little.
+
 ## Real size
 
 With 168 slots for two copies of 80 layers, each of the five slowest desktops must be the only standby of seven layers. A render on either decode owner leaves it three or four to decode, beside
@@ -103,3 +117,12 @@ Selecting the best of four first plans by their real failovers would gain about 
 - The time to ready ignored that one slow node may be the only source of several layers' weights. After one crash, the copy that mattered took 60 s behind five others.
 - An immediate plan gave a full node a prompt layer whose weights it had, while its old layers were still pinned. The cache capacity fell until the cutover settled, and after 6 s
   streams were preempted: 18 of them and a pause of 5.9 s in one simulation. A pause of 10.1 s in one real run of 8a9c344 probably had that cause; its log was not kept.
+
+## What remains
+
+- **A chain through full nodes.** In one of 92 random cases (`--seed 104`, desk-02), the only fast neighbour was full of decode layers. It would first have to pass some on, and the search
+  plans only one step that frees memory, and only of prompt layers. A horizon of 120 s changed nothing, nor did starting that step's search from the dynamic program.
+- **One slow node with all the spare memory.** With two copies' worth of memory (`--seed 200`), that node was the only standby of most layers, and still copying when it was throttled. A later crash needed a replay.
+- **Slow decode owners.** In the real run at real size, a cutover gave a desktop of speed 0.25 a fourth decode layer for a predicted 6%, and the rate fell by 7%.
+- **Short prompts** count as load for the prompt route, although they never take it.
+- **Constants.** The planner now has 50 parameters and about 100 module constants.
