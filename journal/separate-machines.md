@@ -8,7 +8,8 @@ them, and each figure is from one run, so the tables cannot attribute a gain to 
 
 **Result: every compared token is exact, and no render or single crash paused a stream for 3 s in the last runs.
 On 081adcb, the return to 80% within 60 s held in two of three real-size runs and in two of three half-memory runs;
-the other two never recovered. Neither did the one real-size run of the later 82c1542.** Joiners add little, the
+the other two never recovered. Neither did the one real-size run of the later 82c1542.** One run of 235f327 at
+`--scale 8` held 80% in every phase, but its render hit a node without decode layers. Joiners add little, the
 loss of six desktops needed a replay of over 270 s, and the one run with 300 desktops was invalid.
 
 ## Method
@@ -37,6 +38,33 @@ step lasted up to 200 s longer than `bench` makes it.
 it as a render. The tables give the median and the maximum over the workers' machines, in cores.
 
 ## The last runs
+
+### real-size.toml at `--scale 8` on 235f327
+
+One run of the unchanged scenario on 2-core machines, with no other pool beside it. **It reached 80% in every phase,
+under easier conditions than the run of 82c1542 below.** All 280,102 compared tokens were exact. No request failed or
+was refused: 737 completed and 815 were cancelled by the load generator, both counted with the warm-up.
+
+| Phase | Victim | Rate | Recovery | Pause | Fewest running streams | Moved layers |
+| --- | --- | --- | --- | --- | --- | --- |
+| Healthy | | 98% | | 0.9 s | 391 | 0 |
+| Render | desk-22 | 90% | 0 s | 1.3 s | 387 | 15 |
+| Crash | desk-15 | 81% | 18 s | 2.3 s | 389 | 103 |
+
+The first token took 6.8 s at the median, and 35 s at p99. The workers' steal time was 0.01 cores at the median and
+0.09 at most, the round trip 3.0 ms, the 512 KiB answer 12.5 ms, and the bulk rate 119 MB/s, with 115 on the slowest
+link. The report's steal ratio of 15.9% is that of the load generator's mostly idle machine, which lost 0.03 cores.
+
+- **The render hit the prompt route.** `most_layers` chose desk-22, which owned eight prompt layers and no decode
+  layer, as in run 2 below (90%, 0 s). The run therefore does not test the miss of 82c1542, whose victim owned the
+  first seven decode layers.
+- **A node held eight layers, against seven at `--scale 1`.** The 200 MB for a worker's runtime count as 1.6 GB at this
+  scale, so the limit was 31.6 GB instead of about 26.8.
+- **The crash kept both routes, and passed narrowly.** The revocation moved 23 layers, and four more cutovers moved
+  80 by 326 s. The one of 280 s had a predicted gain of -4.0%. Single 10 s windows fell to 74% after the recovery,
+  and the last 30 s reached 90%. From 326 s, the healthy desk-08 owned no layer.
+- **The warm-up had no cutover after the first plan, and no timeout.** Loading the standbys took 117 s over limited
+  links, and the prefill step 46 s.
 
 ### Real size on 82c1542
 
