@@ -92,8 +92,10 @@ class CutoverPolicy:
         current, target, is_forced = snapshot.routes, self._target.routes, snapshot.needs_change
         if target == current and not has_event:
             return Routes()
-        objective = Objective(snapshot)
         can_wait = not (has_event or is_forced)
+        if can_wait and now_s - self._target.cutover_at_s < parameters.cutover_interval_s:
+            return Routes()
+        objective = Objective(snapshot)
         # The caches of new prompt layers need memory from the cutover on.
         has_room = is_reachable(target, snapshot.warm_layers) or not is_blocked(snapshot, target)
         if not has_event and snapshot.is_ready(target) and has_room:

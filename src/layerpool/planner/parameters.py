@@ -58,6 +58,7 @@ class PlannerParameters:
 
     # Timeouts.
     max_lag_s: float = 0.2  # for which a cutover that can wait may pause the streams
+    cutover_interval_s: float = 2.0  # before a cutover that can wait, so that tokens flow between
     pause_timeout_s: float = 8.0  # a paused node waits this long for a balanced plan
     drain_timeout_s: float = 120.0  # the same for a drained one
     vacate_tolerance: float = 0.12  # the loss at which a plan counts as balanced
