@@ -151,3 +151,10 @@ On 487b2ed, 9,999 pass. In seed 27298, the leader reported from 20 s on that the
 and the store's two restorations were unrelated: worker-2 still had its lowered limit. The simulator had queued one change of limits
 while that worker was frozen, and a second one in the instant of its thaw. `Process` appended the suspended callbacks behind the
 new one, so the older limit came last. Suspended callbacks now go first.
+
+## Seeds 40,000 to 49,999
+
+On b70ffef, 9,998 pass. Seeds 46807 and 47671 break the liveness rule. Both have `--cutover-mode revoke` and random routes: the test adds a prompt route that the planner
+predicts to be several times slower, the planner removes it, and each of those cutovers discards the microbatches in flight. The annealing planner answered within 0.1 s, so
+a cutover that can wait now comes at least 2 s after the previous one. Seed 47671 passes with that. In seed 46807 tokens then advance about once a second, but a queued request still has none after 240 s.
+It is not fixed.
