@@ -84,6 +84,16 @@ The first 270 s of office-day.toml, alternately on an otherwise idle machine. 8a
 The whole scenario reached 91% on 82c1542, with 6.3% withheld. Its worst minute, with three desktops slow, was at 75%. A run of an intermediate commit at a load
 average of 36 reached 79%, which says little.
 
+The first 270 s of half-memory.toml, likewise. The first run of 68d515b had 55% of its CPU time withheld, and reached 34%; it is left out.
+
+| | 68d515b | b70ffef |
+| --- | --- | --- |
+| Healthy | 96, 98% | 96, 101, 91% |
+| After the render | 75, 82% | 91, 89, 89% |
+| Recovery | 138, 3 s | 0, 2, 2 s |
+| The 60 s after the crash | 67, 62% | 50, 74, 68% |
+| Longest pause | 2.0, 2.4 s | 2.5, 2.4, 2.3 s |
+
 ## Real size
 
 With 168 slots for two copies of 80 layers, each of the five slowest desktops must be the only standby of seven layers. A render on either decode owner leaves it three or four to decode, beside
