@@ -519,12 +519,9 @@ class PipelineController:
         self._needs_live_sequences = True
         self._reset_stall_deadlines(now_s)
         self.placement.update_scheduler(now_s, healthy)
+        reports = self._fence_reports.values()
         decode_lengths, prompt_lengths = (
-            [
-                run
-                for stage in get_route_stages(plan, route)
-                for run in self._fence_reports[stage.node].lengths[route]
-            ]
+            sorted((run for r in reports for run in r.lengths[route]), key=lambda run: run[0])
             for route in Route
         )
         self.scheduler.resume_sequences(now_s, decode_lengths, prompt_lengths)

@@ -38,7 +38,7 @@ class StallDetector:
             return []
         reports = {name: member.report.progress[self._route] for name, member in members.items()}
         holders = [name for name, r in reports.items() if r.oldest_microbatch_id == microbatch_id]
-        pending = [s for s in stages if reports[s.node].forwarded_microbatch_id < microbatch_id]
+        pending = [s for s in stages if not reports[s.node].has_forwarded(microbatch_id, s)]
         is_computing = any(
             0 < members[name].report.compute_duration_s < MAX_COMPUTE_DURATION_S
             for name in holders

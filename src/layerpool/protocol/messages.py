@@ -17,7 +17,7 @@ from layerpool.protocol.routes import Route
 from layerpool.protocol.status import PipelineLoad, PipelineStatus, Transfer
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, Address, PauseReason
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 
 MAX_SEQUENCE_COUNT = 8192
 """Sequences that one pipeline's workers can hold cache for."""
@@ -229,8 +229,19 @@ class RouteProgress(Record, frozen=True):
     """A worker's microbatches of one route."""
 
     oldest_microbatch_id: int | None = None  # queued or running
-    forwarded_microbatch_id: int = -1  # the highest that has left its stage
+    # By the end layer of a stage: the highest id that has left the worker after that stage.
+    forwarded_microbatch_ids: dict[int, int] = msgspec.field(default_factory=dict)
     is_blocked: bool = False  # the oldest one lacks its epoch, weights or cache prefix
+
+    def has_forwarded(self, microbatch_id: int, stage: Stage) -> bool:
+        """Whether `microbatch_id` or a later one has passed the worker's `stage`.
+
+        The stage may have had another end in the plan under which the microbatch ran.
+        """
+        return any(
+            end_layer > stage.start_layer and forwarded_id >= microbatch_id
+            for end_layer, forwarded_id in self.forwarded_microbatch_ids.items()
+        )
 
 
 class WorkerReport(Message, frozen=True):
@@ -278,7 +289,7 @@ class OriginReport(Message, frozen=True):
 
 class FenceReport(Message, frozen=True):
     stamp: Stamp
-    lengths: tuple[StageLengths, ...]  # of its stage on each route, indexed by `Route`
+    lengths: tuple[StageLengths, ...]  # of its stages on each route, indexed by `Route`
 
 
 class PrefixReport(Message, frozen=True):

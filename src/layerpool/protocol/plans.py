@@ -2,6 +2,10 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterable
+from itertools import groupby
+from typing import Literal
+
 import msgspec
 
 
@@ -27,9 +31,13 @@ class Holding(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
-    """One epoch of one pipeline. It is stored before anyone acts on it, and never changes."""
+    """One epoch of one pipeline. It is stored before anyone acts on it, and never changes.
 
-    format_version: int = 1
+    A route is a contiguous partition of all layers, in order. A node may own any number of stages
+    of each route, but no two adjacent ones. In version 1 it owned at most one of each.
+    """
+
+    format_version: Literal[1, 2] = 2
     pipeline_id: int
     epoch: int
     revocation_epoch: int  # work of epochs below this one is void
@@ -39,8 +47,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     stages: tuple[Stage, ...]  # the decode route; empty while the pipeline cannot run
     incarnations: dict[str, int]  # of the stages' nodes
     reason: str
-    # A second contiguous partition, for prompts and replays; empty if `stages` computes them too.
-    # A node has at most one stage in each route, and may have one in both.
+    # The route of prompts and replays; empty if `stages` computes them too.
     prompt_stages: tuple[Stage, ...] = ()
 
     @property
@@ -68,6 +75,15 @@ class PoolLayout(msgspec.Struct, frozen=True, kw_only=True):
     def get_pipeline_ids(self) -> dict[str, int]:
         """Return the pipeline of each node."""
         return {name: key for key, members in self.pipelines.items() for name in members.nodes}
+
+
+def create_stages(owners: Iterable[str]) -> tuple[Stage, ...]:
+    """Return the route in which the n-th of `owners` owns layer n."""
+    stages: list[Stage] = []
+    for node, run in groupby(owners):
+        start_layer = stages[-1].end_layer if stages else 0
+        stages.append(Stage(node, start_layer, start_layer + len(list(run))))
+    return tuple(stages)
 
 
 def get_owners(stages: tuple[Stage, ...]) -> dict[int, str]:

@@ -39,7 +39,7 @@ class DiagnosticLog:
             stage.node: (pipeline.pipeline_id, route_index, stage.start_layer)
             for pipeline in status.pipelines
             for route_index, stages in ((1, pipeline.prompt_stages), (0, pipeline.stages))
-            for stage in stages
+            for stage in reversed(stages)
         }
         for node in sorted(status.nodes, key=lambda n: start_layers.get(n.name, (np.inf,))):
             if node.name in self._pool.workers:

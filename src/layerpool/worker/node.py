@@ -95,7 +95,7 @@ class WorkerNode:
         self._port = port
         self._queue: dict[int, tuple[Microbatch, ByteArray]] = {}
         self._blocked_ids: set[int] = set()  # of queued microbatches
-        self._forwarded_ids = dict.fromkeys(Route, -1)
+        self._forwarded_ids: dict[Route, dict[int, int]] = {route: {} for route in Route}
         self._sharing = RouteSharing()
         self._slowdown = SlowdownDetector()
         self._deferred_messages: deque[LeaderMessage] = deque()
@@ -123,7 +123,8 @@ class WorkerNode:
         microbatches = [entry[0] for entry in self._queue.values()]
         microbatches += [job.microbatch for job in self.jobs]
         oldest_id = min((m.microbatch_id for m in microbatches if m.route is route), default=None)
-        return RouteProgress(oldest_id, self._forwarded_ids[route], oldest_id in self._blocked_ids)
+        forwarded_ids = dict(self._forwarded_ids[route])
+        return RouteProgress(oldest_id, forwarded_ids, oldest_id in self._blocked_ids)
 
     def get_awaited_sequence_ids(self) -> set[int]:
         """Return the extents that the blocked microbatches read."""
@@ -216,7 +217,7 @@ class WorkerNode:
         self._revocations += [fence.base] if fence else []
         self._revocations.append(Revocation(plan.revocation_epoch, plan.leader_incarnation))
         self._live_sequence_ids, self._next_sequence_id = set(), 0
-        self._forwarded_ids = dict.fromkeys(Route, -1)
+        self._forwarded_ids = {route: {} for route in Route}
 
     def _get_stage_lengths(self, route: Route) -> StageLengths:
         """Report by layer: the leader compares each standby with its own layer's entry count."""
@@ -421,7 +422,8 @@ class WorkerNode:
         rows = [row for row in job.microbatch.rows if row.exit_layer > end_layer]
         stage = epochs.find_stage(self.plans, microbatch_id, end_layer, route) if rows else None
         if stage is None or stage.node != self.name:
-            self._forwarded_ids[route] = max(self._forwarded_ids[route], microbatch_id)
+            forwarded_ids = self._forwarded_ids[route]
+            forwarded_ids[end_layer] = max(forwarded_ids.get(end_layer, -1), microbatch_id)
         if not rows:
             logprobs = list(job.logprobs.values())
             result = MicrobatchResult(

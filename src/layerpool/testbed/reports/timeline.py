@@ -100,19 +100,22 @@ def _draw_ownership(
     palette = colormaps["tab20"]
     color_indexes: dict[str, int] = {}
     image = np.ones((len(route_keys) * layer_count, len(samples), 4))
-    labels: dict[tuple[str, int], tuple[float, float]] = {}  # by node and offset
+    labels: list[tuple[str, float, float]] = []  # a node's stages when it first joins a route
+    labelled_owners: set[tuple[str, int]] = set()  # node and offset
     for column, sample in enumerate(samples):
         for key, stages in _get_routes(sample).items():
             offset = route_keys.index(key) * layer_count
             for node, start, end in stages:
                 color_index = color_indexes.setdefault(node, 7 * len(color_indexes) % palette.N)
                 image[offset + start : offset + end, column] = palette(color_index)
-                position = max(sample.time_s, 0), offset + (start + end) / 2
-                labels.setdefault((node, offset), position)
+                if (node, offset) not in labelled_owners:
+                    labels.append((node, max(sample.time_s, 0), offset + (start + end) / 2))
+            labelled_owners.update((node, offset) for node, _, _ in stages)
     times_s = [*(sample.time_s for sample in samples), max(edges_s[-1], samples[-1].time_s)]
     axis.pcolormesh(times_s, np.arange(len(image) + 1), image, rasterized=True)
     if len(labels) <= MAX_LABEL_COUNT:
-        for (node, _), position in labels.items():
+        for node, time_s, layer in labels:
+            position = (time_s, layer)
             axis.annotate(
                 node, position, xytext=(3, 0), textcoords="offset points", va="center", fontsize=7
             )
