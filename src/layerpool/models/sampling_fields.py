@@ -12,7 +12,8 @@ from layerpool.errors import LayerpoolError
 from layerpool.models.grammar import GrammarError
 from layerpool.models.grammar_probe import MAX_COMPILE_CPU_S, compiles_in_time
 from layerpool.models.interface import JsonObject, Model, SamplingOptions
-from layerpool.models.output_grammar import SchemaError, ToolRules, build_grammar
+from layerpool.models.json_grammar import OutputSchema, SchemaError
+from layerpool.models.output_grammar import ToolRules, build_grammar
 
 MAX_LOGIT_BIAS_COUNT = 1024
 MAX_STOP_TOKEN_COUNT = 64
@@ -139,7 +140,9 @@ class SamplingFields(msgspec.Struct, kw_only=True):
         if self.ignore_eos or not final_token_ids:
             raise FieldError(name, "needs an end token, so it cannot be used with ignore_eos")
         try:
-            grammar = build_grammar(tokenizer, schema, tools)
+            grammar = build_grammar(
+                tokenizer, None if schema is None else OutputSchema(schema), tools
+            )
             if not compiles_in_time(grammar):
                 raise GrammarError(f"it does not compile within {MAX_COMPILE_CPU_S:g} s")
             compiler = tokenizer.load_grammar_compiler(manifest.vocabulary_size)
@@ -156,7 +159,7 @@ class SamplingFields(msgspec.Struct, kw_only=True):
             if function.name is None or function.name in schemas:
                 raise FieldError("tools", "each function needs a name of its own")
             schema = function.parameters or {"additionalProperties": False}
-            schemas[function.name] = schema | {"type": "object"}
+            schemas[function.name] = OutputSchema(schema | {"type": "object"}, function.name)
         choice = self.tool_choice
         if isinstance(choice, Tool):
             if (name := choice.get_function().name) is None or name not in schemas:
