@@ -124,7 +124,10 @@ def _get_last_use_ns(directory: Path) -> int:
 
 def _compute_source_stamp(path: Path) -> bytes:
     """A copy can preserve a file's size and modification time, but not its change time."""
-    paths = sorted((path if path.is_dir() else path.parent).iterdir())
+    from layerpool.models.llama.tokenizer_files import TOOL_TEMPLATE_FILE_NAME
+
+    directory = path if path.is_dir() else path.parent
+    paths = [*sorted(directory.iterdir()), directory / TOOL_TEMPLATE_FILE_NAME]
     states = [
         (str(file).encode(errors="replace"), status.st_size, status.st_mtime_ns, status.st_ctime_ns)
         for file in paths

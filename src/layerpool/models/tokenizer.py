@@ -29,6 +29,8 @@ from layerpool.models.tool_formats import DEFAULT_TOOL_FORMAT
 __all__ = ["ModelTokenizer", "TokenizationError"]
 
 _PLAIN_TEXT_PATTERN = re.compile(r"[\w\s▁]+")
+# The generation_config.json of Llama 3 and Qwen lists these, but their GGUF files name only one.
+_COMMON_END_TOKENS = ("<|end_of_text|>", "<|endoftext|>", "<|eom_id|>", "<|eot_id|>")
 _BYTES_BY_SYMBOL = {symbol: value for value, symbol in enumerate(list_byte_symbols())}
 
 
@@ -69,6 +71,7 @@ class ModelTokenizer:
         named_tokens = _get_named_tokens(self._config)
         contents = [named_tokens.get("eos_token"), named_tokens.get("eot_token")]
         contents += self._config.get("end_tokens", [])
+        contents += [token for token in _COMMON_END_TOKENS if token in self.special_token_ids]
         if self._chat_template is not None:
             ending = self._chat_template.render_turn_ending()
             texts = [self._added_tokens[token_id].content for token_id in self._control_token_ids]

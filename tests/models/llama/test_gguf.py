@@ -1,6 +1,7 @@
 """Imports of GGUF files, against imports of the same weights from safetensors."""
 
 import json
+from pathlib import Path
 
 import gguf
 import numpy as np
@@ -174,15 +175,64 @@ def test_truncated_file_is_refused(tmp_path, size_bytes):
         import_checkpoint(str(path), tmp_path / "model")
 
 
-def test_sentencepiece_vocabulary_merges_by_score_and_falls_back_to_bytes(tmp_path):
-    pieces = {"▁": -9, "a": -9, "b": -9, "▁a": -3, "ab": -1, "▁ab": -2, "ba": -4}
-    tokens = ["<unk>", "<s>", "</s>", *(f"<0x{value:02X}>" for value in range(256)), *pieces]
-    values = {"model": "llama", "tokens": tokens, "bos_token_id": 1, "eos_token_id": 2}
-    values["scores"] = [0] * 259 + list(pieces.values())
-    values["token_type"] = [2, 3, 3] + [6] * 256 + [1] * len(pieces)
+@pytest.mark.parametrize("architecture", ["Llama", "Qwen2"])
+@pytest.mark.parametrize("window_length", [0, 48])
+def test_sliding_window_limits_the_context(tmp_path, architecture, window_length):
+    settings = SETTINGS | select_architecture(architecture)
+    metadata = {f"{settings['model_type']}.attention.sliding_window": window_length}
+    write_gguf(tmp_path / "tiny.gguf", settings, lambda name: "Q8_0", metadata)
+    manifest = import_checkpoint(str(tmp_path / "tiny.gguf"), tmp_path / "model")
+    assert manifest.max_context_tokens == (window_length or settings["max_position_embeddings"])
+
+
+def test_tool_template_is_imported_from_both_formats(tmp_path):
+    template = "{{ tools[0].function.name }}{% for call in messages[-1].tool_calls %}"
+    template += "[TOOL_CALLS][{{ call.function | tojson }}]{% endfor %}"
+    metadata = {"tokenizer.chat_template.tool_use": template}
+    values = write_gguf(tmp_path / "tiny.gguf", SETTINGS, lambda name: "Q8_0", metadata)
+    source = Path(write_checkpoint(tmp_path / "checkpoint", SETTINGS, values))
+    (source / "chat_template.jinja").write_text("{{ messages[0].content }}")
+    (source / "additional_chat_templates").mkdir()
+    (source / "additional_chat_templates/tool_use.jinja").write_text(template)
+    messages, tools = [{"role": "user", "content": "a"}], [{"function": {"name": "b"}}]
+    for path in (tmp_path / "tiny.gguf", source):
+        import_checkpoint(str(path), tmp_path / f"import-{path.name}")
+        tokenizer = open_model(tmp_path / f"import-{path.name}").tokenizer
+        assert tokenizer.encode_chat(messages, tools) == [1]
+        assert tokenizer.encode_chat(messages)[0] == 0
+
+
+PIECES = {"▁": -9, "a": -9, "b": -9, "▁a": -3, "ab": -1, "▁ab": -2, "ba": -4}
+CONTROL_TOKENS = ["<s>", "</s>", "[INST]", "<|eom_id|>", "<|end_of_text|>"]
+SENTENCEPIECE_TOKENS = ["<unk>", *CONTROL_TOKENS, *(f"<0x{n:02X}>" for n in range(256)), *PIECES]
+
+
+def create_sentencepiece_tokenizer(directory, **values):
+    values |= {"model": "llama", "tokens": SENTENCEPIECE_TOKENS}
+    values |= {"bos_token_id": 1, "eos_token_id": 2, "scores": [0] * 262 + list(PIECES.values())}
+    values["token_type"] = [2] + [3] * len(CONTROL_TOKENS) + [6] * 256 + [1] * len(PIECES)
     files = build_tokenizer_files({f"tokenizer.ggml.{k}": v for k, v in values.items()})
     for file_name, content in files.items():
-        (tmp_path / file_name).write_bytes(content)
-    actual = [tokens[token_id] for token_id in ModelTokenizer(tmp_path).encode("ab bab é")]
-    assert actual == ["<s>", "▁ab", "▁", "b", "ab", "▁", "<0xC3>", "<0xA9>"]
+        (directory / file_name).write_bytes(content)
     assert json.loads(files["tokenizer_config.json"]) == {"bos_token": "<s>", "eos_token": "</s>"}
+    return ModelTokenizer(directory)
+
+
+@pytest.mark.parametrize(
+    ("values", "text", "expected"),
+    [
+        ({}, "ab bab é", "<s> ▁ab ▁ b ab ▁ <0xC3> <0xA9>"),
+        ({}, "[INST] ab</s>ab", "<s> [INST] ▁ab </s> ab"),
+        ({}, " ab", "<s> ▁ab"),
+        ({"add_space_prefix": False, "add_eos_token": True}, "ab ab", "<s> ab ▁ab </s>"),
+    ],
+)
+def test_sentencepiece_vocabulary_encodes_as_its_checkpoint(tmp_path, values, text, expected):
+    token_ids = create_sentencepiece_tokenizer(tmp_path, **values).encode(text)
+    assert [SENTENCEPIECE_TOKENS[token_id] for token_id in token_ids] == expected.split()
+
+
+def test_end_tokens_that_the_file_does_not_name_end_an_answer(tmp_path):
+    token_ids = create_sentencepiece_tokenizer(tmp_path).end_token_ids
+    actual = [SENTENCEPIECE_TOKENS[token_id] for token_id in token_ids]
+    assert actual == ["</s>", "<|eom_id|>", "<|end_of_text|>"]

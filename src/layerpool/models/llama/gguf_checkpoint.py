@@ -102,6 +102,8 @@ class GgufCheckpoint:
             "vocab_size": int(embedding.shape[-1]),
             "num_key_value_heads": values.get("attention.head_count_kv"),
             "head_dim": values.get("attention.key_length", values.get("rope.dimension_count")),
+            "sliding_window": values.get("attention.sliding_window") or None,
+            "use_sliding_window": True,
             "eos_token_id": [self._metadata[key] for key in end_keys if key in self._metadata],
         }
         if values.get("rope.dimension_count", document["head_dim"]) != document["head_dim"]:

@@ -13,6 +13,7 @@ from layerpool.models.files import (
     TOKENIZER_FILE_NAME,
     ModelError,
 )
+from layerpool.models.llama.tokenizer_files import add_tool_template
 
 Document = dict[str, Any]
 
@@ -38,14 +39,16 @@ _ADDED_TOKEN_TYPES = (TokenType.CONTROL, TokenType.UNKNOWN, TokenType.USER_DEFIN
 def build_tokenizer_files(metadata: Document) -> dict[str, bytes]:
     values = {key.removeprefix("tokenizer.ggml."): value for key, value in metadata.items()}
     try:
-        special_tokens = {
+        config = {
             f"{name}_token": values["tokens"][values[f"{key}_token_id"]]
             for name, key in _SPECIAL_TOKEN_KEYS.items()
             if f"{key}_token_id" in values
         }
+        if tool_template := metadata.get("tokenizer.chat_template.tool_use"):
+            add_tool_template(config, tool_template)
         files = {
             TOKENIZER_FILE_NAME: msgspec.json.encode(_build_tokenizer(values)),
-            TOKENIZER_CONFIG_FILE_NAME: msgspec.json.encode(special_tokens),
+            TOKENIZER_CONFIG_FILE_NAME: msgspec.json.encode(config),
         }
         if template := metadata.get("tokenizer.chat_template"):
             files[CHAT_TEMPLATE_FILE_NAME] = str.encode(template)
@@ -74,9 +77,10 @@ def _build_tokenizer(values: Document) -> Document:
         if kind in _ADDED_TOKEN_TYPES
     ]
     has_start_token = values["model"] == "llama" or values["pre"] in ("llama-bpe", "tekken")
-    if values.get("add_bos_token", has_start_token):
-        token_id = values["bos_token_id"]
-        document["post_processor"] = _build_start_token_processor(tokens[token_id], token_id)
+    prefix_ids = [values["bos_token_id"]] if values.get("add_bos_token", has_start_token) else []
+    suffix_ids = [values["eos_token_id"]] if values.get("add_eos_token") else []
+    if prefix_ids or suffix_ids:
+        document["post_processor"] = _build_post_processor(tokens, prefix_ids, suffix_ids)
     return {"version": "1.0", **document}
 
 
@@ -113,30 +117,41 @@ def _build_sentencepiece_parts(values: Document, vocabulary: dict[str, int]) -> 
         for split in range(1, len(token))
         if token[:split] in pieces and token[split:] in pieces
     )
-    normalizers: list[Document] = [
-        {"type": "Replace", "pattern": {"String": " "}, "content": _SPACE_MARK}
-    ]
+    has_space_prefix = values.get("add_space_prefix", True)
     decoders: list[Document] = [
         {"type": "Replace", "pattern": {"String": _SPACE_MARK}, "content": " "},
         {"type": "ByteFallback"},
         {"type": "Fuse"},
     ]
-    if values.get("add_space_prefix", True):
-        normalizers.insert(0, {"type": "Prepend", "prepend": _SPACE_MARK})
+    if has_space_prefix:
         decoders.append({"type": "Strip", "content": " ", "start": 1, "stop": 0})
     return {
-        "normalizer": {"type": "Sequence", "normalizers": normalizers},
+        "pre_tokenizer": {
+            "type": "Metaspace",
+            "replacement": _SPACE_MARK,
+            # "first" leaves the text after a special token without a space of its own.
+            "prepend_scheme": "first" if has_space_prefix else "never",
+            "split": False,
+        },
         "decoder": {"type": "Sequence", "decoders": decoders},
         "model": {"merges": [pair for _, _, pair in ranked_merges], "byte_fallback": True},
     }
 
 
-def _build_start_token_processor(token: str, token_id: int) -> Document:
-    start = {"SpecialToken": {"id": token, "type_id": 0}}
-    first, second = ({"Sequence": {"id": name, "type_id": 0}} for name in "AB")
+def _build_post_processor(
+    tokens: list[str], prefix_ids: list[int], suffix_ids: list[int]
+) -> Document:
+    prefix, suffix = (
+        [{"SpecialToken": {"id": tokens[token_id], "type_id": 0}} for token_id in token_ids]
+        for token_ids in (prefix_ids, suffix_ids)
+    )
+    first, second = ([*prefix, {"Sequence": {"id": name, "type_id": 0}}, *suffix] for name in "AB")
     return {
         "type": "TemplateProcessing",
-        "single": [start, first],
-        "pair": [start, first, start, second],
-        "special_tokens": {token: {"id": token, "ids": [token_id], "tokens": [token]}},
+        "single": first,
+        "pair": first + second,
+        "special_tokens": {
+            tokens[index]: {"id": tokens[index], "ids": [index], "tokens": [tokens[index]]}
+            for index in prefix_ids + suffix_ids
+        },
     }

@@ -16,6 +16,7 @@ from layerpool.models.llama.repository import Repository
 
 GENERATION_FILE_NAME = "generation_config.json"
 SPECIAL_TOKENS_FILE_NAME = "special_tokens_map.json"
+TOOL_TEMPLATE_FILE_NAME = "additional_chat_templates/tool_use.jinja"
 
 
 def read_tokenizer_files(repository: Repository) -> dict[str, bytes]:
@@ -32,7 +33,6 @@ def read_tokenizer_files(repository: Repository) -> dict[str, bytes]:
         config["end_tokens"] = sorted(end_tokens)
     if stop_strings := _read_stop_strings(repository):
         config["stop_strings"] = stop_strings
-    files[TOKENIZER_CONFIG_FILE_NAME] = msgspec.json.encode(config)
 
     if repository.has_file(CHAT_TEMPLATE_FILE_NAME):
         files[CHAT_TEMPLATE_FILE_NAME] = repository.read_file(CHAT_TEMPLATE_FILE_NAME)
@@ -46,7 +46,19 @@ def read_tokenizer_files(repository: Repository) -> dict[str, bytes]:
                 f"chat_template in {TOKENIZER_CONFIG_FILE_NAME} is neither a string nor a list "
                 "with a template named 'default'"
             ) from error
+    if repository.has_file(TOOL_TEMPLATE_FILE_NAME):
+        try:
+            content = repository.read_file(TOOL_TEMPLATE_FILE_NAME).decode("utf-8-sig")
+        except UnicodeDecodeError as error:
+            raise ModelError(f"invalid {TOOL_TEMPLATE_FILE_NAME}: {error}") from error
+        add_tool_template(config, content.replace("\r\n", "\n"))
+    files[TOKENIZER_CONFIG_FILE_NAME] = msgspec.json.encode(config)
     return files
+
+
+def add_tool_template(config: dict[str, Any], template: str) -> None:
+    """Set the template for requests with tools. The default template has a file of its own."""
+    config["chat_template"] = [{"name": "tool_use", "template": template}]
 
 
 def _find_end_tokens(document: dict[str, Any]) -> set[str]:
