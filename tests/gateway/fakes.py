@@ -60,6 +60,7 @@ class ByteTokenizer:
 class FakeModel:
     def __init__(self, digest="digest-1", max_context_tokens=2000):
         self.tokenizer = ByteTokenizer()
+        self.tokenizer_digest = "tokenizer-1"
         self.manifest = ModelManifest(
             name="fake",
             backend="fake",

@@ -12,7 +12,7 @@ from openai.types.responses import ResponseStreamEvent
 
 from layerpool.cli.chat import run_chat
 from layerpool.gateway.api_keys import ApiKeys
-from layerpool.gateway.request_store import REQUEST_PREFIX
+from layerpool.gateway.request_store import MODEL_CHANGE_KEY, REQUEST_PREFIX
 from tests.gateway.conftest import create_session
 from tests.gateway.events import join_text, read_event, read_events, read_json
 from tests.gateway.fakes import END_TOKEN_ID, FakeModel, get_expected_text, wait_until
@@ -104,6 +104,20 @@ async def test_record_of_version_1_keeps_its_tokens_and_text(
     await store.commit({REQUEST_PREFIX + request_id: msgspec.msgpack.encode(record)})
     chunks = await read_events(session.get(f"{gateway.url}/v1/streams/{request_id}"))
     assert join_text(chunks[:-1]) == "a b"
+    await store.commit({MODEL_CHANGE_KEY: b"1"})
+    restarted = await start_scripted("a<|im_end|>b")
+    await read_json(session.get(f"{restarted.url}/v1/streams/{request_id}"), 410)
+
+
+async def test_request_does_not_resume_with_another_tokenizer(start_gateway, session):
+    model = FakeModel()
+    model.tokenizer_digest = "tokenizer-2"
+    first, second = await start_gateway(), await start_gateway(model=model)
+    completion = await read_json(post_body(session, first, prompt="a", max_tokens=2))
+    response = await read_json(post_body(session, first, input="a", max_output_tokens=2))
+    for path in (f"streams/{completion['id']}", f"responses/{response['id']}"):
+        body = await read_json(session.get(f"{second.url}/v1/{path}"), 410)
+        assert body["error"]["code"] == "model_changed"
 
 
 async def test_chat_returns_tool_calls(start_scripted, api_key):

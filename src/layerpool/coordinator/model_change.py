@@ -27,6 +27,7 @@ from layerpool.coordinator.model_source import open_or_import_model
 from layerpool.coordinator.policy import POLICY_KEY, ModelIdentity, PolicyCache, PoolPolicy
 from layerpool.coordinator.state import POLICY_FILE_NAME, SQLITE_FILE_NAME, read_coordinator_state
 from layerpool.errors import LayerpoolError
+from layerpool.gateway.request_store import INDEX_VALUE, MODEL_CHANGE_KEY
 from layerpool.models.interface import Model
 from layerpool.protocol.plans import PoolLayout
 from layerpool.security.files import decode_document
@@ -129,4 +130,4 @@ async def _delete_stale_plans(store: Store) -> None:
         version=state.layout.version + 1, next_pipeline_id=state.layout.next_pipeline_id
     )
     puts = {POLICY_KEY: msgspec.json.encode(policy), LAYOUT_KEY: msgspec.json.encode(layout)}
-    await store.commit(puts, (), condition)
+    await store.commit(puts | {MODEL_CHANGE_KEY: INDEX_VALUE}, (), condition)

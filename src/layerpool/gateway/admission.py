@@ -83,6 +83,7 @@ def _create_records(admission: Admission, model: Model) -> list[RequestRecord]:
             request=request,
             model_name=manifest.name,
             model_digest=manifest.digest,
+            tokenizer_digest=model.tokenizer_digest,
             pipeline_id=0,
             created_unix_s=admission.created_unix_s,
             stop_strings=stop_strings,

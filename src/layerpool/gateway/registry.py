@@ -134,9 +134,8 @@ class GenerationRegistry:
             )
         if record is None or record.request.api_key_id != key.id or record.api not in apis:
             raise RequestNotFoundError(request_id)
-        if record.model_digest != self._model.manifest.digest:
-            message = f"{request_id} needs model {record.model_name!r} ({record.model_digest})"
-            raise ApiError(410, "model_changed", f"{message}, which this pool no longer serves")
+        if generation is None:
+            await self._requests.check_model(record, self._model)
         if record.is_background and not (generation and generation.outcome):
             # Another gateway may have continued, finished or cancelled it.
             is_local = generation and (generation.is_running or generation.is_complete)

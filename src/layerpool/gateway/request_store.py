@@ -13,7 +13,7 @@ import msgspec
 
 from layerpool.gateway.http import ApiError, ParameterError
 from layerpool.gateway.recent_tokens import RecentTokens
-from layerpool.models.interface import TokenLogprobs
+from layerpool.models.interface import Model, TokenLogprobs
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.store.interface import Store, StoreUnavailableError
 from layerpool.store.validation import MAX_OPERATION_COUNT, CommitTooLargeError
@@ -28,6 +28,7 @@ CHECKPOINT_PREFIX = "checkpoints/"
 OUTCOME_PREFIX = "requests/outcomes/"
 CANCELLATION_PREFIX = "requests/cancelled/"  # an index of the cancelled outcomes, without tokens
 WRITE_INDEX_PREFIX = "requests/written/"
+MODEL_CHANGE_KEY = "requests/model-changed"  # written by the first change of the pool's model
 # Both fit etcd's defaults: 128 operations, of which the store's marker takes 2, and 1.5 MiB.
 MAX_COMMIT_OPERATIONS = MAX_OPERATION_COUNT - 2
 MAX_CONCURRENT_COMMIT_COUNT = 16
@@ -45,6 +46,15 @@ class RequestNotFoundError(ApiError):
         super().__init__(404, "request_not_found", message)
 
 
+class ModelChangedError(ApiError):
+    def __init__(self, record: RequestRecord) -> None:
+        message = (
+            f"{record.request.request_id} needs the weights and the tokenizer of model "
+            f"{record.model_name!r} ({record.model_digest}), which this pool no longer serves"
+        )
+        super().__init__(410, "model_changed", message)
+
+
 class ResponseDetails(msgspec.Struct, frozen=True, kw_only=True):
     """JSON documents that only the Responses API stores."""
 
@@ -60,6 +70,7 @@ class RequestRecord(msgspec.Struct, frozen=True, kw_only=True):
     request: GenerationRequest
     model_name: str
     model_digest: str
+    tokenizer_digest: str = ""  # empty in the records of releases up to 0.2.0
     pipeline_id: int
     created_unix_s: int  # for display only
     stop_strings: list[str]
@@ -185,6 +196,15 @@ class RequestStore:
         return await self._load_value(
             REQUEST_PREFIX, request_id, RequestRecord, RECORD_FORMAT_VERSION
         )
+
+    async def check_model(self, record: RequestRecord, model: Model) -> None:
+        """Raise `ModelChangedError` unless `model` gives the tokens and the text of `record`."""
+        if record.tokenizer_digest:
+            has_same_tokenizer = record.tokenizer_digest == model.tokenizer_digest
+        else:  # such a record is older than the key
+            has_same_tokenizer = await self._store.get(MODEL_CHANGE_KEY) is None
+        if record.model_digest != model.manifest.digest or not has_same_tokenizer:
+            raise ModelChangedError(record)
 
     async def load_outcome(self, request_id: str) -> Outcome | None:
         return await self._load_value(OUTCOME_PREFIX, request_id, Outcome, FORMAT_VERSION)
