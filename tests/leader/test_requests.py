@@ -1,8 +1,9 @@
 from unittest import mock
 
 from layerpool.leader.members import Exclusion
-from layerpool.leader.pipeline import Phase, PipelineController
+from layerpool.leader.pipeline import PipelineController
 from layerpool.leader.requests import RequestTable
+from layerpool.leader.term import Phase
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.messages import RequestFailure
 from layerpool.protocol.plans import Holding
@@ -41,7 +42,7 @@ def test_request_that_exceeds_the_cache_names_an_excluded_worker():
 def test_copy_to_an_excluded_worker_does_not_postpone_the_failure_of_an_oversized_request():
     identity = Stamp("pool", 0, 0, "leader", 1)
     controller = PipelineController(identity, MANIFEST, PoolSettings(), None, mock.Mock(), 0.0)
-    controller.phase, controller.members = Phase.RUNNING, ScriptedPipeline().table
+    controller.term.phase, controller.members = Phase.RUNNING, ScriptedPipeline().table
     controller.members.connected["desk-01"].holdings = (Holding(0, is_urgent=True),)
     assert not controller._is_capacity_settled()
     controller.members.exclude_node(100.0, "desk-01", Exclusion.ISOLATED, "no connection")

@@ -11,7 +11,8 @@ from layerpool.coordinator.service import WORKER_RECONNECT_S
 from layerpool.errors import PoolUnavailableError
 from layerpool.gateway.request_store import REQUEST_PREFIX
 from layerpool.gateway.router import LEADERLESS_TIMEOUT_S
-from layerpool.leader.pipeline import Phase, PipelineController
+from layerpool.leader.pipeline import PipelineController
+from layerpool.leader.term import Phase
 from layerpool.models.interface import BLOCK_TOKEN_COUNT
 from layerpool.protocol.plans import Plan
 from layerpool.protocol.routes import Route, get_all_stages, get_route_stages

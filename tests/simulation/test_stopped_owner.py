@@ -4,7 +4,7 @@ import dataclasses
 
 import pytest
 
-from layerpool.leader.pipeline import PipelineController
+from layerpool.leader.transitions import PlanTransitions
 from tests.simulation.model import FULL_LAYER_BYTES
 from tests.simulation.pool import SimulatedPool
 
@@ -31,14 +31,14 @@ class StoppedOwnerPool(SimulatedPool):
 
 @pytest.mark.parametrize("seed", [1, 3, 4])
 def test_failover_from_a_stopped_owner_replays_nothing(seed, monkeypatch):
-    cache_losses, apply_decision = [], PipelineController._apply_decision
+    cache_losses, apply_decision = [], PlanTransitions._apply_decision
 
-    def record_decision(controller, now_s, decision, healthy):
-        apply_decision(controller, now_s, decision, healthy)
-        plan = controller.epochs.pending_plan
+    def record_decision(transitions, now_s, decision, healthy):
+        apply_decision(transitions, now_s, decision, healthy)
+        plan = transitions._term.epochs.pending_plan
         if plan and "has stopped for its pause" in plan.reason:
             cache_losses.append(decision.loses_cache)
 
-    monkeypatch.setattr(PipelineController, "_apply_decision", record_decision)
+    monkeypatch.setattr(PlanTransitions, "_apply_decision", record_decision)
     StoppedOwnerPool(seed).run()
     assert cache_losses == [False]

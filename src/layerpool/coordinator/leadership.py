@@ -23,8 +23,9 @@ from layerpool.coordinator.search_budget import SearchAccount, SearchBudget
 from layerpool.coordinator.workers import WorkerRegistry
 from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.errors import LayerpoolError
-from layerpool.leader.pipeline import TICK_INTERVAL_S, Phase, PipelineController
+from layerpool.leader.pipeline import TICK_INTERVAL_S, PipelineController
 from layerpool.leader.sampling import create_sampler
+from layerpool.leader.term import Phase
 from layerpool.models.grammar import GrammarError
 from layerpool.models.interface import Model
 from layerpool.protocol.epochs import Stamp

@@ -1,0 +1,67 @@
+"""Issues microbatches, and commits their results: a pipeline's only commit point. No I/O."""
+
+from __future__ import annotations
+
+from layerpool.leader.requests import RequestTable
+from layerpool.leader.sampling import SamplerTable
+from layerpool.leader.term import Phase, Term
+from layerpool.protocol import epochs
+from layerpool.protocol.messages import Microbatch, MicrobatchResult, PrefixQuery
+from layerpool.scheduler.microbatches import IssuedMicrobatch
+
+
+class MicrobatchDispatcher:
+    def __init__(self, term: Term, requests: RequestTable, sampling: SamplerTable) -> None:
+        self._term = term
+        self._requests = requests
+        self._sampling = sampling
+
+    def record_result(self, now_s: float, result: MicrobatchResult) -> None:
+        """The stamp of `result` must have been validated."""
+        scheduler = self._term.scheduler
+        if result.is_split:
+            scheduler.split_microbatch(result.microbatch_id)
+        scheduler.record_result(
+            now_s, result.microbatch_id, result.end_layer, result.token_ids, result.route
+        )
+        if result.logprobs and (batch := scheduler.in_flight.get(result.microbatch_id)):
+            self._sampling.record_logprobs(batch, result.logprobs)
+
+    def advance_microbatches(self, now_s: float) -> None:
+        """Commit what has returned, and keep the pipeline full. Both need a valid lease."""
+        term = self._term
+        if term.phase in (Phase.STARTING, Phase.FENCING) or not term.port.is_lease_valid():
+            return
+        runs = self._requests.commit_results(now_s)
+        if term.phase is Phase.RUNNING:
+            self._advance_handovers(now_s)
+            while batch := term.scheduler.create_microbatch(now_s):
+                self._send_microbatch(now_s, batch)
+        if runs:
+            self._requests.publish_runs(runs)
+
+    def _send_microbatch(self, now_s: float, batch: IssuedMicrobatch) -> None:
+        term = self._term
+        if self._sampling.samplers:
+            for failure in self._sampling.apply_samplers(batch):
+                self._requests.fail_request(now_s, failure)
+        stage = epochs.find_stage(term.epochs.live_plans, batch.microbatch_id, 0, batch.route)
+        assert stage is not None
+        microbatch = Microbatch(
+            term.create_stamp(),
+            batch.microbatch_id,
+            0,
+            batch.rows,
+            batch.token_ids,
+            route=batch.route,
+            decode_row_count=batch.decode_row_count,
+            expected_gap_s=batch.budget.predicted_gap_s,
+        )
+        term.port.send_to_worker(stage.node, microbatch)
+
+    def _advance_handovers(self, now_s: float) -> None:
+        term, stages = self._term, self._term.epochs.stages
+        term.scheduler.complete_handovers(now_s, stages)
+        for stage, sequence_ids in term.scheduler.handovers.create_queries(now_s, stages).items():
+            query = PrefixQuery(term.create_stamp(), stage, sequence_ids)
+            term.port.send_to_worker(stage.node, query)

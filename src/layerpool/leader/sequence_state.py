@@ -1,0 +1,56 @@
+"""Tells the workers which sequences' cache to keep, and logs the sequences' progress. No I/O."""
+
+from __future__ import annotations
+
+from layerpool.leader.sequence_log import SequenceLogWriter
+from layerpool.leader.term import Phase, Term
+from layerpool.protocol.messages import Fence, LiveSequences
+
+NEW_LOG_COPY_DELAY_S = 1.0
+
+
+class SequenceStateSender:
+    def __init__(self, term: Term) -> None:
+        self.log_writer = SequenceLogWriter(term.scheduler)
+        self.freed_count = 0  # of sequence ids, as last sent to the workers
+        self.needs_update = True  # `LiveSequences` is sent even if it has not changed
+        self._term = term
+        self._max_lengths: dict[int, int] = {}  # as last sent
+
+    def create_fence(self) -> Fence:
+        self.needs_update = True  # a worker forgets the live sequences at its fence
+        return Fence(self._term.base, self._term.scheduler.get_trusted_caches())
+
+    def send_updates(self, now_s: float) -> None:
+        term = self._term
+        if term.phase is Phase.FENCING or not term.epochs.live_plans:
+            return
+        if term.phase is Phase.RUNNING:
+            self._send_log_updates(now_s)
+        capacity = term.scheduler.admission_capacity
+        if term.phase is Phase.RECOVERING:  # the lost layers may need the memory at once
+            healthy = term.members.update_healthy_members(now_s)
+            capacity = term.placement.count_capacity(healthy, is_pinned=False)
+        term.scheduler.evict_prefixes(now_s, capacity)
+        self._send_live_sequences()
+
+    def _send_log_updates(self, now_s: float) -> None:
+        term, members = self._term, self._term.members.connected.values()
+        holders = [m for m in members if 0 in m.report.loaded_layers and not m.has_timed_out]
+        allows_new_copy = now_s - term.phase_start_s > NEW_LOG_COPY_DELAY_S
+        for member, update in self.log_writer.create_updates(
+            term.create_stamp(), term.base, holders, allows_new_copy
+        ):
+            term.port.send_to_worker(member.name, update)
+
+    def _send_live_sequences(self) -> None:
+        term, scheduler = self._term, self._term.scheduler
+        live_ids, max_lengths = scheduler.get_live_sequence_ids(), scheduler.get_max_lengths()
+        freed_count = scheduler.next_sequence_id - len(live_ids)
+        if self.needs_update or (freed_count, max_lengths) != (self.freed_count, self._max_lengths):
+            self.needs_update, self.freed_count, self._max_lengths = False, freed_count, max_lengths
+            message = LiveSequences(
+                term.create_stamp(), sorted(live_ids), scheduler.next_sequence_id, max_lengths
+            )
+            for name in term.members.connected:
+                term.port.send_to_worker(name, message)

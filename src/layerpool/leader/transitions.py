@@ -1,0 +1,173 @@
+"""Moves a pipeline from plan to plan: cutovers, recoveries and their fences. No I/O."""
+
+from __future__ import annotations
+
+from layerpool.leader.assignments import AssignmentSender
+from layerpool.leader.epochs import MAX_LIVE_PLAN_COUNT
+from layerpool.leader.failures import FailureDetector
+from layerpool.leader.members import Member
+from layerpool.leader.placement import PREEMPTION_DELAY_S
+from layerpool.leader.sequence_state import SequenceStateSender
+from layerpool.leader.term import Phase, Term
+from layerpool.planner.interface import Decision
+from layerpool.protocol.messages import FenceReport, ProbeRequest, Revocation
+from layerpool.protocol.plans import Plan
+from layerpool.protocol.routes import Route
+from layerpool.settings import CutoverMode
+
+COLD_FAILOVER_DELAY_S = 3.0
+"""An owner gets this long to return before a failover that needs minutes of replay."""
+STOPPED_OWNER_DELAY_S = 60.0
+"""Instead, if the owner has only stopped computing: the time in which its cache is copied."""
+BARRIER_MICROBATCH_OFFSET = 10_000
+
+
+class PlanTransitions:
+    def __init__(
+        self,
+        term: Term,
+        cutover_mode: CutoverMode,
+        failures: FailureDetector,
+        assignments: AssignmentSender,
+        sequence_state: SequenceStateSender,
+    ) -> None:
+        self.has_enough_memory = True  # False while a recovery finds that the model does not fit
+        self._term = term
+        self._cutover_mode = cutover_mode
+        self._failures = failures
+        self._assignments = assignments
+        self._sequence_state = sequence_state
+        self._fence_reports: dict[str, FenceReport] = {}
+        self._failure_reason = ""
+
+    def update_plans(self, now_s: float) -> None:
+        """Detect failures, settle cutovers, follow the planner and tell the workers."""
+        term, failures = self._term, self._failures
+        if term.epochs.pending_plan or not term.epochs.live_plans:
+            return
+        healthy = term.members.update_healthy_members(now_s)
+        if term.phase is Phase.RECOVERING and (reason := failures.find_foreign_epoch(healthy)):
+            self.renew_plan(now_s, reason)  # the recovery may need that worker to load layers
+            return
+        if term.phase is not Phase.RECOVERING and (reason := failures.find_failure(now_s, healthy)):
+            term.enter_phase(now_s, Phase.RECOVERING)
+            self._failure_reason = reason
+            healthy = term.members.update_healthy_members(now_s)
+        if term.phase is Phase.RUNNING:
+            term.epochs.settle_plans(term.scheduler, healthy, self._assignments.serial)
+        if term.phase is not Phase.FENCING and not self._follow_planner(now_s, healthy):
+            return
+        if term.phase is Phase.RUNNING:
+            term.placement.update_scheduler(now_s, healthy)
+            term.scheduler.prefix_pull_token_s = term.placement.predict_prefix_pull_s(healthy)
+        if not term.epochs.pending_plan:
+            for member in term.members.connected.values():
+                self._assignments.send_assignment(member, term.phase is not Phase.RECOVERING)
+
+    def renew_plan(self, now_s: float, reason: str) -> None:
+        """Revoke all epochs with a plan that keeps the owners of the last one."""
+        epochs = self._term.epochs
+        plan = epochs.propose_plan(
+            epochs.stages,
+            epochs.prompt_stages,
+            epochs.last_plan.incarnations if epochs.last_plan else {},
+            reason,
+            None,
+            self._term.members.connected.values(),
+        )
+        self._write_plan(now_s, plan)
+
+    def activate_plan(self, now_s: float, unix_time_s: float) -> None:
+        """The pending plan is durable."""
+        plan, scheduler = self._term.epochs.activate_plan(now_s, unix_time_s), self._term.scheduler
+        scheduler.has_prompt_route = bool(plan.prompt_stages)
+        scheduler.next_microbatch_id = max(scheduler.next_microbatch_id, plan.first_microbatch_id)
+        scheduler.next_sequence_id = max(scheduler.next_sequence_id, plan.epoch << 32)
+        self.update_plans(now_s)
+
+    def record_fence_report(self, now_s: float, report: FenceReport) -> None:
+        """Resume the sequences once every owner has reported."""
+        term, plan = self._term, self._term.epochs.live_plans[-1]
+        if plan.incarnations.get(report.stamp.node) != report.stamp.incarnation:
+            return
+        self._fence_reports[report.stamp.node] = report
+        healthy = term.members.update_healthy_members(now_s)
+        is_complete = self._fence_reports.keys() >= plan.incarnations.keys()
+        if not is_complete or term.epochs.find_failed_owner(healthy):
+            return
+        term.enter_phase(now_s, Phase.RUNNING)
+        term.base = Revocation(plan.epoch, plan.leader_incarnation)
+        self._sequence_state.needs_update = True
+        self._failures.reset_stall_deadlines(now_s)
+        term.placement.update_scheduler(now_s, healthy)
+        reports = self._fence_reports.values()
+        decode_lengths, prompt_lengths = (
+            sorted((run for r in reports for run in r.lengths[route]), key=lambda run: run[0])
+            for route in Route
+        )
+        term.scheduler.resume_sequences(now_s, decode_lengths, prompt_lengths)
+
+    def _follow_planner(self, now_s: float, healthy: dict[str, Member]) -> bool:
+        """Return False if the decision is void, because excluded nodes have been admitted."""
+        term, is_recovering = self._term, self._term.phase is Phase.RECOVERING
+        decision = term.placement.decide_placement(now_s, healthy, is_recovering)
+        self.has_enough_memory = decision.fits or not is_recovering
+        is_costly = is_recovering and (decision.loses_cache or not decision.fits)
+        if is_costly and term.members.end_avoidable_exclusions(now_s):
+            self.has_enough_memory = True
+            return False
+        self._release_drained_members(keeps_stopped_owners=is_recovering and decision.fits)
+        self._apply_decision(now_s, decision, healthy)
+        if term.phase is Phase.RECOVERING and now_s - term.phase_start_s > PREEMPTION_DELAY_S:
+            term.scheduler.discard_microbatches()  # they keep their sequences' cache allocated
+            # Only preemption frees the memory that the lost layers need, if cache fills it.
+            if decision.fits:
+                term.placement.update_scheduler(now_s, healthy, is_pinned=False)
+        return True
+
+    def _release_drained_members(self, keeps_stopped_owners: bool) -> None:
+        for member in self._term.members.connected.values():
+            is_cache_source = keeps_stopped_owners and member.report.owned_layers
+            if self._term.members.is_drained(member) and not is_cache_source:
+                member.holdings = ()
+
+    def _get_cold_failover_delay_s(self) -> float:
+        reports = (m.report for m in self._term.members.connected.values() if not m.has_timed_out)
+        is_copying = any(report.is_stopped and report.owned_layers for report in reports)
+        return STOPPED_OWNER_DELAY_S if is_copying else COLD_FAILOVER_DELAY_S
+
+    def _apply_decision(self, now_s: float, decision: Decision, healthy: dict[str, Member]) -> None:
+        term = self._term
+        for name, member in healthy.items():
+            if name in decision.probe_nodes and not member.report.is_paused:
+                term.port.send_to_worker(name, ProbeRequest())
+        if not decision.stages or not term.port.is_lease_valid():
+            return
+        is_recovering = term.phase is Phase.RECOVERING
+        first_id: int | None = None
+        if is_recovering:
+            waited_s = now_s - term.phase_start_s
+            if decision.loses_cache and waited_s < self._get_cold_failover_delay_s():
+                return
+        elif self._cutover_mode != "revoke":
+            if len(term.epochs.live_plans) >= MAX_LIVE_PLAN_COUNT:
+                return
+            barrier_id = term.scheduler.next_microbatch_id + BARRIER_MICROBATCH_OFFSET
+            first_id = barrier_id if self._cutover_mode == "barrier" else 0
+        all_stages = decision.stages + decision.prompt_stages
+        plan = term.epochs.propose_plan(
+            decision.stages,
+            decision.prompt_stages,
+            {stage.node: healthy[stage.node].incarnation for stage in all_stages},
+            self._failure_reason if is_recovering else decision.reason,
+            first_id,
+            term.members.connected.values(),
+        )
+        self._write_plan(now_s, plan)
+
+    def _write_plan(self, now_s: float, plan: Plan) -> None:
+        if plan.is_revocation:
+            self._term.enter_phase(now_s, Phase.FENCING)
+            self._term.scheduler.discard_microbatches()
+            self._fence_reports.clear()
+        self._term.port.write_plan(plan)
