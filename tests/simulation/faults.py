@@ -10,7 +10,7 @@ from layerpool.simulation.store import STORE_HOST
 from tests.simulation.model import FULL_LAYER_BYTES, LAYER_BYTES
 
 DURATIONS_S = (0.05, 0.4, 0.8, 1.5, 3.0, 4.5, 8.0, 12.0)
-MIGRATION_PHASES = ("weights", "cache", "plan write", "announcement", "drain", "handoff")
+MIGRATION_PHASES = ("weights", "cache", "plan write", "announcement", "drain", "catch-up")
 
 
 class FaultInjector:
@@ -201,8 +201,8 @@ class FaultInjector:
         plans = epochs.live_plans
         if phase == "plan write":
             plans = (*plans[-1:], epochs.pending_plan) if epochs.pending_plan else ()
-        elif epochs.handoff_serial:
-            plans = plans if phase == "handoff" else ()
+        elif epochs.catch_up_serial:
+            plans = plans if phase == "catch-up" else ()
         elif phase != ("announcement" if epochs._drain_microbatch_id is None else "drain"):
             plans = ()
         if len(plans) < 2:

@@ -38,7 +38,7 @@ def run_rows_before_catch_up(monkeypatch):
     replace_source(monkeypatch, WorkerNode, "_create_job", "(lengths < starts).any()", "False")
 
 
-def retire_plans_before_handoff(monkeypatch):
+def retire_plans_before_catch_up(monkeypatch):
     def settle_plans(self, *arguments):
         self.live_plans = self.live_plans[-1:]
 

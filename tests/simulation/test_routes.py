@@ -114,19 +114,19 @@ def test_pipeline_that_cannot_run_frees_the_cache_of_its_lost_microbatches(monke
     assert run_with_random_routes(monkeypatch, seed).counts["token"]
 
 
-def retire_prompt_route_before_handoff(monkeypatch):
+def retire_prompt_route_before_catch_up(monkeypatch):
     settle_plans = EpochManager.settle_plans
 
     def settle_early(manager, scheduler, *arguments):
         settle_plans(manager, scheduler, *arguments)
-        if manager.handoff_serial:
+        if manager.catch_up_serial:
             manager.live_plans = manager.live_plans[-1:]
 
     monkeypatch.setattr(EpochManager, "settle_plans", settle_early)
 
 
 def delay_cache_updates(monkeypatch):
-    """Otherwise a handoff's last update nearly always arrives before the leader's next tick."""
+    """Otherwise a catch-up's last update nearly always arrives before the leader's next tick."""
     send_next_update = CachePublisher._send_next_update
 
     async def send_late(publisher, *arguments):
@@ -138,7 +138,7 @@ def delay_cache_updates(monkeypatch):
 
 def test_retiring_an_owner_before_its_cache_is_copied_is_detected(monkeypatch):
     delay_cache_updates(monkeypatch)
-    retire_prompt_route_before_handoff(monkeypatch)
+    retire_prompt_route_before_catch_up(monkeypatch)
     with pytest.raises(InvariantError, match=r"^make-before-break:"):
         for seed in range(MAX_DETECTION_SEED_COUNT):
             run_with_random_routes(monkeypatch, seed)

@@ -28,7 +28,7 @@ def test_invariants_hold(seed):
     [
         (planted_bugs.remove_epoch_check, "fencing"),
         (planted_bugs.run_rows_before_catch_up, "exactness"),
-        (planted_bugs.retire_plans_before_handoff, "make-before-break"),
+        (planted_bugs.retire_plans_before_catch_up, "make-before-break"),
         (planted_bugs.shift_resume_index, "exactness"),
         (planted_bugs.answer_before_durability, "durability"),
         (planted_bugs.keep_uncommitted_cache, "exactness"),

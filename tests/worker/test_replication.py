@@ -234,7 +234,7 @@ async def test_a_lost_push_is_pulled_without_the_entries_after_it(pipeline):
     assert sum(pipeline.count_sent_entries()) == 100 + 2 * 5
 
 
-async def test_handoff_waits_for_the_former_owner_and_is_not_paced(pipeline):
+async def test_catch_up_waits_for_the_former_owner_and_is_not_paced(pipeline):
     decode, prompt, _ = pipeline.replicas.values()
     await pipeline.start_replication(NAMES[:2])
     (subscription,) = prompt.get_subscriptions()
@@ -247,8 +247,8 @@ async def test_handoff_waits_for_the_former_owner_and_is_not_paced(pipeline):
     plans = (pipeline.plan, replace(pipeline.plan, epoch=2, prompt_stages=()))
     pipeline.assign_layer(NAMES[:2], plans)
     assert set_pacing_rate.call_args.args == (math.inf,)
-    assert decode.follower.get_handoff_serial(pipeline.serial) < pipeline.serial
-    await wait_until(lambda: decode.follower.get_handoff_serial(0) == pipeline.serial)
+    assert decode.follower.get_catch_up_serial(pipeline.serial) < pipeline.serial
+    await wait_until(lambda: decode.follower.get_catch_up_serial(0) == pipeline.serial)
     assert np.array_equal(read_entries(decode.cache, 1), create_entries(1, 0, 2000))
 
 
@@ -264,7 +264,7 @@ async def test_a_new_prompt_owner_pulls_only_the_prompts_in_progress_at_once(pip
     moved = replace(pipeline.plan, epoch=2, prompt_stages=(Stage("replica", 0, 1),))
     pipeline.assign_layer(NAMES, (pipeline.plan, moved))
     await replica.wait_for_entries(2, 100)
-    assert replica.follower.get_handoff_serial(pipeline.serial) == pipeline.serial
+    assert replica.follower.get_catch_up_serial(pipeline.serial) == pipeline.serial
     assert len(read_entries(replica.cache, 1)) == 0
 
 

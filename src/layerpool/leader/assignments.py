@@ -31,7 +31,7 @@ class AssignmentSender:
         link_rate = term.placement.get_link_rate(member)
         pacing = (degraded_nodes, is_stopped, link_rate)
         incarnations = frozenset(other.incarnation for other in connected.values())
-        state = (plans, holdings, addresses, pacing, incarnations, term.epochs.handoff_serial)
+        state = (plans, holdings, addresses, pacing, incarnations, term.epochs.catch_up_serial)
         if (self.layout_version, state) == member.sent_state:
             return
         fence = self._create_fence() if needs_fence else None

@@ -46,7 +46,7 @@ class EpochManager:
         self.pending_plan: Plan | None = None  # being written to the store
         self.last_plan = stored_plan
         self.last_change_s = 0.0
-        self.handoff_serial = 0  # step 3 needs an assignment from this serial on; 0 before that
+        self.catch_up_serial = 0  # step 3 needs an assignment from this serial on; 0 before that
         self.cutovers: deque[Cutover] = deque(maxlen=MAX_CUTOVER_HISTORY_COUNT)
         self.max_epoch = max(identity.epoch, stored_plan.epoch if stored_plan else 0)
         self._pipeline_id = identity.pipeline_id
@@ -113,7 +113,7 @@ class EpochManager:
             )
         self.live_plans = (plan,) if plan.is_revocation else (*self.live_plans, plan)
         self.last_plan, self.last_change_s = plan, now_s
-        self._drain_microbatch_id, self.handoff_serial = None, 0
+        self._drain_microbatch_id, self.catch_up_serial = None, 0
         return plan
 
     def get_pinned_layers(self, member: Member) -> frozenset[int]:
@@ -143,12 +143,12 @@ class EpochManager:
             if not all(map(self._has_acknowledged, owners)):
                 return
             self._drain_microbatch_id = scheduler.next_microbatch_id
-        if not self.handoff_serial:
+        if not self.catch_up_serial:
             if min(scheduler.in_flight, default=scheduler.next_microbatch_id) >= (
                 self._drain_microbatch_id
             ):
-                self.handoff_serial = serial + 1
-        elif all(member.report.handoff_serial >= self.handoff_serial for member in owners):
+                self.catch_up_serial = serial + 1
+        elif all(member.report.catch_up_serial >= self.catch_up_serial for member in owners):
             self.live_plans = self.live_plans[-1:]
 
     def _has_acknowledged(self, member: Member) -> bool:

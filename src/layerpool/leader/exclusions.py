@@ -8,7 +8,7 @@ from collections import deque
 from collections.abc import Callable, Collection
 
 from layerpool.leader.members import Exclusion, FailureRecord, Member, MemberTable
-from layerpool.leader.peer_tests import Blame, PeerTest
+from layerpool.leader.peer_tests import ConnectivityFault, PeerTest
 from layerpool.protocol.messages import Message, PeerTestResult
 
 PEER_COUNT = 8
@@ -66,10 +66,10 @@ class ExclusionPolicy:
                 self._stall_test = self._start_test(now_s, STALL_TEST_TIMEOUT_S, subjects, healthy)
         elif test.has_expired(now_s):
             self._stall_test = None
-            if blames := test.blame_nodes(connected):
-                for blame in blames:
-                    self._exclude_isolated_node(now_s, blame)
-                return blames[0].explanation
+            if faults := test.find_faults(connected):
+                for fault in faults:
+                    self._exclude_isolated_node(now_s, fault)
+                return faults[0].explanation
             if not test.get_failed_pairs(connected):  # otherwise a link is congested: test again
                 return self._handle_unexplained_stall(now_s, suspects)
         return None
@@ -98,15 +98,17 @@ class ExclusionPolicy:
                 )
             if not test.is_finished(now_s):
                 self._return_tests[member.name] = test
-            elif blame := self._find_remaining_fault(test, record):
-                self._exclude_isolated_node(now_s, blame, is_new_failure=False)
+            elif fault := self._find_remaining_fault(test, record):
+                self._exclude_isolated_node(now_s, fault, is_new_failure=False)
             else:
                 self._members.end_exclusion(now_s, member.name)
 
-    def _find_remaining_fault(self, test: PeerTest, record: FailureRecord) -> Blame | None:
-        blame = test.blame_subject(self._members.connected)
-        if blame and (blame.failed_share > 0.5 or blame.failed_peers & record.failed_peers):
-            return blame
+    def _find_remaining_fault(
+        self, test: PeerTest, record: FailureRecord
+    ) -> ConnectivityFault | None:
+        fault = test.find_subject_fault(self._members.connected)
+        if fault and (fault.failed_share > 0.5 or fault.failed_peers & record.failed_peers):
+            return fault
         return None
 
     def _update_background_test(self, now_s: float, healthy: dict[str, Member]) -> None:
@@ -116,8 +118,8 @@ class ExclusionPolicy:
             self._background_test = None
             if self._is_sampling:
                 self._suspects.extend(next(iter(test.get_failed_pairs(connected)), ())[::-1])
-            elif (blame := test.blame_subject(healthy)) and blame.failed_share > 0.5:
-                self._exclude_isolated_node(now_s, blame)
+            elif (fault := test.find_subject_fault(healthy)) and fault.failed_share > 0.5:
+                self._exclude_isolated_node(now_s, fault)
         elif test is None and self._suspects:
             if suspect := healthy.get(self._suspects.popleft()):
                 self._is_sampling = False
@@ -132,11 +134,11 @@ class ExclusionPolicy:
             )
 
     def _exclude_isolated_node(
-        self, now_s: float, blame: Blame, is_new_failure: bool = True
+        self, now_s: float, fault: ConnectivityFault, is_new_failure: bool = True
     ) -> None:
-        self._members.exclude_node(now_s, blame.name, Exclusion.ISOLATED, blame.explanation)
-        record = self._members.records[blame.name]
-        record.failed_peers = blame.failed_peers
+        self._members.exclude_node(now_s, fault.name, Exclusion.ISOLATED, fault.explanation)
+        record = self._members.records[fault.name]
+        record.failed_peers = fault.failed_peers
         if not is_new_failure:
             record.exclusion_end_s = now_s + BACKGROUND_TEST_INTERVAL_S
 

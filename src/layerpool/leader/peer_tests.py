@@ -19,7 +19,7 @@ ROUND_TRIP_COUNT = 10
 
 
 @dataclass(frozen=True)
-class Blame:
+class ConnectivityFault:
     name: str
     explanation: str
     failed_peers: frozenset[str]
@@ -81,31 +81,31 @@ class PeerTest:
     def get_failed_pairs(self, connected: dict[str, Member]) -> list[Pair]:
         return [pair for pair in self._get_valid_pairs(connected) if self._errors[pair]]
 
-    def blame_subject(self, connected: dict[str, Member]) -> Blame | None:
+    def find_subject_fault(self, connected: dict[str, Member]) -> ConnectivityFault | None:
         """Describe the failures of the first subject, if there are any."""
-        return self._create_blame(self.subjects[0], self._get_valid_pairs(connected))
+        return self._describe_fault(self.subjects[0], self._get_valid_pairs(connected))
 
-    def blame_nodes(self, connected: dict[str, Member]) -> list[Blame]:
+    def find_faults(self, connected: dict[str, Member]) -> list[ConnectivityFault]:
         """Return the nodes that explain a stall at the subjects: a partition's smaller side.
 
         Single failures occur on congested links, so they count only on the stalled hop itself.
         """
         pairs = self._get_valid_pairs(connected)
-        blames = list(filter(None, (self._create_blame(name, pairs) for name in self._members)))
+        faults = list(filter(None, (self._describe_fault(name, pairs) for name in self._members)))
         inbound_counts = Counter(pair[1] for pair in pairs if self._errors[pair])
         # If only one link is cut, its end with fewer layers goes.
-        blames.sort(
-            key=lambda blame: (
-                -blame.failed_share,
-                -inbound_counts[blame.name],
-                len(self._members[blame.name].report.owned_layers),
+        faults.sort(
+            key=lambda fault: (
+                -fault.failed_share,
+                -inbound_counts[fault.name],
+                len(self._members[fault.name].report.owned_layers),
             )
         )
-        subjects = [blame for blame in blames if blame.name in self.subjects]
-        peers = [blame for blame in blames if blame.name not in self.subjects]
+        subjects = [fault for fault in faults if fault.name in self.subjects]
+        peers = [fault for fault in faults if fault.name not in self.subjects]
         if subjects and (subject := subjects[0]).failed_share > 0.5:
             return [subject, *(peer for peer in peers if subject.name not in peer.failed_peers)]
-        if hop_ends := [blame for blame in subjects if blame.failed_peers & set(self.subjects)]:
+        if hop_ends := [fault for fault in subjects if fault.failed_peers & set(self.subjects)]:
             return hop_ends[:1]
         return [
             peer
@@ -123,7 +123,7 @@ class PeerTest:
         valid_names = {name for name in self._members if self._is_valid(name, connected)}
         return [pair for pair in self._errors if valid_names.issuperset(pair)]
 
-    def _create_blame(self, name: str, pairs: list[Pair]) -> Blame | None:
+    def _describe_fault(self, name: str, pairs: list[Pair]) -> ConnectivityFault | None:
         own_pairs = [pair for pair in pairs if name in pair]
         failed_pairs = [pair for pair in own_pairs if self._errors[pair]]
         if not failed_pairs:
@@ -137,4 +137,4 @@ class PeerTest:
         )
         if len(peers) > 1:
             explanation += f"; {name} fails with {len(failed_peers)} of {len(peers)} tested peers"
-        return Blame(name, explanation, failed_peers, len(failed_peers) / len(peers))
+        return ConnectivityFault(name, explanation, failed_peers, len(failed_peers) / len(peers))

@@ -8,7 +8,7 @@ from layerpool.protocol.routes import Route
 
 STALL_TIMEOUT_S = 0.5
 """After this time the suspects test their links; nothing is revoked before that test ends."""
-BLOCKED_HANDOFF_TIMEOUT_S = 2.0
+BLOCKED_CATCH_UP_TIMEOUT_S = 2.0
 """For a new owner that waits for its cache. A revocation would replay what it still lacks."""
 BLOCKED_PROMPT_TIMEOUT_S = 10.0
 """No running stream waits for the prompt route, so its new owners get longer to catch up."""
@@ -50,7 +50,7 @@ class StallDetector:
         if holders and self._route is Route.PROMPT:
             timeout_s = BLOCKED_PROMPT_TIMEOUT_S
         elif holders and is_settling:
-            timeout_s = BLOCKED_HANDOFF_TIMEOUT_S
+            timeout_s = BLOCKED_CATCH_UP_TIMEOUT_S
         if now_s - self._progress_s < timeout_s:
             return []
         if holders or not pending:

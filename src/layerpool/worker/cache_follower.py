@@ -37,7 +37,7 @@ from layerpool.transport.link import Priority
 from layerpool.transport.tasks import TaskSet, run_concurrently, wait_for_event
 from layerpool.worker.cache_backlog import Backlog, PullTracker
 from layerpool.worker.cache_publisher import (
-    HANDOFF_COPY_DELAY_S,
+    CATCH_UP_COPY_DELAY_S,
     LATE_COPY_DELAY_S,
     wait_for_verdict,
 )
@@ -62,7 +62,9 @@ class Source:
     layers: list[int] = field(default_factory=list)  # in transfer order
     backlogs: dict[int, Backlog] = field(default_factory=dict)
     backlog_serial: int = 0  # the assignment after which `backlogs` were requested
-    synchronized_serial: int = 0  # the assignment as of which no handed-off entry was missing
+    synchronized_serial: int = (
+        0  # the assignment as of which no entry of a former owner was missing
+    )
     last_lengths: CacheLengths | None = None
     # Layers of which pushes may have been missed, so that the next lengths apply without delay.
     interrupted_layers: set[int] = field(default_factory=set)
@@ -93,11 +95,11 @@ class CacheFollower:
         self._owned_layers: frozenset[int] = frozenset()
         self._suspended_until_s: dict[int, float] = {}  # by layer
 
-    def get_handoff_serial(self, assignment_serial: int) -> int:
+    def get_catch_up_serial(self, assignment_serial: int) -> int:
         """Return the assignment as of which this worker has all that former owners wrote."""
         serials = []
         for source in self._sources.values():
-            if layers := self._get_handoff_layers(source):
+            if layers := self._get_catch_up_layers(source):
                 backlogs = filter(None, map(source.backlogs.get, layers))
                 if all(map(self._pulls.is_complete, backlogs)):
                     source.synchronized_serial = source.backlog_serial
@@ -142,13 +144,13 @@ class CacheFollower:
             needs_request = set(layers) != set(source.layers) or source.interrupted_layers
             source.layers = layers
             source.backlogs = {k: v for k, v in source.backlogs.items() if k in layers}
-            if needs_request or self._get_handoff_layers(source):
+            if needs_request or self._get_catch_up_layers(source):
                 source.needs_request.set()
         if node.owned_layers - self._owned_layers:
-            self._endpoint.link.ingress.delay_copies(HANDOFF_COPY_DELAY_S)
+            self._endpoint.link.ingress.delay_copies(CATCH_UP_COPY_DELAY_S)
         self._owned_layers = node.owned_layers
 
-    def _get_handoff_layers(self, source: Source) -> list[int]:
+    def _get_catch_up_layers(self, source: Source) -> list[int]:
         """Return the layers that this worker decodes in the newest plan, and `source` has left."""
         node, plan = self._node, self._node.plans[-1]
         stages = [stage for stage in plan.stages if stage.node == node.name and len(node.plans) > 1]
@@ -204,7 +206,7 @@ class CacheFollower:
             source.needs_request.clear()
             live_layers = frozenset(self._live_layers.intersection(source.layers))
             connection.send(Subscribe(self._node.stamp, source.layers, live_layers, source.is_late))
-            layers = source.interrupted_layers.union(self._get_handoff_layers(source))
+            layers = source.interrupted_layers.union(self._get_catch_up_layers(source))
             source.requests.append((get_time_s(), assignment.serial, layers))
             source.interrupted_layers = set()
             await wait_for_event(source.needs_request, POLL_INTERVAL_S)

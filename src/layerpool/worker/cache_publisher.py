@@ -45,7 +45,7 @@ MAX_UPDATE_BYTES = 2 * 2**20  # unless one job wrote more to one layer
 MAX_UNSENT_BYTES = 2 * 2**20
 MAX_UNSENT_DURATION_S = 0.03  # of the link; the rest of a queue stays visible to MAX_LAG_S
 DRAIN_POLL_INTERVAL_S = 0.01
-HANDOFF_COPY_DELAY_S = 0.2
+CATCH_UP_COPY_DELAY_S = 0.2
 LATE_COPY_DELAY_S = 0.5  # half of the time between two `Subscribe`s, so that copies never starve
 MAX_LAG_S = 2.0  # older entries are not pushed; the follower pulls them when it can
 
@@ -68,7 +68,7 @@ class Subscription:
     request: Subscribe
     queue: deque[tuple[float, CacheSegment | CacheLengths]] = field(default_factory=deque)
     is_owner: bool = False  # of a subscribed layer, in the newest plan
-    is_handoff: bool = False  # also, a cutover is under way
+    is_catching_up: bool = False  # also, a cutover is under way
     has_items: asyncio.Event = field(default_factory=asyncio.Event)
     needs_flush: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -90,7 +90,7 @@ class CachePublisher:
 
     def handle_assignment(self) -> None:
         for subscription in self._subscriptions.values():
-            self._update_handoff(subscription)
+            self._update_catch_up(subscription)
 
     def publish_entries(self, job: Job) -> None:
         now_s, entry_bytes = get_time_s(), self._node.cache.entry_bytes
@@ -102,7 +102,7 @@ class CachePublisher:
                     part = replace(segment, layers=layers[offset : offset + step])
                     subscription.queue.append((now_s, part))
                     subscription.has_items.set()
-                    if subscription.is_handoff:
+                    if subscription.is_catching_up:
                         subscription.needs_flush.set()
 
     async def serve_follower(self, connection: Connection) -> None:
@@ -149,7 +149,7 @@ class CachePublisher:
             subscription.request = request
             if request.is_late:
                 self._link.egress.delay_copies(LATE_COPY_DELAY_S)
-            self._update_handoff(subscription)
+            self._update_catch_up(subscription)
             lengths = encode_lengths(cache, request.layers)
             answer = CacheLengths(self._node.stamp, list(cache.indexes), lengths)
             subscription.queue.append((math.inf, answer))
@@ -157,16 +157,16 @@ class CachePublisher:
             subscription.needs_flush.set()
             request, _ = await subscription.connection.receive_expected(Subscribe)
 
-    def _update_handoff(self, subscription: Subscription) -> None:
+    def _update_catch_up(self, subscription: Subscription) -> None:
         plans, request = self._node.plans, subscription.request
         subscription.is_owner = not request.live_layers.isdisjoint(
             get_owned_layers(plans[-1:], request.stamp.node, request.stamp.incarnation)
         )
-        was_handoff = subscription.is_handoff
-        subscription.is_handoff = subscription.is_owner and len(plans) > 1
-        if subscription.is_handoff and not was_handoff:
-            self._link.egress.delay_copies(HANDOFF_COPY_DELAY_S)
-        if subscription.is_handoff:  # the kernel may still hold a part of the last update
+        was_catching_up = subscription.is_catching_up
+        subscription.is_catching_up = subscription.is_owner and len(plans) > 1
+        if subscription.is_catching_up and not was_catching_up:
+            self._link.egress.delay_copies(CATCH_UP_COPY_DELAY_S)
+        if subscription.is_catching_up:  # the kernel may still hold a part of the last update
             subscription.connection.set_pacing_rate(math.inf)
             subscription.needs_flush.set()
 
@@ -206,7 +206,7 @@ class CachePublisher:
                 break
             segments.append(item)
             size_bytes += item_bytes
-        traffic_class = TrafficClass.TAIL if subscription.is_handoff else TrafficClass.LIVE
+        traffic_class = TrafficClass.TAIL if subscription.is_catching_up else TrafficClass.LIVE
         egress, connection = self._link.egress, subscription.connection
         priority = Priority(traffic_class, rank=not subscription.is_owner)
         async with egress.reserve_chunk(priority, size_bytes) as is_granted:
@@ -214,7 +214,7 @@ class CachePublisher:
                 for _ in segments:
                     subscription.queue.popleft()
                 rate = pacer.record_update(get_time_s(), size_bytes, self._link.bytes_per_s)
-                connection.set_pacing_rate(math.inf if subscription.is_handoff else rate)
+                connection.set_pacing_rate(math.inf if subscription.is_catching_up else rate)
                 self._send_entries(connection, merge_segments(segments))
 
     async def _serve_pulls(self, connection: Connection, pull: CachePull) -> None:

@@ -158,7 +158,7 @@ class WorkerRuntime:
             log_version=node.sequence_log.version,
             samples=samples,
             assignment_serial=serial,
-            handoff_serial=self._follower.get_handoff_serial(serial),
+            catch_up_serial=self._follower.get_catch_up_serial(serial),
             progress=tuple(map(node.get_progress, Route)),
             compute_duration_s=get_time_s() - self._job_start_s if node.jobs else 0.0,
             freed_sequence_count=node.freed_sequence_count,
