@@ -12,7 +12,7 @@ from tests.simulation.__main__ import run_pool, run_seed
 from tests.simulation.pool import SimulatedPool
 
 QUICK_SEED_COUNT = 30
-REGRESSION_SEEDS = (271, 4923, 6126, 9338, 27298)
+REGRESSION_SEEDS = (271, 4923, 6126, 9338, 27298, 46807, 47671)
 MAX_DETECTION_SEED_COUNT = 200
 
 

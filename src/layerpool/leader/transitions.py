@@ -149,7 +149,10 @@ class PlanTransitions:
             waited_s = now_s - term.phase_start_s
             if decision.loses_cache and waited_s < self._get_cold_failover_delay_s():
                 return
-        elif self._cutover_mode != "revoke":
+        elif self._cutover_mode == "revoke":
+            if not term.scheduler.progress.has_progressed:
+                return
+        else:
             if len(term.epochs.live_plans) >= MAX_LIVE_PLAN_COUNT:
                 return
             barrier_id = term.scheduler.next_microbatch_id + BARRIER_MICROBATCH_OFFSET

@@ -22,6 +22,7 @@ from layerpool.scheduler.admission import MAX_ADMITTED_COUNT, AdmissionControl
 from layerpool.scheduler.budget import Budget, BudgetPolicy, Demand
 from layerpool.scheduler.microbatches import IssuedMicrobatch, MicrobatchBuilder
 from layerpool.scheduler.prefixes import PrefixCache
+from layerpool.scheduler.progress import ProgressTracker
 from layerpool.scheduler.prompt_route import PromptRoutePolicy
 from layerpool.scheduler.queues import SequenceQueues
 from layerpool.scheduler.replay import get_replay_timing
@@ -62,6 +63,7 @@ class Scheduler:
         self.generated_token_count = 0
         self.preemption_count = 0
         self.prefixes = PrefixCache(manifest.max_context_tokens, reuses_prefixes)
+        self.progress = ProgressTracker()
         self._manifest = manifest
         self._policy = BudgetPolicy()
         self._prompt_policy = PromptRoutePolicy()
@@ -238,6 +240,7 @@ class Scheduler:
                 sequence.mark_replay()
             self._queues.enqueue_sequence(now_s, sequence)
         self.changed_sequences.update(self.admitted.values())
+        self.progress.record_revocation()
         self._prefill_resume_s = now_s + PREFILL_PAUSE_S
         self._refreshed_s = -math.inf
 
@@ -355,6 +358,7 @@ class Scheduler:
         demand.add_demand(interactive)
         demand.add_demand(batch)
         self.demand = demand
+        self.progress.update_sequences(self.admitted, pending)
 
         max_queued_count = max(self._manifest.max_context_tokens, self.cache_token_count // 50)
         self.desired_cache_token_count = max(

@@ -62,9 +62,7 @@ class Source:
     layers: list[int] = field(default_factory=list)  # in transfer order
     backlogs: dict[int, Backlog] = field(default_factory=dict)
     backlog_serial: int = 0  # the assignment after which `backlogs` were requested
-    synchronized_serial: int = (
-        0  # the assignment as of which no entry of a former owner was missing
-    )
+    synchronized_serial: int = 0  # the assignment as of which the catch-up was complete
     last_lengths: CacheLengths | None = None
     # Layers of which pushes may have been missed, so that the next lengths apply without delay.
     interrupted_layers: set[int] = field(default_factory=set)
