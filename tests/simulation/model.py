@@ -82,6 +82,7 @@ class Layer:
 
 class Model:
     has_weights = True
+    tokenizer_digest = "simulated"
     tokenizer = SimpleNamespace(
         end_token_ids=(),
         stop_strings=[],
