@@ -5,6 +5,7 @@ from collections import Counter
 
 import pytest
 
+from layerpool.errors import PoolOverloadedError
 from layerpool.gateway.api_keys import ApiKeys
 from layerpool.gateway.router import Router
 from layerpool.protocol.messages import CoordinatorReport, LedPipeline
@@ -26,7 +27,7 @@ class IdleLeader:
         self.reports_after_selection = False
         self.send_report()
 
-    def send_report(self, waiting_count=0):
+    def send_report(self, waiting_count=0, key_counts=None):
         load = PipelineLoad(
             state="serving",
             running_count=0,
@@ -36,7 +37,7 @@ class IdleLeader:
             predicted_gap_s=0.1,
             capacity_tokens_per_s=100,
         )
-        report = CoordinatorReport([LedPipeline(0, 1, load)], 1, frozenset())
+        report = CoordinatorReport([LedPipeline(0, 1, load, key_counts or {})], 1, frozenset())
         self.router.handle_coordinator_report(self.receive_message, report)
 
     def receive_message(self, message):
@@ -105,6 +106,17 @@ async def test_requests_of_other_gateways_count_for_the_pool_limit(api_keys, gat
     leader.send_report(waiting_count=POOL_LIMIT - KEY_LIMIT - 1)
     for api_key, expected_count in zip(api_keys, [KEY_LIMIT, 1, 0], strict=True):
         assert (await send_burst(gateway, leader, [api_key]))[api_key, 200] == expected_count
+
+
+def test_key_that_waits_through_other_gateways_is_refused_and_displaces_no_other_key():
+    leader = IdleLeader()
+    leader.send_report(3 * POOL_LIMIT, {"busy": 3 * POOL_LIMIT})
+    with pytest.raises(PoolOverloadedError, match="of this API key"):
+        leader.select_pipeline("busy")
+    assert leader.select_pipeline("other") == 0
+    leader.send_report(4 * POOL_LIMIT, {"busy": 3 * POOL_LIMIT})
+    with pytest.raises(PoolOverloadedError, match=f"{POOL_LIMIT} requests are already waiting"):
+        leader.select_pipeline("other")
 
 
 async def test_failed_save_releases_its_share_of_the_limits(api_key, gateway, leader, session):

@@ -122,11 +122,11 @@ def list_waiting_intervals(exchange):
 
 
 def check_overload_refusals(history):
-    """A 429 needs a full queue, or a full half of it for that key on that coordinator."""
+    """A 429 needs a full queue, of which no key counts for more than half, or its key's half."""
     requests = history.requests + history.api_requests + history.idle_pool_requests
     exchanges = [(item, exchange) for item in requests for exchange in item.exchanges]
     intervals = [
-        (*interval, (id(item), request.key_index, item.url))
+        (*interval, (id(item), request.key_index))
         for request, item in exchanges
         if item.status in (None, 200)
         for interval in list_waiting_intervals(item)
@@ -139,10 +139,11 @@ def check_overload_refusals(history):
             for start_s, end_s, identity in intervals
             if start_s < refusal.answered_s and end_s > refusal.sent_s - QUEUE_TOLERANCE_S
         }
-        waiting_counts = Counter(identity[1:] for identity in waiting_exchanges)
+        waiting_counts = Counter(identity[1] for identity in waiting_exchanges)
         key_index = request.key_index
-        key_count, limit = waiting_counts[key_index, refusal.url], history.max_waiting_requests
-        if waiting_counts.total() < limit and key_count < limit // 2:
+        key_count, limit = waiting_counts[key_index], history.max_waiting_requests
+        total_count = sum(min(count, max(limit // 2, 1)) for count in waiting_counts.values())
+        if total_count < limit and key_count < limit // 2:
             message = f"a 429 with at most {key_count} waiting requests of its key"
             yield Violation("overload", refusal.sent_s, f"{message}; the queue holds {limit}")
         if refusal.error_code != "pool_overloaded":

@@ -309,7 +309,7 @@ def refused_request(history):
         ("has_retry_after", True, set()),
         ("has_retry_after", False, {"P4"}),
         ("error_code", "pool_unavailable", {"overload"}),
-        ("url", "another url", {"overload"}),
+        ("url", "another url", set()),
         ("sent_s", 57.0, {"overload"}),
     ],
 )
@@ -319,6 +319,17 @@ def test_overload_refusal(refused_request, list_broken_api_promises, field, valu
 
 
 def test_overload_that_refuses_another_key(refused_request, list_broken_api_promises):
+    refused_request.key_index = 1
+    assert list_broken_api_promises() == {"overload"}
+
+
+def test_one_key_that_fills_the_queue_justifies_no_refusal_of_another(
+    history, refused_request, list_broken_api_promises
+):
+    for index in range(2):
+        exchange = Exchange("url", 50.0, -1, 200, 50.1, ending="closed", ended_s=51.05)
+        history.idle_pool_requests.append(Request(BODY, f"more-{index}", [exchange], "cancelled"))
+    assert list_broken_api_promises() == set()
     refused_request.key_index = 1
     assert list_broken_api_promises() == {"overload"}
 

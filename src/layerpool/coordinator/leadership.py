@@ -29,7 +29,15 @@ from layerpool.leader.term import Phase
 from layerpool.models.grammar import GrammarError
 from layerpool.models.interface import Model
 from layerpool.protocol.epochs import Stamp
-from layerpool.protocol.messages import Detach, Message, RequestFailure, Submit, TokenRun, Tokens
+from layerpool.protocol.messages import (
+    Detach,
+    LedPipeline,
+    Message,
+    RequestFailure,
+    Submit,
+    TokenRun,
+    Tokens,
+)
 from layerpool.protocol.plans import Plan
 from layerpool.protocol.status import Cutover
 from layerpool.settings import PoolSettings
@@ -39,6 +47,7 @@ from layerpool.transport.tasks import TaskSet
 STORE_RETRY_DELAY_S = 0.05
 PLANNER_STATE_INTERVAL_S = 10.0
 HISTORY_RETRY_DELAY_S = 0.5
+REPORTED_KEY_COUNT = 4  # at most two keys can hold half of the queue
 
 Gateway = Callable[[Message], None]
 """Delivers a message to the gateway of this or another coordinator."""
@@ -126,6 +135,11 @@ class PipelineLeader:
                 members.leaving_nodes, controller.members.get_unreliable_names()
             )
             controller.placement.is_rebalancing_enabled = state.is_rebalancing_enabled
+
+    def describe_load(self) -> LedPipeline:
+        counts = self.controller.scheduler.count_waiting_by_key().most_common(REPORTED_KEY_COUNT)
+        load = self.controller.get_load()
+        return LedPipeline(self.pipeline_id, self.revision, load, dict(counts))
 
     def handle_gateway_message(self, gateway: Gateway, message: Submit | Detach) -> None:
         if isinstance(message, Detach):

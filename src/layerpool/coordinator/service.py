@@ -40,7 +40,6 @@ from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.messages import (
     CoordinatorReport,
     Detach,
-    LedPipeline,
     LocateWeights,
     MemberStatus,
     Message,
@@ -324,10 +323,7 @@ class Coordinator:
     def _create_report(self) -> CoordinatorReport:
         leaders = [leader for leader in self._leaders.values() if leader.is_lease_valid()]
         return CoordinatorReport(
-            [
-                LedPipeline(leader.pipeline_id, leader.revision, leader.controller.get_load())
-                for leader in leaders
-            ],
+            [leader.describe_load() for leader in leaders],
             sum(session.is_responsive for session in self._workers.sessions.values()),
             frozenset(
                 name

@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 from collections import Counter, OrderedDict
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from layerpool.environment import get_time_s
 from layerpool.errors import PoolOverloadedError, PoolUnavailableError, PromptTooLargeError
@@ -50,6 +50,8 @@ class Route:
     reported_s: float
     available_s: float  # when its memory last could hold the model
     selected_count: int = 0  # selections since `load` was reported, for load balancing
+    # By API key id: as reported, plus the streams without a token that were opened since.
+    key_waiting_counts: Counter[str] = field(default_factory=Counter)
     opened_count: int = 0  # streams without a token opened since `load` was reported
 
     def can_hold_tokens(self, token_count: int) -> bool:
@@ -142,15 +144,37 @@ class Router:
                 f"the prompt has {prompt_token_count} tokens, "
                 f"but the pool's memory holds the cache of {max_count}"
             )
-        limit = self._max_waiting_count * len(routes)
-        # A report omits the requests that were in transit; `_waiting_counts` omits other gateways.
-        reported_count = sum(route.load.waiting_count + route.opened_count for route in routes)
-        if max(reported_count, self._waiting_counts.total()) + len(unsaved_key_ids) >= limit:
-            raise PoolOverloadedError(f"{limit} requests are already waiting")
-        key_waiting_count = self._waiting_counts[api_key_id] + unsaved_key_ids.count(api_key_id)
-        if key_waiting_count >= (key_limit := max(limit // 2, 1)):
-            raise PoolOverloadedError(f"{key_limit} requests of this API key are already waiting")
+        self.check_queue(api_key_id, unsaved_key_ids)
         return self._select_route(routes, prompt_token_count).pipeline_id
+
+    def check_queue(self, api_key_id: str, unsaved_key_ids: Sequence[str] = ()) -> None:
+        """Raise `PoolOverloadedError` if the queue, or the key's half of it, is full.
+
+        A key can exceed its half through resumes, preemptions, or simultaneous requests to several
+        gateways. That excess does not count against the other keys.
+        """
+        if not (routes := self._get_available_routes()):
+            return
+        limit = self._max_waiting_count * len(routes)
+        key_limit = max(limit // 2, 1)
+        reported_counts: Counter[str] = Counter()
+        for route in routes:
+            reported_counts.update(route.key_waiting_counts)
+        reported_count = sum(route.load.waiting_count + route.opened_count for route in routes)
+        # A report omits the requests that were in transit; `_waiting_counts` omits other gateways.
+        views = (
+            (reported_count, reported_counts),
+            (self._waiting_counts.total(), self._waiting_counts),
+        )
+        total_count = max(
+            count - sum(n - key_limit for n in key_counts.values() if n > key_limit)
+            for count, key_counts in views
+        )
+        if total_count + len(unsaved_key_ids) >= limit:
+            raise PoolOverloadedError(f"{limit} requests are already waiting")
+        key_count = max(reported_counts[api_key_id], self._waiting_counts[api_key_id])
+        if key_count + unsaved_key_ids.count(api_key_id) >= key_limit:
+            raise PoolOverloadedError(f"{key_limit} requests of this API key are already waiting")
 
     def open_stream(
         self, request: GenerationRequest, known_token_ids: list[int], pipeline_id: int | None
@@ -169,6 +193,7 @@ class Router:
             self._route_request(request.request_id)
             if not stream.token_ids and not siblings and stream.pipeline_id in self.routes:
                 self.routes[stream.pipeline_id].opened_count += 1
+                self.routes[stream.pipeline_id].key_waiting_counts[request.api_key_id] += 1
         return stream
 
     def remove_stream(self, stream: RoutedStream) -> None:
@@ -219,6 +244,7 @@ class Router:
                 self.routes[led.pipeline_id], self._needs_routing = route, True
             route.load, route.reported_s = led.load, now_s
             route.selected_count = route.opened_count = 0
+            route.key_waiting_counts = Counter(led.key_waiting_counts)
             if led.load.state != "insufficient_memory":
                 route.available_s = now_s
         if self._needs_routing:

@@ -458,6 +458,7 @@ class LedPipeline(Record, frozen=True):
     pipeline_id: int
     leadership_revision: int
     load: PipelineLoad
+    key_waiting_counts: dict[str, int] = {}  # by API key id, for the keys with the most requests
 
 
 class MemberHealth(Record, frozen=True):

@@ -2,9 +2,12 @@
 
 from __future__ import annotations
 
+import math
+from collections import Counter
 from collections.abc import Iterator
 
 from layerpool.protocol.messages import MAX_SEQUENCE_COUNT
+from layerpool.scheduler.key_shares import DOMINANT_SHARE, KeyShares
 from layerpool.scheduler.prefixes import PrefixCache
 from layerpool.scheduler.sequences import Sequence, ServiceClass
 from layerpool.scheduler.waiting import WaitingQueue
@@ -88,11 +91,30 @@ class AdmissionControl:
         self.reserved_token_count += sequence.reserved_token_count
         sequence.first_overtaker_id = 0
 
+    def promote_light_keys(self, now_s: float, capacity: int) -> None:
+        """Let other keys pass a dominant key whose replays or cache block the queue.
+
+        New requests need no such rule among themselves: the keys take turns.
+        """
+        head = self._waiting.peek_sequence()
+        if head is None or head.is_batch:
+            return
+        if not self._has_memory_for(head.reserved_token_count, head, capacity):
+            shares = self._count_shares()
+            if excess_count := (+self._count_excess_tokens(shares, capacity)).total():
+                free_count = excess_count + capacity - self.reserved_token_count
+                self._waiting.promote_light_keys(now_s, shares, free_count)
+        elif head.is_replay and (shares := self._count_shares()).dominant_key_ids:
+            self._waiting.promote_light_keys(now_s, shares, math.inf)
+
     def iterate_victims(self) -> Iterator[Sequence]:
         """Yield the admitted sequences in the order in which preemption takes their cache."""
+        dominant_key_ids = self._count_shares().dominant_key_ids
 
-        def get_rank(s: Sequence) -> tuple[bool, bool, bool, int]:
-            return not s.is_detached, not s.is_batch, s.has_started, -s.sequence_id
+        def get_rank(s: Sequence) -> tuple[bool, bool, bool, bool, int]:
+            is_kept = s.has_started or s.priority.service_class is ServiceClass.LIGHT_KEY
+            is_dominant = s.api_key_id in dominant_key_ids
+            return not s.is_detached, not s.is_batch, is_kept, not is_dominant, -s.sequence_id
 
         yield from sorted(self._admitted.values(), key=get_rank)
 
@@ -100,27 +122,42 @@ class AdmissionControl:
         """Return sequences of lower rank whose cache the queue's head needs; all or none.
 
         An interactive request displaces batch requests. An interrupted stream also displaces
-        sequences that no client reads, and those without a token.
+        sequences that no client reads, and those without a token. A light key's sequence instead
+        displaces what a dominant key holds beyond its share.
         """
         head = self._waiting.peek_sequence()
         if head is None or head.is_batch:
             return []
         missing_count = self.reserved_token_count + head.reserved_token_count - capacity
-        is_interrupted = head.priority.service_class is ServiceClass.REPLAY
+        is_light = head.priority.service_class is ServiceClass.LIGHT_KEY
+        if is_light and self._is_sequence_count_full():
+            missing_count = max(missing_count, 1)
+        if missing_count <= 0:
+            return []
+        excess_counts: Counter[str] = Counter()
+        if is_light:
+            excess_counts = self._count_excess_tokens(self._count_shares(), capacity)
         victims = []
-        for sequence in self.iterate_victims() if missing_count > 0 else ():
+        for sequence in self.iterate_victims():
             is_cancelled = sequence.is_detached and sequence.request is not None
-            is_new = sequence.request is not None and not sequence.has_started
-            if sequence.is_batch or (is_interrupted and (is_cancelled or is_new)):
+            is_new = (
+                sequence.request is not None
+                and not sequence.has_started
+                and sequence.priority.service_class is not ServiceClass.LIGHT_KEY
+            )
+            if (
+                sequence.is_batch
+                or (is_cancelled and (head.is_replay or is_light))
+                or (is_new and head.is_replay)
+                or excess_counts[sequence.api_key_id] >= max(sequence.reserved_token_count, 1)
+            ):
                 victims.append(sequence)
+                excess_counts[sequence.api_key_id] -= sequence.reserved_token_count
                 missing_count -= sequence.reserved_token_count
                 if missing_count <= 0:
                     return victims
-        return (
-            victims
-            if len(victims) == len(self._admitted) and head.cache_token_count <= capacity
-            else []
-        )
+        is_all = len(victims) == len(self._admitted)
+        return victims if is_all and head.cache_token_count <= capacity else []
 
     def find_oversized_sequences(
         self, now_s: float, capacity: int, is_capacity_settled: bool
@@ -138,7 +175,22 @@ class AdmissionControl:
         """`sole` needs no reserve for growth if it would be the only admitted sequence."""
         if sole and not self._admitted:
             return sole.cache_token_count <= capacity
-        return (
-            self.reserved_token_count + token_count <= capacity
-            and len(self._admitted) + self._prefixes.pinned_extent_count < MAX_ADMITTED_COUNT
-        )
+        has_cache = self.reserved_token_count + token_count <= capacity
+        return has_cache and not self._is_sequence_count_full()
+
+    def _is_sequence_count_full(self) -> bool:
+        return len(self._admitted) + self._prefixes.pinned_extent_count >= MAX_ADMITTED_COUNT
+
+    def _count_shares(self) -> KeyShares:
+        return KeyShares([*self._admitted.values(), *self._waiting.get_sequences()])
+
+    def _count_excess_tokens(self, shares: KeyShares, capacity: int) -> Counter[str]:
+        """Return, by dominant key, the cache that it holds beyond its share of `capacity`."""
+        if self._is_sequence_count_full():
+            capacity = self.reserved_token_count
+        key_ids = shares.dominant_key_ids
+        counts = Counter(dict.fromkeys(key_ids, -int(DOMINANT_SHARE * capacity)))
+        for sequence in self._admitted.values():
+            if sequence.api_key_id in key_ids:
+                counts[sequence.api_key_id] += sequence.reserved_token_count
+        return counts

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+from collections import Counter
 
 import numpy as np
 
@@ -155,6 +156,10 @@ class Scheduler:
             )
             failures.append(RequestFailure(sequence.request_id, reason))
         return failures
+
+    def count_waiting_by_key(self) -> Counter[str]:
+        """Count the sequences without cache: new, preempted and resumed ones."""
+        return self._queues.waiting.count_by_key()
 
     def get_live_sequence_ids(self) -> set[int]:
         return {*self.prefixes.extents, *self._get_abandoned_ids()}
@@ -396,6 +401,7 @@ class Scheduler:
         while self.timing and self.cache_token_count > self.preemption_capacity:
             self._preempt_sequence(now_s, next(victims))
         admission.count_reservations(capacity, self.cache_token_count, self.next_sequence_id)
+        admission.promote_light_keys(now_s, capacity)
         if self.timing and (displaced := admission.find_displaced_sequences(capacity)):
             for sequence in displaced:
                 self._preempt_sequence(now_s, sequence)

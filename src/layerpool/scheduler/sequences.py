@@ -19,6 +19,7 @@ GROWTH_RESERVE_TOKENS = 48
 class ServiceClass(IntEnum):
     """Each class is prefilled before the next. A replay has, or may have, sent a token."""
 
+    LIGHT_KEY = -1  # an interactive sequence that a dominant API key's streams have kept waiting
     REPLAY = 0
     INTERACTIVE = 1
     BATCH_REPLAY = 2
@@ -68,6 +69,11 @@ class Sequence:
     @property
     def is_replay(self) -> bool:
         return self.priority.service_class is ServiceClass.REPLAY
+
+    @property
+    def api_key_id(self) -> str:
+        """Empty until an adopted sequence is claimed."""
+        return self.request.api_key_id if self.request else ""
 
     @property
     def is_batch(self) -> bool:

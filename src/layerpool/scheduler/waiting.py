@@ -3,8 +3,11 @@
 from __future__ import annotations
 
 import bisect
+import math
+from collections import Counter
 from itertools import count
 
+from layerpool.scheduler.key_shares import KeyShares
 from layerpool.scheduler.sequences import Priority, Sequence, ServiceClass
 
 AGING_TOKENS_PER_S = 600.0
@@ -12,6 +15,8 @@ REQUEST_OVERHEAD_TOKENS = 200
 OVERDUE_S = 15.0
 OTHER_KEY_DEBT_DIVISOR = 4
 PROMOTED_TAG = -1.0
+LIGHT_KEY_DELAY_S = 1.0
+MAX_LIGHT_KEY_CREDIT_TOKENS = 8192
 
 
 class FairClock:
@@ -53,6 +58,7 @@ class WaitingQueue:
         self._tiebreakers = count()
         self._promotion_debt = 0  # tokens that the fair order admits before the next promotion
         self._promoted_key_id = ""
+        self._light_key_credit = MAX_LIGHT_KEY_CREDIT_TOKENS  # tokens that may pass replays
         self._clocks = {ServiceClass.INTERACTIVE: FairClock(), ServiceClass.BATCH: FairClock()}
 
     def assign_priority(self, now_s: float, sequence: Sequence, api_key_id: str) -> None:
@@ -84,6 +90,29 @@ class WaitingQueue:
             oldest.priority = Priority(service_class, PROMOTED_TAG)
             self.add_sequence(oldest)
 
+    def promote_light_keys(self, now_s: float, shares: KeyShares, free_count: float) -> None:
+        """Put first the interactive sequences of keys that are far below a dominant key.
+
+        Together they reserve at most `free_count` cache entries. If that is infinite, they instead
+        get at most half of the admitted tokens.
+        """
+        for sequence in self.get_sequences():
+            if sequence.is_batch or (free_count == math.inf and self._light_key_credit <= 0):
+                return
+            if sequence.priority.service_class is not ServiceClass.LIGHT_KEY:
+                if (
+                    now_s - sequence.arrival_s < LIGHT_KEY_DELAY_S
+                    or sequence.reserved_token_count > free_count
+                    or not shares.is_light(sequence)
+                ):
+                    continue
+                if free_count == math.inf:
+                    self._light_key_credit -= sequence.unissued_count + REQUEST_OVERHEAD_TOKENS
+                sequence.priority = Priority(ServiceClass.LIGHT_KEY, sequence.unissued_count)
+                self.add_sequence(sequence)
+            shares.add_sequence(sequence)
+            free_count -= sequence.reserved_token_count
+
     def add_sequence(self, sequence: Sequence) -> None:
         self._discard_entry(sequence)
         sort_key = self._sort_keys[sequence] = (sequence.priority, next(self._tiebreakers))
@@ -91,6 +120,9 @@ class WaitingQueue:
 
     def remove_sequence(self, sequence: Sequence) -> None:
         service_class, tag = sequence.priority
+        if service_class is not ServiceClass.LIGHT_KEY and sequence in self._sort_keys:
+            credit = self._light_key_credit + sequence.unissued_count + REQUEST_OVERHEAD_TOKENS
+            self._light_key_credit = min(credit, MAX_LIGHT_KEY_CREDIT_TOKENS)
         if service_class in self._clocks and sequence is self._find_class_head(service_class):
             self._clocks[service_class].record_admission(tag, sequence.unissued_count)
             if tag != PROMOTED_TAG:
@@ -100,6 +132,9 @@ class WaitingQueue:
 
     def get_sequences(self, max_count: int | None = None) -> list[Sequence]:
         return [sequence for _, _, sequence in self._entries[:max_count]]
+
+    def count_by_key(self) -> Counter[str]:
+        return Counter(sequence.api_key_id for sequence in self._sort_keys)
 
     def peek_sequence(self) -> Sequence | None:
         return self._entries[0][2] if self._entries else None

@@ -1,0 +1,48 @@
+"""Finds the API keys whose streams would otherwise exclude the requests of all other keys."""
+
+from __future__ import annotations
+
+from collections import Counter
+from collections.abc import Iterable
+
+from layerpool.scheduler.sequences import Sequence
+
+DOMINANT_SHARE = 0.45
+"""Twice the busiest key's share of ordinary traffic, and less than each of two equal keys has."""
+
+MIN_DOMINANT_SEQUENCE_COUNT = 8
+"""A few streams are never interrupted for another key, whatever their size."""
+
+LIGHT_KEY_RATIO = 0.5
+"""Of the largest key's share. The gap to 1 keeps two keys from displacing each other in turn."""
+
+
+class KeyShares:
+    """The cache that each key's admitted and interrupted sequences need, at one instant."""
+
+    def __init__(self, sequences: Iterable[Sequence]) -> None:
+        self._token_counts: Counter[str] = Counter()
+        sequence_counts: Counter[str] = Counter()
+        for sequence in sequences:
+            if not sequence.is_batch and (sequence.sequence_id or sequence.has_started):
+                self.add_sequence(sequence)
+                sequence_counts[sequence.api_key_id] += 1
+        min_token_count = DOMINANT_SHARE * self._token_counts.total()
+        self.dominant_key_ids = {
+            key_id
+            for key_id, token_count in self._token_counts.items()
+            if key_id
+            and token_count > min_token_count
+            and sequence_counts[key_id] >= MIN_DOMINANT_SEQUENCE_COUNT
+        }
+
+    def add_sequence(self, sequence: Sequence) -> None:
+        self._token_counts[sequence.api_key_id] += sequence.reserved_token_count
+
+    def is_light(self, sequence: Sequence) -> bool:
+        """Whether the key of the waiting `sequence` stays far below a dominant key with it."""
+        token_count = self._token_counts[sequence.api_key_id]
+        if not sequence.has_started:
+            token_count += sequence.reserved_token_count
+        max_count = max((self._token_counts[key] for key in self.dominant_key_ids), default=0)
+        return token_count <= LIGHT_KEY_RATIO * max_count

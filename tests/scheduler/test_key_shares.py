@@ -1,0 +1,60 @@
+"""One API key's streams keep no other key waiting, whether they run, replay or resume."""
+
+import pytest
+
+from layerpool.scheduler import admission
+from tests.scheduler.pipeline import Pipeline, create_request, start_streams
+
+MAX_START_DELAY_S = 5.0
+
+
+def measure_start_delay_s(pipeline, request_id="other", **fields):
+    submitted_s = pipeline.now_s
+    pipeline.submit_request(request_id, api_key_id=request_id, **fields)
+    pipeline.run_until(lambda: request_id in pipeline.outputs)
+    return pipeline.now_s - submitted_s
+
+
+@pytest.mark.parametrize("key_count", [1, 2])
+def test_request_starts_while_other_keys_preempt_their_own_streams(key_count):
+    pipeline = Pipeline(capacity=8000)
+    for index in range(120):
+        pipeline.submit_request(str(index), max_tokens=400, api_key_id=f"busy-{index % key_count}")
+    pipeline.run_until(lambda: pipeline.scheduler.preemption_count > 30)
+    assert measure_start_delay_s(pipeline, prompt_length=300, max_tokens=200) <= MAX_START_DELAY_S
+
+    sequence = pipeline.scheduler.sequences["other"]
+    sequence_id = sequence.sequence_id
+    pipeline.run_until(lambda: len(pipeline.outputs["other"]) == 200)
+    assert sequence.sequence_id == sequence_id  # it was never preempted
+    pipeline.run_until_idle()
+    assert all(pipeline.outputs[str(index)] == list(range(400)) for index in range(120))
+
+
+def test_request_starts_while_another_key_has_the_maximum_number_of_sequences(monkeypatch):
+    monkeypatch.setattr(admission, "MAX_ADMITTED_COUNT", 40)
+    pipeline = Pipeline()
+    start_streams(pipeline, 40, max_tokens=4000)
+    assert measure_start_delay_s(pipeline) <= MAX_START_DELAY_S
+    assert pipeline.scheduler.preemption_count == 1
+
+
+def test_resumes_of_one_key_share_the_prefill_with_new_requests_of_others():
+    pipeline = Pipeline()
+    for index in range(200):
+        request = create_request(str(index), prompt_length=2000, max_tokens=2, is_resumed=True)
+        pipeline.scheduler.attach_request(0.0, request, [0])
+    pipeline.outputs = {str(index): [0] for index in range(200)}
+    assert measure_start_delay_s(pipeline) <= MAX_START_DELAY_S
+
+    for index in range(200):
+        pipeline.submit_request(f"new-{index}", prompt_length=2000, api_key_id=f"key-{index}")
+    pipeline.run_until(lambda: len(pipeline.outputs) >= 260)
+    assert sum(len(pipeline.outputs[str(index)]) == 2 for index in range(200)) >= 50
+
+
+def test_few_streams_are_not_interrupted_for_another_key():
+    pipeline = Pipeline(capacity=4400)
+    start_streams(pipeline, 4, prompt_length=1000, max_tokens=60)
+    assert measure_start_delay_s(pipeline, prompt_length=400) > MAX_START_DELAY_S
+    assert pipeline.scheduler.preemption_count == 0
