@@ -14,10 +14,37 @@ certificate for a desktop's address, so the default must work with none.
 | A third authority, generated and stored | Needs a migration of `coordinator.json` and of backups, and agreement among coordinators that upgrade at different times. |
 | A third authority, derived from the pool's token key | Chosen. Every coordinator and every backup of 0.1.0 already has the input. With a serial number from the public key and deterministic ECDSA, `authority.pem` has equal bytes everywhere. |
 
-The authority has no name constraints, because the names and addresses of later coordinators are
-unknown. A browser that imports it trusts the pool for every site, which the manual says.
 Issuing a certificate for whatever name a client sends in SNI would have saved `--https-name`, but
 would make a coordinator a valid server for any site that an attacker redirects to it.
+
+## Name constraints
+
+0.2.0's authority had none, because the names of later coordinators are unknown, so a browser that imported it
+trusted the pool for every site. Its `notBefore` of 1969, meant for a reset clock in any time zone, made Firefox
+and rustls reject it. Neither was noticed because only OpenSSL and Chromium had been tried.
+
+| Option | Result |
+| --- | --- |
+| Exactly the current addresses and names | Every DHCP change or new coordinator would need a new file on every client. |
+| A fixed set: private networks, `.local`, `.internal`, `.lan` | Never changes, but breaks bare host names and `--https-name`, and covers intranets under `corp.local`. |
+| Exclude all public top-level domains | Permits bare names, but needs a list of over a thousand that changes. |
+| Private networks, and the coordinators' names from the policy | Chosen. The file changes only with a new name or public network. |
+
+- The key and the subject stay, so files of 0.2.0 keep working and nothing enrolls again. A new key would not
+  withdraw the trust in an old import either, since the coordinators can always derive the old key. The serial
+  number depends on the constraints, because NSS refuses two certificates with one issuer and serial number.
+- One name outside the constraints invalidates a whole certificate. With a single certificate, a third
+  coordinator's host name would have broken clients that reach it by address with an older file. So each name has
+  its own certificate, selected by SNI, and a VPN's public address is left out.
+- A permitted name includes its subdomains, and `dev`, `app` and `work` are both host names and top-level
+  domains. Each name's subdomains are therefore excluded.
+
+## A changed address
+
+The advertised address is in the lease, the policy, etcd's peer URL, mDNS, join tokens and `access.json`. Updating
+each in place would be six paths that run once a year. The coordinator instead closes and reopens its node, which is
+the tested path of a restart; connections to the old address are dead anyway. It does so only for an address at
+least as good as the old one, so an unplugged cable does not move it to `docker0` and back.
 
 ## How the bundled client trusts it
 

@@ -1,6 +1,7 @@
 """The coordinator, token, backup and restore commands, as processes."""
 
 import json
+import re
 import shutil
 import ssl
 import stat
@@ -8,6 +9,7 @@ import subprocess
 import sys
 
 import aiohttp
+import psutil
 import pytest
 
 from layerpool.coordinator.access import format_pool_token
@@ -164,3 +166,23 @@ def test_options_override_the_file_and_errors_name_the_key(tmp_path, monkeypatch
     monkeypatch.setenv("LAYERPOOL_ETCD", str(tmp_path / "absent"))
     with pytest.raises(LayerpoolError, match="LAYERPOOL_ETCD"):
         find_etcd_binary()
+
+
+async def test_join_token_is_not_in_the_process_list(start_coordinator, tmp_path):
+    coordinator, access = await start_coordinator(tmp_path / "coordinator")
+    token = access["worker_token"]
+    for index, options in enumerate((["--join", token], [f"--join={token}"])):
+        directory = tmp_path / f"desk-{index}"
+        options += ["--data-directory", directory, "--host", "127.0.0.1", "--port", "0"]
+        with subprocess.Popen([*COMMAND, "worker", "--no-discovery", *options]) as worker:
+            try:
+                await wait_until((directory / "node.pem").exists)
+                command_line = " ".join(psutil.Process(worker.pid).cmdline())
+            finally:
+                worker.kill()
+        assert "layerpool worker --no-discovery --join" in command_line
+        assert token[:20] not in command_line and token[-20:] not in command_line
+    coordinator.terminate()
+    output = coordinator.communicate()[0]
+    assert re.search(r"run this before \d{4}-\d\d-\d\d 00:00 UTC", output)
+    assert "the only copy of the pool's identity and API keys" in output

@@ -9,6 +9,8 @@ from contextlib import suppress
 import psutil
 import pytest
 
+from layerpool.coordinator.address_change import is_address_replaced
+from layerpool.desktop.network import Interface
 from layerpool.models.synthetic import SyntheticConfig, create_model
 from layerpool.testbed.admin import AdminClient, AdminError
 from tests.desktop.pool_helpers import BackgroundLoad, get_node, list_owners
@@ -33,9 +35,12 @@ class Office:
         self.processes[name] = subprocess.Popen(command, stdout=subprocess.DEVNULL)
 
     def start_coordinator(self, host):
-        access_path = self.directory / "first/access.json"
         self.lan.set_host_address("first", host)
         self.start_process("coordinator", "first", "--model", self.model_path)
+        self.wait_for_access(host)
+
+    def wait_for_access(self, host):
+        access_path = self.directory / "first/access.json"
         self.wait_until(lambda: access_path.exists() and host in access_path.read_text())
         self.access = json.loads(access_path.read_text())
         self.admin = AdminClient([self.access["url"]], self.access["admin_key"])
@@ -111,3 +116,32 @@ def test_mdns_finds_a_moved_coordinator_for_running_and_enrolling_workers(office
     office.wait_for_worker("desk-1", "10.20.0.4")
     with office.create_load() as load:
         load.wait_for_tokens()
+
+
+def test_running_coordinator_follows_its_new_address(office):
+    office.start_worker("desk-0", "--join", office.access["worker_token"])
+    office.wait_for_worker("desk-0", "10.20.0.3")
+    authority_pem = (office.directory / "first/authority.pem").read_text()
+    office.lan.set_host_address("first", "10.20.0.20")
+    office.wait_for_access("10.20.0.20")
+    office.start_worker("desk-1", "--join", office.access["worker_token"], "--no-discovery")
+    office.wait_for_worker("desk-0", "10.20.0.3")
+    office.wait_for_worker("desk-1", "10.20.0.4")
+    with office.create_load() as load:
+        load.wait_for_tokens()
+    assert (office.directory / "first/authority.pem").read_text() == authority_pem
+
+
+@pytest.mark.parametrize(
+    ("advertised", "current", "is_replaced"),
+    [
+        ("eth0 10.0.0.2", ["lo 127.0.0.1", "eth0 10.0.0.3"], True),
+        ("eth0 10.0.0.2", ["wlan0 10.0.1.3"], True),
+        ("lo 127.0.0.1", ["lo 127.0.0.1", "eth0 10.0.0.3"], True),
+        ("wlan0 10.0.1.3", ["wlan0 10.0.1.3", "eth0 10.0.0.3"], False),
+        ("eth0 10.0.0.2", ["lo 127.0.0.1", "docker0 172.17.0.1", "eth0 169.254.3.4"], False),
+    ],
+)
+def test_only_a_usable_address_replaces_the_advertised_one(advertised, current, is_replaced):
+    first, *others = (Interface(*text.split(), 0) for text in (advertised, *current))
+    assert is_address_replaced(first, others) == is_replaced

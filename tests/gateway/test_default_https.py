@@ -132,29 +132,3 @@ def test_commands_need_only_a_url_and_a_key(coordinator):
     result = run_program(*COMMAND, "chat", "Hi", *options, coordinator.api_key)
     assert "HTTP 503" in result.stderr  # the pool has no workers
     assert "no coordinator is reachable" not in result.stderr
-
-
-@pytest.mark.skipif(
-    not (shutil.which("chromium") and shutil.which("certutil")),
-    reason="chromium or certutil is not installed",
-)
-def test_chromium_accepts_the_imported_authority(coordinator, tmp_path):
-    playwright = pytest.importorskip("playwright.sync_api")
-    database = tmp_path / ".pki/nssdb"
-    database.mkdir(parents=True)
-    certutil = ["certutil", "-d", f"sql:{database}"]
-    subprocess.run([*certutil, "-N", "--empty-password"], check=True)
-    subprocess.run(
-        [*certutil, "-A", "-t", "C,,", "-n", "pool", "-i", coordinator.authority_path], check=True
-    )
-    with playwright.sync_playwright() as driver:
-        browser = driver.chromium.launch(
-            executable_path=shutil.which("chromium"),
-            args=["--no-proxy-server"],
-            env=os.environ | {"HOME": str(tmp_path)},
-        )
-        page = browser.new_page()
-        page.goto(coordinator.url)
-        assert page.title() == "layerpool"
-        assert page.evaluate("isSecureContext")
-        browser.close()

@@ -19,7 +19,7 @@ from layerpool.gateway.https import HttpsSettings
 from layerpool.security import certificates
 from layerpool.security.authority import create_identity, create_pool_authority
 from layerpool.security.credentials import issue_credentials
-from layerpool.security.https import PROOF_HEADER, issue_server_context, load_server_context
+from layerpool.security.https import PROOF_HEADER, ServerCertificates, load_server_context
 from layerpool.security.key_digests import get_key_id
 
 REQUEST = {"prompt": "a", "max_tokens": 2}
@@ -27,8 +27,9 @@ REQUEST = {"prompt": "a", "max_tokens": 2}
 
 def create_settings(directory):
     authority = create_pool_authority().derive_https_authority()
-    context = issue_server_context(directory, authority, ["coordinator.example"])
-    return HttpsSettings(context, authority.certificate_pem)
+    server = ServerCertificates(directory)
+    server.issue_certificates(authority, ["10.1.2.3"])
+    return HttpsSettings(server.context, authority.certificate_pem)
 
 
 async def count_chunks(port, key, session=None):

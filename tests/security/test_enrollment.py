@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import shutil
 import stat
+import time
 from datetime import UTC, datetime, timedelta
 
 import pytest
@@ -14,6 +15,7 @@ from layerpool.coordinator.access import (
     EnrollCoordinator,
     RevokeNode,
     RevokeToken,
+    format_current_token,
     format_pool_token,
 )
 from layerpool.coordinator.config import CoordinatorConfig
@@ -159,7 +161,7 @@ async def test_certificate_renews_in_the_existing_contexts(config, tmp_path, mon
             writer.close()
     assert worker.identify_peer(certificate_der) == worker.identity
     certificate = certificates.x509.load_der_x509_certificate(certificate_der)
-    assert certificate.not_valid_before_utc < datetime.fromtimestamp(0, UTC)
+    assert certificate.not_valid_before_utc == datetime.fromtimestamp(0, UTC)
     assert certificate.not_valid_after_utc > datetime.now(UTC) + timedelta(days=3600)
 
 
@@ -189,3 +191,48 @@ async def test_coordinator_of_release_0_1_0_is_refused_by_name_and_version(confi
         with pytest.raises(RequestRefusedError, match=r"'c1' runs layerpool 0\.1\.0 .* 'c0' runs"):
             await call_as_administrator(node, request)
     assert "'c1' runs layerpool 0.1.0" in caplog.text
+
+
+def advance_clock(monkeypatch, hours):
+    now_s = time.time() + 3600 * hours
+    monkeypatch.setattr(time, "time", lambda: now_s)
+
+
+async def test_tokens_expire_and_enrolled_workers_stay(config, tmp_path, monkeypatch):
+    async with open_pool(config) as (node, initial_token):
+        authority, policy = node.state.authority, node.policies.current
+        printed_token = format_current_token(authority, policy, "worker")
+        created_token = await call_as_administrator(node, CreateToken("worker", "", 3600))
+        permanent_token = await call_as_administrator(node, CreateToken("worker", "", None))
+        advance_clock(monkeypatch, 23)
+        worker = await load_or_enroll(tmp_path / "desk", "desk", printed_token)
+        advance_clock(monkeypatch, 26)
+        for token in (initial_token, printed_token, created_token):
+            with pytest.raises(RequestRefusedError, match=r"expired at \d+-"):
+                await load_or_enroll(tmp_path / "late", "late", token)
+            restarted = await load_or_enroll(tmp_path / "desk", "desk", token)
+            assert restarted.identity == worker.identity
+        await worker.renew_certificate()
+
+        parsed = parse_join_token(printed_token)
+        for secret in (parsed.secret[:16], parsed.secret[:16] + b"\xff" * 5):
+            edited_token = format_join_token(replace(parsed, secret=secret))
+            with pytest.raises(RequestRefusedError, match="not a worker token"):
+                await load_or_enroll(tmp_path / "late", "late", edited_token)
+        current_token = format_current_token(authority, policy, "worker")
+        for name, token in (("a", current_token), ("b", permanent_token)):
+            assert (await load_or_enroll(tmp_path / name, name, token)).identity.name == name
+
+
+async def test_printed_token_of_an_earlier_release_gets_an_expiry(config, tmp_path, monkeypatch):
+    async with open_pool(config) as (node, token):
+        await node.policies.update_policy(
+            node.store, lambda policy: setattr(policy.tokens[0], "expires_at_s", None)
+        )
+    advance_clock(monkeypatch, 1000)
+    async with open_pool(config):
+        await load_or_enroll(tmp_path / "desk", "desk", token)
+    advance_clock(monkeypatch, 49)
+    async with open_pool(config):
+        with pytest.raises(RequestRefusedError, match="expired"):
+            await load_or_enroll(tmp_path / "late", "late", token)

@@ -2,6 +2,7 @@
 
 import asyncio
 import shlex
+import time
 from datetime import datetime
 from pathlib import Path
 from typing import Annotated
@@ -125,12 +126,18 @@ def run_coordinator(
     options["etcd_endpoints"] = [url for urls in etcd_endpoints or () for url in urls.split(",")]
     config = load_coordinator_config(config_path, options)
 
+    from layerpool.coordinator.policy import format_expiry, get_rolling_expiry_s
     from layerpool.coordinator.process import run_coordinator_process
-    from layerpool.coordinator.state import AccessFile
+    from layerpool.coordinator.state import AccessFile, read_coordinator_state
     from layerpool.security.https import AUTHORITY_FILE_NAME
 
     def print_instructions(access: AccessFile, path: Path) -> None:
         typer.echo(f"Serving at {access.url}. Keys and join tokens are in {path}.")
+        if read_coordinator_state(path.parent).store_kind == "sqlite":
+            typer.echo(
+                "This machine's disk has the only copy of the pool's identity and API keys. "
+                "`layerpool backup FILE` saves them."
+            )
         if access.url.startswith("https:") and config.https_certificate is None:
             authority_path = path.absolute().with_name(AUTHORITY_FILE_NAME)
             quoted_path = shlex.quote(str(authority_path))
@@ -141,7 +148,9 @@ def run_coordinator(
             )
         if access.worker_token is not None:
             typer.echo(
-                f"On each desktop, run:\n\n  layerpool worker --join {access.worker_token}\n"
+                f"On each desktop, run this before {format_expiry(get_rolling_expiry_s())}; later, "
+                f"the dashboard and {path.name} have a new token:\n\n"
+                f"  layerpool worker --join {access.worker_token}\n"
             )
 
     run_coordinator_process(config, print_instructions)
@@ -159,13 +168,17 @@ def create_token(
         bool, typer.Option("--coordinator", help="For a coordinator: gives full control.")
     ] = False,
     label: Annotated[str, typer.Option(help="Shown by `layerpool token list`.")] = "",
+    valid_hours: Annotated[
+        int, typer.Option(min=0, max=1_000_000, help="Time in which it enrolls. 0 for no expiry.")
+    ] = 24,
 ) -> None:
     """Print a new join token."""
     from layerpool.coordinator.access import CreateToken
     from layerpool.coordinator.commands import call_local_coordinator
 
     path = _get_data_directory(config_path, data_directory)
-    request = CreateToken("coordinator" if is_coordinator else "worker", label)
+    validity_s = 3600 * valid_hours or None
+    request = CreateToken("coordinator" if is_coordinator else "worker", label, validity_s)
     typer.echo(asyncio.run(call_local_coordinator(path, request, str)))
 
 
@@ -178,15 +191,24 @@ def list_tokens(
 
     from layerpool.coordinator.access import AccessListing, ListAccess
     from layerpool.coordinator.commands import call_local_coordinator
+    from layerpool.coordinator.policy import format_expiry
     from layerpool.security.authority import get_token_id
 
     path = _get_data_directory(config_path, data_directory)
     listing = asyncio.run(call_local_coordinator(path, ListAccess(), AccessListing))
     states = {False: "valid", True: "revoked"}
-    tokens = Table("token", "role", "created", "state", "label", box=None)
+    tokens = Table("token", "role", "created", "expires", "state", "label", box=None)
     for token in listing.policy.tokens:
         created = f"{datetime.fromtimestamp(token.created_at_s):%Y-%m-%d %H:%M}"
-        tokens.add_row(token.token_id, token.role, created, states[token.is_revoked], token.label)
+        state, expiry = states[token.is_revoked], "never"
+        if token.expires_at_s is not None:
+            if token is listing.policy.find_valid_token(token.role):
+                expiry = "renewed daily"
+            else:
+                expiry = format_expiry(token.expires_at_s)
+                if not token.is_revoked and token.expires_at_s <= time.time():
+                    state = "expired"
+        tokens.add_row(token.token_id, token.role, created, expiry, state, token.label)
     nodes = Table("node", "role", "token", "state", box=None)
     for name in listing.policy.coordinators:
         nodes.add_row(name, "coordinator", "", "valid")

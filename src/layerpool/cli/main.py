@@ -8,6 +8,7 @@ import typer
 
 from layerpool import __version__
 from layerpool.cli import admin, chat, coordinator, model, service, simulation, testbed, worker
+from layerpool.cli.process_title import hide_secret_arguments
 from layerpool.desktop.logs import LogLevel, configure_logging
 from layerpool.errors import LayerpoolError
 
@@ -57,6 +58,7 @@ def _find_expected_error(error: BaseException) -> LayerpoolError | None:
 
 
 def main() -> None:
+    hide_secret_arguments()
     try:
         create_app()(prog_name="layerpool")
     except (LayerpoolError, ExceptionGroup) as error:

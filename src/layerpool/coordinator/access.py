@@ -7,6 +7,7 @@ import contextlib
 import hmac
 import itertools
 import logging
+import time
 from collections.abc import Iterator
 
 import msgspec
@@ -18,12 +19,14 @@ from layerpool.coordinator.policy import (
     PoolPolicy,
     TokenRecord,
     create_token_record,
+    format_expiry,
+    get_rolling_expiry_s,
 )
 from layerpool.coordinator.rpc_server import RpcServer
 from layerpool.coordinator.state import CoordinatorState, StoreKind
 from layerpool.errors import LayerpoolError, UnknownNodeError
 from layerpool.protocol.messages import PROTOCOL_VERSION
-from layerpool.security.authority import PoolAuthority, create_identity
+from layerpool.security.authority import PoolAuthority, create_identity, read_token_expiry
 from layerpool.security.credentials import NodeCredentials
 from layerpool.security.enrollment import EnrollWorker, GetAuthorityCertificate, RenewCertificate
 from layerpool.security.interface import PeerIdentity, Role
@@ -64,6 +67,7 @@ class CreateToken(Request):
 
     role: Role
     label: str
+    validity_s: int | None = None  # None: it never expires
 
 
 class ListAccess(Request):
@@ -88,9 +92,27 @@ class ChangeModel(Request):
     source: str  # where every coordinator finds the model
 
 
-def format_pool_token(authority: PoolAuthority, policy: PoolPolicy, record: TokenRecord) -> str:
+def format_pool_token(
+    authority: PoolAuthority, policy: PoolPolicy, record: TokenRecord, expiry_s: int | None = None
+) -> str:
     addresses = tuple(policy.coordinators.values())
-    return format_join_token(authority.build_join_token(record.role, record.token_id, addresses))
+    token = authority.build_join_token(record.role, record.token_id, addresses, expiry_s)
+    return format_join_token(token)
+
+
+def format_current_token(
+    authority: PoolAuthority, policy: PoolPolicy | None, role: Role
+) -> str | None:
+    """Return the token for access.json and the dashboard, or None if all are revoked.
+
+    It expires, except a coordinator's from a record without an expiry, which is never printed.
+    """
+    record = policy.find_valid_token(role) if policy else None
+    if policy is None or record is None:
+        return None
+    is_permanent = role == "coordinator" and record.expires_at_s is None
+    expiry_s = None if is_permanent else get_rolling_expiry_s()
+    return format_pool_token(authority, policy, record, expiry_s)
 
 
 def _generate_names(name: str) -> Iterator[str]:
@@ -192,7 +214,8 @@ class AccessService:
     async def _authorize_enrollment(
         self, request: EnrollWorker | EnrollCoordinator, role: Role
     ) -> tuple[PeerIdentity, PoolPolicy]:
-        expected_secret = self._authority.derive_token_secret(role, request.token_id)
+        expiry_s = read_token_expiry(request.secret)
+        expected_secret = self._authority.derive_token_secret(role, request.token_id, expiry_s)
         if not hmac.compare_digest(request.secret, expected_secret):
             raise LayerpoolError(f"the join token is not a {role} token of this pool")
         identity = create_identity(request.name, role, request.token_id)
@@ -207,6 +230,12 @@ class AccessService:
         record = policy.find_token(request.token_id)
         if record is None or record.is_revoked:
             raise LayerpoolError(f"join token {request.token_id} is revoked")
+        expiry_s = record.expires_at_s if expiry_s is None else expiry_s
+        if expiry_s is not None and time.time() >= expiry_s:
+            raise LayerpoolError(
+                f"join token {request.token_id} expired at {format_expiry(expiry_s)}; take the "
+                "current one from a coordinator's access.json, or run `layerpool token create`"
+            )
         if policy.is_revoked(identity):
             raise LayerpoolError(
                 f"node {identity.name} is revoked; it needs a token from `layerpool token create`"
@@ -217,7 +246,7 @@ class AccessService:
         return self._authority.issue_node_certificate(peer, request.public_key_pem)
 
     async def _create_token(self, request: CreateToken, peer: object) -> str:
-        record = create_token_record(request.role, request.label[:200])
+        record = create_token_record(request.role, request.label[:200], request.validity_s)
         policy = await self._policies.update_policy(
             self._store, lambda policy: policy.tokens.append(record)
         )
@@ -250,6 +279,7 @@ class AccessService:
 
         def mark_revoked(policy: PoolPolicy) -> None:
             is_coordinator = policy.coordinators.pop(name, None) is not None
+            policy.https_hosts.pop(name, None)
             if not (is_worker or is_coordinator or name in policy.revoked_nodes):
                 raise UnknownNodeError(f"no node named {name!r} has enrolled in this pool")
             policy.revoked_nodes[name] = len(policy.tokens)

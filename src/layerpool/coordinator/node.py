@@ -20,7 +20,9 @@ from layerpool.coordinator.beacon import open_beacon
 from layerpool.coordinator.bootstrap import resolve_state, select_store_kind
 from layerpool.coordinator.config import CoordinatorConfig
 from layerpool.coordinator.etcd.member import EtcdMember
+from layerpool.coordinator.https import list_declared_hosts
 from layerpool.coordinator.policy import (
+    INITIAL_TOKEN_LABEL,
     POLICY_KEY,
     ModelIdentity,
     PolicyCache,
@@ -135,7 +137,8 @@ async def open_node(
         stack.callback((await server.start_listener(listen_address)).close)
 
         async def register_node() -> None:
-            await retry_until_available(lambda: _register_node(node, model))
+            https_hosts = list_declared_hosts(config, address.host)
+            await retry_until_available(lambda: _register_node(node, model, https_hosts))
 
         async def maintain_node() -> None:
             await register_node()
@@ -166,11 +169,15 @@ async def _monitor_disk(data_directory: Path) -> None:
             await asyncio.sleep(DISK_ERROR_INTERVAL_S)
 
 
-async def _register_node(node: CoordinatorNode, model: ModelIdentity) -> None:
+async def _register_node(
+    node: CoordinatorNode, model: ModelIdentity, https_hosts: list[str]
+) -> None:
     """Create the policy of a new pool, and record this coordinator's address in it."""
     identity = node.credentials.identity
     if node.state.is_creator and node.policies.current is None:
-        tokens = [create_token_record(role, "initial") for role in ("worker", "coordinator")]
+        tokens = [
+            create_token_record(role, INITIAL_TOKEN_LABEL) for role in ("worker", "coordinator")
+        ]
         value = msgspec.json.encode(PoolPolicy(model.name, model.digest, tokens))
         await node.store.commit({POLICY_KEY: value}, expected_revisions={POLICY_KEY: 0})
 
@@ -181,6 +188,8 @@ async def _register_node(node: CoordinatorNode, model: ModelIdentity) -> None:
         if policy.is_revoked(identity):
             raise LayerpoolError(f"coordinator {identity.name} is revoked")
         policy.coordinators[identity.name] = node.address
+        policy.https_hosts[identity.name] = https_hosts
+        policy.expire_initial_worker_token()
 
     await node.policies.update_policy(node.store, add_address)
 

@@ -24,6 +24,8 @@ from layerpool.store.interface import Entry, Store, StoreUnavailableError
 
 POLICY_KEY = "security/policy"
 REFRESH_INTERVAL_S = 1.0
+INITIAL_TOKEN_LABEL = "initial"
+DAY_S = 86400
 
 logger = logging.getLogger(__name__)
 
@@ -34,6 +36,7 @@ class TokenRecord(msgspec.Struct):
     label: str
     created_at_s: int  # Unix time, for display only
     is_revoked: bool = False
+    expires_at_s: int | None = None  # Unix time; for a token that states no expiry itself
 
 
 class ModelIdentity(msgspec.Struct, frozen=True):
@@ -59,6 +62,8 @@ class PoolPolicy(Document):
     model_source: str = ""  # the argument of the latest `layerpool change-model`
     previous_models: list[ModelIdentity] = msgspec.field(default_factory=list)
     has_stale_plans: bool = False  # the stored plans are those of a previous model
+    # By coordinator: its names and public addresses, which the HTTPS authority permits.
+    https_hosts: dict[str, list[str]] = msgspec.field(default_factory=dict)
 
     @property
     def model(self) -> ModelIdentity:
@@ -104,6 +109,12 @@ class PoolPolicy(Document):
         valid = (token for token in self.tokens if token.role == role and not token.is_revoked)
         return next(valid, None)
 
+    def expire_initial_worker_token(self) -> None:
+        """Releases before 0.3.0 printed it without an expiry, for use on a command line."""
+        first = self.tokens[0]
+        if first.label == INITIAL_TOKEN_LABEL and first.expires_at_s is None:
+            first.expires_at_s = get_rolling_expiry_s()
+
     def get_revoked_certificates(self) -> RevokedCertificates:
         token_ids = tuple(token.token_id for token in self.tokens)
         return RevokedCertificates(token_ids, dict(self.revoked_nodes))
@@ -112,8 +123,19 @@ class PoolPolicy(Document):
         return self.get_revoked_certificates().is_revoked(identity.name, get_token_id(identity))
 
 
-def create_token_record(role: Role, label: str) -> TokenRecord:
-    return TokenRecord(secrets.token_hex(4), role, label, int(time.time()))
+def create_token_record(role: Role, label: str, validity_s: int | None = None) -> TokenRecord:
+    now_s = int(time.time())
+    expires_at_s = None if validity_s is None else now_s + validity_s
+    return TokenRecord(secrets.token_hex(4), role, label, now_s, expires_at_s=expires_at_s)
+
+
+def get_rolling_expiry_s() -> int:
+    """Return the end of tomorrow in UTC, which all coordinators compute without the store."""
+    return (int(time.time()) // DAY_S + 2) * DAY_S
+
+
+def format_expiry(expiry_s: int) -> str:
+    return time.strftime("%Y-%m-%d %H:%M UTC", time.gmtime(expiry_s))
 
 
 class PolicyCache:

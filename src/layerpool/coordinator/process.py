@@ -12,9 +12,10 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
-from layerpool.coordinator.access import format_pool_token
+from layerpool.coordinator.access import format_current_token
+from layerpool.coordinator.address_change import wait_for_address_change
 from layerpool.coordinator.config import CoordinatorConfig
-from layerpool.coordinator.https import create_https_settings, get_api_url, load_office_context
+from layerpool.coordinator.https import HttpsPort, get_api_url, load_office_context
 from layerpool.coordinator.model_change import (
     identify_model,
     prepare_pool_model,
@@ -37,6 +38,7 @@ from layerpool.desktop.operating_system import (
 )
 from layerpool.errors import LayerpoolError
 from layerpool.gateway.api_keys import ApiKeys
+from layerpool.gateway.https import HttpsSettings
 from layerpool.gateway.server import serve_gateway
 from layerpool.models.interface import Model
 from layerpool.security.files import write_document
@@ -82,21 +84,31 @@ async def serve_pool(
     office_context: ssl.SSLContext | None,
     report_ready: ReadyCallback,
 ) -> None:
-    """Run until cancelled."""
-    async with open_node(config, identify_model(model)) as node:
-        pool_id, name = node.credentials.pool_id, node.credentials.identity.name
-        discovery = [announce_coordinator(pool_id, name, node.address)] if config.discovery else []
-        async with run_in_background(*discovery):
-            while True:
-                model = await prepare_pool_model(config, node.store, node.policies, model)
-                await _serve_model(config, node, model, office_context, report_ready)
+    """Run until cancelled. A new address reopens everything, as a restart would."""
+
+    async def serve_models(node: CoordinatorNode, https: HttpsSettings) -> None:
+        nonlocal model
+        while True:
+            model = await prepare_pool_model(config, node.store, node.policies, model)
+            await _serve_model(config, node, model, https, report_ready)
+
+    while True:
+        async with open_node(config, identify_model(model)) as node:
+            host, authority = node.address.host, node.state.authority
+            https = HttpsPort(config, office_context, authority, node.policies, host)
+            tasks = [serve_models(node, https.settings), https.follow_hosts_forever()]
+            if config.discovery:
+                name = node.credentials.identity.name
+                tasks.append(announce_coordinator(authority.pool_id, name, node.address))
+            async with run_in_background(*tasks):
+                await wait_for_address_change(config, host)
 
 
 async def _serve_model(
     config: CoordinatorConfig,
     node: CoordinatorNode,
     model: Model,
-    office_context: ssl.SSLContext | None,
+    https: HttpsSettings,
     report_ready: ReadyCallback,
 ) -> None:
     """Return when the pool's model has changed."""
@@ -124,7 +136,7 @@ async def _serve_model(
         model,
         api_keys,
         Address(config.host, config.http_port),
-        create_https_settings(config, office_context, node.state.authority),
+        https,
         pool_settings.stall_timeout_s,
         model_changed=model_changed,
         get_worker_token=lambda: _format_token(node, "worker"),
@@ -176,8 +188,4 @@ async def _maintain_access_file(
 
 
 def _format_token(node: CoordinatorNode, role: Role) -> str | None:
-    policy = node.policies.current
-    record = policy.find_valid_token(role) if policy else None
-    if policy is None or record is None:
-        return None
-    return format_pool_token(node.state.authority, policy, record)
+    return format_current_token(node.state.authority, node.policies.current, role)

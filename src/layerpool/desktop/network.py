@@ -26,6 +26,13 @@ class Interface(NamedTuple):
     speed_mbit_s: int  # 0 if unknown
 
 
+def rank_reachability(interface: Interface) -> tuple[bool, bool, bool]:
+    """Lower is better. Wired and wireless interfaces on a LAN have the same rank."""
+    address = ipaddress.ip_address(interface.host)
+    is_virtual = interface.name.lower().startswith(_VIRTUAL_PREFIXES)
+    return address.is_loopback, address.is_link_local, is_virtual
+
+
 def select_host(interfaces: Iterable[Interface]) -> str:
     """Return the address that other machines of the LAN are most likely to reach.
 
@@ -33,15 +40,8 @@ def select_host(interfaces: Iterable[Interface]) -> str:
     """
 
     def get_rank(interface: Interface) -> tuple[bool, bool, bool, bool, int]:
-        address = ipaddress.ip_address(interface.host)
-        name = interface.name.lower()
-        return (
-            address.is_loopback,
-            address.is_link_local,
-            name.startswith(_VIRTUAL_PREFIXES),
-            name.startswith(_WIRELESS_PREFIXES),
-            -interface.speed_mbit_s,
-        )
+        is_wireless = interface.name.lower().startswith(_WIRELESS_PREFIXES)
+        return *rank_reachability(interface), is_wireless, -interface.speed_mbit_s
 
     return min(interfaces, key=get_rank, default=Interface("lo", "127.0.0.1", 0)).host
 

@@ -17,7 +17,9 @@ from layerpool.gateway.bodies import read_json_object, read_struct, reserve_body
 from layerpool.gateway.http import ApiError, convert_fields, create_json_response
 from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.usage import RETENTION_DAY_COUNT
+from layerpool.security.authority import read_token_expiry
 from layerpool.security.key_digests import get_key_id
+from layerpool.security.tokens import parse_join_token
 
 
 class _DrainBody(msgspec.Struct, forbid_unknown_fields=True):
@@ -106,7 +108,9 @@ class AdminApi:
         if token is None:
             message = "the pool has no valid worker token; run `layerpool token create`"
             raise ApiError(404, "token_not_found", message)
-        return create_json_response({"command": f"layerpool worker --join {token}"})
+        expiry_s = read_token_expiry(parse_join_token(token).secret)
+        command = f"layerpool worker --join {token}"
+        return create_json_response({"command": command, "expires_unix_s": expiry_s})
 
     async def _remove_node(self, request: web.Request) -> web.Response:
         await self._backend.remove_node(request.match_info["name"])

@@ -14,7 +14,7 @@ from layerpool.gateway.http import ApiError
 from layerpool.security.https import AUTHORITY_PATH, PROOF_HEADER, compute_authority_proof
 
 
-@dataclass(frozen=True)
+@dataclass
 class HttpsSettings:
     context: ssl.SSLContext | None = None
     authority_pem: str | None = None  # None if the certificate is the office's own
@@ -41,14 +41,14 @@ async def require_https(request: web.Request, handler: Handler) -> web.StreamRes
     return await handler(request)
 
 
-def create_authority_route(authority_pem: str | None, api_keys: ApiKeys) -> web.RouteDef:
+def create_authority_route(settings: HttpsSettings, api_keys: ApiKeys) -> web.RouteDef:
     """With `?key_id=`, the response proves to that key's holder that the certificate is genuine."""
 
     async def get_authority(request: web.Request) -> web.Response:
-        if authority_pem is None:
+        if settings.authority_pem is None:
             message = "this coordinator has a certificate from the office's own authority"
             raise ApiError(404, "authority_not_found", message)
-        body = authority_pem.encode()
+        body = settings.authority_pem.encode()
         response = web.Response(body=body, content_type="application/x-pem-file")
         if "key_id" in request.query and (key := await api_keys.find_key(request.query["key_id"])):
             response.headers[PROOF_HEADER] = compute_authority_proof(key.digest, body)

@@ -67,7 +67,7 @@ async def serve_gateway(
     )
     event_streams = EventStreams(stall_timeout_s, backend.is_isolated)
 
-    public_routes = [*get_dashboard_routes(), create_authority_route(https.authority_pem, api_keys)]
+    public_routes = [*get_dashboard_routes(), create_authority_route(https, api_keys)]
     public_paths = {"/health", *(route.path for route in public_routes)}
     if is_loopback(address.host):
         public_paths.add("/metrics")

@@ -4,15 +4,21 @@ from __future__ import annotations
 
 import hmac
 import secrets
+from collections.abc import Iterable
 from datetime import datetime
 
 import msgspec
+from cryptography import x509
 
 from layerpool.security import certificates
 from layerpool.security.files import Document
 from layerpool.security.interface import PeerIdentity, Role
+from layerpool.security.name_constraints import create_name_constraints
 from layerpool.security.tokens import JoinToken, get_pool_id
 from layerpool.settings import Address
+
+TOKEN_MAC_BYTES = 16
+TOKEN_EXPIRY_BYTES = 5
 
 
 class CertificateAuthority(msgspec.Struct, frozen=True):
@@ -59,22 +65,28 @@ class PoolAuthority(Document):
         expiry = certificates.get_node_expiry()
         return self.nodes.issue_certificate(identity, public_key_pem, expiry)
 
-    def derive_https_authority(self) -> CertificateAuthority:
-        """Return the authority that clients trust, which is equal on all coordinators.
+    def derive_https_authority(self, hosts: Iterable[str] = ()) -> CertificateAuthority:
+        """Return the authority that clients trust for `hosts` and private addresses.
 
+        Its key and name do not depend on `hosts`, so an earlier certificate of it stays usable.
         It signs no worker's certificate. curl and Python accept a common name as a host name, so
         a worker could otherwise enroll under a coordinator's host name and receive API keys.
         """
         key_pair = certificates.derive_key(hmac.digest(self.token_key, b"https", "sha512"))
-        return _create_authority(f"layerpool pool {self.pool_id}", key_pair)
+        constraints = create_name_constraints(hosts)
+        return _create_authority(f"layerpool pool {self.pool_id}", key_pair, constraints)
 
-    def derive_token_secret(self, role: Role, token_id: str) -> bytes:
-        return hmac.digest(self.token_key, f"{role}/{token_id}".encode(), "sha256")[:16]
+    def derive_token_secret(self, role: Role, token_id: str, expiry_s: int | None = None) -> bytes:
+        """With `expiry_s`, the secret states and authenticates that Unix time."""
+        suffix = b"" if expiry_s is None else expiry_s.to_bytes(TOKEN_EXPIRY_BYTES)
+        scope = role if expiry_s is None else f"{role} until {expiry_s}"
+        mac = hmac.digest(self.token_key, f"{scope}/{token_id}".encode(), "sha256")
+        return mac[:TOKEN_MAC_BYTES] + suffix
 
     def build_join_token(
-        self, role: Role, token_id: str, addresses: tuple[Address, ...]
+        self, role: Role, token_id: str, addresses: tuple[Address, ...], expiry_s: int | None = None
     ) -> JoinToken:
-        secret = self.derive_token_secret(role, token_id)
+        secret = self.derive_token_secret(role, token_id, expiry_s)
         return JoinToken(role, self.fingerprint, token_id, secret, addresses)
 
 
@@ -92,14 +104,22 @@ def create_identity(name: str, role: Role, token_id: str) -> PeerIdentity:
     return PeerIdentity(name, role, f"{token_id}-{secrets.token_hex(8)}")
 
 
+def read_token_expiry(secret: bytes) -> int | None:
+    """Return the Unix time that `derive_token_secret` has appended, if any."""
+    suffix = secret[TOKEN_MAC_BYTES : TOKEN_MAC_BYTES + TOKEN_EXPIRY_BYTES]
+    return int.from_bytes(suffix) if suffix else None
+
+
 def get_token_id(identity: PeerIdentity) -> str:
     return identity.certificate_id.partition("-")[0]
 
 
-def _create_authority(common_name: str, key_pair: tuple[str, str]) -> CertificateAuthority:
+def _create_authority(
+    common_name: str, key_pair: tuple[str, str], constraints: x509.NameConstraints | None = None
+) -> CertificateAuthority:
     key_pem, public_key_pem = key_pair
     name = certificates.create_subject(common_name)
     certificate_pem = certificates.sign_certificate(
-        name, public_key_pem, name, key_pem, certificates.NO_EXPIRY
+        name, public_key_pem, name, key_pem, certificates.NO_EXPIRY, constraints=constraints
     )
     return CertificateAuthority(certificate_pem, key_pem)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import hashlib
 import ipaddress
 import re
 from datetime import UTC, datetime, timedelta
@@ -18,7 +19,8 @@ NODE_VALIDITY = timedelta(days=3650)
 RENEWAL_AGE = timedelta(days=30)
 NO_EXPIRY = datetime(9999, 12, 31, tzinfo=UTC)
 
-_NOT_BEFORE = datetime(1969, 12, 30, tzinfo=UTC)  # also valid on a clock reset to the Unix epoch
+# Valid on a clock that is reset to the Unix epoch. Firefox and rustls reject an earlier date.
+_NOT_BEFORE = datetime(1970, 1, 1, tzinfo=UTC)
 _EARLIEST_ISSUE_TIME = datetime(2026, 1, 1, tzinfo=UTC)  # bounds the effect of such a clock
 _IDENTITY_OIDS = (NameOID.COMMON_NAME, NameOID.ORGANIZATIONAL_UNIT_NAME, NameOID.SERIAL_NUMBER)
 
@@ -91,10 +93,12 @@ def sign_certificate(
     issuer_key_pem: str,
     expiry: datetime,
     hosts: tuple[str, ...] = (),
+    constraints: x509.NameConstraints | None = None,
 ) -> str:
     """Return an authority's certificate if `subject == issuer`, else one for TLS in both roles.
 
     An authority's certificate is a function of the arguments, so it can be derived again.
+    With `constraints`, it is trusted only for TLS servers with those names.
     """
     public_key = serialization.load_pem_public_key(public_key_pem.encode())
     issuer_key = serialization.load_pem_private_key(issuer_key_pem.encode(), None)
@@ -104,9 +108,10 @@ def sign_certificate(
         raise ValueError("expected an elliptic curve key")
     is_authority = subject == issuer
     key_identifier = x509.SubjectKeyIdentifier.from_public_key(public_key)
-    serial_number = (
-        int.from_bytes(key_identifier.digest[:16]) if is_authority else x509.random_serial_number()
-    )
+    serial_number = x509.random_serial_number()
+    if is_authority:  # browsers refuse two different certificates with one issuer and serial number
+        content = key_identifier.digest + (constraints.public_bytes() if constraints else b"")
+        serial_number = int.from_bytes(hashlib.sha256(content).digest()[:16])
     key_usage = x509.KeyUsage(
         digital_signature=True,
         key_cert_sign=is_authority,
@@ -136,6 +141,11 @@ def sign_certificate(
     if not is_authority:
         usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
         builder = builder.add_extension(x509.ExtendedKeyUsage(usages), False)
+    if constraints:
+        builder = builder.add_extension(constraints, True)
+        # Name constraints do not restrict certificates for mail or code.
+        server_usage = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH])
+        builder = builder.add_extension(server_usage, False)
     if hosts:
         names = x509.SubjectAlternativeName(map(_create_alternative_name, hosts))
         builder = builder.add_extension(names, False)

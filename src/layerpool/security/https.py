@@ -4,13 +4,14 @@ from __future__ import annotations
 
 import hmac
 import ssl
-from collections.abc import Iterable
+from collections.abc import Collection
 from pathlib import Path
 
 from layerpool.errors import LayerpoolError
 from layerpool.security import certificates
 from layerpool.security.authority import CertificateAuthority
 from layerpool.security.files import write_private_file
+from layerpool.security.name_constraints import parse_address
 
 AUTHORITY_FILE_NAME = "authority.pem"
 SERVER_FILE_NAME = "https.pem"
@@ -41,17 +42,43 @@ def load_server_context(certificate_path: str | Path, key_path: str | None) -> s
     return context
 
 
-def issue_server_context(
-    data_directory: Path, authority: CertificateAuthority, hosts: Iterable[str]
-) -> ssl.SSLContext:
-    """Write a certificate for `hosts`, and the authority's certificate for clients."""
-    key_pem, public_key_pem = certificates.generate_key()
-    certificate_pem = authority.issue_certificate(
-        ("layerpool API",), public_key_pem, certificates.get_node_expiry(), tuple(hosts)
-    )
-    write_private_file(data_directory / SERVER_FILE_NAME, (key_pem + certificate_pem).encode())
-    write_private_file(data_directory / AUTHORITY_FILE_NAME, authority.certificate_pem.encode())
-    return load_server_context(data_directory / SERVER_FILE_NAME, None)
+class ServerCertificates:
+    """`context` presents a certificate with the addresses, or with only the name that is requested.
+
+    A client rejects a certificate with any name that its copy of the authority does not permit.
+    A copy that predates a name therefore still verifies the addresses and the other names.
+    """
+
+    def __init__(self, data_directory: Path) -> None:
+        self.context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+        self.context.sni_callback = self._select_context
+        self._path = data_directory / SERVER_FILE_NAME
+        self._contexts: dict[str | None, ssl.SSLContext] = {}  # None: the addresses
+
+    def issue_certificates(self, authority: CertificateAuthority, hosts: Collection[str]) -> None:
+        """Replace all certificates, for new connections. May run in any thread."""
+        names = [host for host in hosts if parse_address(host) is None]
+        addresses = ["localhost", *sorted(set(hosts).difference(names))]
+        self._contexts = {
+            **{name: self._issue_context(authority, (name,)) for name in names},
+            None: self._issue_context(authority, tuple(addresses)),  # last, so it stays in the file
+        }
+
+    def _issue_context(
+        self, authority: CertificateAuthority, hosts: tuple[str, ...]
+    ) -> ssl.SSLContext:
+        key_pem, public_key_pem = certificates.generate_key()
+        certificate_pem = authority.issue_certificate(
+            ("layerpool API",), public_key_pem, certificates.get_node_expiry(), hosts
+        )
+        write_private_file(self._path, (key_pem + certificate_pem).encode())
+        return load_server_context(self._path, None)
+
+    def _select_context(
+        self, connection: ssl.SSLSocket | ssl.SSLObject, name: str | None, _: object
+    ) -> None:
+        contexts = self._contexts
+        connection.context = contexts.get(name and name.lower(), contexts[None])
 
 
 def compute_authority_proof(key_digest: str, authority_pem: bytes) -> str:
