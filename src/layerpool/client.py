@@ -239,6 +239,7 @@ class ChunkStream:
     async def _read_chunks(self, path: str, body: bytes) -> AsyncGenerator[Chunk]:
         response = await self._submit_request(path, body)
         last_indexes = [-1]  # by choice
+        opened_count = 0  # of choices whose opening chunk was yielded
         has_usage = False
         failed_s: float | None = None  # of the first failure since the last received data
         while True:
@@ -259,6 +260,10 @@ class ChunkStream:
                             if len(last_indexes) < chunk.get("choice_count", 1):
                                 last_indexes *= chunk["choice_count"]
                             choice = chunk["choices"][0]
+                            if choice["token_index"] < 0:  # a resume before any token repeats it
+                                if choice["index"] < opened_count:
+                                    continue
+                                opened_count += 1
                             last_indexes[choice["index"]] = choice["token_index"]
                         else:
                             has_usage = True

@@ -12,7 +12,7 @@ from layerpool.errors import UnknownNodeError
 from layerpool.gateway.api_keys import ApiKeys
 from layerpool.gateway.https import HttpsSettings
 from layerpool.gateway.server import serve_gateway
-from layerpool.models.interface import ModelManifest
+from layerpool.models.interface import ModelManifest, TokenLogprobs
 from layerpool.protocol.plans import Stage
 from layerpool.protocol.status import (
     Cutover,
@@ -47,11 +47,17 @@ class ByteTokenizer:
         self.stop_strings = []
         self.special_token_ids = {}
 
+    def detect_reasoning(self, prompt_token_ids):
+        return None
+
     def encode(self, text):
         return list(text.encode())
 
     def encode_chat(self, messages, tools=None, variables=None):
         return self.encode("".join(f"{m['role']}: {m['content']}\n" for m in messages))
+
+    def decode_bytes(self, token_id):
+        return b"" if token_id == END_TOKEN_ID else bytes([token_id])
 
     def create_detokenizer(self, prompt_token_ids=()):
         return ByteDetokenizer()
@@ -94,9 +100,12 @@ class FakeStream:
         self.is_closed = False
         self.cached_token_count = 0
         self.error = None
+        self.logprobs = {}
         self._changed = asyncio.Event()
 
     def append(self, token_id):
+        if self.request.has_logprobs:
+            self.logprobs[len(self.token_ids)] = TokenLogprobs(-len(self.token_ids), [], [])
         self.token_ids.append(token_id)
         self.is_finished = self.request.is_finished(self.token_ids, (END_TOKEN_ID,))
         self._changed.set()

@@ -16,12 +16,17 @@ from layerpool.gateway.request_store import MODEL_CHANGE_KEY, REQUEST_PREFIX
 from tests.gateway.conftest import create_session
 from tests.gateway.events import join_text, read_event, read_events, read_json
 from tests.gateway.fakes import END_TOKEN_ID, FakeModel, get_expected_text, wait_until
-from tests.models.tokenizer_files import create_document, write_tokenizer
+from tests.models.tokenizer_files import CHATML, create_document, write_tokenizer
 
 MESSAGES = [{"role": "user", "content": "hi"}]
 PATHS = {"prompt": "completions", "messages": "chat/completions", "input": "responses"}
 FUNCTION = {"name": "add", "parameters": {"type": "object"}}
 CALL_TEXT = '<tool_call>\n{"name": "add", "arguments": {"a": "}\\""}}\n</tool_call>'
+REASONING_TEMPLATE = CHATML.replace(
+    "{{ message.content }}",
+    "{% if message.reasoning_content %}<think>{{ message.reasoning_content }}</think>{% endif %}"
+    "{{ message.content }}",
+)
 
 
 @pytest.fixture
@@ -42,6 +47,11 @@ def start_scripted(start_gateway, tmp_path):
 def post_body(session, gateway, **body):
     path = next(path for name, path in PATHS.items() if name in body)
     return session.post(f"{gateway.url}/v1/{path}", json=body)
+
+
+def decode_prompt(gateway):
+    token_ids = gateway.backend.streams[-1].request.prompt_token_ids
+    return b"".join(map(gateway.model.tokenizer.decode_bytes, token_ids))
 
 
 def create_client(gateway, api_key, **options):
@@ -138,15 +148,20 @@ async def test_chat_returns_tool_calls(start_scripted, api_key):
     assert '{"a": "}\\""}'.startswith(cut.message.tool_calls[0].function.arguments)
 
 
+@pytest.mark.parametrize("reasoning", ["", "<think>\nhm\n</think>\n\n"])
 @pytest.mark.parametrize("text", ["", "ok"])
-async def test_response_with_tool_calls_resumes_at_every_event(start_scripted, session, text):
-    gateway = await start_scripted(f"{text}{CALL_TEXT}\n{CALL_TEXT}", "byte_level")
+async def test_response_with_tool_calls_resumes_at_every_event(
+    start_scripted, session, reasoning, text
+):
+    answer = f"{reasoning}{text}{CALL_TEXT}\n{CALL_TEXT}"
+    gateway = await start_scripted(answer, "byte_level", chat_template=REASONING_TEMPLATE)
     tools = [{"type": "function", "strict": True, **FUNCTION}]
     events = await read_events(post_body(session, gateway, input="hi", tools=tools, stream=True))
     adapter = pydantic.TypeAdapter(ResponseStreamEvent)
     assert [adapter.validate_python(e).sequence_number for e in events] == list(range(len(events)))
     response = events[-1]["response"]
-    expected_types = ["message"] * bool(text) + ["function_call"] * 2
+    expected_types = ["reasoning"] * bool(reasoning) + ["message"] * bool(text)
+    expected_types += ["function_call"] * 2
     assert [item["type"] for item in response["output"]] == expected_types
     done_events = [event for event in events if event["type"] == "response.output_item.done"]
     assert [(e["output_index"], e["item"]) for e in done_events] == [*enumerate(response["output"])]
@@ -165,6 +180,69 @@ async def test_response_with_tool_calls_resumes_at_every_event(start_scripted, s
         await read_json(post_body(session, gateway, tools=tools, max_output_tokens=1, **body))
     *_, chained, explicit = gateway.backend.streams
     assert chained.request.prompt_token_ids == explicit.request.prompt_token_ids
+    assert (b"<think>hm</think>" in decode_prompt(gateway)) == bool(reasoning)
+
+
+@pytest.mark.parametrize("is_open", [False, True])
+async def test_reasoning_is_separate_from_the_answer(start_scripted, api_key, is_open):
+    answer = "<think>\n" * (not is_open) + "Six <tool_call>{.\n</think>\n\n42"
+    template = REASONING_TEMPLATE + "<think>\n" * is_open
+    gateway = await start_scripted(answer, "byte_level", chat_template=template)
+    options = {"model": "fake", "messages": MESSAGES}
+    async with create_client(gateway, api_key) as client:
+        message = (await client.chat.completions.create(**options)).choices[0].message
+        async with client.chat.completions.stream(**options) as stream:
+            streamed = (await stream.get_final_completion()).choices[0].message
+        async with client.responses.stream(model="fake", input="hi") as stream:
+            response = await stream.get_final_response()
+        cut = await client.responses.create(input="hi", max_output_tokens=12)
+        completion = await client.completions.create(model="fake", prompt="<think>")
+        await client.chat.completions.create(model="fake", messages=[*MESSAGES, message, *MESSAGES])
+    for item in (message, streamed):
+        assert (item.reasoning_content, item.content) == ("Six <tool_call>{.", "42")
+    assert (response.output[0].content[0].text, response.output_text) == ("Six <tool_call>{.", "42")
+    usage = response.usage
+    assert usage.output_tokens - usage.output_tokens_details.reasoning_tokens == len(
+        "\n\n42"
+    ) + 1 + 6 * (not is_open)
+    assert [(item.type, item.status) for item in cut.output] == [("reasoning", "incomplete")]
+    assert completion.choices[0].text == answer
+    assert b"<think>Six <tool_call>{.</think>42" in decode_prompt(gateway)
+
+
+async def test_special_token_starts_a_call_and_stays_out_of_the_text(start_scripted, session):
+    template = "{{ tools }}{% for m in messages %}{% for call in m.tool_calls %}[TOOL_CALLS]"
+    template += "[{{ call.function | tojson }}]{% endfor %}{% endfor %}"
+    call = '[{"name": "add", "arguments": {}}]'
+    gateway = await start_scripted(f"{call}青[TOOL_CALLS]{call}", chat_template=template)
+    body = {"messages": MESSAGES, "tools": [{"type": "function", "function": FUNCTION}]}
+    for options, call_count in (({}, 1), ({"stop": "[TOOL_CALLS]"}, 0), ({"stop": '青 [{"'}, 1)):
+        completion = await read_json(post_body(session, gateway, **body, **options))
+        message = completion["choices"][0]["message"]
+        assert (message["content"], len(message.get("tool_calls", []))) == (
+            f" {call}青",
+            call_count,
+        )
+
+
+async def test_record_of_version_2_keeps_its_chunks(start_scripted, session, store):
+    """Release 0.2.0 found a call in any text, and sent no opening chunk and no reasoning."""
+    answer = '<think>a</think> [{"name": "add", "arguments": {"a": 1}}, '
+    answer += '{"name": "add", "arguments": {}}]'
+    gateway = await start_scripted(answer, "byte_level", chat_template=REASONING_TEMPLATE)
+    completion = await read_json(post_body(session, gateway, messages=MESSAGES, logprobs=True))
+    record = msgspec.msgpack.decode((await store.get(REQUEST_PREFIX + completion["id"])).value)
+    del record["answer_syntax"], record["tokenizer_digest"]
+    record |= {"format_version": 2, "call_heads": {' [{"name": "add", "arguments": ': "add"}}
+    record["request"]["request_id"] = request_id = "chatcmpl-" + "0" * 32
+    await store.commit({REQUEST_PREFIX + request_id: msgspec.msgpack.encode(record)})
+    chunks = await read_events(session.get(f"{gateway.url}/v1/streams/{request_id}"))
+    deltas = [chunk["choices"][0]["delta"] for chunk in chunks[:-1]]
+    assert deltas[0] == {"content": "<", "role": "assistant"}
+    assert "".join(delta["content"] for delta in deltas) == "<think>a</think>"
+    calls = [(i, call) for i, delta in enumerate(deltas) for call in delta.get("tool_calls", ())]
+    assert [index for index, call in calls if "id" in call] == [46, 86]
+    assert "".join(call["function"]["arguments"] for _, call in calls) == '{"a": 1}{}'
 
 
 async def test_previous_response_continues_on_another_gateway(

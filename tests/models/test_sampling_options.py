@@ -10,7 +10,6 @@ import msgspec
 import numpy as np
 import pytest
 
-from layerpool.gateway.tool_calls import AnswerParser, list_call_heads
 from layerpool.models.grammar import GrammarError
 from layerpool.models.interface import SamplingParameters
 from layerpool.models.reference import generate_results, verify_streams
@@ -78,23 +77,6 @@ def generate_random_answer(model, fields, seed, prefix=""):
     return [*map(detokenizer.decode_next, output), detokenizer.decode_pending()]
 
 
-def parse_answer(model, pieces):
-    """Return the content and the calls, which must not depend on how the text is split."""
-    results = []
-    for texts in (pieces, ["".join(pieces)], list("".join(pieces))):
-        parser = AnswerParser("id", list_call_heads(model.tokenizer, ["add", "add_all"]))
-        parts = [parser.parse_next(text, False) for text in texts] + [parser.parse_next("", True)]
-        arguments = "".join(delta.arguments for _, deltas in parts for delta in deltas)
-        assert arguments == "".join(call.arguments for call in parser.calls)
-        results.append(("".join(content for content, _ in parts), parser.calls))
-    assert results[0] == results[1] == results[2]
-    for call in parser.calls:
-        assert call.is_complete
-        schema = SCHEMA if call.name == "add" else {"const": {}}
-        jsonschema.validate(json.loads(call.arguments), schema)
-    return results[0]
-
-
 def test_request_without_options_has_none(tmp_path):
     fields = {"presence_penalty": 0, "response_format": {"type": "text"}, "tools": TOOLS}
     fields = msgspec.convert(fields | {"tool_choice": "none"}, SamplingFields)
@@ -141,53 +123,6 @@ def test_random_answers_match_their_schema(tmp_path, family):
     for seed in range(15):
         text = "".join(generate_random_answer(model, {"response_format": FORMAT}, seed))
         jsonschema.validate(json.loads(text), SCHEMA)
-
-
-@pytest.mark.parametrize("family", ["byte_level", "byte_fallback"])
-@pytest.mark.parametrize("tool_format", TOOL_TEMPLATES)
-def test_required_calls_match_their_schemas(tmp_path, family, tool_format):
-    model, call_counts = create_model(tmp_path, family, tool_format), set()
-    assert model.tokenizer.tool_format == tool_format
-    for seed in range(12):
-        pieces = generate_random_answer(model, {"tools": TOOLS, "tool_choice": "required"}, seed)
-        content, calls = parse_answer(model, pieces)
-        assert content == ""
-        call_counts.add(min(len(calls), 2))
-    assert call_counts == ({1} if tool_format == "llama" else {1, 2})
-    fields = {"tools": TOOLS, "tool_choice": {"type": "function", "function": {"name": "add_all"}}}
-    _, calls = parse_answer(model, generate_random_answer(model, fields, 0))
-    assert [call.name for call in calls] == ["add_all"]
-
-
-@pytest.mark.parametrize(
-    ("tool_format", "trigger"),
-    [
-        ("hermes", "<tool_call>"),
-        ("mistral", "[TOOL_CALLS]"),
-        ("llama", '{"name": "add", "parameters": '),
-    ],
-)
-def test_optional_call_follows_free_text(tmp_path, tool_format, trigger):
-    model = create_model(tmp_path, tool_format=tool_format)
-    fields = {"tools": TOOLS, "parallel_tool_calls": False}
-    text = 'a <|turn|> <tool {"name": "ana"} '
-    for seed in range(5):
-        pieces = generate_random_answer(model, fields, seed, text + trigger)
-        content, calls = parse_answer(model, pieces)
-        assert (content, len(calls)) == (text, 1)
-    pieces = generate_random_answer(model, fields, 0, text)
-    assert parse_answer(model, pieces) == ("".join(pieces), [])
-
-
-def test_answer_is_json_or_a_call_if_both_are_allowed(tmp_path):
-    model, has_calls = create_model(tmp_path), set()
-    for seed in range(20):
-        pieces = generate_random_answer(model, {"tools": TOOLS, "response_format": FORMAT}, seed)
-        content, calls = parse_answer(model, pieces)
-        has_calls.add(bool(calls))
-        if not calls:
-            jsonschema.validate(json.loads(content), SCHEMA)
-    assert has_calls == {False, True}
 
 
 def create_reference_chain(length):

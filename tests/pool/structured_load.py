@@ -94,8 +94,9 @@ class StructuredLoad:
         try:
             async for chunk in stream:
                 body.setdefault("prompt", chunk.get("prompt_token_ids"))
-                choices[chunk["choices"][0]["index"]].append(chunk["choices"][0])
-                self.chunk_count += 1
+                if (choice := chunk["choices"][0])["token_ids"]:
+                    choices[choice["index"]].append(choice)
+                    self.chunk_count += 1
         except RefusedError as error:  # a coordinator is restarting
             assert error.status == 503, error
             await asyncio.sleep(0.2)

@@ -70,12 +70,20 @@ async def _print_answer(pool: PoolAccess, body: dict[str, Any], max_tokens: int)
     from layerpool.client import AsyncClient
 
     texts = []
+    is_after_reasoning = False
     async with (
         AsyncClient(pool.urls, pool.key) as client,
         contextlib.aclosing(client.stream_chat(body)) as chunks,
     ):
         async for chunk in chunks:
-            texts.append(chunk["choices"][0]["delta"]["content"])
+            delta = chunk["choices"][0]["delta"]
+            if reasoning := delta.get("reasoning_content"):
+                typer.secho(reasoning, nl=False, err=True, dim=True)
+                is_after_reasoning = True
+            if is_after_reasoning and delta["content"]:
+                typer.echo("\n", err=True)
+                is_after_reasoning = False
+            texts.append(delta["content"])
             typer.echo(texts[-1], nl=False)
             if len(texts) == max_tokens:
                 break

@@ -16,8 +16,9 @@ from layerpool.gateway.parameters import (
     ResponseBody,
 )
 from layerpool.gateway.request_store import Api, RequestRecord, ResponseDetails, get_choice_id
-from layerpool.gateway.tool_calls import list_call_heads
-from layerpool.models.interface import JsonObject, Model, SamplingParameters
+from layerpool.models.answer_syntax import AnswerSyntax, create_answer_syntax
+from layerpool.models.interface import JsonObject, Model, SamplingOptions, SamplingParameters
+from layerpool.models.reasoning import Reasoning
 from layerpool.models.sampling_fields import FieldError, check_token_ids
 from layerpool.protocol.requests import GenerationRequest
 
@@ -46,7 +47,6 @@ def create_records(admission: Admission, model: Model) -> list[RequestRecord]:
 
 def _create_records(admission: Admission, model: Model) -> list[RequestRecord]:
     body, key, manifest, tokenizer = admission.body, admission.key, model.manifest, model.tokenizer
-    options = body.create_sampling_options(model)
     stop_token_ids = body.list_stop_token_ids(model)
     prompts, details = _encode_prompts(admission, model)
     stop_strings = body.get_stop_strings() + ([] if body.ignore_eos else tokenizer.stop_strings)
@@ -56,16 +56,16 @@ def _create_records(admission: Admission, model: Model) -> list[RequestRecord]:
         for content, token_id in tokenizer.special_token_ids.items()
         if content in stop
     }
-    call_heads = {}
-    if body.allows_tool_calls:
-        names = [tool.get_function().name or "" for tool in body.tools]
-        call_heads = list_call_heads(tokenizer, names)
+    is_raw_text = admission.api == "completion" and not body.needs_grammar
+    reasonings = [None if is_raw_text else tokenizer.detect_reasoning(item) for item in prompts]
+    settings = {item: _create_answer_settings(body, model, item) for item in set(reasonings)}
     choices_per_prompt = body.get_choices_per_prompt()
     first_seed = admission.default_seed if body.seed is None else body.seed
     records = []
     for choice_index in range(len(prompts) * choices_per_prompt):
         prompt_index, sample_index = divmod(choice_index, choices_per_prompt)
         seed = (first_seed + sample_index + 2**63) % 2**64 - 2**63
+        options, answer_syntax = settings[reasonings[prompt_index]]
         request = GenerationRequest(
             request_id=get_choice_id(admission.request_id, choice_index),
             api_key_id=key.id,
@@ -92,7 +92,7 @@ def _create_records(admission: Admission, model: Model) -> list[RequestRecord]:
             is_background=isinstance(body, ResponseBody) and body.background,
             metadata=body.metadata,
             stop_special_token_ids=special_token_ids,
-            call_heads=call_heads,
+            answer_syntax=answer_syntax,
             choice_index=choice_index,
             choice_count=len(prompts) * choices_per_prompt,
             choices_per_prompt=choices_per_prompt,
@@ -100,6 +100,15 @@ def _create_records(admission: Admission, model: Model) -> list[RequestRecord]:
         )
         records.append(record)
     return records
+
+
+def _create_answer_settings(
+    body: GenerationBody, model: Model, reasoning: Reasoning | None
+) -> tuple[SamplingOptions | None, AnswerSyntax | None]:
+    options = body.create_sampling_options(model, reasoning)
+    rules = body.create_answer_rules(reasoning)
+    is_parsed = rules.tools or rules.reasoning
+    return options, create_answer_syntax(model.tokenizer, rules) if is_parsed else None
 
 
 def _encode_prompts(
@@ -154,7 +163,8 @@ def _encode_chat(
         for tool in (body.tools if body.allows_tool_calls else ())
     ]
     others = [*tools, *body.chat_template_kwargs.items()]
-    others += [message["tool_calls"] for message in messages if "tool_calls" in message]
+    for field_name in ("tool_calls", "reasoning_content"):
+        others += [message[field_name] for message in messages if field_name in message]
     character_count = sum(len(message["content"]) for message in messages)
     character_count += sum(len(msgspec.json.encode(value)) for value in others)
     _check_character_count(name, character_count, model)

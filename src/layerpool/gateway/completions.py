@@ -10,6 +10,7 @@ from itertools import accumulate
 from aiohttp import web
 from msgspec.json import encode as encode_json
 
+from layerpool.gateway.answer_parser import AnswerDelta, AnswerParser, CallDelta, ToolCall
 from layerpool.gateway.authentication import API_KEY
 from layerpool.gateway.bodies import read_json_object, reserve_body
 from layerpool.gateway.delayed_response import send_json_when_ready
@@ -26,8 +27,8 @@ from layerpool.gateway.parameters import (
 )
 from layerpool.gateway.registry import GenerationRegistry
 from layerpool.gateway.request_store import Api, RequestRecord
-from layerpool.gateway.text import FinishReason
-from layerpool.gateway.tool_calls import AnswerParser, CallDelta, ToolCall
+from layerpool.gateway.text import FinishReason, remove_markers
+from layerpool.models.answer_syntax import AnswerSyntax
 from layerpool.models.interface import JsonObject
 
 
@@ -62,6 +63,10 @@ def _add_prompt_token_ids(record: RequestRecord, body: JsonObject, choice: JsonO
     (body if record.api == "chat" else choice)["prompt_token_ids"] = record.request.prompt_token_ids
 
 
+def _create_parser(record: RequestRecord) -> AnswerParser:
+    return AnswerParser(record.request.request_id, record.answer_syntax or AnswerSyntax())
+
+
 def _describe_call(call: ToolCall, arguments: str) -> JsonObject:
     function = {"name": call.name, "arguments": arguments}
     return {"id": call.id, "type": "function", "function": function}
@@ -86,10 +91,20 @@ class _ChunkEncoder:
         self._record = record = generation.record
         self._cursor = cursor
         self._has_logprobs = record.request.has_logprobs
-        self._parser = AnswerParser(generation.request_id, record.call_heads)
+        self._parser = _create_parser(record)
         self._text_offset = 0
         self._choice: JsonObject = {"index": record.choice_index, "logprobs": None}
         self._chunk = envelope | {"choices": [self._choice]}
+
+    def encode_opening(self) -> bytes:
+        delta = {"role": "assistant", "content": ""}
+        choice = {"index": self._record.choice_index, "delta": delta, "logprobs": None}
+        choice |= {"finish_reason": None, "token_index": -1}
+        chunk = self._chunk | {"choices": [choice]}
+        if self._record.returns_token_ids:
+            choice["token_ids"] = []
+            _add_prompt_token_ids(self._record, chunk, choice)
+        return b"data: %b\n\n" % encode_json(chunk)
 
     def encode_tokens(self, tokens: list[OutputToken]) -> bytes:
         """Takes every token from index 0, and returns the chunks of those after the cursor."""
@@ -102,20 +117,23 @@ class _ChunkEncoder:
         self, index: int, token_id: int, text: str, finish_reason: FinishReason | None
     ) -> bytes:
         chunk, choice = self._chunk, self._choice
-        content, call_deltas = text, None
-        if self._record.call_heads:
-            content, call_deltas = self._parser.parse_next(text, finish_reason is not None)
+        content, parts = text, None
+        if self._record.answer_syntax is not None:
+            parts = self._parser.parse_next(text, finish_reason is not None)
+            content, text = parts.content, remove_markers(text)
         self._text_offset += len(text)
         if index <= self._cursor:
             return b""
         if self._record.api == "chat":
             choice["delta"] = {"content": content}
-            if index == 0:
+            if index == 0 and not self._record.has_opening_chunk:
                 choice["delta"]["role"] = "assistant"
-            if call_deltas:
-                choice["delta"]["tool_calls"] = list(map(self._describe_delta, call_deltas))
+            if parts is not None:
+                choice["delta"] |= self._describe_parts(parts)
         else:
-            choice["text"] = text
+            choice["text"] = content
+            if parts is not None:
+                choice["reasoning_content"] = parts.reasoning
         choice["finish_reason"] = finish_reason and _get_finish_reason(finish_reason, self._parser)
         choice["token_index"] = index
         if self._has_logprobs:
@@ -129,6 +147,11 @@ class _ChunkEncoder:
                 chunk = chunk | {"choices": [choice]}
                 _add_prompt_token_ids(self._record, chunk, choice)
         return b"data: %b\n\n" % encode_json(chunk)
+
+    def _describe_parts(self, parts: AnswerDelta) -> JsonObject:
+        calls = list(map(self._describe_delta, parts.calls))
+        fields = {"reasoning_content": parts.reasoning, "tool_calls": calls}
+        return {name: value for name, value in fields.items() if value}
 
     def _describe_delta(self, delta: CallDelta) -> JsonObject:
         fields = {"function": {"arguments": delta.arguments}}
@@ -172,16 +195,21 @@ async def generate_chunks(choices: list[Generation], cursors: list[int]) -> Asyn
     if record.includes_usage:
         envelope["usage"] = None
     encoders = [_ChunkEncoder(item, envelope, cursors[index]) for index, item in enumerate(choices)]
+    opening = b""  # is sent with the first token, so that the first chunk still shows its latency
+    if record.has_opening_chunk and max(cursors) < 0:
+        opening = b"".join(encoder.encode_opening() for encoder in encoders)
     try:
         if len(choices) == 1:  # without the merging generator, which each token would pass
             async for tokens in choices[0].read_tokens():
                 if data := encoders[0].encode_tokens(tokens):
-                    yield data
+                    yield opening + data
+                    opening = b""
         else:
             async with contextlib.aclosing(_read_choices(choices)) as batches:
                 async for choice_index, tokens in batches:
                     if data := encoders[choice_index].encode_tokens(tokens):
-                        yield data
+                        yield opening + data
+                        opening = b""
         last_index = max(encoder.token_count for encoder in encoders) - 1
         if (cursor := max(cursors)) > last_index:
             raise ParameterError("starting_after", f"is {cursor}; the last index is {last_index}")
@@ -219,8 +247,9 @@ async def _collect_completion(choices: list[Generation]) -> JsonObject:
 def _create_choice(
     record: RequestRecord, tokens: list[OutputToken], logprob_entries: list[JsonObject]
 ) -> JsonObject:
-    parser = AnswerParser(record.request.request_id, record.call_heads)
-    content, _ = parser.parse_next("".join(token[2] for token in tokens), is_last=True)
+    parser = _create_parser(record)
+    parts = parser.parse_next("".join(token[2] for token in tokens), is_last=True)
+    content = parts.content
     choice: JsonObject = {
         "index": record.choice_index,
         "logprobs": None,
@@ -233,8 +262,11 @@ def _create_choice(
         choice["message"] = {"role": "assistant", "content": content or None, "tool_calls": calls}
     else:
         choice["message"] = {"role": "assistant", "content": content}
+    if parts.reasoning:
+        choice.get("message", choice)["reasoning_content"] = parts.reasoning
     if record.request.has_logprobs:
-        offsets = list(accumulate((len(token[2]) for token in tokens[:-1]), initial=0))
+        lengths = (len(remove_markers(token[2])) for token in tokens[:-1])
+        offsets = list(accumulate(lengths, initial=0))
         choice["logprobs"] = _create_logprobs(record.api, logprob_entries, offsets)
     return choice
 

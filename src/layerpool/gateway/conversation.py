@@ -8,15 +8,15 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
+from layerpool.gateway.answer_parser import ToolCall
 from layerpool.gateway.http import ParameterError
-from layerpool.gateway.tool_calls import ToolCall
 from layerpool.models.interface import JsonObject
 
 MAX_MESSAGE_COUNT = 4096
 
 
 class ContentPart(msgspec.Struct):
-    type: Literal["text", "input_text", "output_text"]
+    type: Literal["text", "input_text", "output_text", "reasoning_text"]
     text: str
 
 
@@ -37,10 +37,12 @@ class Message(msgspec.Struct):
     tool_calls: list[MessageToolCall] | None = None
     tool_call_id: str | None = None
     function_call: None = None
+    reasoning_content: str | None = None
+    reasoning: str | None = None  # the name of `reasoning_content` in some clients
 
 
 class InputItem(msgspec.Struct):
-    type: Literal["message", "function_call", "function_call_output"] = "message"
+    type: Literal["message", "function_call", "function_call_output", "reasoning"] = "message"
     role: Literal["system", "developer", "user", "assistant"] | None = None
     content: str | list[ContentPart] | None = None
     name: Annotated[str, Meta(max_length=256)] | None = None
@@ -63,7 +65,12 @@ def convert_input_items(items: list[InputItem]) -> list[JsonObject]:
         path = f"input[{index}]"
         if item.type == "message":
             role = _require_field(item, "role", path)
-            messages.append(_convert_message(Message(role, item.content, item.name), path))
+            message = _convert_message(Message(role, item.content, item.name), path)
+            if role == "assistant" and index and items[index - 1].type == "reasoning":
+                message = messages.pop() | message
+            messages.append(message)
+        elif item.type == "reasoning":
+            messages.append(create_assistant_message("", _join_parts(item.content), []))
         elif item.type == "function_call_output":
             call_id, output = (_require_field(item, key, path) for key in ("call_id", "output"))
             messages.append(_convert_message(Message("tool", output, tool_call_id=call_id), path))
@@ -75,21 +82,22 @@ def convert_input_items(items: list[InputItem]) -> list[JsonObject]:
     return messages
 
 
-def create_assistant_message(content: str, calls: list[ToolCall]) -> JsonObject:
+def create_assistant_message(content: str, reasoning: str, calls: list[ToolCall]) -> JsonObject:
     message: JsonObject = {"role": "assistant", "content": content}
+    if reasoning:
+        message["reasoning_content"] = reasoning
     if calls:
         message["tool_calls"] = [_create_call(call.id, call.name, call.arguments) for call in calls]
     return message
 
 
 def _convert_message(message: Message, path: str) -> JsonObject:
-    content = message.content
     if message.role != "assistant":
         _require_field(message, "content", path)
-    if isinstance(content, list):
-        content = "\n".join(part.text for part in content)
     role = "system" if message.role == "developer" else message.role
-    fields: JsonObject = {"role": role, "content": content or ""}
+    fields: JsonObject = {"role": role, "content": _join_parts(message.content)}
+    if role == "assistant" and (reasoning := message.reasoning_content or message.reasoning):
+        fields["reasoning_content"] = reasoning
     if message.name:
         fields["name"] = message.name
     if message.tool_calls:
@@ -100,6 +108,10 @@ def _convert_message(message: Message, path: str) -> JsonObject:
     if role == "tool":
         fields["tool_call_id"] = _require_field(message, "tool_call_id", path)
     return fields
+
+
+def _join_parts(content: str | list[ContentPart] | None) -> str:
+    return "\n".join(part.text for part in content) if isinstance(content, list) else content or ""
 
 
 def _create_call(call_id: str, name: str, arguments: Any) -> JsonObject:

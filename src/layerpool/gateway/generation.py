@@ -186,6 +186,7 @@ class Generation:
             record.request.get_final_token_ids(self._model.manifest.end_token_ids),
             record.stop_strings,
             record.stop_special_token_ids,
+            record.answer_syntax.marker_token_ids if record.answer_syntax else (),
         )
 
     async def read_tokens(self, is_waiting: bool = True) -> AsyncIterator[list[OutputToken]]:

@@ -13,6 +13,7 @@ import msgspec
 
 from layerpool.gateway.http import ApiError, ParameterError
 from layerpool.gateway.recent_tokens import RecentTokens
+from layerpool.models.answer_syntax import AnswerSyntax, convert_call_heads
 from layerpool.models.interface import Model, TokenLogprobs
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.store.interface import Store, StoreUnavailableError
@@ -21,7 +22,7 @@ from layerpool.store.validation import MAX_OPERATION_COUNT, CommitTooLargeError
 logger = logging.getLogger(__name__)
 
 FORMAT_VERSION = 1
-RECORD_FORMAT_VERSION = 2  # version 1 lacks the fields with defaults
+RECORD_FORMAT_VERSION = 3  # earlier versions lack fields with defaults
 INDEX_VALUE = b"%d" % FORMAT_VERSION
 REQUEST_PREFIX = "requests/"
 CHECKPOINT_PREFIX = "checkpoints/"
@@ -79,7 +80,8 @@ class RequestRecord(msgspec.Struct, frozen=True, kw_only=True):
     is_background: bool
     metadata: dict[str, str]
     stop_special_token_ids: dict[str, int] = {}  # by content: those inside `stop_strings`
-    call_heads: dict[str, str] = {}  # by the text that starts a tool call: the tool's name
+    answer_syntax: AnswerSyntax | None = None  # None if all of the answer is content
+    call_heads: dict[str, str] = {}  # in version 2 only; `load_record` converts it
     choice_index: int = 0
     choice_count: int = 1
     choices_per_prompt: int = 1
@@ -89,6 +91,15 @@ class RequestRecord(msgspec.Struct, frozen=True, kw_only=True):
     def is_first_of_prompt(self) -> bool:
         """Usage counts a prompt once for all of its choices."""
         return self.choice_index % self.choices_per_prompt == 0
+
+    @property
+    def has_opening_chunk(self) -> bool:
+        """The openai SDKs' stream helpers take a choice's first chunk as its initial state.
+
+        They would count its log probabilities twice, and need the choices in index order.
+        """
+        needs_chunk = self.request.has_logprobs or self.choice_count > 1
+        return needs_chunk and self.api == "chat" and self.format_version > 2
 
     @property
     def text_context_token_ids(self) -> list[int]:
@@ -193,9 +204,12 @@ class RequestStore:
         return outcome
 
     async def load_record(self, request_id: str) -> RequestRecord | None:
-        return await self._load_value(
+        record = await self._load_value(
             REQUEST_PREFIX, request_id, RequestRecord, RECORD_FORMAT_VERSION
         )
+        if record is None or not record.call_heads:
+            return record
+        return msgspec.structs.replace(record, answer_syntax=convert_call_heads(record.call_heads))
 
     async def check_model(self, record: RequestRecord, model: Model) -> None:
         """Raise `ModelChangedError` unless `model` gives the tokens and the text of `record`."""

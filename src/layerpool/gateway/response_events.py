@@ -1,20 +1,52 @@
 """Builds a response object and the events of its stream from the output tokens.
 
 The events follow from the tokens alone, so any gateway can continue after any event. A response
-without tools has four opening events, one delta for each token, and four closing events.
+without tools and reasoning has four opening events, one delta for each token, and four closing
+events.
 """
 
 from __future__ import annotations
 
+from dataclasses import dataclass, field
+
 import msgspec
 
+from layerpool.gateway.answer_parser import AnswerParser, CallDelta, ToolCall
 from layerpool.gateway.generation import Generation, OutputToken
-from layerpool.gateway.tool_calls import AnswerParser, CallDelta
+from layerpool.models.answer_syntax import AnswerSyntax
 from layerpool.models.interface import JsonObject
 
 Event = tuple[str, JsonObject]
 
 _STATUS_BY_FINISH_REASON = {"stop": "completed", "length": "incomplete"}
+
+
+@dataclass
+class _TextItem:
+    """A message, or with `logprobs` None, the reasoning."""
+
+    id: str
+    logprobs: list[JsonObject] | None
+    texts: list[str] = field(default_factory=list)
+
+    @property
+    def part_type(self) -> str:
+        return "reasoning_text" if self.logprobs is None else "output_text"
+
+    def create_text_fields(self) -> JsonObject:
+        fields: JsonObject = {"text": "".join(self.texts)}
+        return fields if self.logprobs is None else fields | {"logprobs": list(self.logprobs)}
+
+    def create_part(self) -> JsonObject:
+        part = {"type": self.part_type, "text": ""}
+        annotations: JsonObject = {} if self.logprobs is None else {"annotations": []}
+        return part | annotations | self.create_text_fields()
+
+    def create_object(self, status: str) -> JsonObject:
+        fields: JsonObject = {"type": "message", "role": "assistant"}
+        if self.logprobs is None:
+            fields = {"type": "reasoning", "summary": []}
+        return {"id": self.id, **fields, "status": status, "content": [self.create_part()]}
 
 
 class ResponseBuilder:
@@ -23,54 +55,59 @@ class ResponseBuilder:
         self.token_ids: list[int] = []
         self._generation = generation
         self._record = record = generation.record
-        self.parser = AnswerParser(generation.request_id, record.call_heads)
-        self._message_id = generation.request_id.replace("resp_", "msg_")
-        self._text_position = {"item_id": self._message_id, "output_index": 0, "content_index": 0}
-        self._has_message = False
-        self._texts: list[str] = []
-        self._logprobs: list[JsonObject] = []
+        self._syntax = record.answer_syntax or AnswerSyntax()
+        self.parser = AnswerParser(generation.request_id, self._syntax)
+        self._message = _TextItem(generation.request_id.replace("resp_", "msg_"), [])
+        self._reasoning = _TextItem(generation.request_id.replace("resp_", "rs_"), None)
+        self._items: list[_TextItem | ToolCall] = []  # only the last one is open
 
     @property
     def text(self) -> str:
-        return "".join(self._texts)
+        return "".join(self._message.texts)
+
+    @property
+    def reasoning(self) -> str:
+        return "".join(self._reasoning.texts)
 
     def create_opening_events(self) -> list[Event]:
         fields = {"response": self.create_response("in_progress")}
         events = [("response.created", fields), ("response.in_progress", fields)]
-        return events if self._record.call_heads else events + self._open_message()
+        return events if self._record.answer_syntax else events + self._open_item(self._message)
 
     def add_token(self, token: OutputToken) -> list[Event]:
         index, token_id, text, finish_reason = token
         self.token_ids.append(token_id)
         if finish_reason is not None:
             self.status = _STATUS_BY_FINISH_REASON[finish_reason]
-        had_call = bool(self.parser.calls)
-        content, call_deltas = self.parser.parse_next(text, finish_reason is not None)
+        parts = self.parser.parse_next(text, finish_reason is not None)
         position: JsonObject = {"token_index": index}
         if self._record.returns_token_ids:
             position["token_ids"] = [token_id]
         events: list[Event] = []
-        if not self._has_message:
+        if self.parser.has_reasoning and not self._items:
+            events += self._open_item(self._reasoning)
+        if self._is_open(self._reasoning) and (parts.reasoning or not parts.content):
+            events.append(self._add_text(self._reasoning, parts.reasoning, position))
+        if not self._is_open(self._message):
             is_empty_answer = finish_reason is not None and not self.parser.calls
-            if content or is_empty_answer or not self._record.call_heads:
-                events += self._open_message()
-        if self._has_message and not had_call:
+            if finish_reason == "length" and self._items:
+                is_empty_answer = False  # the reasoning is the incomplete item
+            if parts.content or is_empty_answer or not self._record.answer_syntax:
+                events += self._open_item(self._message)
+        if self._is_open(self._message):
             has_logprobs = self._record.request.has_logprobs
             logprobs = [self._generation.describe_logprobs(index)] if has_logprobs else []
-            self._texts.append(content)
-            self._logprobs += logprobs
-            fields = self._text_position | {"delta": content, "logprobs": logprobs} | position
-            events.append(("response.output_text.delta", fields))
-        for delta in call_deltas:
+            assert self._message.logprobs is not None
+            self._message.logprobs += logprobs
+            fields = {"logprobs": logprobs} | position
+            events.append(self._add_text(self._message, parts.content, fields))
+        for delta in parts.calls:
             events += self._add_call_delta(delta, position)
         return events
 
     def create_closing_events(self) -> list[Event]:
         response = self.create_response(self.status)
-        return [
-            *self._close_item(len(self.parser.calls) - 1, self.status),
-            (f"response.{self.status}", {"response": response}),
-        ]
+        return [*self._close_item(self.status), (f"response.{self.status}", {"response": response})]
 
     def create_response(self, status: str) -> JsonObject:
         record, request = self._record, self._record.request
@@ -80,14 +117,12 @@ class ResponseBuilder:
             "input_tokens": prompt_token_count,
             "input_tokens_details": {"cached_tokens": cached_token_count, "cache_write_tokens": 0},
             "output_tokens": token_count,
-            "output_tokens_details": {"reasoning_tokens": 0},
+            "output_tokens_details": {"reasoning_tokens": self.parser.reasoning_token_count},
             "total_tokens": prompt_token_count + token_count,
         }
-        last_index = len(self.parser.calls) - 1
-        first_index = -1 if self._has_message and self.token_ids else 0
         output = [
-            self._create_item(index, status if index == last_index else "completed")
-            for index in range(first_index, last_index + 1)
+            _create_item(item, status if item is self._items[-1] else "completed")
+            for item in (self._items if self.token_ids else ())
         ]
         details = record.response_details
         is_incomplete = status == "incomplete"
@@ -107,70 +142,75 @@ class ResponseBuilder:
             "temperature": request.sampling.temperature,
             "top_p": request.sampling.top_p,
             "metadata": record.metadata,
-            "parallel_tool_calls": bool(record.call_heads),
-            "tool_choice": "auto" if record.call_heads else "none",
+            "parallel_tool_calls": bool(self._syntax.tool_names),
+            "tool_choice": "auto" if self._syntax.tool_names else "none",
             "tools": [],
             **(msgspec.json.decode(details.echoed_fields) if details else {}),
         }
 
-    def _create_item(self, call_index: int, status: str) -> JsonObject:
-        """Return a function call, or the message for the index -1."""
-        status = "incomplete" if status == "cancelled" else status
-        if call_index < 0:
-            fields = {"id": self._message_id, "type": "message", "role": "assistant"}
-            return fields | {"status": status, "content": [self._create_part()]}
-        call = self.parser.calls[call_index]
-        return {
-            "id": f"fc_{call.id}",
-            "type": "function_call",
-            "status": status,
-            "call_id": call.id,
-            "name": call.name,
-            "arguments": call.arguments,
-        }
+    def _is_open(self, item: _TextItem) -> bool:
+        return bool(self._items) and self._items[-1] is item
 
-    def _create_part(self) -> JsonObject:
-        logprobs = list(self._logprobs)
-        return {"type": "output_text", "text": self.text, "annotations": [], "logprobs": logprobs}
+    def _get_text_position(self, item: _TextItem) -> JsonObject:
+        return {"item_id": item.id, "output_index": len(self._items) - 1, "content_index": 0}
 
-    def _open_message(self) -> list[Event]:
-        self._has_message = True
-        item = self._create_item(-1, "in_progress")
-        item["content"] = []
-        return [
-            ("response.output_item.added", {"output_index": 0, "item": item}),
-            ("response.content_part.added", self._text_position | {"part": self._create_part()}),
-        ]
+    def _add_text(self, item: _TextItem, text: str, fields: JsonObject) -> Event:
+        item.texts.append(text)
+        fields = self._get_text_position(item) | {"delta": text} | fields
+        return f"response.{item.part_type}.delta", fields
 
     def _add_call_delta(self, delta: CallDelta, position: JsonObject) -> list[Event]:
-        item = self._create_item(delta.call_index, "in_progress")
-        item["arguments"] = ""
-        output_index = delta.call_index + self._has_message
-        events: list[Event] = []
-        if delta.is_first:
-            if output_index > 0:
-                events += self._close_item(delta.call_index - 1, "completed")
-            fields = {"output_index": output_index, "item": item}
-            events.append(("response.output_item.added", fields))
-        fields = {"item_id": item["id"], "output_index": output_index, "delta": delta.arguments}
-        return [*events, ("response.function_call_arguments.delta", fields | position)]
+        call = self.parser.calls[delta.call_index]
+        events = self._open_item(call) if delta.is_first else []
+        fields = {"item_id": _get_item_id(call), "output_index": len(self._items) - 1}
+        fields |= {"delta": delta.arguments} | position
+        return [*events, ("response.function_call_arguments.delta", fields)]
 
-    def _close_item(self, call_index: int, status: str) -> list[Event]:
-        item = self._create_item(call_index, status)
-        output_index = call_index + self._has_message
+    def _open_item(self, item: _TextItem | ToolCall) -> list[Event]:
+        events = self._close_item("completed") if self._items else []
+        self._items.append(item)
+        body = _create_item(item, "in_progress")
+        if isinstance(item, ToolCall):
+            body["arguments"] = ""
+        else:
+            body["content"] = []
+        fields = {"output_index": len(self._items) - 1, "item": body}
+        events.append(("response.output_item.added", fields))
+        if isinstance(item, _TextItem):
+            fields = self._get_text_position(item) | {"part": item.create_part()}
+            events.append(("response.content_part.added", fields))
+        return events
+
+    def _close_item(self, status: str) -> list[Event]:
+        item, output_index = self._items[-1], len(self._items) - 1
         events: list[Event]
-        if call_index < 0:
-            part = item["content"][0]
-            text_fields = {"text": part["text"], "logprobs": part["logprobs"]}
+        if isinstance(item, _TextItem):
+            position = self._get_text_position(item)
             events = [
-                ("response.output_text.done", self._text_position | text_fields),
-                ("response.content_part.done", self._text_position | {"part": part}),
+                (f"response.{item.part_type}.done", position | item.create_text_fields()),
+                ("response.content_part.done", position | {"part": item.create_part()}),
             ]
         else:
-            fields = {"item_id": item["id"], "output_index": output_index}
-            fields |= {"name": item["name"], "arguments": item["arguments"]}
+            fields = {"item_id": _get_item_id(item), "output_index": output_index}
+            fields |= {"name": item.name, "arguments": item.arguments}
             events = [("response.function_call_arguments.done", fields)]
-        return [
-            *events,
-            ("response.output_item.done", {"output_index": output_index, "item": item}),
-        ]
+        fields = {"output_index": output_index, "item": _create_item(item, status)}
+        return [*events, ("response.output_item.done", fields)]
+
+
+def _get_item_id(call: ToolCall) -> str:
+    return f"fc_{call.id}"
+
+
+def _create_item(item: _TextItem | ToolCall, status: str) -> JsonObject:
+    status = "incomplete" if status == "cancelled" else status
+    if isinstance(item, _TextItem):
+        return item.create_object(status)
+    return {
+        "id": _get_item_id(item),
+        "type": "function_call",
+        "status": status,
+        "call_id": item.id,
+        "name": item.name,
+        "arguments": item.arguments,
+    }

@@ -21,7 +21,15 @@ from layerpool.gateway.request_store import RequestNotFoundError
 from layerpool.gateway.response_events import Event, ResponseBuilder
 from layerpool.models.interface import JsonObject
 
-_ECHOED_PARAMETERS = ("parallel_tool_calls", "previous_response_id", "text", "tool_choice", "tools")
+_ECHOED_DEFAULTS: JsonObject = {
+    "instructions": None,
+    "previous_response_id": None,
+    "store": True,
+    "text": {"format": {"type": "text"}},
+    "top_logprobs": 0,
+    "truncation": "disabled",
+}
+_ECHOED_PARAMETERS = (*_ECHOED_DEFAULTS, "parallel_tool_calls", "tool_choice", "tools")
 
 
 async def _read_output(generation: Generation, is_waiting: bool) -> ResponseBuilder:
@@ -106,7 +114,7 @@ class ResponsesApi:
         if body.previous_response_id is not None:
             history = await self._load_history(request, body.previous_response_id)
         generation = await self._registry.admit_request(
-            "response", body, request[API_KEY], history, echoed_fields
+            "response", body, request[API_KEY], history, _ECHOED_DEFAULTS | echoed_fields
         )
         return generation, body.stream
 
@@ -127,7 +135,10 @@ class ResponsesApi:
         with self._registry.attach_reader(generation):
             builder = await _read_output(generation, is_waiting=not record.is_background)
         messages = msgspec.json.decode(record.response_details.messages, type=list[JsonObject])
-        return [*messages, create_assistant_message(builder.text, builder.parser.calls)]
+        return [
+            *messages,
+            create_assistant_message(builder.text, builder.reasoning, builder.parser.calls),
+        ]
 
     async def _retrieve_response(self, request: web.Request) -> web.StreamResponse:
         [cursor] = parse_cursors(request.query.get("starting_after"))

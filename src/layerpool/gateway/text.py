@@ -2,15 +2,17 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Literal
 
+from layerpool.models.answer_syntax import get_marker
 from layerpool.models.interface import Detokenizer
 
 FinishReason = Literal["stop", "length"]
 
-# Decoded text has no surrogates, so they can stand for the special tokens in stop strings.
+# Decoded text has no surrogates, so they can stand for special tokens.
 _SURROGATES = range(0xD800, 0xE000)
+_STOP_PLACEHOLDERS = _SURROGATES[:-16]  # the others are markers
 _SURROGATE_REMOVAL = dict.fromkeys(_SURROGATES)
 
 
@@ -28,16 +30,24 @@ class OutputDecoder:
         end_token_ids: tuple[int, ...],
         stop_strings: list[str],
         stop_special_token_ids: Mapping[str, int] = {},
+        marker_token_ids: Sequence[int] = (),
     ) -> None:
-        """`stop_special_token_ids` has, by content, the special tokens inside `stop_strings`."""
+        """`stop_special_token_ids` has, by content, the special tokens inside `stop_strings`.
+
+        Each special token of `marker_token_ids` appears in the text as its marker.
+        """
         self._detokenizer = detokenizer
         self._max_tokens = max_tokens
         self._end_token_ids = end_token_ids
-        self._placeholders: dict[int, str] = {}
+        self._placeholders = {item: get_marker(i) for i, item in enumerate(marker_token_ids)}
+        self._removals: dict[int, None] = {}
         token_stops = stop_strings
         contents = sorted(stop_special_token_ids, key=len, reverse=True)
-        for content, placeholder in zip(contents, map(chr, _SURROGATES), strict=False):
-            self._placeholders[stop_special_token_ids[content]] = placeholder
+        for content, placeholder in zip(contents, map(chr, _STOP_PLACEHOLDERS), strict=False):
+            self._removals[ord(placeholder)] = None
+            placeholder = self._placeholders.setdefault(
+                stop_special_token_ids[content], placeholder
+            )
             token_stops = [stop.replace(content, placeholder) for stop in token_stops]
         self._stop_strings = {*stop_strings, *token_stops}
         self._held_text = ""
@@ -54,13 +64,13 @@ class OutputDecoder:
             text = self._detokenizer.decode_next(token_id)
             if self.token_count >= self._max_tokens:
                 self.finish_reason = "length"
-        if not self._stop_strings:
+        if not self._stop_strings and not self._placeholders:
             return text + self._detokenizer.decode_pending() if self.finish_reason else text
         pending_text = self._detokenizer.decode_pending()
         if not self._placeholders:
             return self._apply_stop_strings(text, pending_text)
         text, pending_text = self._insert_placeholders(token_id, text, pending_text)
-        return self._apply_stop_strings(text, pending_text).translate(_SURROGATE_REMOVAL)
+        return self._apply_stop_strings(text, pending_text).translate(self._removals)
 
     def _insert_placeholders(self, token_id: int, text: str, pending_text: str) -> tuple[str, str]:
         if token_id in self._placeholders:
@@ -83,12 +93,16 @@ class OutputDecoder:
             return final_text[: min(offsets)]
         if self.finish_reason is not None:
             return final_text
-        held_offset = find_partial_match(text, self._stop_strings)
+        held_offset = _find_partial_match(text, self._stop_strings)
         self._held_text = text[held_offset:]
         return text[:held_offset]
 
 
-def find_partial_match(text: str, patterns: Iterable[str]) -> int:
+def remove_markers(text: str) -> str:
+    return text.translate(_SURROGATE_REMOVAL)
+
+
+def _find_partial_match(text: str, patterns: Iterable[str]) -> int:
     """Return the offset of the longest suffix of `text` that is a prefix of a pattern."""
     min_offset = len(text)
     for pattern in patterns:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import json
 import time
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any, NoReturn
 
 import jinja2
@@ -13,35 +13,16 @@ from jinja2.parser import Parser
 from jinja2.sandbox import ImmutableSandboxedEnvironment
 
 from layerpool.environment import get_unix_time_s
-from layerpool.models.control_tokens import TokenizationError
+from layerpool.models import chat_history
+from layerpool.models.chat_history import Messages
+from layerpool.models.control_tokens import TokenizationError, create_secret
 from layerpool.models.interface import JsonObject
-from layerpool.models.tool_formats import (
-    TOOL_CALL_FORMATS,
-    describe_tools_as_text,
-    prepend_instructions,
-)
-
-_PROBE_TEXT = "probe7301"
-_PROBE_QUESTION = {"role": "user", "content": "question"}
-_PROBE_TOOL = {
-    "type": "function",
-    "function": {
-        "name": "probe7302",
-        "description": "description",
-        "parameters": {"type": "object", "properties": {}},
-    },
-}
-_PROBE_CALL = {
-    "role": "assistant",
-    "content": "",
-    "tool_calls": [
-        {"id": "call73030", "type": "function", "function": {"name": _PROBE_TEXT, "arguments": {}}}
-    ],
-}
+from layerpool.models.template_traits import TOOL_DEFAULTS, TemplateTraits, probe_template
+from layerpool.models.tool_formats import TOOL_CALL_FORMATS, split_pattern
 
 
 class ChatTemplate:
-    """Supplies as text what the template would drop: names, tools, tool calls and their results."""
+    """First rewrites whatever part of a conversation the template would refuse or drop."""
 
     def __init__(self, source: str, tool_source: str, special_tokens: dict[str, Any]) -> None:
         """`tool_source` is the template for requests with tools."""
@@ -49,50 +30,62 @@ class ChatTemplate:
         self._special_tokens = special_tokens
         self._templates: dict[bool, jinja2.Template] = {}
 
+    @cached_property
+    def traits(self) -> TemplateTraits:
+        return probe_template(partial(self._render, variables={}), has_tools=False)
+
+    @cached_property
+    def tool_traits(self) -> TemplateTraits:
+        """The traits in requests with tools."""
+        return probe_template(partial(self._render, variables={}), has_tools=True)
+
+    def mentions_text(self, text: str) -> bool:
+        return any(text in source for source in self._sources.values())
+
     def render_prompt(
-        self, messages: list[JsonObject], tools: list[JsonObject], variables: JsonObject
+        self, messages: Messages, tools: list[JsonObject], variables: JsonObject
     ) -> str:
-        if any("name" in message for message in messages) and not self._renders_names:
-            messages = list(map(_move_name_to_content, messages))
-        has_calls = any("tool_calls" in item or item["role"] == "tool" for item in messages)
-        if (tools or has_calls) and self.native_tool_format is None:
-            messages, instructions = describe_tools_as_text(messages, tools)
-            if instructions:
-                messages = prepend_instructions(messages, instructions, self._renders_system_role)
-            tools = []
-        return self._render(messages, tools, variables)
+        has_native_tools = bool(tools) and self.tool_traits.tool_format is not None
+        traits = self.tool_traits if has_native_tools else self.traits
+        if not traits.writes_names:
+            messages = chat_history.move_names_to_content(messages)
+        messages = chat_history.order_tool_results(messages, traits.writes_result_names)
+        if traits.tool_format is None or (tools and not has_native_tools):
+            messages = _adapt_roles(chat_history.describe_tools_as_text(messages, tools), traits)
+            return self._render(messages, [], variables)
+        if not traits.accepts_bare_tools:
+            tools = [tool | {"function": TOOL_DEFAULTS | tool["function"]} for tool in tools]
+        if not traits.accepts_any_call_id:
+            messages = chat_history.shorten_call_ids(messages)
+        if not traits.writes_parallel_calls:
+            messages = chat_history.split_parallel_calls(messages)
+        messages = _adapt_roles(messages, traits)
+        if traits.writes_text_with_calls:
+            return self._render(messages, tools, variables)
+        form = TOOL_CALL_FORMATS[traits.tool_format][0]
+        if not form.is_reserved and traits.accepts_repeated_roles:
+            return self._render(chat_history.split_text_from_calls(messages), tools, variables)
+        return self._render_text_before_calls(
+            messages, tools, variables, split_pattern(form.opening)[0]
+        )
 
-    def render_turn_ending(self) -> str:
-        """Return the text that follows an assistant's content, or "" if that is unknown."""
-        answer = {"role": "assistant", "content": _PROBE_TEXT}
-        return self._probe([_PROBE_QUESTION, answer, _PROBE_QUESTION]).partition(_PROBE_TEXT)[2]
-
-    @cached_property
-    def native_tool_format(self) -> str | None:
-        """The key in `TOOL_CALL_FORMATS` of the form in which the template writes a tool call."""
-        text = self._probe([_PROBE_QUESTION, _PROBE_CALL], [_PROBE_TOOL])
-        compact_text = "".join(text.split())
-        for name, call_format in TOOL_CALL_FORMATS.items():
-            call_start = call_format.trigger + call_format.opening
-            call_start += _PROBE_TEXT + call_format.arguments_prefix
-            if "probe7302" in text and "".join(call_start.split()) in compact_text:
-                return name
-        return None
-
-    @cached_property
-    def _renders_names(self) -> bool:
-        return _PROBE_TEXT in self._probe([_PROBE_QUESTION | {"name": _PROBE_TEXT}])
-
-    @cached_property
-    def _renders_system_role(self) -> bool:
-        system_message = {"role": "system", "content": _PROBE_TEXT}
-        return _PROBE_TEXT in self._probe([system_message, _PROBE_QUESTION])
-
-    def _probe(self, messages: list[JsonObject], tools: list[JsonObject] | None = None) -> str:
-        try:
-            return self._render(messages, tools or [], {})
-        except TokenizationError:
-            return ""
+    def _render_text_before_calls(
+        self, messages: Messages, tools: list[JsonObject], variables: JsonObject, opening: str
+    ) -> str:
+        """A secret in the name of a message's first call shows where its `opening` is."""
+        secret, contents, marked_messages = create_secret(), [], []
+        for message in messages:
+            if "tool_calls" in message and message["content"].strip():
+                first, *others = message["tool_calls"]
+                function = first["function"] | {"name": secret + first["function"]["name"]}
+                contents.append(message["content"])
+                message = message | {"tool_calls": [first | {"function": function}, *others]}
+            marked_messages.append(message)
+        parts = self._render(marked_messages, tools, variables).split(secret)
+        for index, content in enumerate(contents[: len(parts) - 1]):
+            before, match, after = parts[index].rpartition(opening)
+            parts[index] = before + content + match + after if match else after
+        return "".join(parts)
 
     def _render(
         self, messages: list[JsonObject], tools: list[JsonObject], variables: JsonObject
@@ -129,10 +122,18 @@ class _GenerationTag(Extension):
         return jinja2.nodes.Scope(body, lineno=line_number)  # `set` is local, as in transformers
 
 
-def _move_name_to_content(message: JsonObject) -> JsonObject:
-    if "name" not in message or message["role"] == "tool" or not message["content"]:
-        return message
-    return message | {"content": f"{message['name']}: {message['content']}"}
+def _adapt_roles(messages: Messages, traits: TemplateTraits) -> Messages:
+    if not (traits.writes_every_system and traits.writes_system_after_answer):
+        messages = chat_history.merge_system_messages(messages)
+    if not traits.accepts_assistant_first:
+        messages = chat_history.start_with_user(messages)
+    if not traits.accepts_repeated_roles:
+        messages = chat_history.alternate_roles(messages)
+    if not traits.writes_system:
+        return chat_history.move_system_to_user(messages, 0)
+    if not traits.writes_system_after_answer and messages[-1]["role"] != "user":
+        return chat_history.move_system_to_user(messages, -1)
+    return messages
 
 
 def _format_json(value: Any, ensure_ascii: bool = False, **options: Any) -> str:

@@ -31,7 +31,7 @@ def encode_text(tokenizer: tokenizers.CompiledTokenizer, text: str, **options: b
     return tokenizer.encode(text, padding=None, truncation=None, **options).ids
 
 
-def _create_secret() -> str:
+def create_secret() -> str:
     """Digits pass unchanged through a template's filters. They never reach the model."""
     return f"{secrets.randbits(96):029d}"
 
@@ -56,8 +56,8 @@ class ControlTokens:
         self._document = document
         self._ids = {added_tokens[token_id].content: token_id for token_id in token_ids}
         self._id_set = frozenset(token_ids)
-        self._marker = _create_secret()
-        self._alias_prefix = _create_secret()
+        self._marker = create_secret()
+        self._alias_prefix = create_secret()
         pattern = _create_trie_pattern(self._ids)
         self._start_pattern = re.compile(f"(?={pattern})")
         self._token_pattern = re.compile(f"({self._marker})?({pattern})")

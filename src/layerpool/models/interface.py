@@ -11,6 +11,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from layerpool.models.reasoning import Reasoning
+
 if TYPE_CHECKING:
     from layerpool.models.grammar import GrammarCompiler
 
@@ -213,6 +215,9 @@ class Tokenizer(Protocol):
     @property
     def tool_format(self) -> str:
         """A key of `TOOL_CALL_FORMATS`."""
+
+    def detect_reasoning(self, prompt_token_ids: Sequence[int]) -> Reasoning | None:
+        """Return None unless the answer to this prompt can start with reasoning."""
 
     def encode(self, text: str) -> list[int]:
         """Encode a raw prompt, in which the text of a special token is that token."""

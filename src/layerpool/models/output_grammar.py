@@ -1,13 +1,36 @@
-"""The grammar of an answer, from a request's response format and tools."""
+"""The grammar of an answer: its reasoning, then its text, its JSON value or its tool calls."""
 
 from __future__ import annotations
 
 import json
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from layerpool.models.interface import Tokenizer
 from layerpool.models.json_grammar import GrammarBuilder, OutputSchema
-from layerpool.models.tool_formats import TOOL_CALL_FORMATS
+from layerpool.models.reasoning import Reasoning
+from layerpool.models.tool_formats import (
+    ARGUMENTS,
+    CALL_ID,
+    CALL_ID_REGEX,
+    NAME,
+    SPACE,
+    TOOL_CALL_FORMATS,
+    WHITESPACE_REGEX,
+    CallForm,
+    split_call,
+    split_pattern,
+)
+
+_INDENTATION = r"([ \t]{0,20}|([ \t]{0,20}\r?\n){1,3}[ \t]{0,96})"
+_BEFORE_SEPARATOR = r"([ \t]{0,20}|[ \t]?\r?\n[ \t]{0,32})"
+_JSON_PUNCTUATION = {
+    "{": rf"/\{{{_INDENTATION}/",
+    "}": rf"/{_INDENTATION}\}}/",
+    ":": f"/{_BEFORE_SEPARATOR}:{_INDENTATION}/",
+    ",": f"/{_BEFORE_SEPARATOR},{_INDENTATION}/",
+}
+_TERMINALS = {"TEXT": "/(?s:.*)/", "SPACE": f"/{WHITESPACE_REGEX}/", "ID": f"/{CALL_ID_REGEX}/"}
 
 
 @dataclass(frozen=True)
@@ -17,57 +40,146 @@ class ToolRules:
     allows_parallel_calls: bool
 
 
-def build_grammar(
-    tokenizer: Tokenizer, answer_schema: OutputSchema | None, tools: ToolRules | None
-) -> str:
-    """Requires `answer_schema`, `tools` or both. Raises `SchemaError`."""
-    builder = GrammarBuilder()
-    rules = {}
-    if answer_schema is not None and not (tools and tools.is_required):
-        # The optional space admits the first token of a SentencePiece vocabulary.
-        rules["answer"] = f'" "? {builder.add_schema(answer_schema)}'
-    if tools is None:
-        rules["start"] = "answer"
-    else:
-        rules |= _build_tool_rules(builder, tokenizer, tools, has_answer_rule=bool(rules))
-    return builder.format_grammar(rules)
+@dataclass(frozen=True)
+class AnswerRules:
+    """What both the grammar and the parser of an answer are built from."""
+
+    answer_schema: OutputSchema | None  # None also if a call is required
+    tools: ToolRules | None
+    reasoning: Reasoning | None
+
+    @property
+    def allows_text(self) -> bool:
+        return self.answer_schema is None and not (self.tools and self.tools.is_required)
+
+    def has_ambiguous_calls(self, forms: Iterable[CallForm]) -> bool:
+        """Return whether a call in one of `forms` can also be an instance of `answer_schema`."""
+        return self.answer_schema is not None and any(form.opening == "{" for form in forms)
 
 
-def _build_tool_rules(
-    builder: GrammarBuilder, tokenizer: Tokenizer, tools: ToolRules, has_answer_rule: bool
-) -> dict[str, str]:
-    call_format = TOOL_CALL_FORMATS[tokenizer.tool_format]
+def build_grammar(tokenizer: Tokenizer, rules: AnswerRules) -> str:
+    """Requires a schema, tools or both. Raises `SchemaError`."""
+    return _AnswerGrammar(tokenizer, rules).format_grammar()
 
-    def format_literal(text: str) -> str:
-        """A special token in `text` has no bytes, and is named by its id."""
-        for content, token_id in tokenizer.special_token_ids.items():
-            if content in text:
-                parts = [format_literal(part) for part in text.split(content)]
-                return f" <[{token_id}]> ".join(parts)
-        return json.dumps(text) if text else ""
 
-    calls = [
-        f"{format_literal(name + call_format.arguments_prefix)} {builder.add_schema(schema)}"
-        for name, schema in tools.schemas.items()
-    ]
-    more_calls = ""
-    if tools.allows_parallel_calls and call_format.separator is not None:
-        more_calls = f"({format_literal(call_format.separator)} call)*"
-    opening, ending = format_literal(call_format.opening), format_literal(call_format.ending)
-    rules = {"call": " | ".join(calls), "calls": f"{opening} call {more_calls} {ending}"}
-    trigger = format_literal(call_format.trigger)
-    if tools.is_required:
-        return rules | {"start": f"{trigger} calls"}
-    if has_answer_rule:
-        return rules | {"start": f"answer | {trigger} calls"}
-    rules["TEXT"] = "/(?s:.*)/"
-    if not call_format.is_trigger_reserved:  # text becomes a call only with a tool's name
-        rules, alternatives = {"TEXT": rules["TEXT"]}, ["TEXT"]
-        for index, (name, schema) in enumerate(tools.schemas.items()):
-            head = call_format.trigger + call_format.opening + name + call_format.arguments_prefix
-            rules[f"preamble_{index}[lazy]"] = f"TEXT {format_literal(head)}"
-            alternatives.append(f"preamble_{index} {builder.add_schema(schema)} {ending}")
-        return rules | {"start": " | ".join(alternatives)}
-    if call_format.trigger in tokenizer.special_token_ids:
-        return rules | {"start": f"TEXT ({trigger} calls)?"}
-    return rules | {"start": "TEXT | preamble calls", "preamble[lazy]": f"TEXT {trigger}"}
+class _AnswerGrammar:
+    """llguidance's lexer takes the longest match and never backtracks.
+
+    So each lexeme of a pattern is a terminal of its own. Only a lazy lexeme can end `TEXT`, and
+    it must start where `TEXT` starts.
+    """
+
+    def __init__(self, tokenizer: Tokenizer, rules: AnswerRules) -> None:
+        self._rules = rules
+        self._special_token_ids = tokenizer.special_token_ids
+        self._forms = TOOL_CALL_FORMATS[tokenizer.tool_format] if rules.tools else ()
+        self._schemas = rules.tools.schemas if rules.tools else {}
+        # A call that is also the start of a JSON answer must split into the same lexemes as that.
+        self._punctuation = _JSON_PUNCTUATION if rules.has_ambiguous_calls(self._forms) else {}
+        self._builder = GrammarBuilder()
+        self._rule_names: dict[tuple[str, bool], str] = {}  # by expression and laziness
+
+    def format_grammar(self) -> str:
+        answers = ["TEXT"] if self._rules.allows_text else []
+        if schema := self._rules.answer_schema:
+            answers.append(f"SPACE? {self._builder.add_schema(schema)} SPACE?")
+        answers += map(self._format_calls, self._forms)
+        start = self._add_rule(answers)
+        if self._rules.reasoning:
+            start = self._format_reasoning(self._rules.reasoning, start)
+        rules = {"start": start} | _TERMINALS
+        for (expression, is_lazy), name in self._rule_names.items():
+            rules[name + "[lazy]" * is_lazy] = expression
+        return self._builder.format_grammar(rules)
+
+    def _format_reasoning(self, reasoning: Reasoning, answer: str) -> str:
+        lexemes = {
+            lexeme
+            for form in self._forms
+            for lexeme in split_pattern(form.opening, *form.calls, form.ending)
+        }
+        mentions = [self._format_lexemes([x]) for x in sorted(lexemes & {*self._special_token_ids})]
+        block = f"(TEXT {self._add_rule(mentions)})* " if mentions else ""
+        endings = [f"{self._format_after_text('TEXT', [reasoning.end_tag])} {answer}"]
+        block += self._add_rule(endings + ["TEXT"] * self._rules.allows_text)
+        if reasoning.is_open:
+            return block
+        return f"{answer} | {self._format_start([reasoning.start_tag])} {block}"
+
+    def _format_calls(self, form: CallForm) -> str:
+        call = self._add_rule(map(self._format_call, form.calls))
+        ending = f"{self._format_lexemes(split_pattern(form.ending))} SPACE?"
+        if self._rules.tools and self._rules.tools.allows_parallel_calls:
+            separators = ([*split_pattern(separator), SPACE] for separator in form.separators)
+            ending = f"({self._add_rule(map(self._format_lexemes, separators))} {call})* {ending}"
+        opening = split_pattern(form.opening)
+        if not self._rules.allows_text:
+            lexemes = [SPACE, *opening, SPACE] if opening else [SPACE]
+            return f"{self._format_lexemes(lexemes)} {call} {ending}"
+        if form.is_reserved:
+            return f"{self._format_after_text('TEXT', opening)} SPACE? {call} {ending}"
+        return self._format_unreserved_calls(form, ending)
+
+    def _format_call(self, pattern: str) -> str:
+        """Only the part between the name and the arguments is repeated for each tool."""
+        lexemes = split_pattern(pattern)
+        start, end = (i for i, item in enumerate(lexemes) if NAME in item or item == ARGUMENTS)
+        middle = self._add_rule([self._format_lexemes(lexemes[start + 1 : end])])
+        tools = self._add_rule(
+            f"{self._format_lexeme(lexemes[start], name)} {middle} "
+            f"{self._format_lexeme(lexemes[end], name)}"
+            for name in self._schemas
+        )
+        prefix, suffix = map(self._format_lexemes, (lexemes[:start], lexemes[end + 1 :]))
+        return f"{prefix} {tools} {suffix}"
+
+    def _format_unreserved_calls(self, form: CallForm, ending: str) -> str:
+        """The answer can continue as text until a first call's head is complete.
+
+        The tools share the part before the name, or 128 of them would exceed the lexer's limits.
+        The alternatives of an unreserved form differ only in that part.
+        """
+        prefixes, first_calls = [], []
+        for pattern in form.calls:
+            head, suffix = split_call(form.opening, pattern)
+            index = next(index for index, lexeme in enumerate(head) if NAME in lexeme)
+            before_name, _, after_name = head[index].partition(NAME)
+            prefixes.append(self._format_lexemes([SPACE, *head[:index], before_name]))
+        for name in self._schemas:
+            remainder = self._format_lexemes([name + after_name, *head[index + 1 :]])
+            arguments = self._format_lexemes([SPACE, ARGUMENTS, *suffix], name)
+            first_calls.append(f"{self._add_rule([remainder], is_lazy=True)} {arguments}")
+        prefix = self._add_rule(prefixes, is_lazy=True)
+        return f"{prefix} (TEXT | {self._add_rule(first_calls)} {ending})"
+
+    def _format_start(self, lexemes: list[str]) -> str:
+        if self._rules.allows_text:
+            return self._format_after_text("SPACE?", lexemes)
+        return self._format_lexemes([SPACE, *lexemes])
+
+    def _format_after_text(self, text: str, lexemes: list[str]) -> str:
+        """Match the terminal `text` up to the first occurrence of `lexemes`, and those."""
+        expression = f"{text} {self._format_lexemes(lexemes)}"
+        if lexemes[0] in self._special_token_ids:
+            return expression
+        return self._add_rule([expression], is_lazy=True)
+
+    def _format_lexemes(self, lexemes: list[str], tool_name: str = "") -> str:
+        return " ".join(self._format_lexeme(lexeme, tool_name) for lexeme in lexemes)
+
+    def _format_lexeme(self, lexeme: str, tool_name: str) -> str:
+        if lexeme == SPACE:
+            return "SPACE?"
+        if lexeme in self._punctuation:
+            return self._punctuation[lexeme]
+        if lexeme == ARGUMENTS:
+            return self._builder.add_schema(self._schemas[tool_name])
+        if (token_id := self._special_token_ids.get(lexeme)) is not None:
+            return f"<[{token_id}]>"  # it has no bytes
+        if CALL_ID in lexeme:
+            return " ID ".join(part and json.dumps(part) for part in lexeme.split(CALL_ID))
+        return json.dumps(lexeme.replace(NAME, tool_name))
+
+    def _add_rule(self, alternatives: Iterable[str], is_lazy: bool = False) -> str:
+        key = " | ".join(alternatives), is_lazy
+        return self._rule_names.setdefault(key, f"rule_{len(self._rule_names)}")

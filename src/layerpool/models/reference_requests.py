@@ -82,7 +82,8 @@ def parse_request(model: ModelDirectory, raw_fields: Any, index: int) -> Referen
     end_token_ids = () if fields.ignore_eos else manifest.end_token_ids
     try:
         end_token_ids += fields.list_stop_token_ids(model)
-        options = fields.create_sampling_options(model)
+        reasoning = model.tokenizer.detect_reasoning(token_ids) if fields.needs_grammar else None
+        options = fields.create_sampling_options(model, reasoning)
     except FieldError as error:
         raise InvalidRequestError(f"request {index + 1}: {error}") from error
     return ReferenceRequest(token_ids, fields.max_tokens, sampling, end_token_ids, [], options)

@@ -13,7 +13,8 @@ from layerpool.models.grammar import GrammarError
 from layerpool.models.grammar_probe import MAX_COMPILE_CPU_S, compiles_in_time
 from layerpool.models.interface import JsonObject, Model, SamplingOptions
 from layerpool.models.json_grammar import OutputSchema, SchemaError
-from layerpool.models.output_grammar import ToolRules, build_grammar
+from layerpool.models.output_grammar import AnswerRules, ToolRules, build_grammar
+from layerpool.models.reasoning import Reasoning
 
 MAX_LOGIT_BIAS_COUNT = 1024
 MAX_STOP_TOKEN_COUNT = 64
@@ -111,7 +112,9 @@ class SamplingFields(msgspec.Struct, kw_only=True):
             token_ids |= set(model.tokenizer.end_token_ids) - set(manifest.end_token_ids)
         return tuple(sorted(item for item in token_ids if item < manifest.vocabulary_size))
 
-    def create_sampling_options(self, model: Model) -> SamplingOptions | None:
+    def create_sampling_options(
+        self, model: Model, reasoning: Reasoning | None = None
+    ) -> SamplingOptions | None:
         """Raises `FieldError`. With a grammar, this is too slow for an event loop."""
         if not all(re.fullmatch("[0-9]{1,10}", key) for key in self.logit_bias):
             raise FieldError("logit_bias", "the keys must be token ids")
@@ -123,26 +126,29 @@ class SamplingFields(msgspec.Struct, kw_only=True):
             repetition_penalty=self.repetition_penalty,
             min_p=self.min_p,
             logit_bias=logit_bias,
-            grammar=self._create_grammar(model),
+            grammar=self._create_grammar(model, self.create_answer_rules(reasoning)),
             top_logprob_count=self.get_top_logprob_count(),
         )
         return None if options == SamplingOptions() else options
 
-    def _create_grammar(self, model: Model) -> str | None:
-        name, response_format = self.get_response_format()
+    def create_answer_rules(self, reasoning: Reasoning | None) -> AnswerRules:
+        response_format = self.get_response_format()[1]
         schema = response_format.get_schema() if response_format else None
         tools = self._create_tool_rules()
-        if schema is None and tools is None:
+        if schema is None or (tools and tools.is_required):
+            return AnswerRules(None, tools, reasoning)
+        return AnswerRules(OutputSchema(schema), tools, reasoning)
+
+    def _create_grammar(self, model: Model, rules: AnswerRules) -> str | None:
+        if rules.answer_schema is None and rules.tools is None:
             return None
-        name = "tools" if schema is None else name
+        name = "tools" if rules.answer_schema is None else self.get_response_format()[0]
         manifest, tokenizer = model.manifest, model.tokenizer
         final_token_ids = manifest.end_token_ids + self.list_stop_token_ids(model)
         if self.ignore_eos or not final_token_ids:
             raise FieldError(name, "needs an end token, so it cannot be used with ignore_eos")
         try:
-            grammar = build_grammar(
-                tokenizer, None if schema is None else OutputSchema(schema), tools
-            )
+            grammar = build_grammar(tokenizer, rules)
             if not compiles_in_time(grammar):
                 raise GrammarError(f"it does not compile within {MAX_COMPILE_CPU_S:g} s")
             compiler = tokenizer.load_grammar_compiler(manifest.vocabulary_size)

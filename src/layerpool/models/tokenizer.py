@@ -24,6 +24,12 @@ from layerpool.models.files import (
 )
 from layerpool.models.grammar import GrammarCompiler
 from layerpool.models.interface import JsonObject
+from layerpool.models.reasoning import (
+    PROMPT_SUFFIX_TOKEN_COUNT,
+    REASONING_TAGS,
+    Reasoning,
+    detect_reasoning,
+)
 from layerpool.models.tool_formats import DEFAULT_TOOL_FORMAT
 
 __all__ = ["ModelTokenizer", "TokenizationError"]
@@ -73,7 +79,7 @@ class ModelTokenizer:
         contents += self._config.get("end_tokens", [])
         contents += [token for token in _COMMON_END_TOKENS if token in self.special_token_ids]
         if self._chat_template is not None:
-            ending = self._chat_template.render_turn_ending()
+            ending = self._chat_template.traits.turn_ending
             texts = [self._added_tokens[token_id].content for token_id in self._control_token_ids]
             matches = [text for text in texts if ending.lstrip().startswith(text)]
             contents.append(max(matches, key=len, default=None))
@@ -87,7 +93,13 @@ class ModelTokenizer:
     @property
     def tool_format(self) -> str:
         template = self._chat_template
-        return (template and template.native_tool_format) or DEFAULT_TOOL_FORMAT
+        return (template and template.tool_traits.tool_format) or DEFAULT_TOOL_FORMAT
+
+    def detect_reasoning(self, prompt_token_ids: Sequence[int]) -> Reasoning | None:
+        if self._reasoning_tags is None:
+            return None
+        suffix = self._tokenizer.decode(list(prompt_token_ids[-PROMPT_SUFFIX_TOKEN_COUNT:]), False)
+        return detect_reasoning(self._reasoning_tags, suffix)
 
     def encode(self, text: str) -> list[int]:
         return encode_text(self._tokenizer, text, add_special_tokens=True)
@@ -140,6 +152,15 @@ class ModelTokenizer:
             return ""
         text = self._tokenizer.decode([token_id])
         return "" if REPLACEMENT_CHARACTER in text else text
+
+    @cached_property
+    def _reasoning_tags(self) -> tuple[str, str] | None:
+        template = self._chat_template
+        for tags in REASONING_TAGS:
+            is_in_template = template is not None and any(map(template.mentions_text, tags))
+            if is_in_template or self._tokenizer.token_to_id(tags[1]) is not None:
+                return tags
+        return None
 
     @cached_property
     def _control_token_ids(self) -> list[int]:

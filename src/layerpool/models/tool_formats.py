@@ -1,84 +1,80 @@
-"""The forms in which models write tool calls, and a prompt for templates that have none."""
+"""The forms in which models write tool calls. The grammar and the parser both derive from them.
+
+A pattern is literal text, in which a space stands for optional whitespace. `$name` is a tool's
+name, `$arguments` is its JSON object, and `$id` is a call id, which is discarded.
+"""
 
 from __future__ import annotations
 
-import json
+import re
 from dataclasses import dataclass
 
-from layerpool.models.interface import JsonObject
+NAME, ARGUMENTS, CALL_ID, SPACE = "$name", "$arguments", "$id", " "
+
+# llguidance and Python read these alike. Unbounded whitespace could last until `max_tokens`.
+WHITESPACE_REGEX = r"(?:[ ]{1,2}|[ ]?(?:\r?\n){1,3}(?:[ ]{0,16}|\t{0,4}))"
+CALL_ID_REGEX = r"[A-Za-z0-9_-]{1,64}"
+
+_LEXEME_PATTERN = re.compile(r'"[^"]*"|<[^>]*>|\[[A-Z_/]+\]|\$[a-z]+|.')
 
 
 @dataclass(frozen=True)
-class ToolCallFormat:
-    """Calls are `trigger opening CALL (separator CALL)* ending`.
+class CallForm:
+    """The calls of one answer are `opening CALL (separator CALL)* ending`."""
 
-    A `CALL` is the tool's name, `arguments_prefix` and a JSON object.
-    """
-
-    trigger: str  # ends the text of an answer; it may be a special token
     opening: str
-    arguments_prefix: str
-    separator: str | None  # None if a turn has at most one call
+    calls: tuple[str, ...]  # the alternatives for CALL
+    separators: tuple[str, ...]
     ending: str
-    is_trigger_reserved: bool = True  # False if `trigger` also occurs in ordinary answers
+    # A reserved opening starts a call anywhere in a text. Any other also occurs in ordinary
+    # answers, so it starts a call only at the start of one, and only with a tool's name.
+    is_reserved: bool = True
 
+
+_NAME_FIRST = '"name": "$name", "arguments": $arguments'
+_HERMES_CALLS = (_NAME_FIRST, '"arguments": $arguments, "name": "$name"')
+_MISTRAL_CALLS = (_NAME_FIRST, f'{_NAME_FIRST}, "id": "$id"', f'"id": "$id", {_NAME_FIRST}')
+_LLAMA_CALL = '"name": "$name", "parameters": $arguments'
+_LLAMA_CALLS = (_LLAMA_CALL, f'"type": "function", {_LLAMA_CALL}')
+_LLAMA_TAG_CALLS = ("<function=$name> $arguments </function>",)
 
 DEFAULT_TOOL_FORMAT = "hermes"
 TOOL_CALL_FORMATS = {
-    "hermes": ToolCallFormat(
-        "<tool_call>",
-        '\n{"name": "',
-        '", "arguments": ',
-        '}\n</tool_call>\n<tool_call>\n{"name": "',
-        "}\n</tool_call>",
+    "hermes": (
+        CallForm(
+            "<tool_call> {", _HERMES_CALLS, (" } </tool_call> <tool_call> {",), " } </tool_call>"
+        ),
+        CallForm(
+            "<tool_call> [ {",
+            _HERMES_CALLS,
+            (" }, {", " } ] </tool_call> <tool_call> [ {"),
+            " } ] </tool_call>",
+        ),
     ),
-    "mistral": ToolCallFormat(
-        "[TOOL_CALLS]", ' [{"name": "', '", "arguments": ', '}, {"name": "', "}]"
+    "mistral": (CallForm("[TOOL_CALLS] [ {", _MISTRAL_CALLS, (" }, {",), " } ]"),),
+    "mistral-args": (
+        CallForm(
+            "[TOOL_CALLS]",
+            ("$name[ARGS] $arguments", "$name[CALL_ID]$id[ARGS] $arguments"),
+            (" [TOOL_CALLS]",),
+            "",
+        ),
     ),
-    "llama": ToolCallFormat('{"name":', ' "', '", "parameters": ', None, "}", False),
+    "llama": (
+        CallForm("{", _LLAMA_CALLS, (" }; {",), " }", is_reserved=False),
+        CallForm("<|python_tag|> {", _LLAMA_CALLS, (" }; {", " }; <|python_tag|> {"), " }"),
+        CallForm("", _LLAMA_TAG_CALLS, ("",), "", is_reserved=False),
+    ),
 }
 
-_INSTRUCTIONS = """\
-Answer the user in plain text. When a question needs one of these functions, call it first:
-{functions}
 
-A call has this form:
-<tool_call>
-{{"name": "function name", "arguments": {{"parameter name": "value"}}}}
-</tool_call>"""
+def split_pattern(*patterns: str) -> list[str]:
+    """Return the lexemes of `patterns`, which optional whitespace separates."""
+    return _LEXEME_PATTERN.findall(SPACE.join(filter(None, patterns)))
 
 
-def describe_tools_as_text(
-    messages: list[JsonObject], tools: list[JsonObject]
-) -> tuple[list[JsonObject], str]:
-    """Return messages with calls and results in their content, and instructions for `tools`."""
-    converted: list[JsonObject] = []
-    previous_role = None
-    for message in messages:
-        role, parts = message["role"], [message["content"]]
-        if role == "tool":
-            role, parts = "user", ["<tool_response>", *parts, "</tool_response>"]
-            if previous_role == "tool":
-                parts.insert(0, converted.pop()["content"])
-        for call in message.get("tool_calls", ()):
-            parts += ["<tool_call>", _format_function(call), "</tool_call>"]
-        previous_role = message["role"]
-        fields = {key: value for key, value in message.items() if key != "tool_calls"}
-        converted.append(fields | {"role": role, "content": "\n".join(filter(None, parts))})
-    functions = "\n".join(map(_format_function, tools))
-    return converted, _INSTRUCTIONS.format(functions=functions) if tools else ""
-
-
-def prepend_instructions(
-    messages: list[JsonObject], instructions: str, allows_system_role: bool
-) -> list[JsonObject]:
-    first, *others = messages
-    if first["role"] == "system":
-        return [first | {"content": f"{first['content']}\n\n{instructions}"}, *others]
-    if allows_system_role:
-        return [{"role": "system", "content": instructions}, *messages]
-    return [first | {"content": f"{instructions}\n\n{first['content']}"}, *others]
-
-
-def _format_function(tool_or_call: JsonObject) -> str:
-    return json.dumps(tool_or_call["function"], ensure_ascii=False)
+def split_call(*patterns: str) -> tuple[list[str], list[str]]:
+    """Return the lexemes before and after the arguments, without the whitespace before them."""
+    lexemes = split_pattern(*patterns)
+    index = lexemes.index(ARGUMENTS)
+    return lexemes[: index - (lexemes[index - 1] == SPACE)], lexemes[index + 1 :]

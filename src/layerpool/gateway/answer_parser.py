@@ -1,0 +1,243 @@
+"""Splits the text of an answer into reasoning, content and tool calls, as it arrives."""
+
+from __future__ import annotations
+
+import json
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import jsonschema
+import regex
+from blake3 import blake3
+
+from layerpool.gateway.text import remove_markers
+from layerpool.models.answer_syntax import AnswerSyntax
+
+CALL_ID_LENGTH = 9  # Mistral's templates reject any other length
+
+
+@dataclass
+class ToolCall:
+    id: str
+    name: str
+    arguments: str = ""
+    is_complete: bool = False
+
+
+class CallDelta(NamedTuple):
+    call_index: int
+    is_first: bool
+    arguments: str
+
+
+@dataclass(slots=True)
+class AnswerDelta:
+    content: str = ""
+    reasoning: str = ""
+    calls: list[CallDelta] = field(default_factory=list)
+
+
+class AnswerParser:
+    """The request's grammar guarantees the syntax of everything after a first call's head.
+
+    Each state is a method that consumes `_text`, and returns whether the next state should run.
+    """
+
+    def __init__(self, request_id: str, syntax: AnswerSyntax) -> None:
+        self.calls: list[ToolCall] = []
+        self.has_reasoning = syntax.is_reasoning_open
+        self.reasoning_token_count = 0
+        self._request_id = request_id
+        self._syntax = syntax
+        self._state: Callable[[], bool] = self._parse_answer_start
+        if syntax.reasoning_end:
+            self._state = self._parse_reasoning if self.has_reasoning else self._parse_start
+        self._text = ""
+        self._is_last = False
+        self._delta = AnswerDelta()
+        self._strips_newlines = self.has_reasoning  # at the start of reasoning and of its answer
+        self._scanner = _ObjectScanner()
+        self._is_first_delta = False
+        self._unnamed_arguments = ""
+
+    @property
+    def ends_with_call(self) -> bool:
+        return bool(self.calls) and self.calls[-1].is_complete
+
+    def parse_next(self, text: str, is_last: bool) -> AnswerDelta:
+        """Return what the text of one more token adds."""
+        self._text += text
+        self._is_last, self._delta = is_last, AnswerDelta()
+        while self._state():
+            pass
+        return self._delta
+
+    def _parse_start(self) -> bool:
+        match = self._find(self._syntax.reasoning_start, is_anchored=True)
+        if match is None:
+            self._state = self._parse_answer_start
+        elif match.partial:
+            return False
+        else:
+            self._take_text(match.end())
+            self.has_reasoning = self._strips_newlines = True
+            self._state = self._parse_reasoning
+        return True
+
+    def _parse_reasoning(self) -> bool:
+        self.reasoning_token_count += 1
+        match = self._find(self._syntax.reasoning_end)
+        self._delta.reasoning = self._take_output(match.start() if match else len(self._text))
+        if match is None or match.partial:
+            return False
+        self._take_text(len(match[0]))
+        self._strips_newlines, self._state = True, self._parse_answer_start
+        return True
+
+    def _parse_answer_start(self) -> bool:
+        match = self._find(self._syntax.initial_head, is_anchored=True)
+        if match is not None and match.partial:
+            return False
+        if match is None or _get_name(match) not in ("", *self._syntax.tool_names):
+            self._state = self._parse_content
+        elif self._syntax.argument_schemas and match[0].lstrip().startswith("{"):
+            self._state = self._parse_answer_or_call
+        else:
+            self._start_call(match)
+        return True
+
+    def _parse_answer_or_call(self) -> bool:
+        """Only the whole text shows whether it is an instance of the response format or a call."""
+        if not self._is_last:
+            return False
+        match = self._find(self._syntax.initial_head, is_anchored=True)
+        assert match is not None
+        if _is_call(self._text, self._syntax):
+            self._start_call(match)
+        else:
+            self._state = self._parse_content
+        return True
+
+    def _parse_content(self) -> bool:
+        match = self._find(self._syntax.head_after_text)
+        self._delta.content = self._take_output(match.start() if match else len(self._text))
+        if match is None or match.partial:
+            return False
+        self._start_call(match)
+        return True
+
+    def _parse_arguments(self) -> bool:
+        call = self.calls[-1]
+        if not call.arguments:
+            self._text = self._text.lstrip()
+        arguments = self._take_text(self._scanner.find_end(self._text))
+        call.arguments += arguments
+        if arguments or self._is_first_delta:
+            self._delta.calls.append(
+                CallDelta(len(self.calls) - 1, self._is_first_delta, arguments)
+            )
+        self._is_first_delta, call.is_complete = False, self._scanner.is_complete
+        if call.is_complete:
+            self._state = self._parse_separator
+        return call.is_complete
+
+    def _parse_unnamed_call(self) -> bool:
+        """A stream names a call in its first delta, so arguments wait for a name after them."""
+        if not self._scanner.is_complete:
+            self._unnamed_arguments += self._take_text(self._scanner.find_end(self._text))
+        match = self._find(self._syntax.name_after_arguments, is_anchored=True)
+        if not self._scanner.is_complete or match is None or match.partial:
+            return False
+        self._start_call(match)
+        self._text, self._unnamed_arguments = self._unnamed_arguments + self._text, ""
+        return True
+
+    def _parse_separator(self) -> bool:
+        match = self._find(self._syntax.head_after_call)
+        if match is None or match.partial:
+            return False
+        self._take_text(match.start())
+        self._start_call(match)
+        return True
+
+    def _start_call(self, head: regex.Match[str]) -> None:
+        """`_text` starts with `head`."""
+        self._take_text(len(head[0]))
+        self._scanner = _ObjectScanner()
+        if not (name := _get_name(head)):
+            self._state = self._parse_unnamed_call
+            return
+        digest = blake3(f"{self._request_id}/{len(self.calls)}".encode()).hexdigest()
+        self.calls.append(ToolCall(digest[:CALL_ID_LENGTH], name))
+        self._is_first_delta, self._state = True, self._parse_arguments
+
+    def _find(self, expression: str, is_anchored: bool = False) -> regex.Match[str] | None:
+        """Return the first match in `_text`, or a partial one that later text may complete."""
+        if not expression:
+            return None
+        function = regex.match if is_anchored else regex.search
+        return function(expression, self._text, partial=not self._is_last)
+
+    def _take_text(self, length: int) -> str:
+        text, self._text = self._text[:length], self._text[length:]
+        return text
+
+    def _take_output(self, length: int) -> str:
+        text = self._take_text(length)
+        if self._syntax.marker_token_ids:
+            text = remove_markers(text)
+        if self._strips_newlines:
+            text = text.lstrip("\r\n")
+            self._strips_newlines = not text
+        return text
+
+
+class _ObjectScanner:
+    """Finds the end of a JSON object that arrives in parts."""
+
+    def __init__(self) -> None:
+        self.is_complete = False
+        self._open_brace_count = 0
+        self._is_in_string = self._is_escaped = False
+
+    def find_end(self, text: str) -> int:
+        """Return the length of the prefix of `text` that belongs to the object."""
+        for offset, character in enumerate(text):
+            if self._is_in_string:
+                self._is_in_string = self._is_escaped or character != '"'
+                self._is_escaped = not self._is_escaped and character == "\\"
+            elif character == '"':
+                self._is_in_string = True
+            elif character in "{}":
+                self._open_brace_count += 1 if character == "{" else -1
+                if self._open_brace_count == 0:
+                    self.is_complete = True
+                    return offset + 1
+        return len(text)
+
+
+def _get_name(head: regex.Match[str]) -> str:
+    """Return "" for a head whose name follows the arguments."""
+    return head.groupdict().get("name") or ""
+
+
+def _is_call(text: str, syntax: AnswerSyntax) -> bool:
+    """`text` starts with a head, and the grammar has admitted it as an answer or as calls."""
+    text = text.strip()
+    try:
+        value, end = json.JSONDecoder().raw_decode(text)
+    except (ValueError, RecursionError):
+        return False
+    if end < len(text):  # only a call has a separator
+        return True
+    answer_schema = syntax.preferred_answer_schema
+    if answer_schema is not None and _is_instance(value, answer_schema):
+        return False
+    schema = syntax.argument_schemas.get(str(value["name"]))
+    has_call_members = list(value)[-1] == "parameters"
+    return has_call_members and schema is not None and _is_instance(value["parameters"], schema)
+
+
+def _is_instance(value: object, schema: dict[str, object]) -> bool:
+    return bool(jsonschema.Draft202012Validator(schema).is_valid(value))
