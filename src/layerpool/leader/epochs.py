@@ -38,7 +38,8 @@ class EpochManager:
 
     1. All owners know the new plan, so later microbatches use it alone.
     2. All earlier microbatches are committed, so previous owners write no more cache.
-    3. The new owners confirm that they have all that the previous owners wrote.
+    3. The new owners confirm that they have all that the previous owners wrote; on the prompt
+       route, only of the sequences that are still on it.
     """
 
     def __init__(self, identity: Stamp, stored_plan: Plan | None) -> None:
@@ -116,9 +117,9 @@ class EpochManager:
         self._drain_microbatch_id, self.catch_up_serial = None, 0
         return plan
 
-    def get_pinned_layers(self, member: Member) -> frozenset[int]:
+    def get_pinned_layers(self, member: Member, route: Route | None = None) -> frozenset[int]:
         plans = [*self.live_plans, *filter(None, [self.pending_plan])]
-        return get_owned_layers(plans, member.name, member.incarnation)
+        return get_owned_layers(plans, member.name, member.incarnation, route)
 
     def find_failed_owner(self, healthy: dict[str, Member]) -> str | None:
         """Return a description of an owner in a live plan that cannot run its stage."""
@@ -128,8 +129,9 @@ class EpochManager:
                 if member is None or member.incarnation != plan.incarnations[stage.node]:
                     return f"{stage.node} is unreachable"
                 report = member.report
-                usable_layers = report.cached_token_counts.keys() & report.loaded_layers
-                has_layers = usable_layers.issuperset(stage.layers)
+                # A new decode owner's prompt cache becomes a replica when its running job ends.
+                cached_layers = report.prompt_cache_layers.union(report.cached_token_counts)
+                has_layers = (cached_layers & report.loaded_layers).issuperset(stage.layers)
                 if plan is self.last_plan and self._has_acknowledged(member) and not has_layers:
                     return f"{stage.node} lost a layer"
         return None

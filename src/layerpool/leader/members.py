@@ -52,16 +52,19 @@ class Member:
     probe_index: int = 0
     last_freeze_s: float = -math.inf  # when it reported the end of one
     sent_replicas: frozenset[int] = frozenset()  # layers assigned with weights and cache
-    eviction_serials: dict[int, int] = field(default_factory=dict)  # that last removed a replica
+    sent_weights: frozenset[int] = frozenset()
+    eviction_serials: dict[int, int] = field(default_factory=dict)  # that last reduced a holding
 
     def record_sent_holdings(self, holdings: tuple[Holding, ...]) -> None:
         replicas = frozenset(h.layer for h in holdings if h.has_weights and h.has_cache)
-        self.eviction_serials |= dict.fromkeys(self.sent_replicas - replicas, self.sent_serial)
-        self.sent_replicas = replicas
+        weights = frozenset(h.layer for h in holdings if h.has_weights)
+        evicted = (self.sent_replicas - replicas) | (self.sent_weights - weights)
+        self.eviction_serials |= dict.fromkeys(evicted, self.sent_serial)
+        self.sent_replicas, self.sent_weights = replicas, weights
 
     @property
     def evicted_layers(self) -> set[int]:
-        """The replicas that an assignment has removed since its last report."""
+        """The layers whose weights or replica an assignment has removed since its last report."""
         reported_serial = self.report.assignment_serial
         return {
             layer for layer, serial in self.eviction_serials.items() if serial > reported_serial

@@ -16,6 +16,7 @@ from layerpool.planner.plan_batch import Routes
 from layerpool.planner.snapshot import get_warm_backlog_limit
 from layerpool.protocol.messages import MemberStatus
 from layerpool.protocol.plans import Holding
+from layerpool.protocol.routes import Route
 from layerpool.scheduler.scheduler import Scheduler
 from layerpool.settings import PoolSettings
 
@@ -100,11 +101,17 @@ class PlannerAdapter:
                 for layer in sorted(loaded.union(cached))
             )
         pinned_layers = self._epochs.get_pinned_layers(member) if is_pinned else frozenset()
+        # A layer that is pinned only on the prompt route needs its weights, and no replica.
+        replica_layers = self._epochs.get_pinned_layers(member, Route.DECODE).union(
+            h.layer for h in holdings if h.has_cache
+        )
         missing_layers = pinned_layers - {
-            h.layer for h in holdings if h.has_cache and h.has_weights
+            h.layer
+            for h in holdings
+            if h.has_weights and h.has_cache == (h.layer in replica_layers)
         }
         return (
-            *(Holding(layer) for layer in sorted(missing_layers)),
+            *(Holding(layer, layer in replica_layers) for layer in sorted(missing_layers)),
             *(holding for holding in holdings if holding.layer not in missing_layers),
         )
 

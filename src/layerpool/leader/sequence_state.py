@@ -15,7 +15,7 @@ class SequenceStateSender:
         self.freed_count = 0  # of sequence ids, as last sent to the workers
         self.needs_update = True  # `LiveSequences` is sent even if it has not changed
         self._term = term
-        self._max_lengths: dict[int, int] = {}  # as last sent
+        self._sent_state: object = None
 
     def create_fence(self) -> Fence:
         self.needs_update = True  # a worker forgets the live sequences at its fence
@@ -32,7 +32,7 @@ class SequenceStateSender:
             healthy = term.members.update_healthy_members(now_s)
             capacity = term.placement.count_capacity(healthy, is_pinned=False)
         term.scheduler.evict_prefixes(now_s, capacity)
-        self._send_live_sequences()
+        self._send_live_sequences(now_s)
 
     def _send_log_updates(self, now_s: float) -> None:
         term, members = self._term, self._term.members.connected.values()
@@ -43,14 +43,21 @@ class SequenceStateSender:
         ):
             term.port.send_to_worker(member.name, update)
 
-    def _send_live_sequences(self) -> None:
+    def _send_live_sequences(self, now_s: float) -> None:
         term, scheduler = self._term, self._term.scheduler
         live_ids, max_lengths = scheduler.get_live_sequence_ids(), scheduler.get_max_lengths()
         freed_count = scheduler.next_sequence_id - len(live_ids)
-        if self.needs_update or (freed_count, max_lengths) != (self.freed_count, self._max_lengths):
-            self.needs_update, self.freed_count, self._max_lengths = False, freed_count, max_lengths
+        prompt_lengths = scheduler.update_prompt_lengths(now_s)
+        state = (freed_count, max_lengths, prompt_lengths)
+        if self.needs_update or state != self._sent_state:
+            self.needs_update, self.freed_count, self._sent_state = False, freed_count, state
             message = LiveSequences(
-                term.create_stamp(), sorted(live_ids), scheduler.next_sequence_id, max_lengths
+                term.create_stamp(),
+                sorted(live_ids),
+                scheduler.next_sequence_id,
+                max_lengths,
+                prompt_lengths,
+                scheduler.next_microbatch_id,
             )
             for name in term.members.connected:
                 term.port.send_to_worker(name, message)

@@ -22,6 +22,8 @@ BLOCK_TOKEN_COUNT = 32
 MIN_CONTEXT_TOKENS = 2048
 """A pool serves once its memory holds the weights and a cache of this many tokens."""
 
+MIN_PROMPT_CACHE_TOKENS = 16_384
+
 ByteArray = NDArray[np.uint8]
 IndexArray = NDArray[np.int64]
 JsonObject = dict[str, Any]
@@ -58,6 +60,11 @@ class ModelManifest(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def min_context_tokens(self) -> int:
         return min(self.max_context_tokens, MIN_CONTEXT_TOKENS)
+
+    @property
+    def max_prompt_cache_tokens(self) -> int:
+        """The entries per layer that the sequences on the prompt route may need together."""
+        return max(2 * self.max_context_tokens, MIN_PROMPT_CACHE_TOKENS)
 
     @property
     def weight_bytes(self) -> int:

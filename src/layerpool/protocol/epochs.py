@@ -80,11 +80,13 @@ def find_stage(
     return None
 
 
-def get_owned_layers(plans: Iterable[Plan], node: str, incarnation: int) -> frozenset[int]:
+def get_owned_layers(
+    plans: Iterable[Plan], node: str, incarnation: int, route: Route | None = None
+) -> frozenset[int]:
     return frozenset(
         layer
         for plan in plans
-        for stage in get_all_stages(plan)
+        for stage in (get_all_stages(plan) if route is None else get_route_stages(plan, route))
         if stage.node == node and plan.incarnations[node] == incarnation
         for layer in stage.layers
     )

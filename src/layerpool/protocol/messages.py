@@ -153,6 +153,10 @@ class LiveSequences(Message, frozen=True):
     sequence_ids: list[int]
     next_sequence_id: int
     max_lengths: dict[int, int] = {}  # of the live ids that remain only as prefixes of others
+    # By sequence id: the entries that prompt owners need, for the sequences on the prompt route
+    # and for all of its microbatches below `next_microbatch_id`.
+    prompt_lengths: dict[int, int] = {}
+    next_microbatch_id: int = 0
 
 
 class PrefixQuery(Message, frozen=True):
@@ -259,7 +263,7 @@ class WorkerReport(Message, frozen=True):
     loaded_layers: frozenset[int]
     disk_layers: frozenset[int]
     owned_layers: frozenset[int]  # in any live plan
-    cached_token_counts: dict[int, int]
+    cached_token_counts: dict[int, int]  # of its replicas
     transfers: list[Transfer]
     statistics: dict[str, float]
     log_version: tuple[int, int]  # epoch and serial of its sequence log; zeros without one
@@ -276,6 +280,7 @@ class WorkerReport(Message, frozen=True):
     disk_bytes_per_s: float = 0.0  # of reading and verifying a layer; 0 until it is measured
     sent_s: float = 0.0  # by its own clock: a gap shows that the worker froze, not the network
     round_trip_s: float = 0.0  # to other workers; 0 until the first link probe
+    prompt_cache_layers: frozenset[int] = frozenset()  # have the prompt route's entries alone
 
     @property
     def usable_memory_bytes(self) -> int:
@@ -324,6 +329,12 @@ class Row(Record, frozen=True):
     token_index: int  # of the token to sample
     prefix: Prefix = ()  # `start_position` includes it
 
+    @property
+    def extent_lengths(self) -> Prefix:
+        """The entries that the row reads or writes: its prefix, and then its own extent."""
+        end = self.start_position + self.token_count - sum(length for _, length in self.prefix)
+        return (*self.prefix, (self.sequence_id, end))
+
 
 class Microbatch(Message, frozen=True):
     """The payload holds the activations, except before layer 0."""
@@ -364,6 +375,7 @@ class CacheLengths(Message, frozen=True):
     stamp: Stamp
     sequence_ids: list[int]
     lengths: dict[int, bytes]  # by layer: a little-endian int32 for each sequence
+    prompt_cache_layers: frozenset[int] = frozenset()  # their lengths are not those of a replica
 
 
 class CacheSegment(Record, frozen=True):

@@ -25,7 +25,7 @@ class Holding(msgspec.Struct, frozen=True, array_like=True):
     """A layer that a node keeps in memory, as owner or standby."""
 
     layer: int
-    has_cache: bool = True  # False: weights only
+    has_cache: bool = True  # False: weights only; a prompt owner adds the prompts in progress
     is_urgent: bool = False  # service or throughput waits for it: transfer at the full link rate
     has_weights: bool = True  # False: only the cache is in memory; the weights go to the disk
 

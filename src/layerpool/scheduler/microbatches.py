@@ -11,6 +11,7 @@ from layerpool.planner.interface import PipelineTiming
 from layerpool.protocol.messages import Row
 from layerpool.protocol.routes import Route
 from layerpool.scheduler.budget import Budget
+from layerpool.scheduler.prompt_cache import PromptCacheLedger
 from layerpool.scheduler.prompt_route import PromptRoutePolicy
 from layerpool.scheduler.queues import SequenceQueues
 from layerpool.scheduler.sequences import MAX_DECODE_ROW_TOKENS, Sequence
@@ -67,6 +68,7 @@ class MicrobatchBuilder:
     ) -> None:
         self.has_overflow = False  # the decode route also takes what the prompt route accepts
         self.all_layers_ratio = 1.0  # of a replay's budget, for a row that passes all layers
+        self.prompt_cache = PromptCacheLedger(manifest.max_prompt_cache_tokens)
         self._manifest = manifest
         self._queues = queues
         self._prompt_policy = prompt_policy
@@ -143,12 +145,18 @@ class MicrobatchBuilder:
             if batch.rows and free_s <= 0:
                 return
             sequence, is_overtaking = self._select_prefill(batch, is_accepted)
+            is_prompt_route = batch.route is Route.PROMPT
+            if sequence and is_prompt_route and not self.prompt_cache.has_room_for(sequence):
+                # No other sequence starts meanwhile, so that short ones cannot starve a long one.
+                sequence, is_overtaking = self._select_prefill(
+                    batch, lambda s: s.needs_handover and is_accepted(s)
+                )
             if sequence is None:
                 return
             token_s = max(cost.token_s + cost.context_s * sequence.issued_length, 1e-12)
             token_s += cost.context_s * min(max(free_s, 0) / token_s, free_count) / 2
             end = sequence.length
-            if batch.route is Route.PROMPT or sequence.has_early_exit:
+            if is_prompt_route or sequence.has_early_exit:
                 end = sequence.prompt_route_end
             elif sequence.unissued_count > MAX_DECODE_ROW_TOKENS:
                 token_s /= self.all_layers_ratio
@@ -171,6 +179,8 @@ class MicrobatchBuilder:
         batch.rows.append(row)
         batch.sequences.append(sequence)
         sequence.needs_handover = batch.route is Route.PROMPT
+        if sequence.needs_handover:
+            self.prompt_cache.record_sequence(batch.issued_s, sequence)
         if row.sampling:
             self._queues.dequeue_admitted(sequence)
 

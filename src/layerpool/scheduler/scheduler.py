@@ -169,6 +169,12 @@ class Scheduler:
         busy_ids = self._get_abandoned_ids()
         return {k: e.length for k, e in self.prefixes.finished.items() if k not in busy_ids}
 
+    def update_prompt_lengths(self, now_s: float) -> dict[int, int]:
+        """Return `LiveSequences.prompt_lengths`. Call this on every tick."""
+        batches = (batch for batch in self.in_flight.values() if batch.route is Route.PROMPT)
+        row_extents = (row.extent_lengths for batch in batches for row in batch.rows)
+        return self._builder.prompt_cache.update_lengths(now_s, self.admitted.values(), row_extents)
+
     def get_trusted_caches(self) -> list[TrustedCache]:
         caches = [sequence.trusted_cache for sequence in self.admitted.values()]
         return caches + self.prefixes.get_trusted_caches()

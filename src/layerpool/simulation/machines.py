@@ -196,8 +196,7 @@ class SimulatedHost(Host):
         if (node := self.machine.node) is None:
             return 0
         weight_bytes = sum(self.get_layer_bytes(layer) for layer in node.layers)
-        cache_bytes = len(node.cache.layers) * node.cache.resident_bytes_per_layer
-        return RUNTIME_ALLOWANCE_BYTES // 2 + weight_bytes + cache_bytes
+        return RUNTIME_ALLOWANCE_BYTES // 2 + weight_bytes + node.caches.resident_bytes
 
     def get_layer_bytes(self, layer: int) -> int:
         raise NotImplementedError

@@ -1,4 +1,4 @@
-"""The paged, append-only cache of all layers that a worker holds."""
+"""A paged, append-only cache of several layers."""
 
 from __future__ import annotations
 
@@ -52,6 +52,7 @@ class PagedCache:
     ) -> None:
         self.is_in_use: Callable[[], bool] = lambda: False  # whether a job may access the entries
         self._create_memory = create_memory
+        self._limits = (max_context_tokens, max_layer_bytes)
         self.entry_bytes = entry_bytes
         self.layers: dict[int, LayerCache] = {}
         self.indexes: dict[int, int] = {}  # sequence id -> sequence index
@@ -97,6 +98,13 @@ class PagedCache:
         min_count = self._next_block + self._next_block // 8 + MIN_SPARE_BLOCK_COUNT
         min_count = min(max(min_count, self._required_block_count), self._max_block_count)
         return not min_count <= mapped_count <= 2 * target_count
+
+    def create_empty_copy(self) -> PagedCache:
+        return PagedCache(self.entry_bytes, *self._limits, self._create_memory)
+
+    def get_lengths(self, layer: int, indexes: IndexArray) -> IndexArray:
+        """Return the prefixes that `layer` has. `indexes` is a result of `find_indexes`."""
+        return self.layers[layer].lengths[indexes] * (indexes >= 0)
 
     def count_entries(self, layer: int) -> int:
         return int(self.layers[layer].lengths[: self.index_limit].sum())
@@ -193,17 +201,21 @@ class PagedCache:
     def enforce_max_lengths(self, sequence_ids: Iterable[int]) -> None:
         """Free the blocks beyond the `max_lengths` of those sequences that have one."""
         for sequence_id in sequence_ids:
-            max_length, index = self.max_lengths.get(sequence_id), self.indexes.get(sequence_id)
-            if max_length is None or index is None:
-                continue
-            if self._block_counts[index] * BLOCK_TOKEN_COUNT <= max_length:
-                continue
-            self._free_last_blocks(index, max_length // BLOCK_TOKEN_COUNT)
-            for layer_cache in self.layers.values():
-                layer_cache.lengths[index] = min(layer_cache.lengths[index], max_length)
-                ranges = layer_cache.detached_ranges.pop(index, ())
-                if kept := [(s, min(end, max_length)) for s, end in ranges if s < max_length]:
-                    layer_cache.detached_ranges[index] = kept
+            if sequence_id in self.max_lengths and sequence_id in self.indexes:
+                self.truncate_extent(sequence_id, self.max_lengths[sequence_id])
+
+    def truncate_extent(self, sequence_id: int, kept_length: int) -> None:
+        """Free the blocks that hold none of the sequence's first `kept_length` entries."""
+        index, block_count = self.indexes[sequence_id], -(-kept_length // BLOCK_TOKEN_COUNT)
+        if self._block_counts[index] <= block_count:
+            return
+        self._free_last_blocks(index, block_count)
+        max_length = block_count * BLOCK_TOKEN_COUNT
+        for layer_cache in self.layers.values():
+            layer_cache.lengths[index] = min(layer_cache.lengths[index], max_length)
+            ranges = layer_cache.detached_ranges.pop(index, ())
+            if kept := [(s, min(end, max_length)) for s, end in ranges if s < max_length]:
+                layer_cache.detached_ranges[index] = kept
 
     def truncate_sequences(self, trusted: list[TrustedCache]) -> None:
         """Keep only the trusted prefixes, and release every other sequence."""

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import copy
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 
 from layerpool.models.interface import IndexArray
 from layerpool.protocol.messages import CacheSegment
@@ -24,25 +24,36 @@ class Backlog:
         lengths: IndexArray,
     ) -> None:
         """`indexes` is the result of `cache.find_indexes(sequence_ids)`."""
+        self.cache = cache
         self.layer = layer
-        missing_counts = lengths - cache.layers[layer].lengths[indexes] * (indexes >= 0)
+        missing_counts = lengths - cache.get_lengths(layer, indexes)
         rows = (missing_counts > 0).nonzero()[0]
         self.lengths = dict(zip(sequence_ids[rows].tolist(), lengths[rows].tolist(), strict=True))
+        self._unselected_lengths = self.lengths
         self.source_entry_count = int(lengths.sum())
         # A gap in a warm replica, as opposed to a copy of the layer.
         self.is_gap = bool(missing_counts[rows].sum() <= MAX_GAP_RATIO * self.source_entry_count)
 
-    def select_sequences(self, sequence_ids: Iterable[int]) -> Backlog:
+    def select_sequences(self, max_lengths: dict[int, int]) -> Backlog:
         selection = copy.copy(self)
-        selection.lengths = {key: self.lengths[key] for key in sequence_ids if key in self.lengths}
+        selection.lengths = {
+            key: min(self.lengths[key], length)
+            for key, length in max_lengths.items()
+            if key in self.lengths
+        }
         return selection
+
+    def truncate_sequence(self, sequence_id: int, length: int) -> None:
+        """The source has no more than `length`. This applies to later selections too."""
+        for lengths in (self.lengths, self._unselected_lengths):
+            if sequence_id in lengths:
+                lengths[sequence_id] = min(lengths[sequence_id], length)
 
 
 class PullTracker:
     """Divides the missing entries among concurrent pulls, whatever their sources."""
 
-    def __init__(self, cache: PagedCache, is_live: Callable[[int], bool]) -> None:
-        self._cache = cache
+    def __init__(self, is_live: Callable[[int], bool]) -> None:
         self._is_live = is_live
         self._requested: dict[tuple[int, int], list[tuple[int, int]]] = {}  # by layer and sequence
 
@@ -78,13 +89,14 @@ class PullTracker:
         self, backlog: Backlog
     ) -> Iterator[tuple[int, int, list[tuple[int, int]]]]:
         """Yield each id with its expected length and its present ranges, and forget the others."""
-        if not (layer_cache := self._cache.layers.get(backlog.layer)):
+        cache = backlog.cache
+        if not (layer_cache := cache.layers.get(backlog.layer)):
             backlog.lengths.clear()
             return
         for sequence_id, length in backlog.lengths.copy().items():
-            if sequence_id in self._cache.max_lengths:
-                length = min(length, self._cache.max_lengths[sequence_id])
-            index = self._cache.indexes.get(sequence_id, -1)
+            if sequence_id in cache.max_lengths:
+                length = min(length, cache.max_lengths[sequence_id])
+            index = cache.indexes.get(sequence_id, -1)
             present_length = int(layer_cache.lengths[index]) if index >= 0 else 0
             if present_length >= length or not self._is_live(sequence_id):
                 del backlog.lengths[sequence_id]

@@ -2,6 +2,7 @@
 
 Each writer pushes what it writes after a layer has become live in a `Subscribe`. The lengths in the
 answers show the rest: older entries, and those that a broken or congested connection lost.
+A layer in the prompt cache never becomes live, and pulls only what the prompt route needs.
 """
 
 from __future__ import annotations
@@ -10,6 +11,7 @@ import asyncio
 import logging
 import math
 from collections import deque
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -26,7 +28,7 @@ from layerpool.protocol.messages import (
     TrafficClass,
 )
 from layerpool.protocol.plans import Plan
-from layerpool.protocol.routes import get_all_stages
+from layerpool.protocol.routes import Route, get_all_stages, get_route_stage
 from layerpool.protocol.status import Transfer
 from layerpool.settings import Address
 from layerpool.transport.chunks import BUSY_RETRY_DELAY_S, MAX_IN_FLIGHT, ChunkClient
@@ -46,6 +48,7 @@ from layerpool.worker.node import WorkerNode
 
 POLL_INTERVAL_S = 1.0
 """Also the time for which entries that one writer has received from another count as in transit."""
+BLOCKED_POLL_INTERVAL_S = 0.05  # while a chunk lacks entries that no source has reported yet
 RETRY_DELAY_S = 0.1
 LATE_ANSWER_S = 0.6
 SUSPENSION_DURATION_S = 8.0
@@ -77,6 +80,11 @@ def get_writers(plan: Plan, layer: int) -> list[str]:
     return [s.node for s in get_all_stages(plan) if s.start_layer <= layer < s.end_layer]
 
 
+def is_owner(plans: Iterable[Plan], route: Route, layer: int, name: str) -> bool:
+    stages = (get_route_stage(plan, route, layer) for plan in plans)
+    return any(stage and stage.node == name for stage in stages)
+
+
 class CacheFollower:
     """Follows every other owner of each cached layer, in all routes of all live plans."""
 
@@ -84,21 +92,29 @@ class CacheFollower:
         self._node = node
         self._endpoint = endpoint
         self._tasks = tasks
-        self._pulls = PullTracker(node.cache, node.is_sequence_live)
+        self._pulls = PullTracker(node.is_sequence_live)
         self._sources: dict[str, Source] = {}
         self._source_tasks: dict[str, asyncio.Task[None]] = {}
         self._writers: dict[int, list[str]] = {}  # by layer, without this worker
         # Pushes of a layer would waste the link while its copy waits for its turn.
         self._live_layers: set[int] = set()
         self._owned_layers: frozenset[int] = frozenset()
+        self._prompt_layers: set[int] = set()  # in the prompt cache
         self._suspended_until_s: dict[int, float] = {}  # by layer
+        self._blocked_poll_task: asyncio.Task[None] | None = None
 
     def get_catch_up_serial(self, assignment_serial: int) -> int:
         """Return the assignment as of which this worker has all that former owners wrote."""
+        if self._node.caches.movable_layers:
+            return 0
         serials = []
         for source in self._sources.values():
             if layers := self._get_catch_up_layers(source):
-                backlogs = filter(None, map(source.backlogs.get, layers))
+                backlogs = [
+                    backlog if layers[key] is Route.DECODE else self._select_prompts(backlog)
+                    for key, backlog in source.backlogs.items()
+                    if key in layers
+                ]
                 if all(map(self._pulls.is_complete, backlogs)):
                     source.synchronized_serial = source.backlog_serial
                 serials.append(source.synchronized_serial)
@@ -109,17 +125,25 @@ class CacheFollower:
         transfers = {}
         for source in self._sources.values():
             for layer, backlog in source.backlogs.items():
-                if not backlog.is_gap and not self._pulls.is_complete(backlog):
+                is_copy = backlog.cache is cache and not backlog.is_gap
+                if is_copy and not self._pulls.is_complete(backlog):
                     total = backlog.source_entry_count * cache.entry_bytes
                     present = min(cache.count_entries(layer) * cache.entry_bytes, total)
                     transfers[layer] = Transfer(layer, "cache", source.name, present, total)
         return list(transfers.values())
 
+    def pull_prompt_entries(self) -> None:
+        for source in self._get_prompt_sources():
+            source.has_backlog.set()
+        is_polling = self._blocked_poll_task and not self._blocked_poll_task.done()
+        if not is_polling and self._node.is_prompt_route_blocked:
+            self._blocked_poll_task = self._tasks.start_task(self._poll_while_blocked())
+
     def update_sources(self, is_new_revocation: bool = False) -> None:
         node, previous_writers = self._node, self._writers
         self._writers = {}
         source_layers: dict[str, list[int]] = {}
-        for layer in filter(node.cache.layers.__contains__, node.holdings):
+        for layer in filter(node.caches.layers.__contains__, node.holdings):
             owners = {name for plan in node.plans for name in get_writers(plan, layer)}
             self._writers[layer] = sorted(owners - {node.name})
             for name in self._writers[layer]:
@@ -130,8 +154,10 @@ class CacheFollower:
                 source.layers, source.backlogs = [], {}  # its tasks may take one more step
                 self._source_tasks.pop(name).cancel()
         changed = {k for k, names in self._writers.items() if names != previous_writers.get(k)}
-        changed |= node.owned_layers - self._live_layers
-        self._live_layers = (self._live_layers | node.owned_layers) & self._writers.keys()
+        moved_layers = self._prompt_layers ^ node.caches.prompts.layers.keys()
+        self._prompt_layers = set(node.caches.prompts.layers)
+        changed |= moved_layers | (node.owned_layers - self._live_layers - self._prompt_layers)
+        self._live_layers = (self._live_layers | node.owned_layers) & node.cache.layers.keys()
         for name, layers in source_layers.items():
             if name not in self._sources:
                 self._sources[name] = Source(name)
@@ -141,23 +167,65 @@ class CacheFollower:
             source.interrupted_layers |= changed.intersection(layers)
             needs_request = set(layers) != set(source.layers) or source.interrupted_layers
             source.layers = layers
-            source.backlogs = {k: v for k, v in source.backlogs.items() if k in layers}
+            kept_layers = set(layers) - moved_layers
+            source.backlogs = {k: v for k, v in source.backlogs.items() if k in kept_layers}
+            if len(kept_layers) < len(layers):
+                source.backlog_serial = source.synchronized_serial
             if needs_request or self._get_catch_up_layers(source):
                 source.needs_request.set()
         if node.owned_layers - self._owned_layers:
             self._endpoint.link.ingress.delay_copies(CATCH_UP_COPY_DELAY_S)
         self._owned_layers = node.owned_layers
 
-    def _get_catch_up_layers(self, source: Source) -> list[int]:
-        """Return the layers that this worker decodes in the newest plan, and `source` has left."""
-        node, plan = self._node, self._node.plans[-1]
-        stages = [stage for stage in plan.stages if stage.node == node.name and len(node.plans) > 1]
-        layers = [layer for stage in stages for layer in source.layers if layer in stage.layers]
-        return [layer for layer in layers if source.name not in get_writers(plan, layer)]
+    def _get_catch_up_layers(self, source: Source) -> dict[int, Route]:
+        """Return the layers whose entries `source` may free once the cutover has settled.
+
+        Each has the route on which this worker owns it in the newest plan.
+        """
+        name, earlier, newest = self._node.name, self._node.plans[:-1], self._node.plans[-1:]
+        routes = {}
+        for layer in source.layers if earlier else ():
+            if is_owner(newest, Route.DECODE, layer, name):
+                is_staying = is_owner(newest, Route.PROMPT, layer, source.name)
+                if not is_staying or is_owner(earlier, Route.DECODE, layer, source.name):
+                    routes[layer] = Route.DECODE
+            elif is_owner(newest, Route.PROMPT, layer, name) and is_owner(
+                earlier, Route.PROMPT, layer, source.name
+            ):
+                routes[layer] = Route.PROMPT
+        return routes
+
+    def _get_prompt_sources(self) -> list[Source]:
+        """Return the other writers of the layers that this worker owns only on the prompt route."""
+        layers = self._node.owned_layers - self._node.decode_layers
+        return [source for source in self._sources.values() if not layers.isdisjoint(source.layers)]
+
+    def _select_prompts(self, backlog: Backlog) -> Backlog:
+        """Return the part of `backlog` that this worker needs to compute the prompt route."""
+        node = self._node
+        is_needed = backlog.layer in node.owned_layers and (
+            is_owner(node.plans[-1:], Route.PROMPT, backlog.layer, node.name)
+            or node.is_prompt_route_blocked
+        )
+        return backlog.select_sequences(node.caches.demand.lengths if is_needed else {})
+
+    async def _poll_while_blocked(self) -> None:
+        while self._node.is_prompt_route_blocked:
+            for source in self._get_prompt_sources():
+                backlogs = map(self._select_prompts, source.backlogs.values())
+                if not source.requests and all(map(self._pulls.is_complete, backlogs)):
+                    source.needs_request.set()
+            await asyncio.sleep(BLOCKED_POLL_INTERVAL_S)
 
     def _is_dispensable(self, layer: int) -> bool:
-        """Whether two healthy owners have the layer, and nothing waits for this third copy."""
-        node, writers = self._node, self._writers[layer]
+        """Whether two healthy owners have a replica, and nothing waits for this third copy."""
+        node = self._node
+        writers = [
+            name
+            for name in self._writers[layer]
+            if not (lengths := self._sources[name].last_lengths)
+            or layer not in lengths.prompt_cache_layers
+        ]
         degraded_nodes = node.assignment.degraded_nodes if node.assignment else frozenset()
         is_needed = layer in node.owned_layers or node.holdings[layer].is_urgent
         return not is_needed and len(set(writers) - degraded_nodes) > 1
@@ -175,7 +243,8 @@ class CacheFollower:
             source.needs_request.set()
 
     def _subscribe_layer(self, layer: int) -> None:
-        if layer not in self._live_layers and not self._is_suspended(layer):
+        is_pending = layer not in self._live_layers and layer not in self._prompt_layers
+        if is_pending and not self._is_suspended(layer):
             self._live_layers.add(layer)
             for source in map(self._sources.__getitem__, self._writers[layer]):
                 source.interrupted_layers.add(layer)
@@ -228,7 +297,6 @@ class CacheFollower:
 
     def _update_backlogs(self, source: Source, newest: CacheLengths) -> None:
         """The newest lengths may include another writer's pushes that are still in transit."""
-        cache = self._node.cache
         request_s, serial, interrupted_layers = source.requests.popleft()
         was_late, source.is_late = source.is_late, get_time_s() - request_s > LATE_ANSWER_S
         if source.is_late:
@@ -236,22 +304,20 @@ class CacheFollower:
             if was_late:  # one late answer may be a brief freeze
                 self._suspend_layers(source)
         previous, source.last_lengths = source.last_lengths, newest
-        layers = {key for key in source.layers if key in newest.lengths and key in cache.layers}
+        # A source's prompt cache can fill the gaps of a live replica, but is no copy to start from.
+        ignored_layers = newest.prompt_cache_layers - self._live_layers - self._prompt_layers
+        layers = (newest.lengths.keys() & source.layers) - ignored_layers
         delayed_layers = set()
         if previous:
             delayed_layers = {
                 layer
                 for layer in (layers - interrupted_layers) & previous.lengths.keys()
-                if len(self._writers[layer]) > 1
+                if len(self._writers[layer]) > 1 and layer not in self._prompt_layers
             }
-        backlogs = {}
+        backlogs: dict[int, Backlog] = {}
         for message, keys in ((newest, layers - delayed_layers), (previous, delayed_layers)):
-            if message and keys:
-                sequence_ids = np.array(message.sequence_ids, np.int64)
-                indexes = cache.find_indexes(message.sequence_ids)
-                for layer in keys:
-                    lengths = decode_lengths(message.lengths[layer], len(indexes))
-                    backlogs[layer] = Backlog(cache, layer, sequence_ids, indexes, lengths)
+            if message:
+                backlogs.update(self._create_backlogs(message, keys))
         source.backlogs, source.backlog_serial = backlogs, serial
         for layer, backlog in backlogs.items():
             if backlog.is_gap:
@@ -259,21 +325,36 @@ class CacheFollower:
             if backlog.lengths:
                 source.has_backlog.set()
 
+    def _create_backlogs(self, message: CacheLengths, layers: set[int]) -> dict[int, Backlog]:
+        backlogs = {}
+        for cache in self._node.caches:
+            if cached_layers := sorted(layers & cache.layers.keys()):
+                sequence_ids = np.array(message.sequence_ids, np.int64)
+                indexes = cache.find_indexes(message.sequence_ids)
+                for layer in cached_layers:
+                    lengths = decode_lengths(message.lengths[layer], len(indexes))
+                    backlog = Backlog(cache, layer, sequence_ids, indexes, lengths)
+                    backlog.is_gap |= layer in message.prompt_cache_layers
+                    backlogs[layer] = backlog
+        return backlogs
+
     def _select_backlog(self, source: Source) -> tuple[Priority, Backlog] | None:
         """Prefer a writer that is not throttled, and one whose link carries no decode steps."""
         node = self._node
         degraded_nodes = node.assignment.degraded_nodes if node.assignment else frozenset()
         is_decoding = any(stage.node == source.name for stage in node.plans[-1].stages)
-        candidates, awaited_ids = [], node.get_awaited_sequence_ids()
+        candidates = []
         for rank, (layer, holding) in enumerate(node.holdings.items()):
             backlog = source.backlogs.get(layer)
             if not backlog or not backlog.lengths or self._is_suspended(layer):
                 continue
             is_tail = layer in node.decode_layers
-            if layer in node.owned_layers and not is_tail and awaited_ids:
+            if layer in node.owned_layers and not is_tail:
                 # A new owner on the prompt route needs only the prompts in progress at once.
                 priority = Priority(TrafficClass.LIVE, rank)
-                candidates.append((priority, backlog.select_sequences(awaited_ids)))
+                candidates.append((priority, self._select_prompts(backlog)))
+            if backlog.cache is not node.cache:
+                continue
             if source.name in degraded_nodes and not is_tail:
                 others = (s for s in self._sources.values() if s.name not in degraded_nodes)
                 if any(layer in s.backlogs and s.backlogs[layer].lengths for s in others):
@@ -309,7 +390,10 @@ class CacheFollower:
     async def _wait_until_idle(self, source: Source) -> None:
         """An idle connection would keep TLS buffers of the size of its largest chunk."""
         await asyncio.sleep(IDLE_CHECK_INTERVAL_S)
-        while not all(map(self._pulls.is_complete, source.backlogs.values())):
+        while not all(
+            self._pulls.is_complete(self._select_prompts(b) if key in self._prompt_layers else b)
+            for key, b in source.backlogs.items()
+        ):
             await asyncio.sleep(IDLE_CHECK_INTERVAL_S)
 
     async def _pull_chunks(self, source: Source, client: ChunkClient, task_index: int) -> None:
@@ -346,7 +430,6 @@ class CacheFollower:
             return False
         sent_ids = {key for part in update.segments for key in part.sequence_ids}
         for sequence_id, start in zip(segment.sequence_ids, segment.start_positions, strict=True):
-            if sequence_id not in sent_ids and sequence_id in backlog.lengths:
-                # The source has released the sequence, or truncated it.
-                backlog.lengths[sequence_id] = min(backlog.lengths[sequence_id], start)
+            if sequence_id not in sent_ids:  # the source has released or truncated it
+                backlog.truncate_sequence(sequence_id, start)
         return True

@@ -143,15 +143,16 @@ class CachePublisher:
                 del self._subscriptions[name]
 
     async def _receive_requests(self, subscription: Subscription) -> None:
-        cache, request = self._node.cache, subscription.request
+        caches, request = self._node.caches, subscription.request
         while True:
             await self._validate_follower(subscription.connection, request.stamp)
             subscription.request = request
             if request.is_late:
                 self._link.egress.delay_copies(LATE_COPY_DELAY_S)
             self._update_catch_up(subscription)
-            lengths = encode_lengths(cache, request.layers)
-            answer = CacheLengths(self._node.stamp, list(cache.indexes), lengths)
+            sequence_ids, lengths = encode_lengths(caches, request.layers)
+            prompt_layers = frozenset(caches.prompts.layers).intersection(lengths)
+            answer = CacheLengths(self._node.stamp, sequence_ids, lengths, prompt_layers)
             subscription.queue.append((math.inf, answer))
             subscription.has_items.set()
             subscription.needs_flush.set()
@@ -235,8 +236,9 @@ class CachePublisher:
         self, connection: Connection, segments: list[CacheSegment], recipient_count: int = 1
     ) -> None:
         if not connection.is_closed:  # a revocation closes it, and voids the positions
-            segments, arrays = read_segments(self._node.cache, segments)
-            payloads = [array.data.cast("B") for array in arrays]
+            parts = [read_segments(cache, segments) for cache in self._node.caches]
+            segments = [segment for present_segments, _ in parts for segment in present_segments]
+            payloads = [array.data.cast("B") for _, arrays in parts for array in arrays]
             self.sent_bytes += sum(map(len, payloads))
             connection.send(
                 CacheUpdate(self._node.stamp, segments, False, recipient_count), payloads

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Collection, Iterable
 from functools import reduce
-from itertools import compress, groupby
+from itertools import chain, compress, groupby
 
 import numpy as np
 from msgspec.structs import replace
@@ -117,7 +117,7 @@ def apply_segments(
             is_live(key) and start < cache.max_lengths.get(key, start + 1)
             for key, start in zip(segment.sequence_ids, segment.start_positions, strict=True)
         ]
-        if not any(live_rows):
+        if not any(live_rows) or cache.layers.keys().isdisjoint(segment.layers):
             continue
         if not all(live_rows):
             layer_entries = layer_entries[:, np.repeat(live_rows, segment.token_counts)]
@@ -161,14 +161,18 @@ def _add_range(layer_cache: LayerCache, index: int, start: int, end: int) -> Non
         layer_cache.detached_ranges[index] = merged[1:]
 
 
-def encode_lengths(cache: PagedCache, layers: Iterable[int]) -> dict[int, bytes]:
-    """Return, for each of `layers` that `cache` has, the lengths in the order of its sequences."""
-    indexes = np.fromiter(cache.indexes.values(), np.int64)
-    return {
-        layer: cache.layers[layer].lengths[indexes].astype(LENGTH_TYPE).tobytes()
-        for layer in layers
-        if layer in cache.layers
-    }
+def encode_lengths(
+    caches: Iterable[PagedCache], layers: Collection[int]
+) -> tuple[list[int], dict[int, bytes]]:
+    """Return sequence ids and, for each of `layers` that `caches` have, their lengths."""
+    caches = [cache for cache in caches if not cache.layers.keys().isdisjoint(layers)]
+    sequence_ids = list(dict.fromkeys(chain.from_iterable(cache.indexes for cache in caches)))
+    lengths = {}
+    for cache in caches:
+        indexes = cache.find_indexes(sequence_ids)
+        for layer in filter(cache.layers.__contains__, layers):
+            lengths[layer] = cache.get_lengths(layer, indexes).astype(LENGTH_TYPE).tobytes()
+    return sequence_ids, lengths
 
 
 def decode_lengths(data: bytes, sequence_count: int) -> IndexArray:

@@ -49,7 +49,7 @@ class MemoryGuard:
         for layer in sorted(node.holdings, key=lambda key: key not in node.owned_layers):
             if (missing_bytes := self._get_missing_bytes(layer)) <= free_bytes:
                 free_bytes -= missing_bytes
-                if node.holdings[layer].has_cache and layer not in node.cache.layers:
+                if node.holdings[layer].has_cache and not node.caches.find_cache(layer):
                     node.cache.add_layer(layer)
                     has_added = True
         return has_added
@@ -69,12 +69,14 @@ class MemoryGuard:
 
     def enforce_limit(self, now_s: float) -> bool:
         """Evict standbys, and later owned layers, while over the limit. Returns whether it did."""
-        node, cache = self._node, self._node.cache
+        node = self._node
         is_tight = self._get_free_bytes() < TIGHT_MEMORY_RATIO * self.limit_bytes
-        slack = 0 if is_tight else cache.used_block_count // 4
-        cache.trim_memory(max(slack, MIN_TRIMMED_BLOCK_COUNT))
+        for cache in node.caches:
+            slack = 0 if is_tight else cache.used_block_count // 4
+            cache.trim_memory(max(slack, MIN_TRIMMED_BLOCK_COUNT))
         if sum(map(self._get_missing_bytes, node.holdings)) > self._get_free_bytes():
-            cache.trim_memory(0)
+            for cache in node.caches:
+                cache.trim_memory(0)
         if self._get_free_bytes() >= 0:
             self._within_limit_s = now_s
             return False
@@ -86,7 +88,7 @@ class MemoryGuard:
         if excess_s > OWNED_EVICTION_DELAY_S:
             candidates += sorted(node.owned_layers, reverse=True)
         for layer in candidates:
-            if (layer in node.layers or layer in cache.layers) and self._get_free_bytes() < 0:
+            if layer in {*node.layers, *node.caches.layers} and self._get_free_bytes() < 0:
                 logger.warning("evicting layer %d to stay below %d bytes", layer, self.limit_bytes)
                 node.evict_layer(layer)
         return bool(candidates)
@@ -103,7 +105,6 @@ class MemoryGuard:
         return self.limit_bytes - RUNTIME_ALLOWANCE_BYTES - self._get_used_bytes()
 
     def _get_used_bytes(self) -> int:
-        cache = self._node.cache
         layers = self._node.layers.keys() | self._loader.downloads.keys()
         weight_bytes = sum(self._layer_sizes[layer] for layer in layers)
-        return weight_bytes + len(cache.layers) * cache.resident_bytes_per_layer
+        return weight_bytes + self._node.caches.resident_bytes

@@ -32,7 +32,7 @@ from layerpool.protocol.plans import Holding, Plan
 from layerpool.protocol.routes import Route, get_route_stages
 from layerpool.transport.frames import Buffer
 from layerpool.worker.cache import CacheInUseError, PagedCache
-from layerpool.worker.cache_updates import apply_segments
+from layerpool.worker.cache_set import CacheSet
 from layerpool.worker.deferral import SlowdownDetector, defer_prompt_rows
 from layerpool.worker.jobs import Job
 from layerpool.worker.route_sharing import RouteSharing
@@ -62,6 +62,9 @@ class NodePort(Protocol):
     def publish_entries(self, job: Job) -> None:
         """Send the cache entries that `job` added to the subscribed standbys."""
 
+    def pull_prompt_entries(self) -> None:
+        """The prompt route's demand has changed, or its oldest microbatch is blocked."""
+
     def handle_assignment(self, is_new_revocation: bool) -> None:
         """Adjust transfers. After a revocation, all cache connections must be opened anew."""
 
@@ -77,7 +80,8 @@ class WorkerNode:
         port: NodePort,
     ) -> None:
         self.name = name
-        self.cache = cache
+        self.cache = cache  # of the replicas
+        self.caches = CacheSet(cache, self.is_sequence_live)
         self.assignment: Assignment | None = None
         self.plans: tuple[Plan, ...] = ()
         self.holdings: dict[int, Holding] = {}
@@ -87,7 +91,7 @@ class WorkerNode:
         self.sequence_log = SequenceLogReplica()
         self.samples: deque[StageSample] = deque(maxlen=MAX_SAMPLE_COUNT)
         self.jobs: list[Job] = []  # handed to the compute thread, in order
-        cache.is_in_use = lambda: bool(self.jobs)
+        cache.is_in_use = self.caches.prompts.is_in_use = lambda: bool(self.jobs)
         self.rejected_frame_count = 0
         self._pool_id = pool_id
         self._incarnation = incarnation
@@ -126,11 +130,9 @@ class WorkerNode:
         forwarded_ids = dict(self._forwarded_ids[route])
         return RouteProgress(oldest_id, forwarded_ids, oldest_id in self._blocked_ids)
 
-    def get_awaited_sequence_ids(self) -> set[int]:
-        """Return the extents that the blocked microbatches read."""
-        blocked = (entry[0] for key, entry in self._queue.items() if key in self._blocked_ids)
-        rows = [row for microbatch in blocked for row in microbatch.rows]
-        return {key for row in rows for key in (row.sequence_id, *dict(row.prefix))}
+    @property
+    def is_prompt_route_blocked(self) -> bool:
+        return bool(self._blocked_ids) and self.get_progress(Route.PROMPT).is_blocked
 
     def validate_stamp(
         self, stamp: Stamp, layers: list[int], route: Route | None = None
@@ -176,12 +178,14 @@ class WorkerNode:
             return
         self.assignment, self.plans = assignment, assignment.live_plans
         self.owned_layers = epochs.get_owned_layers(self.plans, self.name, self._incarnation)
-        self.decode_layers = self.owned_layers.intersection(
-            layer for p in self.plans for s in p.stages if s.node == self.name for layer in s.layers
+        self.decode_layers = epochs.get_owned_layers(
+            self.plans, self.name, self._incarnation, Route.DECODE
         )
         self._sharing.is_decode_owner = bool(self.decode_layers)
         self.holdings = {holding.layer: holding for holding in assignment.holdings}
         self._align_layers()
+        if not self.jobs:
+            self.caches.move_layers()
         if is_revocation:
             self._apply_fence(assignment, previous)
         self._port.handle_assignment(is_revocation)
@@ -209,9 +213,9 @@ class WorkerNode:
             self._revocations.clear()
             self.sequence_log = SequenceLogReplica()
         if fence and fence.base in self._revocations:
-            self.cache.truncate_sequences(fence.sequences)
+            self.caches.truncate_sequences(fence.sequences)
         else:
-            self.cache.truncate_sequences([])
+            self.caches.truncate_sequences([])
             self._revocations.clear()
         plan = assignment.live_plans[-1]
         self._revocations += [fence.base] if fence else []
@@ -221,14 +225,13 @@ class WorkerNode:
 
     def _get_stage_lengths(self, route: Route) -> StageLengths:
         """Report by layer: the leader compares each standby with its own layer's entry count."""
-        indexes = list(self.cache.indexes.values())
+        sequence_ids = list(self.cache.indexes | self.caches.prompts.indexes)
 
         def get_lengths(layer: int) -> list[int]:
-            layer_cache = self.cache.layers.get(layer)
-            return layer_cache.lengths[indexes].tolist() if layer_cache else [0] * len(indexes)
+            return self.caches.get_lengths(layer, sequence_ids)
 
         return [
-            (max(layers) + 1, dict(zip(self.cache.indexes, lengths, strict=True)))
+            (max(layers) + 1, dict(zip(sequence_ids, lengths, strict=True)))
             for stage in get_route_stages(self.plans[-1], route)
             if stage.node == self.name
             for lengths, layers in groupby(stage.layers, get_lengths)
@@ -253,15 +256,21 @@ class WorkerNode:
         max_lengths = message.max_lengths
         self.cache.set_max_lengths({k: n for k, n in max_lengths.items() if k not in busy_ids})
         self.sequence_log.prune_entries(lambda k: self.is_sequence_live(k) and k not in max_lengths)
+        running_ids = (job.microbatch.microbatch_id for job in self.jobs)
+        self.caches.release_prompts(message, {*self._queue, *running_ids})
+        self._port.pull_prompt_entries()
+        if self.caches.movable_layers:
+            self._process_queue()
 
     def release_holdings(self, layout_version: int) -> None:
         is_removed = self.assignment and self.assignment.layout_version <= layout_version
-        if is_removed and not self.jobs and (self.holdings or self.cache.indexes or self._queue):
+        has_entries = any(cache.indexes for cache in self.caches)
+        if is_removed and not self.jobs and (self.holdings or has_entries or self._queue):
             self.holdings = {}
             self._align_layers()
             self._queue.clear()
             self._blocked_ids.clear()
-            self.cache.truncate_sequences([])
+            self.caches.truncate_sequences([])
             self.sequence_log = SequenceLogReplica()
             self._port.handle_assignment(is_new_revocation=True)
 
@@ -282,16 +291,14 @@ class WorkerNode:
     def evict_layer(self, layer_index: int) -> None:
         """Give up a layer without the leader's consent; it learns of that from the next report."""
         self.layers.pop(layer_index, None)
-        self.cache.layers.pop(layer_index, None)
+        self.caches.remove_layer(layer_index)
 
     def _align_layers(self) -> None:
         """The cache of a layer without weights is added by `MemoryGuard`, when it fits."""
         self.layers = {key: layer for key, layer in self.layers.items() if self.needs_weights(key)}
-        cached_layers = {key for key, holding in self.holdings.items() if holding.has_cache}
-        for layer in self.cache.layers.keys() - cached_layers:
-            del self.cache.layers[layer]
-        for layer in cached_layers.intersection(self.layers) - self.cache.layers.keys():
-            self.cache.add_layer(layer)
+        replica_layers = {key for key, holding in self.holdings.items() if holding.has_cache}
+        prompt_layers = self.layers.keys() & self.owned_layers - self.decode_layers - replica_layers
+        self.caches.assign_layers(replica_layers, prompt_layers, self.layers)
 
     # Microbatches.
 
@@ -337,6 +344,9 @@ class WorkerNode:
 
     def _process_queue(self) -> None:
         """Relay microbatches whose next layer has moved, and start the first runnable ones."""
+        if not self.jobs and self.caches.movable_layers:
+            self.caches.move_layers()
+            self._port.handle_assignment(is_new_revocation=False)
         microbatches = [microbatch for microbatch, _ in self._queue.values()]
         if self._slowdown.requires_deferral(microbatches + [job.microbatch for job in self.jobs]):
             parts = [part for entry in self._queue.values() for part in defer_prompt_rows(*entry)]
@@ -353,11 +363,14 @@ class WorkerNode:
                 relayed = msgspec.structs.replace(microbatch, stamp=self.stamp, is_relayed=True)
                 self._port.send_microbatch(stage.node, relayed, self._queue[microbatch_id][1])
             elif verdict is Verdict.ACCEPT and stage:
+                if microbatch.route is Route.PROMPT:
+                    self.caches.demand.record_microbatch(microbatch)
                 is_busy = len(self.jobs) == MAX_JOB_COUNT or any(j.is_cancelled for j in self.jobs)
-                # A job ends where a row exits; the other rows continue in the next job.
+                # A job ends where a row exits or the cache changes; the next job continues there.
                 exit_layer = min(stage.end_layer, *(row.exit_layer for row in microbatch.rows))
+                exit_layer = self.caches.find_run_end(layer, exit_layer)
                 end_layer = self._sharing.select_end_layer(microbatch, exit_layer, self.jobs)
-                if is_busy or end_layer is None:
+                if is_busy or end_layer is None or self.caches.movable_layers:
                     continue
                 if not (job := self._create_job(microbatch_id, end_layer)):
                     self._blocked_ids.add(microbatch_id)
@@ -366,23 +379,26 @@ class WorkerNode:
                 self._port.start_job(job)
             del self._queue[microbatch_id]
             self._blocked_ids.discard(microbatch_id)
+        if self.is_prompt_route_blocked:
+            self._port.pull_prompt_entries()
 
     def _create_job(self, microbatch_id: int, end_layer: int) -> Job | None:
         """Return None while a layer lacks its weights or a row's contiguous prefix."""
         microbatch, activations = self._queue[microbatch_id]
         layer_range = range(microbatch.next_layer, end_layer)
-        ready_layers = self.owned_layers.intersection(self.layers, self.cache.layers)
+        cache = self.caches.find_cache(microbatch.next_layer) or self.cache
+        ready_layers = self.owned_layers.intersection(self.layers, cache.layers)
         if not ready_layers.issuperset(layer_range):
             return None
         rows = microbatch.rows
-        indexes = self.cache.get_indexes(row.sequence_id for row in rows)
+        indexes = cache.get_indexes(row.sequence_id for row in rows)
         starts = np.array([row.start_position for row in rows], np.int64)
-        layers = [(self.layers[key], self.cache.layers[key]) for key in layer_range]
+        layers = [(self.layers[key], cache.layers[key]) for key in layer_range]
         lengths = np.array([layer_cache.lengths[indexes] for _, layer_cache in layers])
         prefixes = [row.prefix for row in rows]
         prefix_lengths: IndexArray | int = 0
         if any(prefixes):
-            if not self.cache.has_prefixes(prefixes, layer_range):
+            if not cache.has_prefixes(prefixes, layer_range):
                 return None
             prefix_lengths = np.array([sum(length for _, length in p) for p in prefixes], np.int64)
             lengths += prefix_lengths
@@ -395,15 +411,15 @@ class WorkerNode:
         if (lengths < starts).any():
             return None
         counts = np.array([row.token_count for row in rows], np.int64)
-        self.cache.resize_memory()
-        if self.cache.needs_resize:
+        cache.resize_memory()
+        if cache.needs_resize:
             return None
         try:
-            layout = self.cache.create_layout(indexes, starts - prefix_lengths, counts)
+            layout = cache.create_layout(indexes, starts - prefix_lengths, counts)
         except CacheInUseError:
             return None
         if any(prefixes):
-            layout = self.cache.prepend_prefixes(layout, starts, prefixes)
+            layout = cache.prepend_prefixes(layout, starts, prefixes)
         has_overlap = (lengths - starts).max(axis=1) > 0
         return Job(
             microbatch,
@@ -468,7 +484,7 @@ class WorkerNode:
         layers = {layer for segment in update.segments for layer in segment.layers}
         verdict = self.validate_stamp(update.stamp, list(layers))
         if verdict is Verdict.ACCEPT:
-            apply_segments(self.cache, update.segments, payload, self.is_sequence_live)
+            self.caches.apply_update(update.segments, payload)
             if self._queue and not self.jobs:
                 self._process_queue()
         return verdict

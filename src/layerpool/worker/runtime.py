@@ -129,6 +129,7 @@ class WorkerRuntime:
         serial = assignment.serial if assignment else 0
         weight_bytes = self.loader.client.received_bytes
         prefetched_bytes = weight_bytes[TrafficClass.PREFETCH]
+        replica_layers = [key for key in node.cache.layers if node.holdings[key].has_cache]
         return WorkerReport(
             stamp=node.stamp if assignment else None,
             leader_incarnation=assignment.stamp.incarnation if assignment else 0,
@@ -142,7 +143,7 @@ class WorkerRuntime:
             loaded_layers=frozenset(node.layers),
             disk_layers=self.files.layers,
             owned_layers=node.owned_layers.intersection(node.layers),
-            cached_token_counts={key: node.cache.count_entries(key) for key in node.cache.layers},
+            cached_token_counts={key: node.cache.count_entries(key) for key in replica_layers},
             transfers=self.loader.get_transfers() + self._follower.get_transfers(),
             statistics={
                 **self._backend.get_statistics(),
@@ -169,6 +170,7 @@ class WorkerRuntime:
             pause_reason=self._limits.pause_reason,
             is_stopped=get_time_s() >= self._stop_s,
             sent_s=get_time_s(),
+            prompt_cache_layers=frozenset(node.caches.layers.difference(replica_layers)),
         )
 
     async def receive_activations(self, connection: Connection) -> None:
@@ -192,6 +194,9 @@ class WorkerRuntime:
 
     def publish_entries(self, job: Job) -> None:
         self.publisher.publish_entries(job)
+
+    def pull_prompt_entries(self) -> None:
+        self._follower.pull_prompt_entries()
 
     def handle_assignment(self, is_new_revocation: bool) -> None:
         if assignment := self.node.assignment:
