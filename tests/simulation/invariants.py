@@ -15,7 +15,7 @@ from layerpool.leader.pipeline import PipelineController
 from layerpool.leader.term import Phase
 from layerpool.models.interface import BLOCK_TOKEN_COUNT
 from layerpool.protocol.plans import Plan
-from layerpool.protocol.routes import Route, get_all_stages, get_route_stages
+from layerpool.protocol.routes import Route, get_all_stages, get_route_stage, get_route_stages
 from layerpool.scheduler.prefixes import PrefixCache
 from layerpool.scheduler.scheduler import Scheduler
 from layerpool.store.interface import StoreUnavailableError
@@ -27,6 +27,7 @@ MAX_MEMORY_EXCESS_S = memory.OWNED_EVICTION_DELAY_S + 1.5
 MAX_REFUSAL_DELAY_S = 2.5  # failure detection, a brief quarantine and two reports
 MAX_OUTAGE_AFTER_FAULT_S = 30.0
 MIN_MEMORY_SHORTAGE_S = 25.0
+MAX_PROMPT_RETENTION_S = 2.0
 
 
 def get_term(plan):
@@ -44,6 +45,9 @@ class InvariantChecker:
         self._provenance = defaultdict(list)  # (term, microbatch id) -> (node, incarnation, layer)
         self._evictions = set()  # (term, node)
         self._excess_durations_s = defaultdict(float)
+        # (term, layer, sequence id) -> the end of its committed rows of the prompt route
+        self._prompt_route_ends = {}
+        self._unneeded_since_s = {}  # by node and sequence id, for entries of a prompt cache
         self._fault_s = self._sufficient_memory_s = 0.0  # the last time of each
         self._refusal_deadline_s = WORKER_RECONNECT_S + MAX_REFUSAL_DELAY_S
 
@@ -113,6 +117,7 @@ class InvariantChecker:
             self._fail("fencing", f"{machine.name} in epoch {plan.epoch} used input of {stamp}")
         self._pool.counts["stale_layer"] += self.is_revoked(plan)
         self._pool.counts["prompt_route_layer"] += job.microbatch.route is Route.PROMPT
+        self._pool.counts["prompt_cache_layer"] += layer in machine.node.caches.prompts.layers
         key = (get_term(plan), job.microbatch.microbatch_id)
         self._provenance[key].append((machine.name, machine.incarnation, layer))
 
@@ -150,10 +155,10 @@ class InvariantChecker:
         for machine in self._pool.workers:
             if not machine.node or machine.process.is_frozen:
                 continue
-            node, cache = machine.node, machine.node.cache
+            node = machine.node
             layer_count = len(node.layers.keys() | machine.runtime.loader.downloads.keys())
-            entry_count = len(cache.layers) * cache.used_block_count * BLOCK_TOKEN_COUNT
-            used_bytes = layer_count * LAYER_BYTES + entry_count * ENTRY_BYTES
+            block_count = sum(len(cache.layers) * cache.used_block_count for cache in node.caches)
+            used_bytes = layer_count * LAYER_BYTES + block_count * BLOCK_TOKEN_COUNT * ENTRY_BYTES
             if used_bytes <= machine.memory_bytes:
                 self._excess_durations_s.pop(node, None)
                 continue
@@ -165,6 +170,26 @@ class InvariantChecker:
                 self._fail("memory", f"{description}, for {layer_count} layers")
             if self._excess_durations_s[node] > MAX_MEMORY_EXCESS_S:
                 self._fail("memory", description)
+
+    def check_prompt_caches(self):
+        """Without a fault, a prompt cache soon frees what the prompt route does not need."""
+        pool, now_s, unneeded_since_s = self._pool, self._pool.clock.now_s, {}
+        needed_ids = set()
+        for scheduler in (leader.controller.scheduler for leader in pool.leaders):
+            rows = [r for b in scheduler.in_flight.values() if b.route for r in b.rows]
+            for reader in rows + [s for s in scheduler.admitted.values() if s.needs_handover]:
+                needed_ids.update(dict(reader.prefix), [reader.sequence_id])
+        for node in filter(None, (machine.node for machine in pool.workers)):
+            if not node.cache.layers.keys().isdisjoint(node.caches.prompts.layers):
+                self._fail("prompt cache", f"{node.name} has a layer in both caches")
+            for key in ((node, key) for key in node.caches.prompts.indexes.keys() - needed_ids):
+                unneeded_since_s[key] = since_s = self._unneeded_since_s.get(key, now_s)
+                if (
+                    now_s - max(since_s, self._fault_s + WORKER_RECONNECT_S)
+                    > MAX_PROMPT_RETENTION_S
+                ):
+                    self._fail("prompt cache", f"{node.name} keeps sequence {key[1]}")
+        self._unneeded_since_s = unneeded_since_s
 
     def check_replicas(self):
         """All copies of a committed entry are equal, whichever route's owner wrote it."""
@@ -188,12 +213,12 @@ class InvariantChecker:
 
     def _compare_copies(self, nodes, sequence_id, committed_length):
         longest_copies = {}  # by layer
-        for node in nodes:
-            if (index := node.cache.indexes.get(sequence_id)) is None:
+        for node, cache in [(n, cache) for n in nodes for cache in n.caches]:
+            if (index := cache.indexes.get(sequence_id)) is None:
                 continue
-            for layer, layer_cache in node.cache.layers.items():
+            for layer, layer_cache in cache.layers.items():
                 length = min(layer_cache.lengths[index], committed_length)
-                blocks = node.cache._block_tables[index, : -(-length // BLOCK_TOKEN_COUNT)]
+                blocks = cache._block_tables[index, : -(-length // BLOCK_TOKEN_COUNT)]
                 entries = layer_cache.entries.reshape(-1, BLOCK_TOKEN_COUNT * ENTRY_BYTES)[blocks]
                 copy = entries.tobytes()[: length * ENTRY_BYTES]
                 shorter, longer = sorted([copy, longest_copies.get(layer, b"")], key=len)
@@ -246,8 +271,9 @@ class InvariantChecker:
         for machine in self._pool.workers:
             if not (node := machine.node):
                 continue
-            if node.cache.indexes or node.cache.used_block_count:
-                return f"{machine.name} has cache of sequences {list(node.cache.indexes)}"
+            for cache in node.caches:
+                if cache.indexes or cache.used_block_count:
+                    return f"{machine.name} has cache of sequences {list(cache.indexes)}"
             if node.oldest_microbatch_id is not None:
                 return f"{machine.name} has microbatch {node.oldest_microbatch_id}"
             if not machine.runtime.loader.weights.keys() <= node.holdings.keys():
@@ -290,6 +316,10 @@ class InvariantChecker:
             }
             if layer not in owned_layers:
                 self._fail("provenance", f"{node} computed {layer} but owns {owned_layers}")
+        for row in batch.rows if batch.route is Route.PROMPT else ():
+            for layer in range(row.exit_layer):
+                key = (get_term(plan), layer, row.sequence_id)
+                self._prompt_route_ends[key] = row.extent_lengths[-1][1]
         layer_count = max(len(computed_layers), *(row.exit_layer for row in batch.rows))
         if computed_layers != list(range(layer_count)):
             self._fail("provenance", f"microbatch {batch.microbatch_id} ran {computed_layers}")
@@ -300,6 +330,13 @@ class InvariantChecker:
         if controller.phase is not Phase.RUNNING or self.is_revoked(plans[-1]):
             return
         term, holders = get_term(plans[-1]), defaultdict(list)
+        on_route_ids = {k for k, s in controller.scheduler.admitted.items() if s.needs_handover}
+        has_prompt_route = any(plan.prompt_stages for plan in plans)
+        self._prompt_route_ends = {
+            key: end
+            for key, end in self._prompt_route_ends.items()
+            if key[0] != term or (has_prompt_route and key[2] in on_route_ids)
+        }
         for plan in plans:
             for stage in get_all_stages(plan):
                 machine = self._pool.machines[stage.node]
@@ -312,7 +349,7 @@ class InvariantChecker:
                     holders[layer].append(node)
         sequences = [s for s in controller.scheduler.get_trusted_caches() if s.committed_length]
         for layer, nodes in holders.items():
-            caches = [node.cache for node in nodes if layer in node.cache.layers]
+            caches = list(filter(None, (node.caches.find_cache(layer) for node in nodes)))
             if not any(layer in node.layers for node in nodes):
                 self._fail("make-before-break", f"no owner of layer {layer} has its weights")
             for sequence in sequences:
@@ -324,3 +361,14 @@ class InvariantChecker:
                 else:
                     description = f"layer {layer} lacks cache of sequence {sequence.sequence_id}"
                     self._fail("make-before-break", description)
+        self._check_prompt_owners(plans)
+
+    def _check_prompt_owners(self, plans):
+        """P6: a live prompt owner has what that route computed of each sequence still on it."""
+        for (term, layer, sequence_id), end in self._prompt_route_ends.items():
+            stages = filter(None, (get_route_stage(plan, Route.PROMPT, layer) for plan in plans))
+            caches = (self._pool.machines[stage.node].node.caches for stage in stages)
+            lengths = (cache_set.get_lengths(layer, [sequence_id])[0] for cache_set in caches)
+            if term == get_term(plans[-1]) and max(lengths) < end:
+                description = f"the prompt owners of layer {layer} lack sequence {sequence_id}"
+                self._fail("make-before-break", description)

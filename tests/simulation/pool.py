@@ -180,6 +180,7 @@ class SimulatedPool:
         self.checker.check_memory(STEP_S)
         self.checker.check_refusal()
         self.checker.record_state()
+        self.checker.check_prompt_caches()
         if round(self.clock.now_s / STEP_S) % REPLICA_CHECK_STEP_COUNT == 0:
             self.checker.check_replicas()
 

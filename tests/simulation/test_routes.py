@@ -5,21 +5,26 @@ import dataclasses
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from layerpool.leader.epochs import EpochManager
 from layerpool.leader.placement import PlannerAdapter
+from layerpool.models import interface
 from layerpool.protocol.plans import Stage
+from layerpool.protocol.routes import Route
 from layerpool.scheduler import prompt_route
 from layerpool.scheduler.handover import HandoverTable
 from layerpool.simulation.clock import InvariantError
 from layerpool.worker.cache_publisher import CachePublisher
 from layerpool.worker.deferral import SlowdownDetector
+from tests.simulation.model import FULL_LAYER_BYTES
 from tests.simulation.pool import SimulatedPool
 
 SEED_COUNT = 40
 REGRESSION_SEEDS = (265, 315)
 MAX_DETECTION_SEED_COUNT = 100
 CHANGE_PROBABILITY = 0.05  # per decision
+SWITCH_PROBABILITY = 0.03  # per decision and prompt layer: between a replica and a prompt cache
 
 
 def draw_route(generator, layers_by_node, layer_count):
@@ -38,6 +43,43 @@ def draw_route(generator, layers_by_node, layer_count):
     return ()
 
 
+def find_computable_layers(member):
+    """Return the loaded layers that `member` has memory to own on either route."""
+    report, holdings = member.report, member.holdings or ()
+    layers = {h.layer for h in holdings if h.has_weights} & report.loaded_layers
+    if len(holdings) * FULL_LAYER_BYTES > report.usable_memory_bytes:
+        cached_layers = report.prompt_cache_layers.union(report.cached_token_counts)
+        layers &= {h.layer for h in holdings if h.has_cache} & cached_layers
+    return layers
+
+
+def randomize_prompt_holdings(monkeypatch, seed):
+    """Take the replicas of random layers that their node owns only on the prompt route."""
+    generator, get_holdings = random.Random(f"holdings {seed}"), PlannerAdapter.get_holdings
+    decide_placement, is_prompt_only = PlannerAdapter.decide_placement, {}
+
+    def switch_randomly(adapter, *arguments):
+        for key in is_prompt_only:
+            is_prompt_only[key] ^= generator.random() < SWITCH_PROBABILITY
+        return decide_placement(adapter, *arguments)
+
+    def get_random_holdings(adapter, member, is_pinned):
+        layers = adapter._epochs.get_pinned_layers(member)
+        layers -= adapter._epochs.get_pinned_layers(member, Route.DECODE)
+        for layer in sorted(layers):
+            is_prompt_only.setdefault((member.name, layer), generator.random() < 0.7)
+        return tuple(
+            replace(holding, has_cache=False)
+            if is_pinned and holding.layer in layers and is_prompt_only[member.name, holding.layer]
+            else holding
+            for holding in get_holdings(adapter, member, is_pinned)
+        )
+
+    monkeypatch.setattr(PlannerAdapter, "decide_placement", switch_randomly)
+    monkeypatch.setattr(PlannerAdapter, "get_holdings", get_random_holdings)
+    monkeypatch.setattr(interface, "MIN_PROMPT_CACHE_TOKENS", 0)
+
+
 def randomize_routes(monkeypatch, seed):
     generator = random.Random(seed)
     decide_placement = PlannerAdapter.decide_placement
@@ -48,9 +90,7 @@ def randomize_routes(monkeypatch, seed):
         decision = decide_placement(adapter, now_s, healthy, needs_recovery)
         stages, prompt_stages = adapter._epochs.stages, adapter._epochs.prompt_stages
         layers_by_node = {
-            name: {h.layer for h in member.holdings or () if h.has_cache and h.has_weights}
-            & member.report.loaded_layers
-            & member.report.cached_token_counts.keys()
+            name: find_computable_layers(member)
             for name, member in healthy.items()
             if not member.report.is_paused and name not in adapter.leaving_nodes
         }
@@ -82,6 +122,7 @@ def randomize_routes(monkeypatch, seed):
     monkeypatch.setattr(PlannerAdapter, "update_scheduler", update_both_timings)
     monkeypatch.setattr(prompt_route, "MAX_DECODE_ROW_TOKENS", 2)
     monkeypatch.setattr(prompt_route, "MIN_CHUNK_TOKENS", 8)
+    randomize_prompt_holdings(monkeypatch, seed)
 
 
 def run_with_random_routes(monkeypatch, seed):
@@ -107,6 +148,7 @@ def test_invariants_hold_while_routes_change(monkeypatch, first_seed):
     pools = [run_with_random_routes(monkeypatch, first_seed + offset) for offset in range(10)]
     assert sum(pool.counts["handover"] for pool in pools)
     assert sum(pool.counts["deferred_microbatch"] for pool in pools)
+    assert sum(pool.counts["prompt_cache_layer"] for pool in pools)
 
 
 @pytest.mark.parametrize("seed", REGRESSION_SEEDS)

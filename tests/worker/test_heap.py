@@ -10,7 +10,7 @@ from layerpool.worker.memory import MemoryGuard
 
 @pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="needs glibc")
 def test_freed_buffers_between_live_ones_are_returned_far_below_the_allowance():
-    node = mock.Mock(layers={}, cache=mock.Mock(layers={}, resident_bytes_per_layer=0))
+    node = mock.Mock(layers={}, caches=mock.Mock(resident_bytes=0))
     guard = MemoryGuard(node, mock.Mock(downloads={}), [])
     buffers = [b"x" * (60_000 + index) for index in range(1000)]
     live_buffers = buffers[::20]

@@ -260,11 +260,12 @@ async def test_a_new_prompt_owner_pulls_only_the_prompts_in_progress_at_once(pip
     await decode.wait_for_entries(2, 100)
 
     replica.endpoint.link.ingress.delay_copies(10 * TIMEOUT_S)
-    replica.node.get_awaited_sequence_ids = lambda: {2}
     moved = replace(pipeline.plan, epoch=2, prompt_stages=(Stage("replica", 0, 1),))
     pipeline.assign_layer(NAMES, (pipeline.plan, moved))
+    replica.node.caches.demand.lengths = {2: 100}
+    assert replica.follower.get_catch_up_serial(pipeline.serial) < pipeline.serial
     await replica.wait_for_entries(2, 100)
-    assert replica.follower.get_catch_up_serial(pipeline.serial) == pipeline.serial
+    await wait_until(lambda: replica.follower.get_catch_up_serial(0) == pipeline.serial)
     assert len(read_entries(replica.cache, 1)) == 0
 
 
