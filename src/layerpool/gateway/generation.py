@@ -44,6 +44,7 @@ class Generation:
         self.saved_token_count = 0
         self.saved_pipeline_id: int | None = record.pipeline_id
         self.is_saving = False
+        self.is_deleted = False
         self._backend = backend
         self._model = model
         self._api_keys = api_keys

@@ -37,6 +37,7 @@ SUPERVISION_INTERVAL_S = 0.5
 SUPERVISION_BATCH_SIZE = 256  # generations between yields to the event loop
 CANCELLATION_INTERVAL_S = 1.0
 OUTCOME_RETRY_INTERVAL_S = 0.5
+SAVE_POLL_INTERVAL_S = 0.02
 IDLE_CACHE_TIME_S = 300.0
 IDLE_CACHE_TOKEN_COUNT = 1_000_000
 
@@ -125,6 +126,9 @@ class GenerationRegistry:
         Without `is_streamed`, a background response has any outcome that was stored before the
         call. A stream needs the outcome only at its end, so it can resume without the store.
         """
+        is_cached_response = "response" in apis and self._get_cached_generation(request_id)
+        if is_cached_response and await self._requests.is_deleted(request_id):
+            await self._discard_generation(request_id)
         generation = self._get_cached_generation(request_id)
         checkpoint, outcome = None, None
         record = None if generation is None else generation.record
@@ -153,6 +157,18 @@ class GenerationRegistry:
             if generation.reader_count == 0:
                 generation.error = None  # a failed request may be tried again
         return generation
+
+    async def delete_response(self, request_id: str, key: ApiKey) -> None:
+        """Stop a response of `key` and remove it from the store, also after a model change."""
+        is_valid_id = _ID_PATTERN.fullmatch(request_id)
+        record = await self._requests.load_record(request_id) if is_valid_id else None
+        if record is None or record.request.api_key_id != key.id or record.api != "response":
+            raise RequestNotFoundError(request_id)
+        known = self._get_cached_generation(request_id)
+        token_ids = (known or await self._requests.load_checkpoint(request_id)).token_ids
+        is_finished = record.request.is_finished(token_ids, self._model.manifest.end_token_ids)
+        await self._requests.delete_request(request_id, is_finished)
+        await self._discard_generation(request_id)
 
     async def decide_outcome(self, generation: Generation) -> None:
         """End a background response: as finished if it is complete, otherwise as cancelled.
@@ -225,10 +241,10 @@ class GenerationRegistry:
                 generation.fail(self._model_change_error)
 
     async def follow_cancellations_forever(self) -> None:
-        """Stop background responses that were cancelled through another gateway."""
+        """Stop responses that were cancelled or deleted through another gateway."""
         while True:
             await asyncio.sleep(CANCELLATION_INTERVAL_S)
-            if any(item.record.is_background for item in self._active.values()):
+            if any(item.record.api == "response" for item in self._active.values()):
                 with contextlib.suppress(StoreUnavailableError):
                     for request_id in await self._requests.load_cancelled_ids():
                         generation = self._active.get(request_id)
@@ -236,12 +252,30 @@ class GenerationRegistry:
                             continue
                         if outcome := await self._requests.load_outcome(request_id):
                             generation.apply_outcome(outcome)
+                        elif await self._requests.is_deleted(request_id):
+                            await self._discard_generation(request_id)
 
     def close(self) -> None:
         for generation in self._active.values():
             generation.stop()
         for executor in (self._tokenizer_threads, self._grammar_threads):
             executor.shutdown(wait=False, cancel_futures=True)
+
+    async def _discard_generation(self, request_id: str) -> None:
+        """End and forget a deleted request, and delete any checkpoint that was saved since."""
+        if request_id in self._idle:
+            generation, _, token_count = self._idle.pop(request_id)
+            self._idle_token_count -= token_count
+        elif request_id in self._active:
+            generation = self._active.pop(request_id)
+        else:
+            return
+        generation.is_deleted = True
+        if not generation.is_complete:
+            generation.fail(RequestNotFoundError(request_id))
+        while generation.is_saving:
+            await asyncio.sleep(SAVE_POLL_INTERVAL_S)
+        await self._requests.delete_request(request_id, is_finished=True)
 
     def _check_model(self) -> None:
         if (error := self._model_change_error) is not None:
@@ -312,7 +346,7 @@ class GenerationRegistry:
                 generation.fail(ApiError(503, "stream_stalled", message))
             elif self._api_keys.is_revoked(generation.record.request.api_key_id):
                 generation.fail(ApiError(401, "invalid_api_key", "the API key was revoked"))
-        if generation.is_saving:
+        if generation.is_saving or generation.is_deleted:
             return
         unsaved_count = len(generation.token_ids) - generation.saved_token_count
         # A resume on the stored pipeline would find no cache if the request has left it.

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import logging
 from collections import deque
 from dataclasses import dataclass
@@ -28,6 +29,7 @@ REQUEST_PREFIX = "requests/"
 CHECKPOINT_PREFIX = "checkpoints/"
 OUTCOME_PREFIX = "requests/outcomes/"
 CANCELLATION_PREFIX = "requests/cancelled/"  # an index of the cancelled outcomes, without tokens
+DELETION_PREFIX = "requests/deleted/"  # for gateways that still have the request in memory
 WRITE_INDEX_PREFIX = "requests/written/"
 MODEL_CHANGE_KEY = "requests/model-changed"  # written by the first change of the pool's model
 # Both fit etcd's defaults: 128 operations, of which the store's marker takes 2, and 1.5 MiB.
@@ -36,6 +38,7 @@ MAX_CONCURRENT_COMMIT_COUNT = 16
 MAX_BATCH_BYTES = 500_000  # one larger request is committed alone
 MAX_CONCURRENT_OUTCOME_COUNT = 8  # leaves half of the etcd store's concurrent commits to others
 OUTCOME_TIMEOUT_S = 10.0  # includes the wait behind other outcomes
+DELETION_LOOKUP_TIMEOUT_S = 1.0
 
 Api = Literal["completion", "chat", "response"]
 T = TypeVar("T")
@@ -244,6 +247,20 @@ class RequestStore:
                     cached_token_count=run.cached_token_count,
                 )
         return checkpoint
+
+    async def delete_request(self, request_id: str, is_finished: bool) -> None:
+        """Unless `is_finished`, the cancellation index makes every gateway stop the request."""
+        prefixes = [DELETION_PREFIX] if is_finished else [DELETION_PREFIX, CANCELLATION_PREFIX]
+        keys = [get_write_index_key(request_id), *(prefix + request_id for prefix in prefixes)]
+        deletes = [p + request_id for p in (REQUEST_PREFIX, CHECKPOINT_PREFIX, OUTCOME_PREFIX)]
+        await self._store.commit(dict.fromkeys(keys, INDEX_VALUE), deletes)
+
+    async def is_deleted(self, request_id: str) -> bool:
+        """Return False if the store does not answer, so that a cached request still resumes."""
+        with contextlib.suppress(StoreUnavailableError, TimeoutError):
+            async with asyncio.timeout(DELETION_LOOKUP_TIMEOUT_S):
+                return await self._store.get(DELETION_PREFIX + request_id) is not None
+        return False
 
     async def load_cancelled_ids(self) -> set[str]:
         entries = await self._store.get_prefix(CANCELLATION_PREFIX)

@@ -96,6 +96,7 @@ class ResponsesApi:
         return [
             web.post("/v1/responses", self._start_response),
             web.get("/v1/responses/{id}", self._retrieve_response, allow_head=False),
+            web.delete("/v1/responses/{id}", self._delete_response),
             web.post("/v1/responses/{id}/cancel", self._cancel_response),
         ]
 
@@ -157,6 +158,11 @@ class ResponsesApi:
         with self._registry.attach_reader(generation):
             await self._registry.decide_outcome(generation)
             return await self._send_object(request, generation, is_waiting=False)
+
+    async def _delete_response(self, request: web.Request) -> web.StreamResponse:
+        response_id = request.match_info["id"]
+        await self._registry.delete_response(response_id, request[API_KEY])
+        return web.json_response({"id": response_id, "object": "response", "deleted": True})
 
     async def _find_generation(self, request: web.Request, is_streamed: bool) -> Generation:
         return await self._registry.find_generation(
