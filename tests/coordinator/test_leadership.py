@@ -14,7 +14,18 @@ def test_a_leader_writes_only_with_a_valid_lease_even_if_its_revision_matches(is
     identity = mock.Mock(pipeline_id=0)
     with mock.patch.object(leadership, "PipelineController"):
         pipeline_leader = leadership.PipelineLeader(
-            identity, mock.Mock(), None, store, {}, lease, 7, None, tasks, 0.0, mock.Mock()
+            identity,
+            mock.Mock(),
+            None,
+            store,
+            {},
+            lease,
+            7,
+            None,
+            tasks,
+            0.0,
+            mock.Mock(),
+            mock.MagicMock(),
         )
     assert asyncio.run(pipeline_leader._commit_as_leader("key", b"value")) is is_lease_valid
     assert store.commit.await_count == is_lease_valid

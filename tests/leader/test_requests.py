@@ -29,7 +29,9 @@ def test_starting_leader_brings_a_lagging_gateway_up_to_the_other():
 def test_request_that_exceeds_the_cache_names_an_excluded_worker():
     members, scheduler, failures = ScriptedPipeline().table, mock.Mock(), []
     scheduler.expire_sequences.return_value = [RequestFailure("a", "too large")]
-    requests = RequestTable(scheduler, mock.Mock(), (), mock.Mock(), failures.append)
+    requests = RequestTable(
+        scheduler, mock.MagicMock(), mock.Mock(), (), mock.Mock(), failures.append
+    )
     requests.expire_requests(100.0, True, members.explain_exclusion)
     members.exclude_node(100.0, "desk-01", Exclusion.ISOLATED, "no worker can connect to it")
     requests.expire_requests(100.0, True, members.explain_exclusion)
@@ -51,7 +53,9 @@ def test_copy_to_an_excluded_worker_does_not_postpone_the_failure_of_an_oversize
 
 def test_only_the_request_beyond_the_memory_fails():
     scheduler, failures = Scheduler(MANIFEST), []
-    requests = RequestTable(scheduler, mock.Mock(), (), mock.Mock(), failures.append)
+    requests = RequestTable(
+        scheduler, mock.MagicMock(), mock.Mock(), (), mock.Mock(), failures.append
+    )
     for request_id, known_count in ("fitting", 4), ("longer", 5):
         request = create_request(request_id, prompt_length=60, max_tokens=100)
         requests.attach_request(0.0, request, list(range(known_count)))

@@ -19,15 +19,14 @@ from layerpool.coordinator.control_state import (
     get_planner_key,
 )
 from layerpool.coordinator.lease import Lease
+from layerpool.coordinator.samplers.pool import SamplerPool
 from layerpool.coordinator.search_budget import SearchAccount, SearchBudget
 from layerpool.coordinator.workers import WorkerRegistry
 from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.errors import LayerpoolError
 from layerpool.leader.pipeline import TICK_INTERVAL_S, PipelineController
-from layerpool.leader.sampling import create_sampler
 from layerpool.leader.term import Phase
-from layerpool.models.grammar import GrammarError
-from layerpool.models.interface import Model
+from layerpool.models.interface import ModelManifest
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.messages import (
     Detach,
@@ -39,6 +38,7 @@ from layerpool.protocol.messages import (
     Tokens,
 )
 from layerpool.protocol.plans import Plan
+from layerpool.protocol.sampler_jobs import SamplerCommand
 from layerpool.protocol.status import Cutover
 from layerpool.settings import PoolSettings
 from layerpool.store.interface import Entry, Store, StoreUnavailableError
@@ -66,7 +66,7 @@ class PipelineLeader:
     def __init__(
         self,
         identity: Stamp,
-        model: Model,
+        manifest: ModelManifest,
         settings: PoolSettings,
         store: Store,
         stored_entries: dict[str, Entry],
@@ -76,13 +76,13 @@ class PipelineLeader:
         tasks: TaskSet,
         start_deadline_s: float,
         search_budget: SearchBudget,
+        samplers: SamplerPool,
     ) -> None:
         self.pipeline_id = identity.pipeline_id
         self.revision = revision
         self.lease_id = lease.lease_id
-        self._model = model
-        self._task_set = tasks
-        self._is_closed = False
+        self._samplers = samplers
+        self._sampler_timer: asyncio.TimerHandle | None = None
         self._store = store
         self._lease = lease
         self._workers = workers
@@ -94,7 +94,10 @@ class PipelineLeader:
         entry = stored_entries.get(self._plan_key)
         plan = msgspec.json.decode(entry.value, type=Plan) if entry else None
         self.controller = PipelineController(
-            identity, model.manifest, settings, plan, self, start_deadline_s
+            identity, manifest, settings, plan, self, start_deadline_s
+        )
+        samplers.result_handlers[self.pipeline_id] = lambda results: (
+            self.controller.handle_sampler_results(get_time_s(), results)
         )
         self._search_account = SearchAccount(search_budget)
         self.controller.placement.planner.try_run_step = self._search_account.try_run_step
@@ -120,7 +123,8 @@ class PipelineLeader:
         ]
 
     def close(self) -> None:
-        self._is_closed = True
+        del self._samplers.result_handlers[self.pipeline_id]
+        self._samplers.submit_commands(self.controller.parameters.remove_all_requests())
         self._search_account.close()
         for task in self._tasks:
             task.cancel()
@@ -146,21 +150,7 @@ class PipelineLeader:
             self._unsubscribe(gateway, message.request_id, is_gateway_lost=False)
             return
         self._subscribers.setdefault(message.request.request_id, set()).add(gateway)
-        if message.request.sampling_options is None:
-            self.controller.attach_request(get_time_s(), message.request, message.known_token_ids)
-        else:
-            self._task_set.start_task(self._attach_with_sampler(gateway, message))
-
-    async def _attach_with_sampler(self, gateway: Gateway, message: Submit) -> None:
-        request, known_token_ids = message.request, message.known_token_ids
-        try:
-            sampler = await asyncio.to_thread(create_sampler, self._model, request, known_token_ids)
-        except GrammarError as error:
-            gateway(RequestFailure(request.request_id, f"the schema cannot be enforced: {error}"))
-            return
-        if not self._is_closed and gateway in self._subscribers.get(request.request_id, ()):
-            self.controller.sampling.samplers[request.request_id] = sampler
-            self.controller.attach_request(get_time_s(), request, known_token_ids)
+        self.controller.attach_request(get_time_s(), message.request, message.known_token_ids)
 
     def remove_gateway(self, gateway: Gateway) -> None:
         for request_id in list(self._subscribers):
@@ -191,6 +181,16 @@ class PipelineLeader:
     def publish_failure(self, failure: RequestFailure) -> None:
         for gateway in self._subscribers.pop(failure.request_id, ()):
             gateway(failure)
+
+    def submit_sampler_commands(self, commands: list[SamplerCommand]) -> None:
+        self._samplers.submit_commands(commands)
+
+    def set_sampler_timeout(self, timeout_s: float) -> None:
+        if self._sampler_timer:
+            self._sampler_timer.cancel()
+        self._sampler_timer = asyncio.get_running_loop().call_later(
+            timeout_s, lambda: self.controller.handle_sampler_timeout(get_time_s())
+        )
 
     def is_lease_valid(self) -> bool:
         return self._lease.is_valid(self.lease_id)

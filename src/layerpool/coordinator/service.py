@@ -24,6 +24,7 @@ from layerpool.coordinator.lease import Lease
 from layerpool.coordinator.monitor import PoolMonitor, get_isolated_names, refine_pipeline_state
 from layerpool.coordinator.node_directory import NodeDirectory
 from layerpool.coordinator.peers import PeerLinks
+from layerpool.coordinator.samplers.pool import SamplerPool
 from layerpool.coordinator.search_budget import SearchBudget
 from layerpool.coordinator.workers import WorkerRegistry, WorkerSession
 from layerpool.environment import get_time_s
@@ -120,6 +121,7 @@ class Coordinator:
         )
         self._leaders: dict[int, PipelineLeader] = {}
         self._search_budget = SearchBudget()
+        self._samplers = SamplerPool(model, self._tasks)
         self._pipeline_ids: dict[str, int] = {}  # by node
         # By pipeline. One process never reuses an epoch, even if the store is restored.
         self._max_epochs: dict[int, int] = {}
@@ -150,6 +152,7 @@ class Coordinator:
                 await self._tasks.supervise_tasks()
             finally:
                 self._leaders.clear()
+                self._samplers.close()
                 lease_id, self._lease.lease_id = self._lease.lease_id, 0
                 with contextlib.suppress(StoreUnavailableError, TimeoutError):
                     await asyncio.wait_for(self._store.revoke_lease(lease_id), 1.0)
@@ -440,7 +443,7 @@ class Coordinator:
         endpoint, epoch = self._endpoint, self._max_epochs.get(pipeline_id, 0)
         self._leaders[pipeline_id] = leader = PipelineLeader(
             Stamp(endpoint.pool_id, pipeline_id, epoch, endpoint.name, endpoint.incarnation),
-            self._model,
+            self._model.manifest,
             self._settings.pool,
             self._store,
             entries,
@@ -450,6 +453,7 @@ class Coordinator:
             self._tasks,
             max(self._started_s + WORKER_RECONNECT_S, get_time_s() + MEMBER_WAIT_S),
             self._search_budget,
+            self._samplers,
         )
         leader.apply_control_state(self._state)
         for name, session in self._workers.sessions.items():

@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
+from layerpool.leader.logprobs import LogprobTable
+from layerpool.leader.parameters import ParameterTable
 from layerpool.leader.requests import RequestTable
-from layerpool.leader.sampling import SamplerTable
 from layerpool.leader.term import Phase, Term
 from layerpool.protocol import epochs
 from layerpool.protocol.messages import Microbatch, MicrobatchResult, PrefixQuery
@@ -11,10 +12,13 @@ from layerpool.scheduler.microbatches import IssuedMicrobatch
 
 
 class MicrobatchDispatcher:
-    def __init__(self, term: Term, requests: RequestTable, sampling: SamplerTable) -> None:
+    def __init__(
+        self, term: Term, requests: RequestTable, logprobs: LogprobTable, parameters: ParameterTable
+    ) -> None:
         self._term = term
         self._requests = requests
-        self._sampling = sampling
+        self._logprobs = logprobs
+        self._parameters = parameters
 
     def record_result(self, now_s: float, result: MicrobatchResult) -> None:
         """The stamp of `result` must have been validated."""
@@ -25,7 +29,7 @@ class MicrobatchDispatcher:
             now_s, result.microbatch_id, result.end_layer, result.token_ids, result.route
         )
         if result.logprobs and (batch := scheduler.in_flight.get(result.microbatch_id)):
-            self._sampling.record_logprobs(batch, result.logprobs)
+            self._logprobs.record_logprobs(batch, result.logprobs)
 
     def advance_microbatches(self, now_s: float) -> None:
         """Commit what has returned, and keep the pipeline full. Both need a valid lease."""
@@ -33,18 +37,24 @@ class MicrobatchDispatcher:
         if term.phase in (Phase.STARTING, Phase.FENCING) or not term.port.is_lease_valid():
             return
         runs = self._requests.commit_results(now_s)
-        if term.phase is Phase.RUNNING:
+        self._submit_sampler_commands(now_s)
+        if term.phase is Phase.RUNNING and not self._parameters.awaited_ids:
             self._advance_handovers(now_s)
             while batch := term.scheduler.create_microbatch(now_s):
-                self._send_microbatch(now_s, batch)
+                self._send_microbatch(batch)
         if runs:
             self._requests.publish_runs(runs)
 
-    def _send_microbatch(self, now_s: float, batch: IssuedMicrobatch) -> None:
+    def _submit_sampler_commands(self, now_s: float) -> None:
+        parameters, port = self._parameters, self._term.port
+        was_waiting = bool(parameters.awaited_ids)
+        if commands := parameters.create_commands(now_s):
+            port.submit_sampler_commands(commands)
+            if parameters.awaited_ids and not was_waiting:
+                port.set_sampler_timeout(parameters.max_wait_s)
+
+    def _send_microbatch(self, batch: IssuedMicrobatch) -> None:
         term = self._term
-        if self._sampling.samplers:
-            for failure in self._sampling.apply_samplers(batch):
-                self._requests.fail_request(now_s, failure)
         stage = epochs.find_stage(term.epochs.live_plans, batch.microbatch_id, 0, batch.route)
         assert stage is not None
         microbatch = Microbatch(

@@ -10,11 +10,12 @@ from layerpool.leader.context_limit import ContextLimit
 from layerpool.leader.dispatch import MicrobatchDispatcher
 from layerpool.leader.epochs import EpochManager
 from layerpool.leader.failures import FailureDetector
+from layerpool.leader.logprobs import LogprobTable
 from layerpool.leader.members import Member, MemberTable
+from layerpool.leader.parameters import ParameterTable
 from layerpool.leader.placement import PlannerAdapter
 from layerpool.leader.reports import record_measurements, update_member_state
 from layerpool.leader.requests import RequestTable
-from layerpool.leader.sampling import SamplerTable
 from layerpool.leader.sequence_state import SequenceStateSender
 from layerpool.leader.takeover import Takeover
 from layerpool.leader.term import Phase, PipelinePort, Term
@@ -34,6 +35,7 @@ from layerpool.protocol.messages import (
 from layerpool.protocol.plans import Plan
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.protocol.routes import Route
+from layerpool.protocol.sampler_jobs import SamplerResult
 from layerpool.protocol.status import PipelineLoad, PipelineState, PipelineStatus
 from layerpool.scheduler.scheduler import Scheduler
 from layerpool.settings import Address, PoolSettings
@@ -56,7 +58,8 @@ class PipelineController:
     ) -> None:
         """Epochs start above `identity.epoch`. Members have until `start_deadline_s` to report."""
         self.scheduler = Scheduler(manifest, settings.prefix_reuse)
-        self.sampling = SamplerTable()
+        self.parameters = ParameterTable(identity.pipeline_id, self.scheduler)
+        logprobs = LogprobTable()
         self.epochs = EpochManager(identity, stored_plan)
         self.members = MemberTable(
             settings.failure_timeout_s,
@@ -69,12 +72,13 @@ class PipelineController:
         )
         self._requests = RequestTable(
             self.scheduler,
-            self.sampling,
+            logprobs,
+            self.parameters,
             manifest.end_token_ids,
             port.publish_tokens,
             port.publish_failure,
         )
-        self._dispatcher = MicrobatchDispatcher(term, self._requests, self.sampling)
+        self._dispatcher = MicrobatchDispatcher(term, self._requests, logprobs, self.parameters)
         self._sequence_state = SequenceStateSender(term)
         self._takeover = Takeover(term, self._sequence_state, start_deadline_s)
         self._assignments = AssignmentSender(term, self._sequence_state.create_fence)
@@ -147,10 +151,7 @@ class PipelineController:
     def attach_request(
         self, now_s: float, request: GenerationRequest, known_token_ids: list[int]
     ) -> None:
-        """Publish all tokens past `known_token_ids`, now and as they are committed.
-
-        A request with `sampling_options` needs its entry in `sampling.samplers` first.
-        """
+        """Publish all tokens past `known_token_ids`, now and as they are committed."""
         if self.phase is Phase.STARTING:
             self._requests.queue_early_request(request, known_token_ids)
         else:
@@ -159,6 +160,16 @@ class PipelineController:
 
     def detach_request(self, now_s: float, request_id: str, is_gateway_lost: bool = False) -> None:
         self._requests.detach_request(now_s, request_id, is_gateway_lost)
+
+    def handle_sampler_results(self, now_s: float, results: list[SamplerResult]) -> None:
+        for failure in self.parameters.record_results(now_s, results):
+            self._requests.fail_request(now_s, failure)
+        self._dispatcher.advance_microbatches(now_s)
+
+    def handle_sampler_timeout(self, now_s: float) -> None:
+        if self.parameters.awaited_ids:
+            self.parameters.awaited_ids.clear()
+            self._dispatcher.advance_microbatches(now_s)
 
     # Messages from workers.
 

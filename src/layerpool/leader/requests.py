@@ -5,7 +5,8 @@ from __future__ import annotations
 from collections.abc import Callable
 from itertools import chain
 
-from layerpool.leader.sampling import SamplerTable
+from layerpool.leader.logprobs import LogprobTable
+from layerpool.leader.parameters import ParameterTable
 from layerpool.protocol.messages import RequestFailure, TokenRun
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.scheduler.scheduler import Scheduler
@@ -17,7 +18,8 @@ class RequestTable:
     def __init__(
         self,
         scheduler: Scheduler,
-        sampling: SamplerTable,
+        logprobs: LogprobTable,
+        parameters: ParameterTable,
         end_token_ids: tuple[int, ...],
         publish_tokens: Callable[[list[TokenRun]], None],
         publish_failure: Callable[[RequestFailure], None],
@@ -25,7 +27,8 @@ class RequestTable:
         # Every submission of each request, until the previous leader's sequences are adopted.
         self.early_requests: dict[str, list[tuple[GenerationRequest, list[int]]]] = {}
         self._scheduler = scheduler
-        self._sampling = sampling
+        self._logprobs = logprobs
+        self._parameters = parameters
         self._end_token_ids = end_token_ids
         self._publish_tokens = publish_tokens
         self._publish_failure = publish_failure
@@ -44,7 +47,7 @@ class RequestTable:
     ) -> None:
         request_id, known_count = request.request_id, len(known_token_ids)
         if request.has_logprobs:
-            if (usable_count := self._sampling.follow_logprobs(request_id, known_count)) is None:
+            if (usable_count := self._logprobs.follow_logprobs(request_id, known_count)) is None:
                 self._scheduler.discard_request(now_s, request_id)
                 self._finished_outputs.pop(request_id, None)
             known_token_ids = known_token_ids[:usable_count]
@@ -60,12 +63,12 @@ class RequestTable:
 
     def detach_request(self, now_s: float, request_id: str, is_gateway_lost: bool) -> None:
         self.early_requests.pop(request_id, None)
-        self._sampling.remove_request(request_id)
+        self._remove_options(request_id)
         self._scheduler.detach_request(now_s, request_id, is_gateway_lost)
 
     def fail_request(self, now_s: float, failure: RequestFailure) -> None:
         self._scheduler.discard_request(now_s, failure.request_id)
-        self._sampling.remove_request(failure.request_id)
+        self._remove_options(failure.request_id)
         self._publish_failure(failure)
 
     def fail_longer_requests(self, now_s: float, max_token_count: int) -> None:
@@ -97,6 +100,10 @@ class RequestTable:
         return runs
 
     def publish_runs(self, runs: list[TokenRun]) -> None:
-        if self._sampling.samplers:
-            runs = list(map(self._sampling.add_logprobs, runs))
+        if self._logprobs:
+            runs = list(map(self._logprobs.add_logprobs, runs))
         self._publish_tokens(runs)
+
+    def _remove_options(self, request_id: str) -> None:
+        self._logprobs.remove_request(request_id)
+        self._parameters.remove_request(request_id)

@@ -12,6 +12,7 @@ from layerpool.leader.placement import PlannerAdapter
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.messages import Message, RequestFailure, Revocation, TokenRun
 from layerpool.protocol.plans import Plan
+from layerpool.protocol.sampler_jobs import SamplerCommand
 from layerpool.scheduler.scheduler import Scheduler
 
 
@@ -35,6 +36,12 @@ class PipelinePort(Protocol):
     def publish_tokens(self, runs: list[TokenRun]) -> None: ...
 
     def publish_failure(self, failure: RequestFailure) -> None: ...
+
+    def submit_sampler_commands(self, commands: list[SamplerCommand]) -> None:
+        """Call `handle_sampler_results` as the jobs among `commands` finish."""
+
+    def set_sampler_timeout(self, timeout_s: float) -> None:
+        """Call `handle_sampler_timeout` after `timeout_s`, instead of at any earlier timeout."""
 
     def is_lease_valid(self) -> bool: ...
 

@@ -82,6 +82,12 @@ class SamplingOptions(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
     grammar: str | None = None  # in llguidance's Lark syntax
     top_logprob_count: int | None = None  # None: the request takes no log probabilities
 
+    @property
+    def has_state(self) -> bool:
+        """Whether a token's parameters depend on the tokens before it."""
+        has_penalty = self.presence_penalty or self.frequency_penalty
+        return bool(has_penalty or self.repetition_penalty != 1 or self.grammar is not None)
+
 
 class RowOptions(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """What `SamplingOptions` and the preceding tokens prescribe for one token.

@@ -9,7 +9,7 @@ from layerpool.scheduler.waiting import WaitingQueue
 
 
 class SequenceQueues:
-    """A sequence is in at most one queue; in none if it is detached or awaits its next token."""
+    """A sequence is in at most one queue; in none if it is detached or awaits a result."""
 
     def __init__(self, prompt_policy: PromptRoutePolicy) -> None:
         self.waiting = WaitingQueue()
@@ -18,13 +18,16 @@ class SequenceQueues:
         self.prefilling: dict[Sequence, float] = {}
         self.ready: dict[Sequence, float] = {}  # decodes of interactive requests
         self.ready_batch: dict[Sequence, float] = {}
+        self.unprepared: dict[Sequence, None] = {}  # they lack parameters, and no job is out yet
         self._prompt_policy = prompt_policy
 
     def enqueue_sequence(self, now_s: float, sequence: Sequence) -> None:
         """Put `sequence` where its next row comes from."""
         if sequence.expiry_s is not None or sequence in self.handovers.entries:
             return
-        if not sequence.sequence_id:
+        if sequence.lacks_parameters:
+            self.unprepared[sequence] = None
+        elif not sequence.sequence_id:
             self.waiting.add_sequence(sequence)
         elif (
             sequence.needs_handover
@@ -40,6 +43,7 @@ class SequenceQueues:
 
     def dequeue_sequence(self, sequence: Sequence) -> None:
         self.waiting.remove_sequence(sequence)
+        self.unprepared.pop(sequence, None)
         self.dequeue_admitted(sequence)
 
     def dequeue_admitted(self, sequence: Sequence) -> None:

@@ -157,9 +157,22 @@ class Scheduler:
             failures.append(RequestFailure(sequence.request_id, reason))
         return failures
 
+    def take_unprepared_sequences(self) -> list[Sequence]:
+        """Return those that lack parameters. Call `requeue_sequence` once a sequence has them."""
+        sequences = list(self._queues.unprepared)
+        self._queues.unprepared.clear()
+        return sequences
+
+    def requeue_sequence(self, now_s: float, sequence: Sequence) -> None:
+        if self.sequences.get(sequence.request_id) is sequence:
+            self._queues.enqueue_sequence(now_s, sequence)
+
     def count_waiting_by_key(self) -> Counter[str]:
         """Count the sequences without cache: new, preempted and resumed ones."""
-        return self._queues.waiting.count_by_key()
+        if len(self.sequences) == len(self.admitted):
+            return Counter()
+        sequences = self.sequences.values()
+        return Counter(s.api_key_id for s in sequences if not (s.sequence_id or s.is_detached))
 
     def get_live_sequence_ids(self) -> set[int]:
         return {*self.prefixes.extents, *self._get_abandoned_ids()}

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from enum import IntEnum
 from typing import NamedTuple
 
-from layerpool.models.interface import BLOCK_TOKEN_COUNT
+from layerpool.models.interface import BLOCK_TOKEN_COUNT, SamplingParameters
 from layerpool.protocol.messages import Prefix, RetainedLengths, Row, TrustedCache
 from layerpool.protocol.requests import GenerationRequest
 
@@ -56,6 +56,9 @@ class Sequence:
     prefix_length: int = 0
     unpinned_token_count: int = 0  # of a tentative prefix: what no admitted sequence reads yet
     block_hashes: list[bytes] = field(default_factory=list)
+    # For a request with sampling options: the parameters of one token index, or of all with None.
+    sampling: SamplingParameters | None = None
+    sampling_index: int | None = -1
 
     @property
     def length(self) -> int:
@@ -78,6 +81,13 @@ class Sequence:
     @property
     def is_batch(self) -> bool:
         return self.request is not None and self.request.is_batch
+
+    @property
+    def lacks_parameters(self) -> bool:
+        """Whether a sampler has yet to derive the parameters of its next token."""
+        if self.request is None or self.request.sampling_options is None:
+            return False
+        return self.sampling_index not in (None, len(self.output_token_ids))
 
     @property
     def is_detached(self) -> bool:
@@ -167,7 +177,7 @@ class Sequence:
         start, end = self.issued_length, self.issued_length + token_count
         self.issued_length = end
         token_ids += self.get_token_ids(start, end)
-        sampling = self.request.sampling if end == self.length else None
+        sampling = (self.sampling or self.request.sampling) if end == self.length else None
         exit_layer = layer_count if sampling else self.get_exit_layer(end, layer_count)
         token_index = len(self.output_token_ids)
         return Row(

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import bisect
 import math
-from collections import Counter
 from itertools import count
 
 from layerpool.scheduler.key_shares import KeyShares
@@ -132,9 +131,6 @@ class WaitingQueue:
 
     def get_sequences(self, max_count: int | None = None) -> list[Sequence]:
         return [sequence for _, _, sequence in self._entries[:max_count]]
-
-    def count_by_key(self) -> Counter[str]:
-        return Counter(sequence.api_key_id for sequence in self._sort_keys)
 
     def peek_sequence(self) -> Sequence | None:
         return self._entries[0][2] if self._entries else None

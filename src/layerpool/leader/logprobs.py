@@ -1,4 +1,4 @@
-"""The leader's state for requests with sampling options. Other requests never reach it. No I/O."""
+"""The log probabilities that a leader keeps for the readers of a request. No I/O."""
 
 from __future__ import annotations
 
@@ -7,26 +7,11 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from layerpool.models.grammar import GrammarError
-from layerpool.models.interface import Model, TokenLogprobs
-from layerpool.models.sequence_sampler import SequenceSampler
-from layerpool.protocol.messages import RequestFailure, Row, TokenRun
-from layerpool.protocol.requests import GenerationRequest
+from layerpool.models.interface import TokenLogprobs
+from layerpool.protocol.messages import Row, TokenRun
 from layerpool.scheduler.microbatches import IssuedMicrobatch
 
-
-def create_sampler(
-    model: Model, request: GenerationRequest, known_token_ids: list[int]
-) -> SequenceSampler:
-    """Compile the grammar and consume the known tokens. Call this off the leader's thread."""
-    assert request.sampling_options is not None
-    final_token_ids = request.get_final_token_ids(model.manifest.end_token_ids)
-    sampler = SequenceSampler(
-        model, request.sampling, request.sampling_options, request.prompt_token_ids, final_token_ids
-    )
-    # A sequence with log probabilities may adopt fewer tokens, and a sampler cannot rewind.
-    sampler.create_parameters([] if request.has_logprobs else known_token_ids)
-    return sampler
+_DECODER = msgspec.msgpack.Decoder(TokenLogprobs)
 
 
 @dataclass
@@ -34,37 +19,22 @@ class _LogprobHistory:
     """The log probabilities of consecutive tokens."""
 
     first_token_index: int
-    entries: list[TokenLogprobs] = field(default_factory=list)
+    entries: list[bytes] = field(default_factory=list)  # encoded, at a sixth of the memory
 
     @property
     def end_token_index(self) -> int:
         return self.first_token_index + len(self.entries)
 
 
-class SamplerTable:
-    """Holds a sampler for each attached request that has options, by request id."""
-
+class LogprobTable:
     def __init__(self) -> None:
-        self.samplers: dict[str, SequenceSampler] = {}
-        self._histories: dict[str, _LogprobHistory] = {}
+        self._histories: dict[str, _LogprobHistory] = {}  # by request id
+
+    def __len__(self) -> int:
+        return len(self._histories)
 
     def remove_request(self, request_id: str) -> None:
-        self.samplers.pop(request_id, None)
         self._histories.pop(request_id, None)
-
-    def apply_samplers(self, batch: IssuedMicrobatch) -> list[RequestFailure]:
-        """Put each token's own parameters into `batch.rows`. Returns the grammars that failed."""
-        failures = []
-        for index, (row, sequence) in enumerate(zip(batch.rows, batch.sequences, strict=True)):
-            if row.sampling and (sampler := self.samplers.get(sequence.request_id)):
-                try:
-                    sampling = sampler.create_parameters(sequence.output_token_ids)
-                except GrammarError as error:
-                    reason = f"the schema cannot be enforced at token {row.token_index}: {error}"
-                    failures.append(RequestFailure(sequence.request_id, reason))
-                else:
-                    batch.rows[index] = msgspec.structs.replace(row, sampling=sampling)
-        return failures
 
     def follow_logprobs(self, request_id: str, known_count: int) -> int | None:
         """Prepare to publish log probabilities from the index `known_count` on.
@@ -89,7 +59,7 @@ class SamplerTable:
         for (row, sequence), entry in zip(requesting_rows, logprobs, strict=False):
             history = self._histories.get(sequence.request_id)
             if history is not None and row.token_index == history.end_token_index:
-                history.entries.append(entry)
+                history.entries.append(msgspec.msgpack.encode(entry))
 
     def add_logprobs(self, run: TokenRun) -> TokenRun:
         """A gateway ignores a run that lacks the log probabilities which it needs."""
@@ -97,7 +67,7 @@ class SamplerTable:
         if history is None or run.first_token_index < history.first_token_index:
             return run
         start = run.first_token_index - history.first_token_index
-        logprobs = history.entries[start : start + len(run.token_ids)]
+        logprobs = list(map(_DECODER.decode, history.entries[start : start + len(run.token_ids)]))
         return msgspec.structs.replace(run, logprobs=logprobs)
 
 

@@ -2,7 +2,7 @@
 
 from types import SimpleNamespace
 
-from layerpool.leader.sampling import SamplerTable
+from layerpool.leader.logprobs import LogprobTable
 from layerpool.models.interface import RowOptions, SamplingParameters, TokenLogprobs
 from layerpool.protocol.messages import TokenRun
 
@@ -25,7 +25,7 @@ def record_token(table, token_index, is_accepted=True):
 
 
 def test_history_serves_readers_from_its_start_on():
-    table = SamplerTable()
+    table = LogprobTable()
     assert table.follow_logprobs("a", known_count=3) is None
     for token_index in (3, 3, 4):  # a revocation repeats a token
         record_token(table, token_index)
@@ -36,7 +36,7 @@ def test_history_serves_readers_from_its_start_on():
 
 
 def test_reader_before_the_history_restarts_the_sequence():
-    table = SamplerTable()
+    table = LogprobTable()
     table.follow_logprobs("a", known_count=3)
     assert table.follow_logprobs("a", known_count=1) is None
     for token_index in (3, 1):  # the first is a result for the discarded sequence

@@ -1,0 +1,1 @@
+"""Computes grammar masks and penalties outside the event loop that commits tokens."""

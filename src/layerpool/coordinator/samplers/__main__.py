@@ -1,0 +1,64 @@
+"""The sampler process: `SamplerThreads` behind its standard input and output.
+
+Its arguments are a model directory and the digest of its tokenizer. It exits with its input.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import os
+import signal
+import sys
+import threading
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+
+from layerpool.coordinator.samplers.frames import LENGTH_PREFIX, encode_frame
+from layerpool.coordinator.samplers.threads import SamplerThreads
+from layerpool.models.directory import open_model
+from layerpool.protocol.sampler_jobs import SamplerCommand, SamplerResult
+
+GIL_SWITCH_INTERVAL_S = 0.0002  # a fast sampler takes the GIL several times for each mask
+HEARTBEAT_INTERVAL_S = 0.5
+
+
+def read_commands(handle_commands: Callable[[list[SamplerCommand]], object]) -> None:
+    decoder = msgspec.msgpack.Decoder(list[SamplerCommand])
+    try:
+        while prefix := sys.stdin.buffer.read(LENGTH_PREFIX.size):
+            handle_commands(decoder.decode(sys.stdin.buffer.read(*LENGTH_PREFIX.unpack(prefix))))
+    finally:
+        os._exit(0)  # without waiting for a thread that computes a mask
+
+
+async def serve_samplers(model_directory: Path, tokenizer_digest: str) -> None:
+    output = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
+    os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # a library's output must not corrupt a frame
+    model = open_model(model_directory)
+    if model.tokenizer_digest != tokenizer_digest:
+        sys.exit(f"the tokenizer in {model_directory} has changed; restart the coordinator")
+
+    def write_results(results: list[SamplerResult]) -> None:
+        try:
+            output.write(encode_frame(results))
+            output.flush()
+        except OSError:
+            os._exit(0)
+
+    samplers, loop = SamplerThreads(model, write_results), asyncio.get_running_loop()
+    threading.Thread(
+        target=read_commands,
+        args=[lambda commands: loop.call_soon_threadsafe(samplers.submit_commands, commands)],
+        daemon=True,
+    ).start()
+    while True:
+        write_results([])
+        await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # the coordinator ends this process
+    sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
+    asyncio.run(serve_samplers(Path(sys.argv[1]), sys.argv[2]))

@@ -1,0 +1,15 @@
+"""The frames on the pipes of the sampler process: a length, then a MessagePack array."""
+
+from __future__ import annotations
+
+import struct
+from collections.abc import Sequence
+
+import msgspec
+
+LENGTH_PREFIX = struct.Struct("<I")
+
+
+def encode_frame(items: Sequence[msgspec.Struct]) -> bytes:
+    payload = msgspec.msgpack.encode(items)
+    return LENGTH_PREFIX.pack(len(payload)) + payload
