@@ -137,8 +137,6 @@ def create_reference_chain(length):
         (create_reference_chain(1500), "schema_too_large"),
         (json.loads('{"items":' * 40 + "{}" + "}" * 40), "schema_too_large"),
         ({"pattern": "a" * 2000}, "schema_too_large"),
-        ({"type": "array", "uniqueItems": True}, "unsupported_schema"),
-        ({"not": {"type": "null"}, "x-guidance": {"lenient": True}}, "unsupported_schema"),
         ({"$ref": "#/missing"}, "unsupported_schema"),
         ({"type": "integer", "minimum": 2, "maximum": 1}, "unsupported_schema"),
         ({"type": "string", "pattern": "("}, "unsupported_schema"),

@@ -84,9 +84,10 @@ def test_clients(local_pool, tiny_model_path):
         entries = client.responses.create(**options).output[0].content[0].logprobs
         assert [len(entry.top_logprobs) for entry in entries] == [2] * 4
 
-        # No text matches this schema, which shows only after the leading whitespace.
-        text_options = {"format": {"type": "json_schema", "name": "a", "schema": {"$ref": "#"}}}
-        with pytest.raises(openai.InternalServerError, match=r"cannot be enforced at token \d"):
+        # No text matches this schema, which only the validation of the finished answer shows.
+        schema = {"type": "string", "pattern": "^(?!a)[ab](?<!b)$"}
+        text_options = {"format": {"type": "json_schema", "name": "a", "schema": schema}}
+        with pytest.raises(openai.InternalServerError, match=r"invalid answer: .* does not match"):
             client.responses.create(model=model_name, input="a", text=text_options)
     check_langchain(url, local_pool.api_key, model_name)
 

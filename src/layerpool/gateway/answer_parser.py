@@ -7,12 +7,13 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-import jsonschema
 import regex
 from blake3 import blake3
 
 from layerpool.gateway.text import remove_markers
 from layerpool.models.answer_syntax import AnswerSyntax
+from layerpool.models.schemas.documents import normalize_schema
+from layerpool.models.schemas.validation import create_validator, find_violation
 
 CALL_ID_LENGTH = 9  # Mistral's templates reject any other length
 
@@ -240,4 +241,5 @@ def _is_call(text: str, syntax: AnswerSyntax) -> bool:
 
 
 def _is_instance(value: object, schema: dict[str, object]) -> bool:
-    return bool(jsonschema.Draft202012Validator(schema).is_valid(value))
+    validator = create_validator(normalize_schema(schema))
+    return find_violation(validator, json.dumps(value).encode()) is None

@@ -11,22 +11,34 @@ import numpy as np
 from numpy.typing import NDArray
 
 from layerpool.errors import LayerpoolError
+from layerpool.models.json_grammar import ValueValidator, expand_grammar, name_tool
+from layerpool.models.schemas.validation import InvalidSchemaError, find_violation
 
 CACHED_GRAMMAR_COUNT = 32
-MAX_ERROR_LENGTH = 300
+MAX_ERROR_LENGTH = 2000
+# An object's keys, in any order, take one item each.
+PARSER_LIMITS = llguidance.LLParserLimits(max_items_in_row=10_000, verbose_errors=False)
 
 
 class GrammarError(LayerpoolError):
-    """A grammar is invalid, or exceeds llguidance's limits."""
+    """A grammar is invalid or exceeds llguidance's limits, or a value violates its schema."""
 
 
 class GrammarMatcher:
     """The state of a grammar after some tokens. It depends on their bytes alone."""
 
     def __init__(
-        self, matcher: llguidance.LLMatcher, vocabulary_size: int, final_token_ids: Sequence[int]
+        self,
+        matcher: llguidance.LLMatcher,
+        validators: dict[str, ValueValidator],
+        vocabulary_size: int,
+        final_token_ids: Sequence[int],
     ) -> None:
         self._matcher = matcher
+        self._validators = validators
+        self._validated_count = 0
+        # Only the end of the output finishes a number that is the whole answer.
+        self._may_end_in_number = any(item.tool_name is None for item in validators.values())
         self._vocabulary_size = vocabulary_size
         self._final_token_ids = final_token_ids
 
@@ -35,17 +47,37 @@ class GrammarMatcher:
         _check_matcher(self._matcher)
 
     def compute_mask(self) -> NDArray[np.uint8]:
-        """Return one bit for each token id. A final token is allowed where the output may end."""
+        """Return one bit for each token id. A final token is allowed where the output may end.
+
+        Raises `GrammarError` once a finished value violates its schema, so no output ends with one.
+        """
+        captures = self._matcher.get_captures()
+        if violation := self._find_violation(captures[self._validated_count :]):
+            raise GrammarError(violation)
+        self._validated_count = len(captures)
         mask = np.frombuffer(bytearray(self._matcher.compute_bitmask()), np.uint8)
         _check_matcher(self._matcher)
         mask[self._vocabulary_size // 8] &= (1 << self._vocabulary_size % 8) - 1
         is_accepting = self._matcher.is_accepting()
+        if is_accepting and not captures and self._may_end_in_number:
+            ended = self._matcher.deep_copy()
+            ended.consume_token(self._vocabulary_size)
+            violation = self._find_violation(ended.get_captures())
+            is_accepting = violation is None
         for token_id in self._final_token_ids:
             bit = 1 << token_id % 8
             mask[token_id // 8] = mask[token_id // 8] & (0xFF ^ bit) | bit * is_accepting
         if not mask.any():
-            raise GrammarError("no token of the vocabulary can continue the output")
+            raise GrammarError(violation or "no token of the vocabulary can continue the output")
         return mask
+
+    def _find_violation(self, captures: list[tuple[str, bytes]]) -> str | None:
+        for name, text in captures:
+            if name in self._validators:
+                tool_name, validator = self._validators[name]
+                if violation := find_violation(validator, text):
+                    return name_tool(tool_name, f"invalid answer: {violation}"[:MAX_ERROR_LENGTH])
+        return None
 
 
 class GrammarCompiler:
@@ -63,20 +95,20 @@ class GrammarCompiler:
             bos_token_id=None,
         )
         self._tokenizer = llguidance.LLTokenizer(llguidance.TokenizerWrapper(vocabulary))
-        self._compile_grammar = lru_cache(CACHED_GRAMMAR_COUNT)(self._compile_uncached)
+        self._expand_grammar = lru_cache(CACHED_GRAMMAR_COUNT)(expand_grammar)
 
     def create_matcher(self, grammar: str, final_token_ids: Sequence[int]) -> GrammarMatcher:
-        matcher = self._compile_grammar(grammar).deep_copy()
-        return GrammarMatcher(matcher, self._vocabulary_size, final_token_ids)
-
-    def _compile_uncached(self, grammar: str) -> llguidance.LLMatcher:
-        limits = llguidance.LLParserLimits(verbose_errors=False)
-        matcher = llguidance.LLMatcher(self._tokenizer, grammar, log_level=0, limits=limits)
+        """Compile anew: copies of a matcher share one lexer, and its limit on states."""
+        try:
+            source, validators = self._expand_grammar(grammar)
+        except InvalidSchemaError as error:
+            raise GrammarError(str(error)) from None
+        matcher = llguidance.LLMatcher(self._tokenizer, source, log_level=0, limits=PARSER_LIMITS)
         _check_matcher(matcher)
-        return matcher
+        return GrammarMatcher(matcher, validators, self._vocabulary_size, final_token_ids)
 
 
 def _check_matcher(matcher: llguidance.LLMatcher) -> None:
     if matcher.is_error():
         message = matcher.get_error().partition("\n")[0]
-        raise GrammarError(message.rpartition("JSON schema: ")[2][:MAX_ERROR_LENGTH])
+        raise GrammarError(message[:MAX_ERROR_LENGTH])

@@ -6,8 +6,10 @@ request's grammar only after this program has. It imports little, as each new gr
 
 from __future__ import annotations
 
+import contextlib
 import os
 import re
+import signal
 import subprocess
 import sys
 import threading
@@ -15,6 +17,9 @@ import time
 from functools import lru_cache
 
 import llguidance
+
+from layerpool.models.json_grammar import expand_grammar
+from layerpool.models.schemas.validation import InvalidSchemaError
 
 MAX_COMPILE_CPU_S = 1.0
 POLL_INTERVAL_S = 0.05
@@ -27,19 +32,23 @@ def compiles_in_time(grammar: str) -> bool:
     return subprocess.run(command, input=grammar.encode(), check=False).returncode == 0
 
 
+def _compile_grammar(grammar: str) -> None:
+    with contextlib.suppress(InvalidSchemaError):
+        # The vocabulary of single bytes lacks the model's special tokens.
+        source = re.sub(r"<\[[-^,\d]+\]>", "<[256]>", expand_grammar(grammar).source)
+        llguidance.LLMatcher(llguidance.LLTokenizer("byte"), source, log_level=0).compute_bitmask()
+
+
 def run_probe() -> None:
     """Exit with 0 if the compilation ended in time, with or without an error."""
-    # The vocabulary of single bytes lacks the model's special tokens.
-    source = re.sub(r"<\[\d+\]>", "<[256]>", sys.stdin.buffer.read().decode())
-    tokenizer = llguidance.LLTokenizer("byte")
+    thread = threading.Thread(target=_compile_grammar, args=[sys.stdin.buffer.read().decode()])
     deadline_s = time.process_time() + MAX_COMPILE_CPU_S
-    thread = threading.Thread(
-        target=lambda: llguidance.LLMatcher(tokenizer, source, log_level=0).compute_bitmask()
-    )
+    if sys.platform != "win32":  # the signal also ends a call that holds the GIL
+        signal.setitimer(signal.ITIMER_PROF, MAX_COMPILE_CPU_S)
     thread.start()
     while thread.is_alive() and time.process_time() < deadline_s:
         thread.join(POLL_INTERVAL_S)
-    os._exit(thread.is_alive())
+    os._exit(time.process_time() >= deadline_s)
 
 
 if __name__ == "__main__":

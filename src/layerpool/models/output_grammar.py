@@ -22,13 +22,11 @@ from layerpool.models.tool_formats import (
     split_pattern,
 )
 
-_INDENTATION = r"([ \t]{0,20}|([ \t]{0,20}\r?\n){1,3}[ \t]{0,96})"
-_BEFORE_SEPARATOR = r"([ \t]{0,20}|[ \t]?\r?\n[ \t]{0,32})"
 _JSON_PUNCTUATION = {
-    "{": rf"/\{{{_INDENTATION}/",
-    "}": rf"/{_INDENTATION}\}}/",
-    ":": f"/{_BEFORE_SEPARATOR}:{_INDENTATION}/",
-    ",": f"/{_BEFORE_SEPARATOR},{_INDENTATION}/",
+    "{": "JSON_OBJECT_START",
+    "}": "JSON_OBJECT_END",
+    ":": "JSON_COLON",
+    ",": "JSON_COMMA",
 }
 _TERMINALS = {"TEXT": "/(?s:.*)/", "SPACE": f"/{WHITESPACE_REGEX}/", "ID": f"/{CALL_ID_REGEX}/"}
 
@@ -82,7 +80,7 @@ class _AnswerGrammar:
     def format_grammar(self) -> str:
         answers = ["TEXT"] if self._rules.allows_text else []
         if schema := self._rules.answer_schema:
-            answers.append(f"SPACE? {self._builder.add_schema(schema)} SPACE?")
+            answers.append(self._builder.add_schema(schema))
         answers += map(self._format_calls, self._forms)
         start = self._add_rule(answers)
         if self._rules.reasoning:

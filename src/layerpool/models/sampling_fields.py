@@ -12,9 +12,10 @@ from layerpool.errors import LayerpoolError
 from layerpool.models.grammar import GrammarError
 from layerpool.models.grammar_probe import MAX_COMPILE_CPU_S, compiles_in_time
 from layerpool.models.interface import JsonObject, Model, SamplingOptions
-from layerpool.models.json_grammar import OutputSchema, SchemaError
+from layerpool.models.json_grammar import OutputSchema
 from layerpool.models.output_grammar import AnswerRules, ToolRules, build_grammar
 from layerpool.models.reasoning import Reasoning
+from layerpool.models.schemas.documents import SchemaError
 
 MAX_LOGIT_BIAS_COUNT = 1024
 MAX_STOP_TOKEN_COUNT = 64

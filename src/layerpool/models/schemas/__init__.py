@@ -1,0 +1,1 @@
+"""Translates JSON schemas into llguidance's Lark syntax, and validates their instances."""

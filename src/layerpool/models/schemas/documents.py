@@ -1,0 +1,149 @@
+"""Checks a request's JSON schema against the limits, and rewrites it in draft 2020-12."""
+
+from __future__ import annotations
+
+import re
+from collections.abc import Iterator
+from typing import Any
+
+from layerpool.errors import LayerpoolError
+from layerpool.models.schemas.formats import FORMAT_PATTERNS
+
+MAX_SCHEMA_DEPTH = 32
+MAX_PATTERN_LENGTH = 1024
+MAX_REFERENCE_DEPTH = 600
+"""llguidance expands rules recursively; a chain of 1,500 overflows a stack of 8 MiB."""
+
+Schema = dict[str, Any]
+
+_ANNOTATIONS = frozenset(
+    {"$comment", "$schema", "default", "deprecated", "description", "example", "examples", "title"}
+    | {"contentEncoding", "contentMediaType", "contentSchema", "readOnly", "writeOnly"}
+)
+_SCHEMA_MAP_KEYWORDS = frozenset(
+    {"$defs", "definitions", "dependencies", "dependentSchemas", "patternProperties", "properties"}
+)
+_SCHEMA_KEYWORDS = _SCHEMA_MAP_KEYWORDS | (
+    {"allOf", "anyOf", "oneOf", "not", "if", "then", "else"}
+    | {"additionalItems", "contains", "items", "prefixItems", "unevaluatedItems"}
+    | {"additionalProperties", "propertyNames", "unevaluatedProperties"}
+)
+
+
+class SchemaError(LayerpoolError):
+    """A JSON schema exceeds a limit."""
+
+
+def normalize_schema(document: Schema) -> Schema:
+    """Return an equivalent schema without annotations. Raises `SchemaError`."""
+    normalized: Schema = _copy_value(document, depth=1)
+    targets = [normalized, *_resolve_pointers(normalized)]
+    for schema in iterate_subschemas(targets):
+        _normalize_keywords(schema)
+    reference_depths: dict[str, int] = {}
+    for value, depth in _iterate_objects(normalized, depth=1):
+        if isinstance(target := value.get("$ref"), str):
+            reference_depths[target] = max(reference_depths.get(target, 0), depth)
+    if (reference_depth := sum(reference_depths.values())) > MAX_REFERENCE_DEPTH:
+        raise SchemaError(
+            f"the nesting levels of the schema's distinct $ref values add up to {reference_depth}; "
+            f"the limit is {MAX_REFERENCE_DEPTH}"
+        )
+    return normalized
+
+
+def iterate_subschemas(roots: list[Schema]) -> Iterator[Schema]:
+    """Yield each schema object once, before its subschemas. The caller may modify it."""
+    pending: list[Any] = roots[::-1]
+    visited_ids = set()
+    while pending:
+        schema = pending.pop()
+        if isinstance(schema, list):
+            pending += schema
+        elif isinstance(schema, dict) and id(schema) not in visited_ids:
+            visited_ids.add(id(schema))
+            yield schema
+            for keyword, value in schema.items():
+                if keyword in _SCHEMA_MAP_KEYWORDS and isinstance(value, dict):
+                    pending += value.values()
+                elif keyword in _SCHEMA_KEYWORDS:
+                    pending.append(value)
+
+
+def _copy_value(value: Any, depth: int) -> Any:
+    if depth > MAX_SCHEMA_DEPTH:
+        raise SchemaError(f"the schema has more than {MAX_SCHEMA_DEPTH} levels of nesting")
+    if isinstance(value, list):
+        return [_copy_value(item, depth + 1) for item in value]
+    if isinstance(value, dict):
+        return {key: _copy_value(item, depth + 1) for key, item in value.items()}
+    return value
+
+
+def _iterate_objects(value: Any, depth: int) -> Iterator[tuple[Schema, int]]:
+    if isinstance(value, dict):
+        yield value, depth
+        value = list(value.values())
+    if isinstance(value, list):
+        for item in value:
+            yield from _iterate_objects(item, depth + 1)
+
+
+def _resolve_pointers(document: Schema) -> Iterator[Schema]:
+    """Yield the targets of `$ref`, which can be under any keyword, as in OpenAPI's `components`."""
+    for value, _ in _iterate_objects(document, depth=1):
+        if isinstance(pointer := value.get("$ref"), str) and pointer.startswith("#/"):
+            target: Any = document
+            for part in pointer.split("/")[1:]:
+                key = part.replace("~1", "/").replace("~0", "~")
+                target = target.get(key) if isinstance(target, dict) else None
+            if isinstance(target, dict):
+                yield target
+
+
+def _normalize_keywords(schema: Schema) -> None:
+    for keyword, value in list(schema.items()):
+        is_unknown_format = keyword == "format" and str(value) not in FORMAT_PATTERNS
+        is_unset = value is None and keyword != "const"
+        if keyword in _ANNOTATIONS or is_unknown_format or is_unset:
+            del schema[keyword]
+    if isinstance(schema.get("pattern"), str):
+        schema["pattern"] = _normalize_pattern(schema["pattern"])
+    if isinstance(patterns := schema.get("patternProperties"), dict):
+        schema["patternProperties"] = {_normalize_pattern(k): v for k, v in patterns.items()}
+
+    # The remaining forms are those of drafts 3 to 7.
+    if isinstance(required := schema.get("required"), bool):
+        del schema["required"]
+    elif isinstance(required, list) and all(isinstance(name, str) for name in required):
+        schema["required"] = list(dict.fromkeys(required))
+    for bound, exclusive in (("minimum", "exclusiveMinimum"), ("maximum", "exclusiveMaximum")):
+        if isinstance(schema.get(exclusive), bool) and schema.pop(exclusive) and bound in schema:
+            schema[exclusive] = schema.pop(bound)
+    if isinstance(schema.get("items"), list):
+        prefix_items = schema.pop("items")
+        if prefix_items:
+            schema["prefixItems"] = prefix_items
+        schema["items"] = schema.pop("additionalItems", True)
+    if isinstance(target := schema.get("$ref"), str):
+        schema["$ref"] = re.sub(r"/items(?=/\d+(/|$))", "/prefixItems", target)
+    if isinstance(identifier := schema.get("$id"), str) and re.match("#.", identifier):
+        del schema["$id"]
+        if re.fullmatch(r"#[A-Za-z_][-\w.]*", identifier, re.ASCII):
+            schema["$anchor"] = identifier[1:]
+
+
+def _normalize_pattern(pattern: str) -> str:
+    """Rewrite the escapes that other dialects accept, and ECMA-262's Unicode mode does not."""
+    if len(pattern) > MAX_PATTERN_LENGTH:
+        raise SchemaError(f"a pattern has more than {MAX_PATTERN_LENGTH} characters")
+
+    def rewrite_escape(match: re.Match[str]) -> str:
+        escape = match[0]
+        if len(escape) == 3:  # a hyphen after a class, as in [\w-.], is no range
+            return escape[:2] + r"\x2d"
+        if escape[1] in "!\"#%&',-:;<=>@_`~ ":
+            return rf"\x{ord(escape[1]):02x}"
+        return {r"\A": "^", r"\Z": "$", r"\z": "$"}.get(escape, escape)
+
+    return re.sub(r"\\[dswDSW]-|\\.", rewrite_escape, pattern).replace("(?P<", "(?<")

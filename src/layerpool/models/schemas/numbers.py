@@ -1,0 +1,150 @@
+"""Terminals for JSON numbers. Bounds are compared digit by digit, so none is rounded."""
+
+from __future__ import annotations
+
+import re
+from collections.abc import Sequence
+from decimal import Decimal
+from typing import NamedTuple
+
+MAX_EXPONENT = 308  # of a finite double
+MAX_EXACT_DIGIT_COUNT = 15
+"""Clients parse `5.0` and `5e0` as doubles, so a longer integer must be written in digits alone."""
+
+ANY_NUMBER = r"/-?(0|[1-9][0-9]*)(\.[0-9]+)?([eE][+-]?[0-9]{1,3})?/"
+
+_DECIMAL = r"/(0|[1-9][0-9]*)(\.[0-9]+)?/"
+_MANTISSA = r"/[1-9](\.[0-9]+)?/"
+_ZERO = r"/-?0(\.0{1,16})?([eE][+-]?0{1,3})?/"
+
+Number = int | float | Decimal
+
+
+class Bound(NamedTuple):
+    value: Decimal
+    is_exclusive: bool
+
+
+def create_bound(value: Number | None, is_exclusive: bool = False) -> Bound | None:
+    return None if value is None else Bound(Decimal(str(value)), is_exclusive)
+
+
+def format_number_range(
+    minimum: Bound | None, maximum: Bound | None, is_integer: bool, divisors: Sequence[Number]
+) -> str:
+    """With a bound, an exponent requires a mantissa from 1 to below 10."""
+    if minimum is None and maximum is None and not is_integer and not divisors:
+        return ANY_NUMBER
+    restrictions = [_format_integer_magnitude()] * is_integer
+    restrictions += filter(None, map(_format_multiples, divisors))
+    forms = []
+    for sign, low, high in (("", minimum, maximum), ('"-" ', _negate(maximum), _negate(minimum))):
+        if high is None or high.value > 0:
+            forms.append(f"{sign}({' & '.join([_format_magnitudes(low, high), *restrictions])})")
+    if _admits_zero(minimum) and _admits_zero(_negate(maximum)):
+        forms.append(_ZERO)
+    return " | ".join(forms)
+
+
+def format_number_literal(number: Number) -> str:
+    value = Decimal(str(number))
+    if not value:
+        return _ZERO
+    sign, decimal = "-" * (value < 0), _format_decimal(value.copy_abs())
+    if "." not in decimal and len(decimal) > MAX_EXACT_DIGIT_COUNT:
+        return f"/{sign}{decimal}/"
+    mantissa, exponent = _split_exponent(value)
+    exponent_sign = "-" if exponent < 0 else r"\+?" if exponent else "[+-]?"
+    scientific = f"{_pad_zeros(mantissa)}[eE]{exponent_sign}0{{0,2}}{abs(exponent)}"
+    return f"/{sign}({_pad_zeros(decimal)}|{scientific})/"
+
+
+def _negate(bound: Bound | None) -> Bound | None:
+    return bound and Bound(bound.value.copy_negate(), bound.is_exclusive)
+
+
+def _admits_zero(minimum: Bound | None) -> bool:
+    return minimum is None or minimum.value < 0 or (minimum.value == 0 and not minimum.is_exclusive)
+
+
+def _format_decimal(value: Decimal) -> str:
+    text = f"{value:f}"
+    return text.rstrip("0").rstrip(".") if "." in text else text
+
+
+def _split_exponent(value: Decimal) -> tuple[str, int]:
+    digits = "".join(map(str, value.as_tuple().digits)).rstrip("0")
+    return f"{digits[0]}.{digits[1:]}".rstrip("."), value.adjusted()
+
+
+def _pad_zeros(decimal: str) -> str:
+    return re.escape(decimal) + ("0{0,16}" if "." in decimal else r"(\.0{1,16})?")
+
+
+def _format_magnitudes(low: Bound | None, high: Bound | None) -> str:
+    """Match the unsigned numbers above 0 that are within the bounds."""
+    decimals = [_DECIMAL, "/[0.]*[1-9][0-9.]*/"]
+    mantissas: dict[int, list[str]] = {}  # by the exponent of a bound
+    first_exponent, last_exponent = -MAX_EXPONENT, MAX_EXPONENT
+    if low is not None and low.value > 0:
+        decimals.append(_format_greater(_format_decimal(low.value), not low.is_exclusive))
+        mantissa, exponent = _split_exponent(low.value)
+        mantissas[exponent] = [_format_greater(mantissa, not low.is_exclusive)]
+        first_exponent = exponent + 1
+    if high is not None:
+        decimals.append("~" + _format_greater(_format_decimal(high.value), high.is_exclusive))
+        mantissa, exponent = _split_exponent(high.value)
+        mantissas.setdefault(exponent, []).append(
+            "~" + _format_greater(mantissa, high.is_exclusive)
+        )
+        last_exponent = exponent - 1
+    forms = [" & ".join(decimals)]
+    for exponent, comparisons in mantissas.items():
+        forms.append(
+            f"({' & '.join([_MANTISSA, *comparisons])}) {_format_exponents(exponent, exponent)}"
+        )
+    if first_exponent <= last_exponent:
+        forms.append(f"{_MANTISSA} {_format_exponents(first_exponent, last_exponent)}")
+    return f"({' | '.join(forms)})"
+
+
+def _format_greater(decimal: str, includes_equal: bool) -> str:
+    """Among unsigned numbers without an exponent, match those above the positive `decimal`."""
+    digit_count = len(decimal.partition(".")[0])
+    significant = decimal.rstrip("0.")
+    prefixes = [re.escape(significant) + ("" if includes_equal else "[0.]*[1-9]")]
+    prefixes += [
+        f"{re.escape(significant[:index])}[{int(digit) + 1}-9]"
+        for index, digit in enumerate(significant)
+        if digit not in "9."
+    ]
+    same_length = rf"/[0-9]{{{digit_count}}}(\.[0-9]*)?/ & /({'|'.join(prefixes)})[0-9.]*/"
+    return f"(/[0-9]{{{digit_count + 1}}}[0-9.]*/ | {same_length})"
+
+
+def _format_exponents(first: int, last: int) -> str:
+    forms = []
+    for sign, low, high in ((r"\+?", first, last), ("-", -last, -first)):
+        if (low := max(low, 0)) <= high:
+            digits = f'%regex {{"type": "integer", "minimum": {low}, "maximum": {high}}}'
+            forms.append(f"/[eE]{sign}0{{0,2}}/ (/[0-9]+/ & ({digits}))")
+    return f"({' | '.join(forms)})"
+
+
+def _format_integer_magnitude() -> str:
+    """A mantissa may have as many fractional digits as its exponent."""
+    forms = ["[0-9]+", rf"[0-9]{{1,{MAX_EXACT_DIGIT_COUNT}}}\.0{{1,16}}"]
+    for exponent in range(MAX_EXACT_DIGIT_COUNT):
+        fraction = f"[0-9]{{1,{exponent}}}" if exponent else "0"
+        forms.append(rf"[0-9](\.{fraction})?[eE]\+?0?{exponent}")
+    return f"/{'|'.join(forms)}/"
+
+
+def _format_multiples(divisor: Number) -> str | None:
+    """Return None for a `divisor` beyond llguidance's 32-bit arithmetic."""
+    decimal = _format_decimal(Decimal(str(divisor)))
+    if len(decimal) > 9:
+        return None
+    multiples = f'(%regex {{"type": "number", "multipleOf": {decimal}}})'
+    # llguidance omits the spellings with other than the divisor's count of fractional digits.
+    return rf"(/[0-9.]+/ & {multiples} /\.?0{{0,16}}/)"

@@ -1,0 +1,83 @@
+"""Validates finished JSON values, and reduces schemas to a canonical form, with jsonschema-rs."""
+
+from __future__ import annotations
+
+import copy
+import json
+from collections import Counter
+from typing import Any
+
+import jsonschema_rs
+from jsonschema_rs import CanonicalSchema, canonical
+
+from layerpool.errors import LayerpoolError
+from layerpool.models.schemas.documents import Schema, iterate_subschemas
+
+# `offline` keeps a `$ref` from opening a file or a URL.
+_OPTIONS: dict[str, Any] = {"validate_formats": True, "offline": True}
+# A schema without these keywords accepts at least the same values.
+_CONDITIONAL_KEYWORDS = (
+    *("not", "if", "then", "else", "contains", "dependencies", "dependentRequired"),
+    *("dependentSchemas", "unevaluatedItems", "unevaluatedProperties", "$dynamicRef"),
+)
+
+
+class InvalidSchemaError(LayerpoolError):
+    """A schema is malformed, or has no instance."""
+
+
+def create_validator(schema: Any) -> jsonschema_rs.JsonTextValidator:
+    try:
+        return jsonschema_rs.JsonTextValidator(schema, **_OPTIONS)
+    except (ValueError, jsonschema_rs.ReferencingError) as error:
+        raise InvalidSchemaError(_describe_error(error)) from None
+
+
+def find_violation(validator: jsonschema_rs.JsonTextValidator, text: bytes) -> str | None:
+    """Return why the JSON `text` is invalid, or None. An object must not repeat a key."""
+    try:
+        validator.validate(text)
+        json.loads(text, object_pairs_hook=_check_keys, parse_int=str, parse_float=str)
+    except ValueError as error:
+        return _describe_error(error)
+    return None
+
+
+def canonicalize_schema(schema: Schema) -> CanonicalSchema:
+    """Return a form that accepts each instance of `schema`, and for most schemas no other value."""
+    try:
+        result = jsonschema_rs.canonicalize(schema, **_OPTIONS)
+        if isinstance(result.view(), canonical.RawView):
+            result = jsonschema_rs.canonicalize(_remove_conditions(schema), **_OPTIONS)
+    except ValueError as error:
+        raise InvalidSchemaError(_describe_error(error)) from None
+    if isinstance(view := result.view(), canonical.RawView):
+        raise InvalidSchemaError(
+            f"the keywords at #{view.pointer or ''} are too complex to combine"
+        )
+    if result.satisfiability() == canonical.Satisfiability.NO:
+        pointers = canonical.find_unsatisfiable(schema, **_OPTIONS)
+        raise InvalidSchemaError(f"no value satisfies #{max(pointers, key=len, default='')}")
+    return result
+
+
+def _remove_conditions(schema: Schema) -> Schema:
+    relaxed = copy.deepcopy(schema)
+    for subschema in iterate_subschemas([relaxed]):
+        for keyword in _CONDITIONAL_KEYWORDS:
+            subschema.pop(keyword, None)
+        if "oneOf" in subschema:
+            subschema.setdefault("anyOf", subschema.pop("oneOf"))
+    return relaxed
+
+
+def _check_keys(members: list[tuple[str, Any]]) -> None:
+    for key, count in Counter(key for key, _ in members).items():
+        if count > 1:
+            raise ValueError(f"an object has the key {json.dumps(key)} {count} times")
+
+
+def _describe_error(error: Exception) -> str:
+    if not isinstance(error, jsonschema_rs.ValidationError):
+        return str(error)
+    return f"at #{''.join(f'/{part}' for part in error.instance_path)}: {error.message}"
