@@ -1,4 +1,4 @@
-"""Pools that release 0.1.0 stored open whole, and their requests resume with the same tokens."""
+"""Pools that earlier releases stored open whole, and their requests resume with the same tokens."""
 
 import json
 import shutil
@@ -14,9 +14,9 @@ FIXTURE_DIRECTORY = Path(__file__).with_name("fixtures")
 WORKER_NAMES = ("desk-0", "desk-1")
 
 
-def extract_fixture(pool, store_name):
+def extract_fixture(pool, name, release="0.1.0"):
     """Adapt what depends on the machine: addresses, and the name of an imported checkpoint."""
-    with tarfile.open(FIXTURE_DIRECTORY / f"0.1.0-{store_name}.tar.xz") as archive:
+    with tarfile.open(FIXTURE_DIRECTORY / f"{release}-{name}.tar.xz") as archive:
         archive.extractall(
             pool.directory, filter="data" if hasattr(tarfile, "data_filter") else None
         )
@@ -102,3 +102,17 @@ def test_stored_pool_opens_whole(tmp_path, store_name, is_restored):
         token = expected["access"]["worker_token"]
         pool.start_worker("desk-new", "--name", "desk-new", "--join", token)
         pool.wait_for_log("desk-new", "connected to coordinator")
+
+
+def test_stored_schema_bound_answers_are_unchanged(tmp_path):
+    with CommandPool(tmp_path) as pool:
+        expected = extract_fixture(pool, "schemas", release="0.2.0")
+        pool.start_coordinator(0, tmp_path / "model")
+        pool.start_worker("desk-0", "--name", "desk-0")
+        pool.wait_for_status(expected["access"]["admin_key"])
+        for name, stream in expected["streams"].items():
+            path = f"/v1/streams/{stream['id']}"
+            with pool.open_request(path, expected["access"]["api_key"]) as response:
+                assert response.status == 200, response.read()
+                choices = [item for event in read_events(response) for item in event["choices"]]
+            assert choices == stream["choices"], name

@@ -24,7 +24,7 @@ LONG_TOKEN_COUNT = 400
 CHAT_TEMPLATE = "{% for m in messages %}{{ m.role }}: {{ m.content }}</s>{% endfor %}assistant:"
 
 # The only change to the release: certificates last 1,000 years instead of 10.
-_MAIN_SCRIPT = """
+MAIN_SCRIPT = """
 from layerpool.cli.main import main
 from layerpool.security import certificates
 certificates.NODE_VALIDITY *= 100
@@ -133,7 +133,7 @@ def write_archive(directory, archive_path):
 
 
 def write_fixture(store_name):
-    command = (sys.executable, "-c", _MAIN_SCRIPT)
+    command = (sys.executable, "-c", MAIN_SCRIPT)
     with tempfile.TemporaryDirectory() as directory_name:
         directory = Path(directory_name)
         with CommandPool(directory, command, HOST) as pool:
