@@ -33,7 +33,8 @@ LLAMA = """
 {%- if tools %}{{ tools | tojson }}{% endif %}
 {%- for m in messages %}
   {%- if m.tool_calls | length > 1 %}{{ raise_exception("one call") }}{% endif %}
-  {{- "<user>" if loop.first and m.role != "system" else "<" ~ m.role ~ ">" }}
+  {%- set is_first_turn = loop.index0 == (messages[0].role == "system") | int %}
+  {{- "<user>" if is_first_turn else "<" ~ m.role ~ ">" }}
   {%- if m.tool_calls %}{% set f = m.tool_calls[0].function %}
     {{- {"name": f.name, "parameters": f.arguments} | tojson }}
   {%- else %}{{ m.content }}{% endif %}
@@ -135,6 +136,12 @@ def test_llama_history_has_one_call_in_a_turn():
         "<user><assistant>Hello.<user>question"
         '<assistant>{"name": "add", "parameters": {"a": 0}}<tool>first'
         '<assistant>{"name": "add", "parameters": {"a": 1}}<tool>second'
+    )
+
+
+def test_second_system_message_does_not_become_the_first_user_message():
+    assert (
+        render_prompt("llama", [SYSTEM, SYSTEM, USER], []) == "<system>rule\n\nrule<user>question"
     )
 
 

@@ -123,7 +123,10 @@ class _GenerationTag(Extension):
 
 
 def _adapt_roles(messages: Messages, traits: TemplateTraits) -> Messages:
-    if not (traits.writes_every_system and traits.writes_system_after_answer):
+    accepts_systems = traits.writes_every_system and traits.writes_system_after_answer
+    if [message["role"] for message in messages[:2]] == ["system"] * 2:
+        accepts_systems &= traits.accepts_assistant_first  # or the second would become the user's
+    if not accepts_systems:
         messages = chat_history.merge_system_messages(messages)
     if not traits.accepts_assistant_first:
         messages = chat_history.start_with_user(messages)

@@ -1,0 +1,59 @@
+# One definition of a call for the grammar and the parser
+
+## Problem
+
+The grammar and the parser each had their own idea of a call. The parser searched any text for a literal head, so it cut
+JSON answers into calls, took Mistral prose for a call because `[TOOL_CALLS]` has no text, and found calls inside
+reasoning. The grammar knew one spelling for each family: `{"type": "function", ...`, `<|python_tag|>` and Mistral's
+`"id"` were lost or masked. A newline after `</tool_call>` was the start of the separator, and so forced a second call.
+
+## Decisions
+
+- **A format is a few patterns** (`models/tool_formats.py`). One module turns them into Lark rules, another into regular
+  expressions. A test feeds each spelling through the masks and the parser, with the markers as special tokens, as added
+  tokens and as text, and checks that random walks through the grammar parse into valid calls or a valid answer.
+- **A request stores the expressions**, not the format's name, so a later change of a format cannot change a stored answer.
+  The heads of 0.2.0 convert into the same structure; keeping the old parser would have been a second copy of its logic.
+  27 of 27 streams that 0.2.0 had stored (three families, chat and Responses) resumed byte for byte on a real pool.
+- **Special tokens reach the parser as surrogate characters**, as they already reached stop strings. Passing token ids
+  beside the text would misplace them: byte-fallback text is held back, and arrives after a later special token.
+- **`regex` for partial matches.** Enumerating literal heads does not survive optional whitespace. Running an llguidance
+  matcher in the gateway would compile each grammar again on the event loop, for every resume.
+- **An opening must look like a call.** `<tool_call>` commits only with the following `{`, so prose can name the tag.
+  Llama's bare object is a call only at the start of the answer.
+- **Text after calls stays forbidden.** Allowing it would let a model that was only prompted for tools invent their results.
+
+## What failed
+
+- llguidance's lexer takes the longest match and never backtracks. With `"{"` and `":"` as the envelope's lexemes, a Llama
+  call and a JSON answer could not run side by side, because the answer's lexemes include whitespace. In that one case the
+  envelope now uses the JSON rules' own punctuation.
+- One lazy lexeme for each tool's whole Llama head ended with "too many expressions constructed" at 128 tools, in a grammar
+  of 97 KB. A shared lexeme up to the name, which may fall back to text, works and needs 70 KB.
+- A grammar cannot say "an instance of the schema that is not a call". So with Llama, tools and a response format, the parser
+  holds an object that starts like a call until its end, and validates it. If it is both, it is the answer when the schema
+  names `parameters`, since running a tool is the costlier mistake, and the call otherwise, or `json_object` would lose every call.
+
+## Reasoning
+
+It is always a separate field, also without a schema or tools. Splitting it only under a grammar would have kept plain chat
+unchanged, but one conversation would then have had two shapes. Whether a block is open follows from the prompt's last tokens,
+not from `enable_thinking`, so `layerpool reference` derives the same grammar from prompt ids, and templates need no list.
+
+## Histories
+
+`template_traits.py` renders small conversations once, and `chat_history.py` rewrites only what the template would refuse
+or drop. Retrying after a template's exception would miss the silent losses, such as Mistral's system prompt after a tool
+result. Rewriting every history would change prompts that are right. Text before a call is spliced into Mistral's and Hermes's
+prompts, because a message of its own breaks Mistral's alternation; Llama gets such a message, because an example of text
+followed by a bare object would teach it a form that is not a call.
+
+## Opening chunks
+
+The openai SDKs' helpers take a choice's first chunk as its state. An empty first chunk is sent only with `logprobs` or `n` > 1,
+where they need it. Sending it always, as OpenAI does, would break each program that relies on one chunk for each token.
+
+## Not done
+
+Llama 3.2's Python-style calls and Llama's built-in tools (`name.call(...)`) need a second grammar for schemas. The
+templates ask for neither when a request passes `tools`.
