@@ -182,3 +182,42 @@ def test_reference_generates_and_verifies_with_options(tiny_model_path):
     wrong_ids = [*token_ids[:3], ord("#"), *token_ids[4:]]
     streams = [request | {"token_ids": token_ids}, request | {"token_ids": wrong_ids}]
     assert verify_streams(tiny_model_path, streams) == [None, 3]
+
+
+@pytest.mark.parametrize(
+    ("schema", "cause"),
+    [
+        (SLOW_SCHEMA, "does not compile within 1 s"),
+        ({"type": "dict"}, '#/properties/a/type: "dict" is not valid'),
+        ({"pattern": "a" * 2000}, "more than 1024 characters"),
+        ({"pattern": "x" * 400 + "("}, "x" * 400),
+    ],
+    ids=["slow", "invalid", "large", "long cause"],
+)
+def test_refusal_names_the_tool_and_the_cause(tmp_path, schema, cause):
+    tool = {"type": "function", "name": "broken", "parameters": {"properties": {"a": schema}}}
+    with pytest.raises(FieldError, match=f"^tools: .*function 'broken': .*{cause}"):
+        fields = {"tools": [TOOLS[0], tool, TOOLS[1]]}
+        create_sampler(create_model(tmp_path), fields, SamplingParameters(0))
+
+
+@pytest.mark.parametrize(
+    ("prefix", "ranking", "expected"),
+    [
+        ('{"t', "x\\i", "i"),
+        ('{"t', "\\xi", "\\"),
+        ("{", 'x "', '"'),
+        ("{", ' x"', " "),
+    ],
+)
+def test_escape_or_whitespace_is_chosen_only_as_the_first_choice(
+    tmp_path, prefix, ranking, expected
+):
+    model = create_model(tmp_path)
+    sampler = create_sampler(model, {"response_format": FORMAT}, SamplingParameters(0, 0))
+    size = model.manifest.vocabulary_size
+    token_ids = {model.tokenizer.decode_bytes(index): index for index in range(size)}
+    logits = np.zeros((1, size), np.float32)
+    logits[0, [token_ids[character.encode()] for character in ranking]] = [3, 2, 1]
+    parameters = sampler.create_parameters([token_ids[character.encode()] for character in prefix])
+    assert sample_tokens(logits, [parameters], [0]) == [token_ids[expected.encode()]]

@@ -11,13 +11,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from layerpool.errors import LayerpoolError
-from layerpool.models.json_grammar import ValueValidator, expand_grammar, name_tool
+from layerpool.models.json_grammar import (
+    ValueValidator,
+    create_library_matcher,
+    expand_grammar,
+    name_tool,
+    split_grammar,
+)
 from layerpool.models.schemas.validation import InvalidSchemaError, find_violation
 
 CACHED_GRAMMAR_COUNT = 32
 MAX_ERROR_LENGTH = 2000
-# An object's keys, in any order, take one item each.
-PARSER_LIMITS = llguidance.LLParserLimits(max_items_in_row=10_000, verbose_errors=False)
 
 
 class GrammarError(LayerpoolError):
@@ -33,7 +37,9 @@ class GrammarMatcher:
         validators: dict[str, ValueValidator],
         vocabulary_size: int,
         final_token_ids: Sequence[int],
+        preference_masks: Sequence[NDArray[np.uint8]],
     ) -> None:
+        self._preference_masks = preference_masks
         self._matcher = matcher
         self._validators = validators
         self._validated_count = 0
@@ -71,6 +77,20 @@ class GrammarMatcher:
             raise GrammarError(violation or "no token of the vocabulary can continue the output")
         return mask
 
+    def compute_fallback_mask(self, mask: NDArray[np.uint8]) -> NDArray[np.uint8] | None:
+        """Return `mask` without avoidable escapes and whitespace, or None for `mask` itself.
+
+        A model whose preferred token is masked would choose those: it spells a key that it did
+        not expect as `n\\u0061\\u006d`. In free text, an escape is often the right substitute.
+        """
+        if np.count_nonzero(mask) > len(mask) // 2:
+            return None
+        fallback = mask
+        for preferred in self._preference_masks:
+            if (remaining := fallback & preferred).any():
+                fallback = remaining
+        return None if np.array_equal(fallback, mask) else fallback
+
     def _find_violation(self, captures: list[tuple[str, bytes]]) -> str | None:
         for name, text in captures:
             if name in self._validators:
@@ -95,6 +115,14 @@ class GrammarCompiler:
             bos_token_id=None,
         )
         self._tokenizer = llguidance.LLTokenizer(llguidance.TokenizerWrapper(vocabulary))
+        padding = [True] * (32 - len(tokens) % 32)  # llguidance's masks are 32-bit words
+        self._preference_masks = [
+            np.packbits([*is_preferred, *padding], bitorder="little")
+            for is_preferred in (
+                [b"\\" not in text for text in tokens],
+                [not text.isspace() for text in tokens],
+            )
+        ]
         self._expand_grammar = lru_cache(CACHED_GRAMMAR_COUNT)(expand_grammar)
 
     def create_matcher(self, grammar: str, final_token_ids: Sequence[int]) -> GrammarMatcher:
@@ -103,12 +131,20 @@ class GrammarCompiler:
             source, validators = self._expand_grammar(grammar)
         except InvalidSchemaError as error:
             raise GrammarError(str(error)) from None
-        matcher = llguidance.LLMatcher(self._tokenizer, source, log_level=0, limits=PARSER_LIMITS)
+        matcher = create_library_matcher(self._tokenizer, source)
+        if matcher.is_error():
+            for tool_name, part in split_grammar(grammar):
+                part_source = expand_grammar(part).source
+                _check_matcher(create_library_matcher(self._tokenizer, part_source), tool_name)
         _check_matcher(matcher)
-        return GrammarMatcher(matcher, validators, self._vocabulary_size, final_token_ids)
+        # A stored grammar of 0.2.0 has no validator, and must keep its tokens.
+        preference_masks = self._preference_masks if validators else []
+        return GrammarMatcher(
+            matcher, validators, self._vocabulary_size, final_token_ids, preference_masks
+        )
 
 
-def _check_matcher(matcher: llguidance.LLMatcher) -> None:
+def _check_matcher(matcher: llguidance.LLMatcher, tool_name: str | None = None) -> None:
     if matcher.is_error():
         message = matcher.get_error().partition("\n")[0]
-        raise GrammarError(message[:MAX_ERROR_LENGTH])
+        raise GrammarError(name_tool(tool_name, message[:MAX_ERROR_LENGTH]))

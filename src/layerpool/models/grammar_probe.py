@@ -18,30 +18,57 @@ from functools import lru_cache
 
 import llguidance
 
-from layerpool.models.json_grammar import expand_grammar
+from layerpool.models.json_grammar import (
+    create_library_matcher,
+    expand_grammar,
+    name_tool,
+    split_grammar,
+)
 from layerpool.models.schemas.validation import InvalidSchemaError
 
 MAX_COMPILE_CPU_S = 1.0
 POLL_INTERVAL_S = 0.05
 CACHED_RESULT_COUNT = 256
 
+_EACH_SCHEMA_OPTION = "--each-schema"
+
 
 @lru_cache(CACHED_RESULT_COUNT)
-def compiles_in_time(grammar: str) -> bool:
-    command = [sys.executable, "-P", "-m", __name__]
-    return subprocess.run(command, input=grammar.encode(), check=False).returncode == 0
+def describe_timeout(grammar: str) -> str | None:
+    """Return None if `grammar` compiles in time. Otherwise name the schema that does not."""
+    if _run_child(grammar).returncode == 0:
+        return None
+    problem = f"does not compile within {MAX_COMPILE_CPU_S:g} s of CPU time"
+    tool_names = [tool_name for tool_name, _ in split_grammar(grammar)]
+    index = 0
+    if len(tool_names) > 1:
+        index = len(_run_child(grammar, _EACH_SCHEMA_OPTION).stdout)
+    if index >= len(tool_names):
+        return f"the combination of the schemas {problem}"
+    return name_tool(tool_names[index], f"the schema {problem}")
 
 
-def _compile_grammar(grammar: str) -> None:
-    with contextlib.suppress(InvalidSchemaError):
-        # The vocabulary of single bytes lacks the model's special tokens.
-        source = re.sub(r"<\[[-^,\d]+\]>", "<[256]>", expand_grammar(grammar).source)
-        llguidance.LLMatcher(llguidance.LLTokenizer("byte"), source, log_level=0).compute_bitmask()
+def _run_child(grammar: str, *options: str) -> subprocess.CompletedProcess[bytes]:
+    command = [sys.executable, "-P", "-m", __name__, *options]
+    return subprocess.run(command, input=grammar.encode(), stdout=subprocess.PIPE, check=False)
+
+
+def _compile_grammars(grammars: list[str]) -> None:
+    """Write one byte after each."""
+    for grammar in grammars:
+        with contextlib.suppress(InvalidSchemaError):
+            # The vocabulary of single bytes lacks the model's special tokens.
+            source = re.sub(r"<\[\d+\]>", "<[256]>", expand_grammar(grammar).source)
+            create_library_matcher(llguidance.LLTokenizer("byte"), source).compute_bitmask()
+        print(end=".", flush=True)
 
 
 def run_probe() -> None:
     """Exit with 0 if the compilation ended in time, with or without an error."""
-    thread = threading.Thread(target=_compile_grammar, args=[sys.stdin.buffer.read().decode()])
+    grammars = [sys.stdin.buffer.read().decode()]
+    if _EACH_SCHEMA_OPTION in sys.argv:
+        grammars = [part for _, part in split_grammar(grammars[0])]
+    thread = threading.Thread(target=_compile_grammars, args=[grammars])
     deadline_s = time.process_time() + MAX_COMPILE_CPU_S
     if sys.platform != "win32":  # the signal also ends a call that holds the GIL
         signal.setitimer(signal.ITIMER_PROF, MAX_COMPILE_CPU_S)

@@ -102,6 +102,7 @@ class RowOptions(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     biases: bytes = b""  # little-endian float32
     repetition_penalty: float = 1.0
     repeated_mask: bytes = b""
+    fallback_mask: bytes = b""  # replaces `allowed_mask` if that excludes the most probable token
 
 
 class TokenLogprobs(msgspec.Struct, frozen=True, array_like=True, gc=False):

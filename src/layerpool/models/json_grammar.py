@@ -7,9 +7,11 @@ has llguidance's `%json` instead, which `expand_grammar` leaves unchanged, and s
 from __future__ import annotations
 
 import json
+from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
+import llguidance
 from jsonschema_rs import JsonTextValidator
 
 from layerpool.models.schemas.containers import PUNCTUATION
@@ -24,6 +26,8 @@ MAX_SCHEMA_BYTES = 65_536  # of all schemas in one request, without their annota
 _GRAMMAR_OPTIONS = '%llguidance {"no_forcing": true}'
 # Rules that allow other tokens need a new version, as stored requests must keep theirs.
 _SCHEMA_DIRECTIVE = ": %schema_v1 "
+# An object's keys, in any order, take one item each.
+_PARSER_LIMITS = llguidance.LLParserLimits(max_items_in_row=10_000, verbose_errors=False)
 
 
 @dataclass(frozen=True)
@@ -96,6 +100,18 @@ def expand_grammar(grammar: str) -> ExpandedGrammar:
     if validators:
         lines += PUNCTUATION + definitions.lines
     return ExpandedGrammar("\n".join(lines), validators)
+
+
+def create_library_matcher(tokenizer: llguidance.LLTokenizer, source: str) -> llguidance.LLMatcher:
+    return llguidance.LLMatcher(tokenizer, source, log_level=0, limits=_PARSER_LIMITS)
+
+
+def split_grammar(grammar: str) -> Iterator[tuple[str | None, str]]:
+    """Yield each schema's tool name, and a grammar of that schema alone."""
+    for line in grammar.split("\n"):
+        if (embedded := _parse_schema_line(line)) is not None:
+            name, schema = embedded
+            yield schema.tool_name, f"{_GRAMMAR_OPTIONS}\nstart: {name}\n{line}"
 
 
 def name_tool(tool_name: str | None, problem: str) -> str:

@@ -117,7 +117,10 @@ def _adjust_logits(logits: Logits, options: RowOptions) -> None:
         token_ids = np.frombuffer(options.biased_token_ids, "<i4")
         np.add.at(logits, token_ids, np.frombuffer(options.biases, "<f4"))
     if options.allowed_mask:
-        logits[_unpack_mask(options.allowed_mask, len(logits)) == 0] = np.finfo(np.float32).min
+        is_allowed = _unpack_mask(options.allowed_mask, len(logits))
+        if options.fallback_mask and not is_allowed[logits.argmax()]:
+            is_allowed = _unpack_mask(options.fallback_mask, len(logits))
+        logits[is_allowed == 0] = np.finfo(np.float32).min
 
 
 def _unpack_mask(mask: bytes, token_count: int) -> ByteArray:

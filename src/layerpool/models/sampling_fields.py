@@ -10,7 +10,7 @@ from msgspec import Meta
 
 from layerpool.errors import LayerpoolError
 from layerpool.models.grammar import GrammarError
-from layerpool.models.grammar_probe import MAX_COMPILE_CPU_S, compiles_in_time
+from layerpool.models.grammar_probe import describe_timeout
 from layerpool.models.interface import JsonObject, Model, SamplingOptions
 from layerpool.models.json_grammar import OutputSchema
 from layerpool.models.output_grammar import AnswerRules, ToolRules, build_grammar
@@ -150,8 +150,8 @@ class SamplingFields(msgspec.Struct, kw_only=True):
             raise FieldError(name, "needs an end token, so it cannot be used with ignore_eos")
         try:
             grammar = build_grammar(tokenizer, rules)
-            if not compiles_in_time(grammar):
-                raise GrammarError(f"it does not compile within {MAX_COMPILE_CPU_S:g} s")
+            if (problem := describe_timeout(grammar)) is not None:
+                raise GrammarError(problem)
             compiler = tokenizer.load_grammar_compiler(manifest.vocabulary_size)
             compiler.create_matcher(grammar, final_token_ids).compute_mask()
         except SchemaError as error:

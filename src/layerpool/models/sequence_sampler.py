@@ -48,9 +48,12 @@ class SequenceSampler:
         """
         options = self._options
         self._consume_tokens(output_token_ids[self.consumed_count :])
-        allowed_mask = b""
+        allowed_mask = fallback_mask = b""
         if self._matcher is not None:
-            allowed_mask = zlib.compress(self._matcher.compute_mask().data, MASK_COMPRESSION_LEVEL)
+            mask = self._matcher.compute_mask()
+            allowed_mask = zlib.compress(mask.data, MASK_COMPRESSION_LEVEL)
+            if (fallback := self._matcher.compute_fallback_mask(mask)) is not None:
+                fallback_mask = zlib.compress(fallback.data, MASK_COMPRESSION_LEVEL)
         biased_token_ids, biases = self._compute_biases()
         row_options = RowOptions(
             allowed_mask=allowed_mask,
@@ -60,6 +63,7 @@ class SequenceSampler:
             biases=biases,
             repetition_penalty=options.repetition_penalty,
             repeated_mask=self._repeated_mask,
+            fallback_mask=fallback_mask,
         )
         return msgspec.structs.replace(self._parameters, row_options=row_options)
 

@@ -302,6 +302,7 @@ def test_grammar_of_release_0_2_0_keeps_its_masks():
     matcher = get_compiler().create_matcher(grammar, [END_TOKEN_ID])
     for token_id in b'{"brand": "':
         assert list_allowed_ids(matcher) == ([*b" {"] if token_id == ord("{") else [token_id])
+        assert matcher.compute_fallback_mask(matcher.compute_mask()) is None
         matcher.consume_tokens([token_id])
 
 
