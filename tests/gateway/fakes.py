@@ -105,7 +105,9 @@ class FakeStream:
 
     def append(self, token_id):
         if self.request.has_logprobs:
-            self.logprobs[len(self.token_ids)] = TokenLogprobs(-len(self.token_ids), [], [])
+            top_ids = list(range(self.request.sampling_options.top_logprob_count))
+            logprobs = TokenLogprobs(-len(self.token_ids), top_ids, [-i for i in top_ids])
+            self.logprobs[len(self.token_ids)] = logprobs
         self.token_ids.append(token_id)
         self.is_finished = self.request.is_finished(self.token_ids, (END_TOKEN_ID,))
         self._changed.set()
@@ -164,7 +166,10 @@ class FakeBackend:
             raise self.refusal
         return 7
 
-    def open_stream(self, request, known_token_ids, pipeline_id):
+    def check_queue(self, api_key_id, unsaved_key_ids=()):
+        pass
+
+    def open_stream(self, request, known_token_ids, pipeline_id, is_new=True):
         self.streams.append(FakeStream(request, known_token_ids, pipeline_id))
         self.streams[-1].cached_token_count = self.cached_token_count
         return self.streams[-1]

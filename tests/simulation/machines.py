@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 from types import SimpleNamespace
 
+from layerpool.gateway.loop_share import LoopShares
 from layerpool.gateway.registry import GenerationRegistry
 from layerpool.gateway.request_store import RequestStore
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, WorkerLimits
@@ -112,6 +113,7 @@ class CoordinatorMachine(machines.CoordinatorMachine):
         api_keys = SimpleNamespace(
             add_usage=recorder.add_usage,
             concurrency=recorder,
+            loop_shares=LoopShares(),
             is_revoked=lambda key_id: False,
             reserve_request=lambda *_: contextlib.nullcontext(),
         )

@@ -34,7 +34,7 @@ from layerpool.errors import (
     PromptTooLargeError,
     UnknownNodeError,
 )
-from layerpool.gateway.router import RoutedStream, Router
+from layerpool.gateway.router import UNREACHABLE_LEADER_TIMEOUT_S, RoutedStream, Router
 from layerpool.leader.pipeline import WorkerMessage
 from layerpool.models.interface import Model
 from layerpool.protocol.epochs import Stamp
@@ -128,6 +128,7 @@ class Coordinator:
         self._gateways: set[Gateway] = set()
         self._has_peers = False  # another coordinator has been in the pool
         self._started_s = self._eligible_s = self._layout_changed_s = get_time_s()
+        self._leaders_changed_s = self._started_s
 
     async def run(self) -> None:
         origin_model = self._model if self._model.has_weights else None
@@ -176,10 +177,17 @@ class Coordinator:
         except PoolUnavailableError as error:
             raise PoolUnavailableError(str(self._describe_pool({})[1] or error)) from None
 
+    def check_queue(self, api_key_id: str, unsaved_key_ids: Sequence[str] = ()) -> None:
+        self._router.check_queue(api_key_id, unsaved_key_ids)
+
     def open_stream(
-        self, request: GenerationRequest, known_token_ids: list[int], pipeline_id: int | None
+        self,
+        request: GenerationRequest,
+        known_token_ids: list[int],
+        pipeline_id: int | None,
+        is_new: bool = True,
     ) -> RoutedStream:
-        return self._router.open_stream(request, known_token_ids, pipeline_id)
+        return self._router.open_stream(request, known_token_ids, pipeline_id, is_new)
 
     def is_ready(self) -> bool:
         """A rolling restart waits for this, so the member must vote before the next one stops."""
@@ -187,7 +195,10 @@ class Coordinator:
         return is_voting and self._lease.is_valid(self._lease.lease_id) and self._router.is_ready
 
     def is_isolated(self) -> bool:
-        return self._has_peers and (self._router.has_unreachable_leader or self._lease.has_lapsed)
+        """During a failover no coordinator reaches that leader, so none is isolated by it."""
+        is_settled = get_time_s() - self._leaders_changed_s > UNREACHABLE_LEADER_TIMEOUT_S
+        is_cut_off = is_settled and self._router.has_unreachable_leader
+        return self._has_peers and (is_cut_off or self._lease.has_lapsed)
 
     async def get_status(self) -> PoolStatus:
         replies = [*await self._peers.collect_statuses(), self._create_status_reply()]
@@ -382,6 +393,8 @@ class Coordinator:
                 state = await read_control_state(self._store)
                 if state.layout != self._state.layout:
                     self._layout_changed_s = get_time_s()
+                if state.leaders != self._state.leaders:
+                    self._leaders_changed_s = get_time_s()
                 self._state = state
                 self._apply_control_state(state)
                 if self._lease.is_valid(lease_id):

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 from collections.abc import Callable
 from typing import Annotated
 
@@ -9,7 +10,7 @@ import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
-from layerpool.environment import get_unix_time_s
+from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.errors import LayerpoolError
 from layerpool.gateway.api_keys import ApiKeys, KeySettings
 from layerpool.gateway.backend import PoolBackend
@@ -20,6 +21,8 @@ from layerpool.gateway.usage import RETENTION_DAY_COUNT
 from layerpool.security.authority import read_token_expiry
 from layerpool.security.key_digests import get_key_id
 from layerpool.security.tokens import parse_join_token
+
+MIN_METRICS_INTERVAL_S = 0.25
 
 
 class _DrainBody(msgspec.Struct, forbid_unknown_fields=True):
@@ -54,6 +57,8 @@ class AdminApi:
         self._backend = backend
         self._api_keys = api_keys
         self._metrics = metrics
+        self._next_metrics: asyncio.Task[bytes] | None = None
+        self._next_metrics_s = get_time_s()
         self._get_worker_token = get_worker_token
 
     def get_routes(self) -> list[web.RouteDef]:
@@ -78,12 +83,19 @@ class AdminApi:
         return create_json_response({"is_ready": is_ready}, 200 if is_ready else 503)
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
+        """Any key may call this, and its cost grows with the pool, so calls share their work."""
+        self._next_metrics = self._next_metrics or asyncio.create_task(self._render_metrics())
+        body = await asyncio.shield(self._next_metrics)
+        return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
+
+    async def _render_metrics(self) -> bytes:
+        await asyncio.sleep(self._next_metrics_s - get_time_s())
+        self._next_metrics, self._next_metrics_s = None, get_time_s() + MIN_METRICS_INTERVAL_S
         try:
             status = await self._backend.get_status()
         except LayerpoolError:
             status = None  # this gateway's own counters matter most during an outage
-        headers = {"Content-Type": CONTENT_TYPE_PLAIN_0_0_4}
-        return web.Response(body=self._metrics.render_text(status), headers=headers)
+        return self._metrics.render_text(status)
 
     async def _get_status(self, request: web.Request) -> web.Response:
         return create_json_response(await self._backend.get_status())

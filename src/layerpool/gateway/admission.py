@@ -20,10 +20,11 @@ from layerpool.models.answer_syntax import AnswerSyntax, create_answer_syntax
 from layerpool.models.interface import JsonObject, Model, SamplingOptions, SamplingParameters
 from layerpool.models.reasoning import Reasoning
 from layerpool.models.sampling_fields import FieldError, check_token_ids
-from layerpool.protocol.requests import GenerationRequest
+from layerpool.protocol.requests import GenerationRequest, count_values_per_token
 
 MAX_CHARACTERS_PER_CONTEXT_TOKEN = 32  # longer text is refused without tokenizing it
 MAX_CHOICE_PROMPT_TOKENS = 1_000_000  # of a request with several choices; each stores its prompt
+MAX_OUTPUT_VALUE_COUNT = 4 * 2**20  # tokens and log probabilities in all choices of a request
 
 
 class Admission(msgspec.Struct, frozen=True, kw_only=True):
@@ -47,6 +48,7 @@ def create_records(admission: Admission, model: Model) -> list[RequestRecord]:
 
 def _create_records(admission: Admission, model: Model) -> list[RequestRecord]:
     body, key, manifest, tokenizer = admission.body, admission.key, model.manifest, model.tokenizer
+    max_choice_tokens = _get_max_choice_tokens(body, model)
     stop_token_ids = body.list_stop_token_ids(model)
     prompts, details = _encode_prompts(admission, model)
     stop_strings = body.get_stop_strings() + ([] if body.ignore_eos else tokenizer.stop_strings)
@@ -70,7 +72,9 @@ def _create_records(admission: Admission, model: Model) -> list[RequestRecord]:
             request_id=get_choice_id(admission.request_id, choice_index),
             api_key_id=key.id,
             prompt_token_ids=prompts[prompt_index],
-            max_tokens=_get_max_tokens(body, model, len(prompts[prompt_index])),
+            max_tokens=min(
+                max_choice_tokens, _get_max_tokens(body, model, len(prompts[prompt_index]))
+            ),
             ignore_eos=body.ignore_eos,
             sampling=SamplingParameters(seed, body.temperature, body.top_p, max(body.top_k, 0)),
             sampling_options=options,
@@ -169,6 +173,19 @@ def _encode_chat(
     character_count += sum(len(msgspec.json.encode(value)) for value in others)
     _check_character_count(name, character_count, model)
     return model.tokenizer.encode_chat(messages, tools, body.chat_template_kwargs)
+
+
+def _get_max_choice_tokens(body: GenerationBody, model: Model) -> int:
+    values_per_token = count_values_per_token(body.get_top_logprob_count())
+    max_count = MAX_OUTPUT_VALUE_COUNT // (body.count_choices() * values_per_token)
+    name, max_tokens = body.get_token_limit()
+    if max_tokens is not None and max_count < max_tokens <= model.manifest.max_context_tokens:
+        problem = (
+            f"is {max_tokens}, but the limit is {max_count} for {body.count_choices()} choices "
+            f"with {values_per_token - 1} log probabilities for each token"
+        )
+        raise ParameterError(name, problem, "request_too_large")
+    return max_count
 
 
 def _get_max_tokens(body: GenerationBody, model: Model, prompt_token_count: int) -> int:

@@ -13,6 +13,7 @@ import msgspec
 from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.gateway.concurrency import ConcurrencyCounter
 from layerpool.gateway.http import ApiError, convert_fields
+from layerpool.gateway.loop_share import LoopShares
 from layerpool.gateway.usage import (
     DAY_S,
     UsageCounters,
@@ -67,6 +68,7 @@ class ApiKeys:
         self._next_refresh: asyncio.Task[bool] | None = None
         self._last_refresh_s = -MIN_REFRESH_INTERVAL_S
         self.concurrency = ConcurrencyCounter(store, self._get_concurrency_limit)
+        self.loop_shares = LoopShares()
         self.usage = UsageCounters(store)
 
     async def create_key(self, name: str, is_admin: bool = False, **settings: Any) -> str:

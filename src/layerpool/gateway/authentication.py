@@ -8,6 +8,7 @@ from aiohttp.typedefs import Handler, Middleware
 from layerpool.gateway.api_keys import ApiKey, ApiKeys
 from layerpool.gateway.http import ApiError
 from layerpool.gateway.listener import Connections
+from layerpool.gateway.loop_share import REQUEST_COST
 
 API_KEY = web.RequestKey("api_key", ApiKey)
 
@@ -31,6 +32,7 @@ def create_authentication(
         if not is_user_path and not key.is_admin:
             raise ApiError(403, "admin_key_required", f"{resource.canonical} needs an admin key")
         request[API_KEY] = key
+        await api_keys.loop_shares.wait_for_time(key.id, REQUEST_COST)
         return await handler(request)
 
     return authenticate

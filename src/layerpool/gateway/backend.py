@@ -52,10 +52,20 @@ class PoolBackend(Protocol):
         opens once it is saved. These requests count for the queue limits.
         """
 
+    def check_queue(self, api_key_id: str, unsaved_key_ids: Sequence[str] = ()) -> None:
+        """Raise the `PoolOverloadedError` that `select_pipeline` would raise."""
+
     def open_stream(
-        self, request: GenerationRequest, known_token_ids: list[int], pipeline_id: int | None
+        self,
+        request: GenerationRequest,
+        known_token_ids: list[int],
+        pipeline_id: int | None,
+        is_new: bool = True,
     ) -> TokenStream:
-        """Start or resume a durable request, preferably on `pipeline_id`. Never refuses."""
+        """Start or resume a durable request, preferably on `pipeline_id`. Never refuses.
+
+        Without `is_new`, the leader of `pipeline_id` may have more tokens, and their cache.
+        """
 
     def is_ready(self) -> bool: ...
 

@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-from collections.abc import AsyncGenerator, AsyncIterator
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from functools import partial
 from itertools import accumulate
+from operator import itemgetter
 
 from aiohttp import web
 from msgspec.json import encode as encode_json
@@ -17,7 +19,7 @@ from layerpool.gateway.delayed_response import send_json_when_ready
 from layerpool.gateway.event_stream import EventStreams
 from layerpool.gateway.generation import Generation, OutputToken
 from layerpool.gateway.http import ApiError, ParameterError
-from layerpool.gateway.logprobs import create_completion_logprobs
+from layerpool.gateway.logprobs import list_alternatives
 from layerpool.gateway.parameters import (
     ChatBody,
     CompletionBody,
@@ -76,10 +78,18 @@ def _get_finish_reason(reason: FinishReason | None, parser: AnswerParser) -> str
     return "tool_calls" if reason == "stop" and parser.ends_with_call else reason
 
 
-def _create_logprobs(api: Api, entries: list[JsonObject], text_offsets: list[int]) -> JsonObject:
+def _create_logprobs(
+    api: Api, map_entries: Callable[[Callable[[JsonObject], object]], object], offsets: list[int]
+) -> JsonObject:
+    """`map_entries` returns the array of a function's results for the tokens' entries."""
     if api == "chat":
-        return {"content": entries}
-    return create_completion_logprobs(entries, text_offsets)
+        return {"content": map_entries(lambda entry: entry)}
+    return {
+        "tokens": map_entries(itemgetter("token")),
+        "token_logprobs": map_entries(itemgetter("logprob")),
+        "top_logprobs": map_entries(list_alternatives),
+        "text_offset": offsets,
+    }
 
 
 class _ChunkEncoder:
@@ -137,9 +147,9 @@ class _ChunkEncoder:
         choice["finish_reason"] = finish_reason and _get_finish_reason(finish_reason, self._parser)
         choice["token_index"] = index
         if self._has_logprobs:
-            entries = [self._generation.describe_logprobs(index)]
+            entry = self._generation.describe_logprobs(index)
             offsets = [self._text_offset - len(text)]
-            choice["logprobs"] = _create_logprobs(self._record.api, entries, offsets)
+            choice["logprobs"] = _create_logprobs(self._record.api, lambda f: [f(entry)], offsets)
         if self._record.returns_token_ids:
             choice["token_ids"] = (token_id,)
             if index == 0:
@@ -225,35 +235,33 @@ async def generate_chunks(choices: list[Generation], cursors: list[int]) -> Asyn
 
 
 async def _collect_completion(choices: list[Generation]) -> JsonObject:
-    outputs: list[list[OutputToken]] = [[] for _ in choices]
-    logprob_entries: list[list[JsonObject]] = [[] for _ in choices]
-    async with contextlib.aclosing(_read_choices(choices)) as batches:
-        async for choice_index, tokens in batches:
-            outputs[choice_index] += tokens
-            if (generation := choices[choice_index]).record.request.has_logprobs:
-                logprob_entries[choice_index] += [
-                    generation.describe_logprobs(t[0]) for t in tokens
-                ]
     body = _create_envelope(choices[0].record, is_chunk=False)
-    body["choices"] = []
-    for generation, tokens, entries in zip(choices, outputs, logprob_entries, strict=True):
-        body["choices"].append(choice := _create_choice(generation.record, tokens, entries))
-        if generation.record.returns_token_ids:
-            choice["token_ids"] = [token[1] for token in tokens]
-            _add_prompt_token_ids(generation.record, body, choice)
-    return body | {"usage": _create_usage(choices, sum(map(len, outputs)))}
+    body["choices"] = [None] * len(choices)
+    texts: list[list[str]] = [[] for _ in choices]  # of each token, until its choice has ended
+    token_count = 0
+    async with contextlib.aclosing(_read_choices(choices)) as batches:
+        async for index, tokens in batches:
+            token_count += len(tokens)
+            texts[index] += [token[2] for token in tokens]
+            if finish_reason := tokens[-1][3]:
+                generation = choices[index]
+                choice = _create_choice(generation, texts[index], finish_reason)
+                if generation.record.returns_token_ids:
+                    choice["token_ids"] = generation.token_ids[: len(texts[index])]
+                    _add_prompt_token_ids(generation.record, body, choice)
+                body["choices"][index], texts[index] = choice, []
+    return body | {"usage": _create_usage(choices, token_count)}
 
 
-def _create_choice(
-    record: RequestRecord, tokens: list[OutputToken], logprob_entries: list[JsonObject]
-) -> JsonObject:
+def _create_choice(generation: Generation, texts: list[str], reason: FinishReason) -> JsonObject:
+    record = generation.record
     parser = _create_parser(record)
-    parts = parser.parse_next("".join(token[2] for token in tokens), is_last=True)
+    parts = parser.parse_next("".join(texts), is_last=True)
     content = parts.content
     choice: JsonObject = {
         "index": record.choice_index,
         "logprobs": None,
-        "finish_reason": _get_finish_reason(tokens[-1][3], parser),
+        "finish_reason": _get_finish_reason(reason, parser),
     }
     if record.api != "chat":
         choice["text"] = content
@@ -265,9 +273,10 @@ def _create_choice(
     if parts.reasoning:
         choice.get("message", choice)["reasoning_content"] = parts.reasoning
     if record.request.has_logprobs:
-        lengths = (len(remove_markers(token[2])) for token in tokens[:-1])
+        lengths = (len(remove_markers(text)) for text in texts[:-1])
         offsets = list(accumulate(lengths, initial=0))
-        choice["logprobs"] = _create_logprobs(record.api, logprob_entries, offsets)
+        map_entries = partial(generation.list_logprobs, range(len(texts)))
+        choice["logprobs"] = _create_logprobs(record.api, map_entries, offsets)
     return choice
 
 

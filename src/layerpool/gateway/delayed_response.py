@@ -15,7 +15,8 @@ from typing import Any
 from aiohttp import web
 from msgspec.json import encode as encode_json
 
-from layerpool.gateway.http import ApiError, create_json_response
+from layerpool.gateway.http import ApiError
+from layerpool.gateway.lazy_json import encode_pieces, split_json
 
 MAX_SILENCE_S = 240.0  # Node's fetch waits 300 s for the headers
 MIN_SILENCE_S = 0.05
@@ -33,20 +34,20 @@ async def send_json_when_ready(
     task = asyncio.create_task(body)
     try:
         await asyncio.wait([task], timeout=silence_s)
-        if task.done():
-            complete_response = create_json_response(task.result())
-            complete_response.headers.update(headers)
-            return complete_response
-        assert silence_s is not None
+        pieces = split_json(task.result()) if task.done() else []
+        if len(pieces) == 1:
+            return web.Response(body=pieces[0], headers=headers, content_type="application/json")
         response = web.StreamResponse(headers=headers | {"X-Accel-Buffering": "no"})
         response.content_type = "application/json"
         with contextlib.suppress(ConnectionError):
             await response.prepare(request)
             while not task.done():
+                assert silence_s is not None
                 await response.write(b" ")
                 await asyncio.wait([task], timeout=min(silence_s, MAX_WHITESPACE_INTERVAL_S))
             try:
-                await response.write(encode_json(task.result()))
+                async for data in encode_pieces(pieces or split_json(task.result())):
+                    await response.write(data)
             except ApiError as error:
                 # A complete body would be taken for an answer; a cut one raises an exception.
                 await response.write(encode_json({"error": error.to_json()}))

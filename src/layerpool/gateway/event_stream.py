@@ -15,6 +15,7 @@ CHECK_INTERVAL_S = 0.25
 CHECK_BATCH_SIZE = 128  # keep-alive comments between yields to the event loop
 KEEP_ALIVE_COMMENT = b": keep-alive\n\n"
 
+_LINE_FEED = ord("\n")
 _HEADERS = {
     "Content-Type": "text/event-stream; charset=utf-8",
     "Cache-Control": "no-store",
@@ -23,16 +24,17 @@ _HEADERS = {
 
 
 class _Connection:
-    __slots__ = ("last_write_s", "response", "transport")
+    __slots__ = ("is_inside_event", "last_write_s", "response", "transport")
 
     def __init__(self, response: web.StreamResponse, transport: asyncio.Transport) -> None:
         self.response = response
         self.transport = transport
+        self.is_inside_event = False  # a large event is written in pieces
         self.last_write_s = get_time_s()
 
     async def write_events(self, events: AsyncGenerator[bytes]) -> None:
         async for data in events:
-            self.last_write_s = get_time_s()
+            self.last_write_s, self.is_inside_event = get_time_s(), data[-1] != _LINE_FEED
             await self.response.write(data)
 
 
@@ -78,7 +80,7 @@ class EventStreams:
 
     async def _send_keep_alive(self, connection: _Connection) -> None:
         now_s = get_time_s()
-        if connection.transport.get_write_buffer_size() == 0:
+        if connection.transport.get_write_buffer_size() == 0 and not connection.is_inside_event:
             connection.last_write_s = now_s
             with contextlib.suppress(ConnectionError):
                 await connection.response.write(KEEP_ALIVE_COMMENT)  # empty buffer: no suspension

@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import asyncio
 import math
-from collections.abc import AsyncIterator
+from bisect import bisect_left
+from collections.abc import AsyncIterator, Callable, Sequence
 
 import msgspec
 
@@ -12,14 +13,18 @@ from layerpool.environment import get_time_s
 from layerpool.gateway.api_keys import ApiKeys
 from layerpool.gateway.backend import PoolBackend, TokenStream
 from layerpool.gateway.http import ApiError
+from layerpool.gateway.lazy_json import LazyArray
 from layerpool.gateway.logprobs import create_logprob_entry
+from layerpool.gateway.loop_share import REQUEST_COST, VALUES_PER_COST_UNIT
 from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.recent_tokens import MAX_RUN_TOKEN_COUNT, RecentRun
-from layerpool.gateway.request_store import Checkpoint, Outcome, RequestRecord
+from layerpool.gateway.request_store import Checkpoint, EncodedLogprobs, Outcome, RequestRecord
 from layerpool.gateway.text import FinishReason, OutputDecoder
 from layerpool.models.interface import JsonObject, Model, TokenLogprobs
 
-MAX_BATCH_TOKEN_COUNT = 128  # tokens that a reader decodes before it yields to the event loop
+MAX_BATCH_VALUE_COUNT = 256  # tokens and log probabilities that a reader takes at once
+
+_LOGPROBS_DECODER = msgspec.msgpack.Decoder(TokenLogprobs)
 
 OutputToken = tuple[int, int, str, FinishReason | None]
 """Token index, token id, text and finish reason."""
@@ -55,7 +60,8 @@ class Generation:
         self._token_ids: list[int] = []  # valid while there is no stream
         self._pipeline_id: int | None = record.pipeline_id
         self._cached_token_count = 0
-        self._logprobs: list[TokenLogprobs] = []  # lags behind the stream until `_get_logprobs`
+        self._logprobs: list[EncodedLogprobs] = []  # lags behind the stream until `_get_logprobs`
+        self._values_per_token = record.request.values_per_token
         self._is_stopped = False  # by a stop string
         self._observed_count = 0
         self._accounted_count = 0
@@ -79,8 +85,18 @@ class Generation:
         return self._pipeline_id if self._stream is None else self._stream.pipeline_id
 
     @property
+    def has_moved(self) -> bool:
+        """Whether a resume on the stored pipeline would find neither its tokens nor its cache."""
+        return self._stream is not None and self._stream.pipeline_id != self.saved_pipeline_id
+
+    @property
     def cached_token_count(self) -> int:
         return self._cached_token_count or (self._stream.cached_token_count if self._stream else 0)
+
+    @property
+    def value_count(self) -> int:
+        """A measure of its memory: the tokens of the prompt and output, and log probabilities."""
+        return self.record.value_count + len(self.token_ids) * self._values_per_token
 
     def create_checkpoint(self) -> Checkpoint:
         return Checkpoint(
@@ -107,13 +123,40 @@ class Generation:
         )
 
     def describe_logprobs(self, token_index: int) -> JsonObject:
-        token_id, logprobs = self.token_ids[token_index], self._get_logprobs()[token_index]
-        return create_logprob_entry(self._model.tokenizer, token_id, logprobs)
+        return self._describe_token(self.token_ids[token_index], self._get_logprobs()[token_index])
+
+    def list_logprobs(
+        self, token_indexes: Sequence[int], convert: Callable[[JsonObject], object] = lambda x: x
+    ) -> list[object] | LazyArray:
+        """Return an array with the result of `convert` for each token's `describe_logprobs`."""
+        token_ids, logprobs = self.token_ids, self._get_logprobs()  # an outcome may replace them
+        token_indexes = token_indexes[: bisect_left(token_indexes, len(logprobs))]
+        batch_size = MAX_BATCH_VALUE_COUNT // self._values_per_token
+
+        def create_batch(start: int) -> list[object]:
+            indexes = token_indexes[start : start + batch_size]
+            return [convert(self._describe_token(token_ids[i], logprobs[i])) for i in indexes]
+
+        async def create_batches() -> AsyncIterator[list[object]]:
+            for start in range(0, len(token_indexes), batch_size):
+                await self._wait_for_loop_time(MAX_BATCH_VALUE_COUNT)
+                yield create_batch(start)
+
+        return create_batch(0) if len(token_indexes) <= batch_size else LazyArray(create_batches())
+
+    async def _wait_for_loop_time(self, cost: int) -> None:
+        """Call this before work of `cost` for a reader, in the units of `loop_share`."""
+        await self._api_keys.loop_shares.wait_for_time(self.record.request.api_key_id, cost)
 
     def restore(self, checkpoint: Checkpoint) -> None:
         """Adopt a stored checkpoint if it is ahead and no computation is running."""
-        if self._stream is None and len(checkpoint.token_ids) > len(self._token_ids):
-            self._token_ids, self._pipeline_id = checkpoint.token_ids, checkpoint.pipeline_id
+        if self._stream is not None:
+            return
+        if not self._token_ids and checkpoint.pipeline_id is not None:
+            self._pipeline_id = self.saved_pipeline_id = checkpoint.pipeline_id
+        if len(checkpoint.token_ids) > len(self._token_ids):
+            self._token_ids = checkpoint.token_ids
+            self._pipeline_id = self.saved_pipeline_id = checkpoint.pipeline_id
             self._cached_token_count = checkpoint.cached_token_count
             self._logprobs = list(checkpoint.logprobs)
             # The gateway that saved these tokens has counted them as usage.
@@ -130,7 +173,7 @@ class Generation:
         concurrency, key_id = self._api_keys.concurrency, self.record.request.api_key_id
         if has_reserved_slot or not concurrency.is_limited(key_id):
             concurrency.add_requests(key_id, [self.request_id])
-            self._open_stream()
+            self._open_stream(is_new=has_reserved_slot)
         else:
             self._slot_task = asyncio.create_task(self._open_stream_within_limit())
 
@@ -173,6 +216,8 @@ class Generation:
         if stream is None:
             return
         self._observe_tokens()
+        if stream.logprobs:
+            self._get_logprobs()
         if stream.is_finished:
             if self.is_complete:
                 self.stop()
@@ -195,19 +240,28 @@ class Generation:
 
         Without `is_waiting` the iteration ends after the tokens that exist.
         """
-        decoder = self.create_decoder()
+        await self._wait_for_loop_time(
+            REQUEST_COST + self.record.value_count // VALUES_PER_COST_UNIT
+        )
+        decoder, shares = self.create_decoder(), self._api_keys.loop_shares
+        key_id, token_cost = self.record.request.api_key_id, self._values_per_token
         while decoder.finish_reason is None:
             start = decoder.token_count
             if is_waiting and (stream := self._stream) and len(stream.token_ids) <= start:
                 await stream.wait_for_tokens(start)
                 self.poll()
-            token_ids = self.token_ids[start : start + MAX_BATCH_TOKEN_COUNT]
+            token_ids = self.token_ids[start : start + MAX_BATCH_VALUE_COUNT // token_cost]
             if not token_ids:
                 if not is_waiting:
                     return
                 if self._stream is None:
                     await self._start_stream()
                 continue
+            if waiter := shares.reserve_time(key_id, len(token_ids) * token_cost):
+                await waiter
+                token_ids = self.token_ids[start : start + len(token_ids)]  # after an outcome
+                if not token_ids:
+                    continue
             batch: list[OutputToken] = []
             for index, token_id in enumerate(token_ids, start):
                 text = decoder.decode_next(token_id)
@@ -217,15 +271,14 @@ class Generation:
                     self.stop()
                     break
             yield batch
-            if len(batch) == MAX_BATCH_TOKEN_COUNT:
-                await asyncio.sleep(0)
 
-    def _open_stream(self) -> None:
+    def _open_stream(self, is_new: bool = False) -> None:
         """Only known tokens give a resume priority: a client's cursor cannot be verified."""
         request = self.record.request
         if self._token_ids:
             request = msgspec.structs.replace(request, is_resumed=True)
-        self._stream = self._backend.open_stream(request, list(self._token_ids), self._pipeline_id)
+        token_ids = list(self._token_ids)
+        self._stream = self._backend.open_stream(request, token_ids, self._pipeline_id, is_new)
 
     async def _open_stream_within_limit(self) -> None:
         key_id = self.record.request.api_key_id
@@ -250,10 +303,15 @@ class Generation:
             assert self.error is not None
             raise self.error
 
-    def _get_logprobs(self) -> list[TokenLogprobs]:
+    def _describe_token(self, token_id: int, encoded: EncodedLogprobs) -> JsonObject:
+        logprobs = _LOGPROBS_DECODER.decode(encoded)
+        return create_logprob_entry(self._model.tokenizer, token_id, logprobs)
+
+    def _get_logprobs(self) -> list[EncodedLogprobs]:
         if self._stream is not None and self.record.request.has_logprobs:
             for index in range(len(self._logprobs), len(self._stream.token_ids)):
-                self._logprobs.append(self._stream.logprobs.pop(index))
+                encoded = msgspec.msgpack.encode(self._stream.logprobs.pop(index))
+                self._logprobs.append(EncodedLogprobs(encoded))
         return self._logprobs
 
     def _observe_tokens(self) -> None:

@@ -18,20 +18,12 @@ def create_logprob_entry(
     return describe_token(token_id, logprobs.logprob) | {"top_logprobs": top_entries}
 
 
-def create_completion_logprobs(entries: list[JsonObject], text_offsets: list[int]) -> JsonObject:
-    """The alternatives of a token include the token itself. Of equal texts the likelier stays."""
-    alternatives = []
-    for entry in entries:
-        logprobs: dict[str, float] = {}
-        for item in (*entry["top_logprobs"], entry):
-            logprobs.setdefault(item["token"], item["logprob"])
-        alternatives.append(logprobs)
-    return {
-        "tokens": [entry["token"] for entry in entries],
-        "token_logprobs": [entry["logprob"] for entry in entries],
-        "top_logprobs": alternatives,
-        "text_offset": text_offsets,
-    }
+def list_alternatives(entry: JsonObject) -> dict[str, float]:
+    """For completions. They include the token itself. Of equal texts the likelier stays."""
+    logprobs: dict[str, float] = {}
+    for item in (*entry["top_logprobs"], entry):
+        logprobs.setdefault(item["token"], item["logprob"])
+    return logprobs
 
 
 def _format_token(content: bytes) -> str:

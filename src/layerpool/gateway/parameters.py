@@ -85,6 +85,9 @@ class GenerationBody(SamplingFields, kw_only=True):
     def get_choices_per_prompt(self) -> int:
         return 1
 
+    def count_choices(self) -> int:
+        return self.get_choices_per_prompt()
+
 
 class _ChoicesBody(GenerationBody, kw_only=True):
     max_tokens: TokenCount | None = None
@@ -110,6 +113,9 @@ class CompletionBody(_ChoicesBody, kw_only=True):
 
     def get_top_logprob_count(self) -> int | None:
         return None if self.logprobs is None or self.logprobs is False else int(self.logprobs)
+
+    def count_choices(self) -> int:
+        return len(self.list_prompts()) * self.n
 
     def list_prompts(self) -> list[Any]:
         prompt = self.prompt

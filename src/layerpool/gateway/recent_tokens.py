@@ -10,13 +10,12 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import math
 from collections.abc import Callable
 from itertools import islice
 
 import msgspec
 
-from layerpool.environment import get_random, get_time_s
+from layerpool.environment import get_random
 from layerpool.store.interface import Store, StoreUnavailableError
 from layerpool.store.validation import CommitTooLargeError
 
@@ -39,26 +38,17 @@ class RecentRun(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class RecentTokens:
     def __init__(self, store: Store) -> None:
         self._store = store
-        self._read_lock = asyncio.Lock()
-        self._read_s = -math.inf
-        self._values: list[dict[str, msgspec.Raw]] = []
+        self._read: asyncio.Task[list[dict[str, msgspec.Raw]]] | None = None
 
     async def load_runs(self, request_id: str) -> list[RecentRun]:
-        """Return at most one run for each gateway process that has served the request."""
-        called_s = get_time_s()
-        async with self._read_lock:
-            if called_s - self._read_s > READ_CACHE_TIME_S:
-                self._values = []
-                with contextlib.suppress(StoreUnavailableError):
-                    entries = await self._store.get_prefix(RECENT_TOKENS_PREFIX)
-                    self._values = [
-                        msgspec.msgpack.decode(entry.value, type=dict[str, msgspec.Raw])
-                        for entry in entries.values()
-                    ]
-                self._read_s = get_time_s()
+        """Return at most one run for each gateway process that has served the request.
+
+        Raises `StoreUnavailableError`: without its run, a stream would generate those tokens again.
+        """
+        self._read = self._read or asyncio.create_task(self._read_values())
         return [
             msgspec.msgpack.decode(value[request_id], type=RecentRun)
-            for value in self._values
+            for value in await asyncio.shield(self._read)
             if request_id in value
         ]
 
@@ -69,8 +59,6 @@ class RecentTokens:
         written_bytes = 0
         while True:
             await asyncio.sleep(max(MIN_WRITE_INTERVAL_S, written_bytes / MAX_WRITE_BYTES_PER_S))
-            if get_time_s() - self._read_s > READ_CACHE_TIME_S:
-                self._values = []
             runs = iter(get_runs().items())
             values: dict[str, bytes] = {}
             while group := dict(islice(runs, MAX_VALUE_STREAM_COUNT)):
@@ -85,3 +73,18 @@ class RecentTokens:
                 if unused_keys := sorted(saved_values.keys() - values.keys()):
                     await self._store.commit({}, unused_keys)
                 saved_values = values
+
+    async def _read_values(self) -> list[dict[str, msgspec.Raw]]:
+        cache_time_s = 0.0
+        try:
+            entries = await self._store.get_prefix(RECENT_TOKENS_PREFIX)
+            cache_time_s = READ_CACHE_TIME_S
+        finally:
+            asyncio.get_running_loop().call_later(cache_time_s, self._forget_read)
+        return [
+            msgspec.msgpack.decode(entry.value, type=dict[str, msgspec.Raw])
+            for entry in entries.values()
+        ]
+
+    def _forget_read(self) -> None:
+        self._read = None

@@ -5,9 +5,9 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import re
-from collections import OrderedDict
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import AsyncIterator, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import msgspec
 
@@ -19,11 +19,13 @@ from layerpool.gateway.backend import PoolBackend
 from layerpool.gateway.expiry import get_mark_interval_s
 from layerpool.gateway.generation import Generation
 from layerpool.gateway.http import ApiError
+from layerpool.gateway.loop_share import REQUEST_COST, VALUES_PER_COST_UNIT
 from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.parameters import GenerationBody
 from layerpool.gateway.recent_tokens import RecentRun
 from layerpool.gateway.request_store import (
     Api,
+    Checkpoint,
     RequestNotFoundError,
     RequestRecord,
     RequestStore,
@@ -31,6 +33,7 @@ from layerpool.gateway.request_store import (
 )
 from layerpool.models.interface import JsonObject, Model
 from layerpool.store.interface import StoreUnavailableError
+from layerpool.transport.fair_executor import FairExecutor
 
 CHECKPOINT_TOKEN_COUNT = 128
 SUPERVISION_INTERVAL_S = 0.5
@@ -39,7 +42,12 @@ CANCELLATION_INTERVAL_S = 1.0
 OUTCOME_RETRY_INTERVAL_S = 0.5
 SAVE_POLL_INTERVAL_S = 0.02
 IDLE_CACHE_TIME_S = 300.0
-IDLE_CACHE_TOKEN_COUNT = 1_000_000
+IDLE_CACHE_VALUE_COUNT = 1_000_000
+ADMISSION_THREAD_COUNT, KEY_ADMISSION_THREAD_COUNT = 8, 2
+MAX_KEY_ADMISSION_COUNT = 1024  # requests of one key that wait for their tokenization
+MAX_KEY_LOOKUP_COUNT = 32  # requests of one key that are read from the store at once
+MAX_KEY_VALUE_COUNT = 32 * 2**20  # by `Generation.value_count`: about 500 MB
+MAX_READER_COUNT = 32  # of one request
 
 _ID_PREFIXES: dict[Api, str] = {"completion": "cmpl-", "chat": "chatcmpl-", "response": "resp_"}
 _ID_PATTERN = re.compile(f"({'|'.join(_ID_PREFIXES.values())})[0-9a-f]{{32}}(-[0-9a-f]{{2}})?")
@@ -73,11 +81,15 @@ class GenerationRegistry:
         self._unsaved_key_ids: list[str] = []  # one for each choice that is being saved
         self._active: dict[str, Generation] = {}
         self._idle: OrderedDict[str, tuple[Generation, float, int]] = OrderedDict()
-        self._idle_token_count = 0
+        self._idle_value_count = 0
         self._model_change_error: ApiError | None = None
-        self._tokenizer_threads = ThreadPoolExecutor(2, thread_name_prefix="tokenizer")
-        # A new schema can take a second, which must not delay requests without one.
-        self._grammar_threads = ThreadPoolExecutor(2, thread_name_prefix="grammar")
+        self._admission_threads = FairExecutor(
+            ADMISSION_THREAD_COUNT, "admission", KEY_ADMISSION_THREAD_COUNT
+        )
+        self._lookup_semaphores: defaultdict[str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(MAX_KEY_LOOKUP_COUNT)
+        )
+        self._key_value_counts: Counter[str] = Counter()  # of the active generations
 
     async def admit_request(
         self,
@@ -87,7 +99,7 @@ class GenerationRegistry:
         history: list[JsonObject] | None = None,
         echoed_fields: JsonObject | None = None,
     ) -> Generation:
-        """Validate a request, reserve pipelines and make the request durable, in that order.
+        """Check the limits, validate a request, reserve pipelines and save it, in that order.
 
         Returns the generation of its first choice.
         """
@@ -101,14 +113,11 @@ class GenerationRegistry:
             history=history or [],
             echoed_fields=echoed_fields or {},
         )
-        executor = self._grammar_threads if body.needs_grammar else self._tokenizer_threads
-        records = await asyncio.get_running_loop().run_in_executor(
-            executor, create_records, admission, self._model
-        )
-        self._check_model()
-        choice_ids = [record.request.request_id for record in records]
+        choice_ids = [get_choice_id(admission.request_id, i) for i in range(body.count_choices())]
         async with self._api_keys.reserve_request(key, choice_ids):
             try:
+                records = await self._create_records(admission)
+                self._check_model()
                 records = await self._reserve_and_save(records, key)
             except (PoolUnavailableError, PoolOverloadedError, StoreUnavailableError):
                 self._metrics.record_rejection()
@@ -133,9 +142,7 @@ class GenerationRegistry:
         checkpoint, outcome = None, None
         record = None if generation is None else generation.record
         if record is None and _ID_PATTERN.fullmatch(request_id):
-            record, checkpoint = await asyncio.gather(
-                self._requests.load_record(request_id), self._requests.load_checkpoint(request_id)
-            )
+            record, checkpoint = await self._load_request(request_id, key)
         if record is None or record.request.api_key_id != key.id or record.api not in apis:
             raise RequestNotFoundError(request_id)
         if generation is None:
@@ -149,6 +156,9 @@ class GenerationRegistry:
                 checkpoint = await self._requests.load_checkpoint(request_id)
         self._check_model()
         generation = self._activate_generation(record)
+        if generation.reader_count >= MAX_READER_COUNT:
+            message = f"{request_id} already has {MAX_READER_COUNT} readers on this coordinator"
+            raise ApiError(429, "too_many_readers", message)
         if outcome is not None:
             generation.apply_outcome(outcome)
         if generation.outcome is None:
@@ -225,10 +235,13 @@ class GenerationRegistry:
             tasks.create_task(self._requests.recent_tokens.save_forever(self._collect_recent_runs))
             while True:
                 await asyncio.sleep(SUPERVISION_INTERVAL_S)
+                value_counts: Counter[str] = Counter()
                 for index, generation in enumerate(list(self._active.values()), 1):
+                    value_counts[generation.record.request.api_key_id] += generation.value_count
                     self._supervise_generation(generation)
                     if index % SUPERVISION_BATCH_SIZE == 0:
                         await asyncio.sleep(0)
+                self._key_value_counts = value_counts
                 self._evict_idle_generations()
 
     async def follow_model_change(self, model_changed: asyncio.Event) -> None:
@@ -258,14 +271,13 @@ class GenerationRegistry:
     def close(self) -> None:
         for generation in self._active.values():
             generation.stop()
-        for executor in (self._tokenizer_threads, self._grammar_threads):
-            executor.shutdown(wait=False, cancel_futures=True)
+        self._admission_threads.close()
 
     async def _discard_generation(self, request_id: str) -> None:
         """End and forget a deleted request, and delete any checkpoint that was saved since."""
         if request_id in self._idle:
-            generation, _, token_count = self._idle.pop(request_id)
-            self._idle_token_count -= token_count
+            generation, _, value_count = self._idle.pop(request_id)
+            self._idle_value_count -= value_count
         elif request_id in self._active:
             generation = self._active.pop(request_id)
         else:
@@ -280,6 +292,41 @@ class GenerationRegistry:
     def _check_model(self) -> None:
         if (error := self._model_change_error) is not None:
             raise ApiError(error.status, error.code, str(error))
+
+    def _check_memory(self, key: ApiKey) -> None:
+        if self._key_value_counts[key.id] > MAX_KEY_VALUE_COUNT:
+            raise PoolOverloadedError(
+                f"the open requests of this API key hold over {MAX_KEY_VALUE_COUNT} tokens "
+                "and log probabilities on this coordinator"
+            )
+
+    async def _create_records(self, admission: Admission) -> list[RequestRecord]:
+        """A new schema can take a second, which delays only that key's requests with a schema."""
+        key, threads = admission.key, self._admission_threads
+        flow_id = key.id, admission.body.needs_grammar
+        self._check_memory(key)
+        self._backend.check_queue(key.id, self._unsaved_key_ids)
+        if threads.count_calls(flow_id) >= MAX_KEY_ADMISSION_COUNT:
+            message = f"{MAX_KEY_ADMISSION_COUNT} requests of this API key are being validated"
+            raise PoolOverloadedError(message)
+        records = await threads.run_call(flow_id, partial(create_records, admission, self._model))
+        await self._wait_for_loop_time(key, records)
+        return records
+
+    async def _load_request(
+        self, request_id: str, key: ApiKey
+    ) -> tuple[RequestRecord | None, Checkpoint]:
+        async with self._lookup_semaphores[key.id]:
+            self._check_memory(key)
+            record, checkpoint = await asyncio.gather(
+                self._requests.load_record(request_id), self._requests.load_checkpoint(request_id)
+            )
+            await self._wait_for_loop_time(key, [record] if record else [])
+        return record, checkpoint
+
+    async def _wait_for_loop_time(self, key: ApiKey, records: list[RequestRecord]) -> None:
+        cost = sum(REQUEST_COST + item.value_count // VALUES_PER_COST_UNIT for item in records)
+        await self._api_keys.loop_shares.wait_for_time(key.id, cost)
 
     async def _reserve_and_save(
         self, records: list[RequestRecord], key: ApiKey
@@ -332,8 +379,10 @@ class GenerationRegistry:
         generation = self._get_cached_generation(request_id) or Generation(
             record, self._backend, self._model, self._api_keys, self._metrics
         )
+        if request_id not in self._active:
+            self._key_value_counts[record.request.api_key_id] += generation.value_count
         if request_id in self._idle:
-            self._idle_token_count -= self._idle.pop(request_id)[2]
+            self._idle_value_count -= self._idle.pop(request_id)[2]
         self._active[request_id] = generation
         return generation
 
@@ -349,20 +398,16 @@ class GenerationRegistry:
         if generation.is_saving or generation.is_deleted:
             return
         unsaved_count = len(generation.token_ids) - generation.saved_token_count
-        # A resume on the stored pipeline would find no cache if the request has left it.
-        may_wait = generation.is_running and generation.pipeline_id == generation.saved_pipeline_id
         if (
-            unsaved_count >= (CHECKPOINT_TOKEN_COUNT if may_wait else 1)
+            unsaved_count >= (CHECKPOINT_TOKEN_COUNT if generation.is_running else 1)
+            or generation.has_moved
             or now_s - generation.saved_s > self._renewal_interval_s
         ):
             self._save_checkpoint(generation)
         if not generation.is_running and generation.reader_count == 0:
-            token_count = len(generation.record.request.prompt_token_ids) + len(
-                generation.token_ids
-            )
             del self._active[generation.request_id]
-            self._idle[generation.request_id] = (generation, now_s, token_count)
-            self._idle_token_count += token_count
+            self._idle[generation.request_id] = (generation, now_s, generation.value_count)
+            self._idle_value_count += generation.value_count
 
     def _save_checkpoint(self, generation: Generation) -> None:
         checkpoint = generation.create_checkpoint()
@@ -372,21 +417,21 @@ class GenerationRegistry:
             generation.is_saving = False
             if is_saved.result():
                 generation.saved_token_count, generation.saved_s = token_count, now_s
-                if has_new_tokens:
+                if has_changed:
                     generation.saved_pipeline_id = checkpoint.pipeline_id
 
         generation.is_saving = True
         # Without new tokens only the retention time restarts: another gateway may be ahead.
-        has_new_tokens = token_count > generation.saved_token_count
+        has_changed = token_count > generation.saved_token_count or generation.has_moved
         self._requests.save(
-            generation.request_id, checkpoint=checkpoint if has_new_tokens else None
+            generation.request_id, checkpoint=checkpoint if has_changed else None
         ).add_done_callback(finish_write)
 
     def _evict_idle_generations(self) -> None:
         oldest_s = get_time_s() - self._idle_cache_time_s
         while self._idle:
-            request_id, (_, idle_since_s, token_count) = next(iter(self._idle.items()))
-            if idle_since_s > oldest_s and self._idle_token_count <= IDLE_CACHE_TOKEN_COUNT:
+            request_id, (_, idle_since_s, value_count) = next(iter(self._idle.items()))
+            if idle_since_s > oldest_s and self._idle_value_count <= IDLE_CACHE_VALUE_COUNT:
                 break
             del self._idle[request_id]
-            self._idle_token_count -= token_count
+            self._idle_value_count -= value_count

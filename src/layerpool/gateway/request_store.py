@@ -15,7 +15,7 @@ import msgspec
 from layerpool.gateway.http import ApiError, ParameterError
 from layerpool.gateway.recent_tokens import RecentTokens
 from layerpool.models.answer_syntax import AnswerSyntax, convert_call_heads
-from layerpool.models.interface import Model, TokenLogprobs
+from layerpool.models.interface import Model
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.store.interface import Store, StoreUnavailableError
 from layerpool.store.validation import MAX_OPERATION_COUNT, CommitTooLargeError
@@ -42,6 +42,11 @@ DELETION_LOOKUP_TIMEOUT_S = 1.0
 
 Api = Literal["completion", "chat", "response"]
 T = TypeVar("T")
+
+EncodedLogprobs = msgspec.Raw
+"""One token's `TokenLogprobs` in MessagePack, at a fifth of the memory of the decoded object."""
+
+BYTES_PER_VALUE = 16  # the memory of one token id or log probability, roughly
 
 
 class RequestNotFoundError(ApiError):
@@ -91,6 +96,15 @@ class RequestRecord(msgspec.Struct, frozen=True, kw_only=True):
     response_details: ResponseDetails | None = None
 
     @property
+    def value_count(self) -> int:
+        """Its size, in prompt tokens."""
+        options, details = self.request.sampling_options, self.response_details
+        size_bytes = len(options.grammar or "") if options else 0
+        if details:
+            size_bytes += len(details.echoed_fields) + len(details.messages or b"")
+        return len(self.request.prompt_token_ids) + size_bytes // BYTES_PER_VALUE
+
+    @property
     def is_first_of_prompt(self) -> bool:
         """Usage counts a prompt once for all of its choices."""
         return self.choice_index % self.choices_per_prompt == 0
@@ -117,7 +131,7 @@ class Checkpoint(msgspec.Struct, frozen=True, kw_only=True):
     token_ids: list[int]
     pipeline_id: int | None
     cached_token_count: int = 0
-    logprobs: list[TokenLogprobs] = []  # one for each token, if the request has logprobs
+    logprobs: list[EncodedLogprobs] = []  # one for each token, if the request has logprobs
 
 
 class Outcome(msgspec.Struct, frozen=True, kw_only=True):
@@ -127,7 +141,7 @@ class Outcome(msgspec.Struct, frozen=True, kw_only=True):
     is_cancelled: bool
     token_ids: list[int]
     cached_token_count: int = 0
-    logprobs: list[TokenLogprobs] = []
+    logprobs: list[EncodedLogprobs] = []
 
 
 class _Versioned(msgspec.Struct):

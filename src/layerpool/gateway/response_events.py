@@ -7,6 +7,7 @@ events.
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import msgspec
@@ -23,28 +24,31 @@ _STATUS_BY_FINISH_REASON = {"stop": "completed", "length": "incomplete"}
 
 @dataclass
 class _TextItem:
-    """A message, or with `logprobs` None, the reasoning."""
+    """A message, or with `list_logprobs` None, the reasoning."""
 
     id: str
-    logprobs: list[JsonObject] | None
+    list_logprobs: Callable[[list[int]], object] | None
+    logprob_indexes: list[int] = field(default_factory=list)
     texts: list[str] = field(default_factory=list)
 
     @property
     def part_type(self) -> str:
-        return "reasoning_text" if self.logprobs is None else "output_text"
+        return "reasoning_text" if self.list_logprobs is None else "output_text"
 
     def create_text_fields(self) -> JsonObject:
         fields: JsonObject = {"text": "".join(self.texts)}
-        return fields if self.logprobs is None else fields | {"logprobs": list(self.logprobs)}
+        if self.list_logprobs is not None:
+            fields["logprobs"] = self.list_logprobs(self.logprob_indexes)
+        return fields
 
     def create_part(self) -> JsonObject:
         part = {"type": self.part_type, "text": ""}
-        annotations: JsonObject = {} if self.logprobs is None else {"annotations": []}
+        annotations: JsonObject = {} if self.list_logprobs is None else {"annotations": []}
         return part | annotations | self.create_text_fields()
 
     def create_object(self, status: str) -> JsonObject:
         fields: JsonObject = {"type": "message", "role": "assistant"}
-        if self.logprobs is None:
+        if self.list_logprobs is None:
             fields = {"type": "reasoning", "summary": []}
         return {"id": self.id, **fields, "status": status, "content": [self.create_part()]}
 
@@ -57,7 +61,9 @@ class ResponseBuilder:
         self._record = record = generation.record
         self._syntax = record.answer_syntax or AnswerSyntax()
         self.parser = AnswerParser(generation.request_id, self._syntax)
-        self._message = _TextItem(generation.request_id.replace("resp_", "msg_"), [])
+        self._message = _TextItem(
+            generation.request_id.replace("resp_", "msg_"), generation.list_logprobs
+        )
         self._reasoning = _TextItem(generation.request_id.replace("resp_", "rs_"), None)
         self._items: list[_TextItem | ToolCall] = []  # only the last one is open
 
@@ -97,8 +103,7 @@ class ResponseBuilder:
         if self._is_open(self._message):
             has_logprobs = self._record.request.has_logprobs
             logprobs = [self._generation.describe_logprobs(index)] if has_logprobs else []
-            assert self._message.logprobs is not None
-            self._message.logprobs += logprobs
+            self._message.logprob_indexes += [index] * has_logprobs
             fields = {"logprobs": logprobs} | position
             events.append(self._add_text(self._message, parts.content, fields))
         for delta in parts.calls:

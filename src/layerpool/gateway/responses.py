@@ -2,11 +2,10 @@
 
 from __future__ import annotations
 
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, AsyncIterator
 
 import msgspec
 from aiohttp import web
-from msgspec.json import encode as encode_json
 
 from layerpool.gateway.authentication import API_KEY
 from layerpool.gateway.bodies import read_json_object, reserve_body
@@ -15,6 +14,7 @@ from layerpool.gateway.delayed_response import send_json_when_ready
 from layerpool.gateway.event_stream import EventStreams
 from layerpool.gateway.generation import Generation
 from layerpool.gateway.http import ApiError, ParameterError
+from layerpool.gateway.lazy_json import Piece, encode_pieces, split_json
 from layerpool.gateway.parameters import ResponseBody, parse_body, parse_cursors
 from layerpool.gateway.registry import GenerationRegistry
 from layerpool.gateway.request_store import RequestNotFoundError
@@ -50,10 +50,10 @@ async def _collect_response(generation: Generation, is_waiting: bool) -> JsonObj
     return body
 
 
-def _encode_event(event: Event, number: int) -> bytes:
+def _encode_event(event: Event, number: int) -> list[Piece]:
     name, fields = event
-    data = encode_json({"type": name, "sequence_number": number, **fields})
-    return b"event: %b\ndata: %b\n\n" % (name.encode(), data)
+    pieces = split_json({"type": name, "sequence_number": number, **fields})
+    return [b"event: %b\ndata: " % name.encode(), *pieces, b"\n\n"]
 
 
 async def _generate_events(
@@ -62,16 +62,17 @@ async def _generate_events(
     builder = ResponseBuilder(generation)
     event_count = 0
 
-    def encode_events(events: list[Event]) -> bytes:
+    def encode_events(events: list[Event]) -> AsyncIterator[bytes]:
         nonlocal event_count
-        numbered_events = enumerate(events, event_count)
+        numbered_events = [item for item in enumerate(events, event_count) if item[0] > cursor]
         event_count += len(events)
-        return b"".join(_encode_event(event, n) for n, event in numbered_events if n > cursor)
+        return encode_pieces([p for n, event in numbered_events for p in _encode_event(event, n)])
 
-    yield encode_events(builder.create_opening_events())
+    async for data in encode_events(builder.create_opening_events()):
+        yield data
     try:
         async for tokens in generation.read_tokens():
-            if data := b"".join([encode_events(builder.add_token(token)) for token in tokens]):
+            async for data in encode_events([e for t in tokens for e in builder.add_token(t)]):
                 yield data
         if generation.record.is_background:
             await registry.confirm_completion(generation)
@@ -79,9 +80,11 @@ async def _generate_events(
         # The event repeats the last sequence number, so that a resume after it skips no token.
         # The openai SDKs raise an exception only for the nested `error` object.
         details = error.to_json() | {"type": "error", "error": error.to_json()}
-        yield _encode_event(("error", details), max(event_count - 1, cursor))
-        return
-    yield encode_events(builder.create_closing_events())
+        last_data = encode_pieces(_encode_event(("error", details), max(event_count - 1, cursor)))
+    else:
+        last_data = encode_events(builder.create_closing_events())
+    async for data in last_data:
+        yield data
 
 
 class ResponsesApi:

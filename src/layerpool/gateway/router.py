@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import math
 from collections import Counter, OrderedDict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
@@ -28,6 +29,9 @@ LEADERLESS_TIMEOUT_S = 12.0
 
 UNREACHABLE_LEADER_TIMEOUT_S = 5.0
 """Longer than a failover, so that this gateway alone is likely to be cut off."""
+
+RESUME_RELOCATION_DELAY_S = LEADERLESS_TIMEOUT_S + 3.0
+"""A resume without a saved token may be a running stream, which only its leader can tell."""
 
 RELOCATION_DELAY_S = 3.0
 WAITING_WEIGHT = 2
@@ -77,6 +81,7 @@ class RoutedStream:
         self.logprobs: dict[int, TokenLogprobs] = {}
         self.is_finished = False
         self.error: str | None = None
+        self.relocatable_s = -math.inf  # from then on, congestion may move it to another pipeline
         self._router = router
         self._loop: asyncio.AbstractEventLoop | None = None
         self._waiters: list[asyncio.Future[None]] = []
@@ -177,15 +182,21 @@ class Router:
             raise PoolOverloadedError(f"{key_limit} requests of this API key are already waiting")
 
     def open_stream(
-        self, request: GenerationRequest, known_token_ids: list[int], pipeline_id: int | None
+        self,
+        request: GenerationRequest,
+        known_token_ids: list[int],
+        pipeline_id: int | None,
+        is_new: bool = True,
     ) -> RoutedStream:
         siblings = self._streams.get(request.request_id, [])
         if siblings:
             known_token_ids = max(siblings[0].token_ids, known_token_ids, key=len)
             pipeline_id = siblings[0].pipeline_id
-        elif len(self.routes) > 1 and not (known_token_ids or request.is_resumed):
+        elif len(self.routes) > 1 and is_new and not (known_token_ids or request.is_resumed):
             pipeline_id = self._follow_prefix(request, pipeline_id)
         stream = RoutedStream(self, request, list(known_token_ids), pipeline_id)
+        if not is_new:
+            stream.relocatable_s = get_time_s() + RESUME_RELOCATION_DELAY_S
         stream.is_finished = request.is_finished(stream.token_ids, self._manifest.end_token_ids)
         if not stream.is_finished:
             self._streams[request.request_id] = [*siblings, stream]
@@ -284,6 +295,7 @@ class Router:
             if (
                 self._submitted_routes.get(request_id) in congested_routes
                 and not streams[0].token_ids
+                and streams[0].relocatable_s <= get_time_s()
             ):
                 streams[0].pipeline_id = None
                 self._route_request(request_id)

@@ -7,6 +7,11 @@ import msgspec
 from layerpool.models.interface import SamplingOptions, SamplingParameters
 
 
+def count_values_per_token(top_logprob_count: int | None) -> int:
+    """Count an output token and its log probabilities."""
+    return 1 if top_logprob_count is None else 2 + top_logprob_count
+
+
 class GenerationRequest(msgspec.Struct, frozen=True, kw_only=True):
     """The tokens of a request follow from these fields and the model."""
 
@@ -36,6 +41,11 @@ class GenerationRequest(msgspec.Struct, frozen=True, kw_only=True):
     def get_final_token_ids(self, end_token_ids: tuple[int, ...]) -> tuple[int, ...]:
         """Return the tokens that end the output, given the manifest's `end_token_ids`."""
         return self.stop_token_ids if self.ignore_eos else end_token_ids + self.stop_token_ids
+
+    @property
+    def values_per_token(self) -> int:
+        options = self.sampling_options
+        return count_values_per_token(options.top_logprob_count if options else None)
 
     @property
     def has_logprobs(self) -> bool:

@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 from collections.abc import Callable, Hashable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import TypeVar
 
 Result = TypeVar("Result")
@@ -13,14 +13,15 @@ Result = TypeVar("Result")
 
 @dataclass
 class _Flow:
-    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    semaphore: asyncio.Semaphore
     call_count: int = 0  # waiting or running
 
 
 class FairExecutor:
-    """Runs the calls of each flow one at a time and in order. The flows take turns."""
+    """Starts the calls of each flow in order, on at most `flow_thread_count` threads at once."""
 
-    def __init__(self, thread_count: int, name: str) -> None:
+    def __init__(self, thread_count: int, name: str, flow_thread_count: int = 1) -> None:
+        self._flow_thread_count = flow_thread_count
         self._threads = ThreadPoolExecutor(thread_count, thread_name_prefix=name)
         self._flows: dict[Hashable, _Flow] = {}
 
@@ -30,16 +31,16 @@ class FairExecutor:
 
     async def run_call(self, flow_id: Hashable, function: Callable[[], Result]) -> Result:
         """A cancelled call that has started keeps its flow's turn until `function` returns."""
-        flow = self._flows.setdefault(flow_id, _Flow())
+        flow = self._flows.setdefault(flow_id, _Flow(asyncio.Semaphore(self._flow_thread_count)))
         flow.call_count += 1
         try:
-            await flow.lock.acquire()
+            await flow.semaphore.acquire()
         except asyncio.CancelledError:
             self._remove_call(flow_id)
             raise
 
         def end_turn(_: object) -> None:
-            flow.lock.release()
+            flow.semaphore.release()
             self._remove_call(flow_id)
 
         future = asyncio.get_running_loop().run_in_executor(self._threads, function)

@@ -1,0 +1,127 @@
+"""The time and the memory that one API key's requests take in a gateway are bounded."""
+
+import asyncio
+import json
+import threading
+
+import pytest
+
+from layerpool.errors import PoolOverloadedError
+from layerpool.gateway import admission, event_stream, generation, registry
+from layerpool.gateway.api_keys import ApiKeys
+from layerpool.gateway.loop_share import ITERATION_BUDGET, LoopShares
+from tests.gateway.conftest import create_session
+from tests.gateway.events import read_events, read_json
+
+
+def post_completion(session, gateway, **body):
+    return session.post(f"{gateway.url}/v1/completions", json={"prompt": "a", "seed": 1} | body)
+
+
+async def test_key_gets_one_budget_in_each_iteration_and_delays_no_other_key():
+    shares = LoopShares()
+    waiters = [shares.reserve_time("busy", ITERATION_BUDGET // 2) for _ in range(8)]
+    assert waiters[:2] == [None, None]
+    waiters[2].cancel()
+    for expected_count in 3, 5, 6:
+        assert shares.reserve_time("other", 1) is None
+        await asyncio.sleep(0)
+        assert [waiter.done() for waiter in waiters[2:]].count(True) == expected_count
+
+
+async def test_backlog_of_one_key_delays_no_validation_of_another(gateway, session, store):
+    is_released, started_texts = threading.Event(), []
+
+    def encode_slowly(text):
+        started_texts.append(text)
+        assert text == "other" or is_released.wait(60)
+        return [1]
+
+    gateway.model.tokenizer.encode = encode_slowly
+    try:
+        for _ in range(2 * registry.ADMISSION_THREAD_COUNT):  # a disconnect frees no thread
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(post_completion(session, gateway), 0.1)
+        async with create_session(await ApiKeys(store).create_key("other")) as other_session:
+            await read_json(post_completion(other_session, gateway, prompt="other", max_tokens=1))
+        assert started_texts.count("a") <= registry.KEY_ADMISSION_THREAD_COUNT
+    finally:
+        is_released.set()
+
+
+async def test_limits_are_checked_before_the_prompt_is_tokenized(gateway, store, monkeypatch):
+    gateway.backend.token_limit = 0
+    key = await ApiKeys(store).create_key("limited", max_concurrent_requests=2)
+    async with create_session(key) as session, post_completion(session, gateway, stream=True):
+        gateway.model.tokenizer.encode = None  # a call would give a 500
+        error = (await read_json(post_completion(session, gateway, n=2), 429))["error"]
+        assert error["code"] == "concurrency_limit_exceeded"
+
+        def refuse_request(*_):
+            raise PoolOverloadedError("the queue is full")
+
+        monkeypatch.setattr(gateway.backend, "check_queue", refuse_request)
+        error = (await read_json(post_completion(session, gateway), 429))["error"]
+        assert error["code"] == "pool_overloaded"
+
+
+async def test_output_of_all_choices_is_limited(gateway, session, monkeypatch):
+    monkeypatch.setattr(admission, "MAX_OUTPUT_VALUE_COUNT", 200)
+    body = {"n": 4, "logprobs": 3}
+    error = (await read_json(post_completion(session, gateway, max_tokens=11, **body), 400))[
+        "error"
+    ]
+    assert error["param"] == "max_tokens" and "the limit is 10 for 4 choices" in error["message"]
+    completion = await read_json(post_completion(session, gateway, **body))
+    assert completion["usage"]["completion_tokens"] == 40
+
+
+async def test_key_that_holds_too_much_memory_is_refused(gateway, session, store, monkeypatch):
+    monkeypatch.setattr(registry, "MAX_KEY_VALUE_COUNT", 100)
+    gateway.backend.token_limit = 1
+    async with post_completion(session, gateway, prompt="a" * 101, stream=True):
+        error = (await read_json(post_completion(session, gateway), 429))["error"]
+        assert "hold over 100 tokens" in error["message"]
+        async with create_session(await ApiKeys(store).create_key("other")) as other_session:
+            await read_json(post_completion(other_session, gateway, max_tokens=1))
+
+
+async def test_readers_of_one_request_are_limited(gateway, session, monkeypatch):
+    monkeypatch.setattr(registry, "MAX_READER_COUNT", 2)
+    gateway.backend.token_limit = 1
+    async with post_completion(session, gateway, stream=True) as first:
+        url = f"{gateway.url}/v1/streams/{first.headers['X-Request-Id']}"
+        async with session.get(url) as second:
+            assert second.status == 200
+            assert (await read_json(session.get(url), 429))["error"]["code"] == "too_many_readers"
+
+
+async def test_large_answer_is_sent_in_pieces_and_equals_the_stream(gateway, session):
+    body = {"n": 3, "logprobs": 20, "max_tokens": 100}
+    *chunks, _ = await read_events(post_completion(session, gateway, stream=True, **body))
+    async with post_completion(session, gateway, **body) as response:
+        assert response.content_length is None
+        choices = (await response.json())["choices"]
+    for index, choice in enumerate(choices):
+        streamed = [c["choices"][0] for c in chunks if c["choices"][0]["index"] == index]
+        assert len(streamed) == 100
+        assert choice["logprobs"] == {
+            name: [item["logprobs"][name][0] for item in streamed]
+            for name in streamed[0]["logprobs"]
+        }
+
+
+async def test_keep_alive_never_splits_a_large_event(gateway, session, monkeypatch):
+    async def wait_for_keep_alive_check(*_):
+        await asyncio.sleep(0.02)
+
+    monkeypatch.setattr(event_stream, "KEEP_ALIVE_INTERVAL_S", 0.0)
+    monkeypatch.setattr(event_stream, "CHECK_INTERVAL_S", 0.005)
+    monkeypatch.setattr(generation.Generation, "_wait_for_loop_time", wait_for_keep_alive_check)
+    body = {"input": "a", "top_logprobs": 20, "max_output_tokens": 100, "stream": True}
+    async with session.post(f"{gateway.url}/v1/responses", json=body) as response:
+        lines = (await response.read()).splitlines()
+    events = [json.loads(line[6:]) for line in lines if line.startswith(b"data: ")]
+    expected = [entry for event in events if "delta" in event for entry in event["logprobs"]]
+    assert len(expected) == 100
+    assert events[-1]["response"]["output"][0]["content"][0]["logprobs"] == expected
