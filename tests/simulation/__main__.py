@@ -15,17 +15,21 @@ from tests.simulation.pool import SimulatedPool
 from tests.simulation.test_routes import randomize_routes
 
 
+def create_pool(seed):
+    return SimulatedPool(seed, is_scattered=seed % 4 == 1)
+
+
 def run_pool(pool):
     """Odd seeds override the planner's routes, which in pools this small are seldom two."""
     with pytest.MonkeyPatch.context() as monkeypatch:
         if pool.seed % 2:
-            randomize_routes(monkeypatch, pool.seed)
+            randomize_routes(monkeypatch, pool)
         pool.run()
 
 
 def run_seed(seed):
     """Return the seed, its failure or None, and its counters."""
-    pool, failure = SimulatedPool(seed), None
+    pool, failure = create_pool(seed), None
     try:
         run_pool(pool)
     except InvariantError as error:
@@ -38,7 +42,7 @@ def run_seed(seed):
 
 
 def print_events(seed):
-    pool = SimulatedPool(seed)
+    pool = create_pool(seed)
     try:
         run_pool(pool)
     finally:

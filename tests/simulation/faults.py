@@ -5,12 +5,13 @@ import functools
 from layerpool.coordinator.control_state import DRAINED_PREFIX
 from layerpool.coordinator.lease import LEASE_TTL_S
 from layerpool.gateway.request_store import REQUEST_PREFIX
+from layerpool.leader.settlement import SettlementStep
 from layerpool.protocol.plans import get_owners
 from layerpool.simulation.store import STORE_HOST
 from tests.simulation.model import FULL_LAYER_BYTES, LAYER_BYTES
 
 DURATIONS_S = (0.05, 0.4, 0.8, 1.5, 3.0, 4.5, 8.0, 12.0)
-MIGRATION_PHASES = ("weights", "cache", "plan write", "announcement", "drain", "catch-up")
+MIGRATION_PHASES = ("weights", "cache", "plan write", *(step.value for step in SettlementStep))
 
 
 class FaultInjector:
@@ -35,6 +36,9 @@ class FaultInjector:
             self.interrupt_migration: 5,
             self.interrupt_clients: 2,
         }
+        if pool.is_scattered:
+            del weights[self.shrink_worker_memory], weights[self.shrink_pool_memory]
+            weights[self.fail_prompt_owner] = 15
         # Each seed stresses a random subset, which reaches rare combinations sooner.
         self._weights = {k: v * generator.choice([0.05, 1, 1, 3]) for k, v in weights.items()}
 
@@ -77,6 +81,12 @@ class FaultInjector:
 
     def fail_worker(self):
         return self._fail_machine(self._select_worker())
+
+    def fail_prompt_owner(self):
+        """Prefer one that owns no layer of the decode route."""
+        workers = [machine for machine in self._pool.workers if machine.node]
+        owners = [m for m in workers if m.node.owned_layers and not m.node.decode_layers]
+        return self._fail_machine(self._random.choice(owners) if owners else self._select_worker())
 
     def fail_leader(self):
         leaders = [machine for machine in self._pool.coordinators if machine.leaders]
@@ -201,9 +211,7 @@ class FaultInjector:
         plans = epochs.live_plans
         if phase == "plan write":
             plans = (*plans[-1:], epochs.pending_plan) if epochs.pending_plan else ()
-        elif epochs.catch_up_serial:
-            plans = plans if phase == "catch-up" else ()
-        elif phase != ("announcement" if epochs._drain_microbatch_id is None else "drain"):
+        elif not epochs.settlement or epochs.settlement.step.value != phase:
             plans = ()
         if len(plans) < 2:
             return None

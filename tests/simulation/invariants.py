@@ -14,8 +14,9 @@ from layerpool.gateway.router import LEADERLESS_TIMEOUT_S
 from layerpool.leader.pipeline import PipelineController
 from layerpool.leader.term import Phase
 from layerpool.models.interface import BLOCK_TOKEN_COUNT
-from layerpool.protocol.plans import Plan
-from layerpool.protocol.routes import Route, get_all_stages, get_route_stage, get_route_stages
+from layerpool.protocol.plans import Plan, get_owners
+from layerpool.protocol.routes import Route, get_all_stages, get_route_stages, is_microbatch_void
+from layerpool.scheduler.handover import HANDOVER_TIMEOUT_S
 from layerpool.scheduler.prefixes import PrefixCache
 from layerpool.scheduler.scheduler import Scheduler
 from layerpool.store.interface import StoreUnavailableError
@@ -40,9 +41,10 @@ class InvariantChecker:
         self._pool = pool
         self._fail = pool.clock.fail
         self._stored_plans = []
-        self._current_terms = {}  # by pipeline id
+        self._current_plans = {}  # by pipeline id
         self._commit_epochs = {}  # by pipeline id
         self._provenance = defaultdict(list)  # (term, microbatch id) -> (node, incarnation, layer)
+        self._revoked_ids = set()  # (pipeline id, sequence id)
         self._evictions = set()  # (term, node)
         self._excess_durations_s = defaultdict(float)
         # (term, layer, sequence id) -> the end of its committed rows of the prompt route
@@ -98,24 +100,37 @@ class InvariantChecker:
         plan = msgspec.json.decode(value, type=Plan)
         if plan not in self._stored_plans[-20:]:
             self._stored_plans.append(plan)
-            self._pool.counts[
-                "revocation" if plan.epoch == plan.revocation_epoch else "cutover"
-            ] += 1
-        self._current_terms[plan.pipeline_id] = get_term(plan)
+            self._count_plan(plan)
+        self._current_plans[plan.pipeline_id] = plan
+
+    def _count_plan(self, plan):
+        counts, previous = self._pool.counts, self._current_plans.get(plan.pipeline_id, plan)
+        counts["revocation" if plan.is_revocation else "cutover"] += 1
+        counts["prompt_revocation"] += (
+            plan.min_prompt_microbatch_id > previous.min_prompt_microbatch_id
+        )
+        counts["scattered_plan"] += len({stage.node for stage in plan.stages}) < len(plan.stages)
 
     def record_restoration(self):
         """Epochs that only the lost part of the store and absent workers know may be reused."""
         self._commit_epochs.clear()
 
     def is_revoked(self, plan):
-        return self._current_terms.get(plan.pipeline_id) != get_term(plan)
+        current = self._current_plans.get(plan.pipeline_id)
+        return current is None or get_term(current) != get_term(plan)
+
+    def is_stale(self, plan, microbatch):
+        """Whether the store has revoked `plan`, or the route on which `microbatch` was issued."""
+        return self.is_revoked(plan) or is_microbatch_void(
+            self._current_plans[plan.pipeline_id], microbatch.microbatch_id, microbatch.route
+        )
 
     def record_layer(self, machine, plan, job, layer):
         if plan not in reversed(self._stored_plans):
             self._fail("provenance", f"{machine.name} ran epoch {plan.epoch}, which is not stored")
         if (stamp := job.microbatch.stamp).epoch < plan.revocation_epoch:
             self._fail("fencing", f"{machine.name} in epoch {plan.epoch} used input of {stamp}")
-        self._pool.counts["stale_layer"] += self.is_revoked(plan)
+        self._pool.counts["stale_layer"] += self.is_stale(plan, job.microbatch)
         self._pool.counts["prompt_route_layer"] += job.microbatch.route is Route.PROMPT
         self._pool.counts["prompt_cache_layer"] += layer in machine.node.caches.prompts.layers
         key = (get_term(plan), job.microbatch.microbatch_id)
@@ -266,6 +281,18 @@ class InvariantChecker:
                         return f"{machine.name} still owns layers"
         return None
 
+    def find_blocks_of_key(self, key_id):
+        """Describe cache that the API key `key_id` computed, or return None."""
+        for leader in self._pool.leaders:
+            extents = leader.controller.scheduler.prefixes.extents
+            ids = {key for key, extent in extents.items() if extent.api_key_id == key_id}
+            self._revoked_ids |= {(leader.pipeline_id, key) for key in ids}
+        for machine in self._pool.workers:
+            for key in machine.node.cache.indexes if machine.node and machine.node.plans else ():
+                if (machine.node.stamp.pipeline_id, key) in self._revoked_ids:
+                    return f"{machine.name} has cache of sequence {key}"
+        return None
+
     def find_leak(self):
         """Describe state that an idle pool should have released, or return None."""
         for machine in self._pool.workers:
@@ -295,7 +322,7 @@ class InvariantChecker:
             return
         plans = leader.controller.epochs.live_plans
         plan = plans[-1]
-        if self.is_revoked(plan) or plan.epoch < self._commit_epochs.get(plan.pipeline_id, 0):
+        if self.is_stale(plan, batch) or plan.epoch < self._commit_epochs.get(plan.pipeline_id, 0):
             self._fail("commit epoch", f"{machine.name} committed in revoked epoch {plan.epoch}")
         self._commit_epochs[plan.pipeline_id] = plan.epoch
         shared_count = sum(bool(row.prefix) for row in batch.rows)
@@ -324,51 +351,64 @@ class InvariantChecker:
         if computed_layers != list(range(layer_count)):
             self._fail("provenance", f"microbatch {batch.microbatch_id} ran {computed_layers}")
 
-    def _check_ownership(self, controller):
-        """P6: unless an owner has failed, the live owners hold all weights and committed cache."""
-        plans = controller.epochs.live_plans
-        if controller.phase is not Phase.RUNNING or self.is_revoked(plans[-1]):
-            return
-        term, holders = get_term(plans[-1]), defaultdict(list)
-        on_route_ids = {k for k, s in controller.scheduler.admitted.items() if s.needs_handover}
-        has_prompt_route = any(plan.prompt_stages for plan in plans)
-        self._prompt_route_ends = {
-            key: end
-            for key, end in self._prompt_route_ends.items()
-            if key[0] != term or (has_prompt_route and key[2] in on_route_ids)
-        }
+    def _get_owner_nodes(self, plans, routes):
+        """Return each layer's owners on `routes`, or nothing if any owner in `plans` has failed."""
+        term, owners = get_term(plans[-1]), defaultdict(list)
         for plan in plans:
             for stage in get_all_stages(plan):
                 machine = self._pool.machines[stage.node]
                 node = machine.node
                 if not node or machine.incarnation != plan.incarnations[stage.node]:
-                    return
+                    return {}
                 if get_term(node.plans[-1]) != term or (term, stage.node) in self._evictions:
-                    return
-                for layer in stage.layers:
-                    holders[layer].append(node)
-        sequences = [s for s in controller.scheduler.get_trusted_caches() if s.committed_length]
-        for layer, nodes in holders.items():
-            caches = list(filter(None, (node.caches.find_cache(layer) for node in nodes)))
-            if not any(layer in node.layers for node in nodes):
-                self._fail("make-before-break", f"no owner of layer {layer} has its weights")
-            for sequence in sequences:
-                for cache in caches:
-                    index = cache.indexes.get(sequence.sequence_id)
-                    lengths = cache.layers[layer].lengths
-                    if index is not None and lengths[index] >= sequence.committed_length:
-                        break
-                else:
-                    description = f"layer {layer} lacks cache of sequence {sequence.sequence_id}"
-                    self._fail("make-before-break", description)
-        self._check_prompt_owners(plans)
+                    return {}
+            for route in routes:
+                for layer, name in get_owners(get_route_stages(plan, route)).items():
+                    owners[layer].append(self._pool.machines[name].node)
+        return {} if self.is_revoked(plans[-1]) else owners
 
-    def _check_prompt_owners(self, plans):
-        """P6: a live prompt owner has what that route computed of each sequence still on it."""
-        for (term, layer, sequence_id), end in self._prompt_route_ends.items():
-            stages = filter(None, (get_route_stage(plan, Route.PROMPT, layer) for plan in plans))
-            caches = (self._pool.machines[stage.node].node.caches for stage in stages)
-            lengths = (cache_set.get_lengths(layer, [sequence_id])[0] for cache_set in caches)
-            if term == get_term(plans[-1]) and max(lengths) < end:
-                description = f"the prompt owners of layer {layer} lack sequence {sequence_id}"
+    def _check_layer(self, layer, nodes, lengths):
+        """One of `nodes` must have the weights, and one each of `lengths`, by sequence id."""
+        if not any(layer in node.layers for node in nodes):
+            self._fail("make-before-break", f"no owner of layer {layer} has its weights")
+        sequence_ids = list(lengths)
+        present_lengths = [node.caches.get_lengths(layer, sequence_ids) for node in nodes]
+        for sequence_id, *present in zip(sequence_ids, *present_lengths, strict=True):
+            if max(present) < lengths[sequence_id]:
+                description = f"layer {layer} lacks cache of sequence {sequence_id}"
                 self._fail("make-before-break", description)
+
+    def _check_ownership(self, controller):
+        """P6: unless an owner has failed, the live owners hold all weights and committed cache.
+
+        Those of the decode route hold all that is not on its way from the prompt route.
+        """
+        plans, scheduler = controller.epochs.live_plans, controller.scheduler
+        if controller.phase is not Phase.RUNNING:
+            return
+        lengths = {c.sequence_id: c.committed_length for c in scheduler.get_trusted_caches()}
+        prompts = [s for s in scheduler.admitted.values() if s.needs_handover]
+        prompt_lengths = {s.sequence_id: lengths.pop(s.sequence_id) for s in prompts}
+        for layer, nodes in self._get_owner_nodes(plans, [Route.DECODE]).items():
+            self._check_layer(layer, nodes, lengths)
+        for sequence in prompts:  # a revoked owner may have had the only copy of these
+            handover = scheduler.handovers.entries.get(sequence)
+            if sequence.is_interrupted or (handover and handover.timeout_s < HANDOVER_TIMEOUT_S):
+                del prompt_lengths[sequence.sequence_id]
+        for layer, nodes in self._get_owner_nodes(plans, Route).items():
+            self._check_layer(layer, nodes, prompt_lengths)
+        self._check_prompt_owners(plans, prompt_lengths.keys())
+
+    def _check_prompt_owners(self, plans, sequence_ids):
+        """P6: a live prompt owner has what that route computed of each sequence still on it."""
+        term = get_term(plans[-1])
+        self._prompt_route_ends = {
+            key: end
+            for key, end in self._prompt_route_ends.items()
+            if key[0] != term or (plans[0].prompt_stages and key[2] in sequence_ids)
+        }
+        owners = self._get_owner_nodes(plans, [Route.PROMPT])
+        for (end_term, layer, sequence_id), end in self._prompt_route_ends.items():
+            if owners and end_term == term:
+                self._pool.counts["prompt_owner_check"] += 1
+                self._check_layer(layer, owners[layer], {sequence_id: end})

@@ -40,7 +40,7 @@ class TimedLayer(Layer):
         pool.world.thread.spend_cpu(cpu_s, cpu_s * (machine.base_speed / machine.speed - 1))
         if self._index is None:  # the speed probe
             return activations
-        self.checksum = self._true_checksum + pool.checker.is_revoked(plan)
+        self.checksum = self._true_checksum + pool.checker.is_stale(plan, job.microbatch)
         pool.checker.record_layer(machine, plan, job, self._index)
         return super().forward(activations, layout, cache)
 

@@ -11,8 +11,10 @@ from layerpool.leader.epochs import EpochManager
 from layerpool.models.interface import BLOCK_TOKEN_COUNT
 from layerpool.protocol import epochs
 from layerpool.protocol.epochs import Verdict
+from layerpool.protocol.routes import Route
 from layerpool.scheduler import prefixes
-from layerpool.worker import cache_updates
+from layerpool.scheduler.scheduler import Scheduler
+from layerpool.worker import cache_follower, cache_updates
 from layerpool.worker.cache import PagedCache
 from layerpool.worker.node import WorkerNode
 
@@ -73,6 +75,47 @@ def ignore_lease(monkeypatch):
 
 def keep_finished_sequences(monkeypatch):
     monkeypatch.setattr(WorkerNode, "is_sequence_live", lambda self, sequence_id: True)
+
+
+def keep_expired_blocks(monkeypatch):
+    condition = "now_s - extent.last_used_s >= RETENTION_S"
+    replacement = "extent.last_used_s == -math.inf"  # as the revocation of its key sets it
+    replace_source(monkeypatch, prefixes.PrefixCache, "evict_extents", condition, replacement)
+
+
+def keep_blocks_of_revoked_keys(monkeypatch):
+    monkeypatch.setattr(prefixes.PrefixCache, "expire_revoked_extents", lambda *arguments: None)
+
+
+def report_first_stage_at_fence(monkeypatch):
+    get_stage_lengths = WorkerNode._get_stage_lengths
+    monkeypatch.setattr(
+        WorkerNode, "_get_stage_lengths", lambda *arguments: get_stage_lengths(*arguments)[:1]
+    )
+
+
+def retire_plans_of_later_cutovers(monkeypatch):
+    replace_source(monkeypatch, EpochManager, "settle_plans", "[len(plans) - 1 :]", "[-1:]")
+
+
+def retire_prompt_owner_before_catch_up(monkeypatch):
+    find_former_owners = cache_follower.find_former_owners
+
+    def find_decode_sources(*arguments):
+        former_owners = find_former_owners(*arguments)
+        return {key: route for key, route in former_owners.items() if route is Route.DECODE}
+
+    monkeypatch.setattr(cache_follower, "find_former_owners", find_decode_sources)
+
+
+def keep_id_of_interrupted_prompt(monkeypatch):
+    replace_source(
+        monkeypatch,
+        Scheduler,
+        "revoke_prompt_route",
+        "committed_length, True",
+        "committed_length, False",
+    )
 
 
 def ignore_gaps_between_writers(monkeypatch):

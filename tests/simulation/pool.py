@@ -1,7 +1,9 @@
 """One seed: a random pool under load and faults, and then its recovery."""
 
+import functools
 import random
 from collections import Counter, defaultdict
+from unittest import mock
 
 import msgspec
 
@@ -9,6 +11,7 @@ from layerpool.coordinator.control_state import LAYOUT_KEY
 from layerpool.coordinator.lease import LEASE_TTL_S
 from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.plans import PoolLayout
+from layerpool.scheduler import prefixes
 from layerpool.settings import PoolSettings
 from layerpool.simulation.hardware import Hardware
 from layerpool.simulation.world import World
@@ -23,11 +26,14 @@ REPLICA_CHECK_STEP_COUNT = 4
 START_TIMEOUT_S = 30.0
 LIVENESS_TIMEOUT_S = 240.0  # twice the longest quarantine
 LEAK_TIMEOUT_S = 30.0  # adopted sequences wait 20 s for their clients
+FINAL_RETENTION_S = 2.0  # of unused blocks; simulating the real ten minutes would triple the time
 
 
 class SimulatedPool:
-    def __init__(self, seed):
+    def __init__(self, seed, is_scattered=False):
+        """With `is_scattered`, each worker keeps memory for the whole model and all requests."""
         self.seed = seed
+        self.is_scattered = is_scattered
         self.events = []
         self.counts = Counter()
         self.clients = []
@@ -63,6 +69,8 @@ class SimulatedPool:
         ]
         # The smallest pools hold one copy of the model with the cache of one context.
         stage_bytes = -(-layer_count // node_count) * FULL_LAYER_BYTES
+        if is_scattered:
+            stage_bytes = 4 * layer_count * FULL_LAYER_BYTES
         max_ratio = generator.choice([1.5, 4, 8, 8])
         self.workers = [
             WorkerMachine(
@@ -154,14 +162,17 @@ class SimulatedPool:
         self._wait_until("liveness", LIVENESS_TIMEOUT_S, self._find_unfinished_stream)
         self.recovery_duration_s = self.clock.now_s - healed_s
         self._wait_until("drain", LIVENESS_TIMEOUT_S, self.checker.find_unfinished_drain)
-        self._wait_until("leak", LEAK_TIMEOUT_S, self._find_leak_after_revocation)
+        self._revoke_api_key("key-0")
+        with mock.patch.object(prefixes, "RETENTION_S", FINAL_RETENTION_S):
+            self._wait_until("leak", LEAK_TIMEOUT_S, self.checker.find_leak)
 
-    def _find_leak_after_revocation(self):
-        """Revoke all API keys, whose retained blocks would otherwise stay for minutes."""
+    def _revoke_api_key(self, key_id):
+        """The key's retained blocks must go at once; those of other keys stay until they expire."""
         for machine in self.coordinators:
             if machine.service:
-                machine.service.is_key_revoked = lambda api_key_id: True
-        return self.checker.find_leak()
+                machine.service.is_key_revoked = key_id.__eq__
+        find_blocks = functools.partial(self.checker.find_blocks_of_key, key_id)
+        self._wait_until("revoked key", LEAK_TIMEOUT_S, find_blocks)
 
     def _stop_pool(self):
         self.clock.after_step = self.clock.error = None

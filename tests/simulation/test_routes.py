@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from layerpool.leader.epochs import EpochManager
 from layerpool.leader.placement import PlannerAdapter
+from layerpool.leader.settlement import SettlementStep
 from layerpool.models import interface
 from layerpool.protocol.plans import Stage
 from layerpool.protocol.routes import Route
@@ -19,6 +20,7 @@ from layerpool.worker.cache_publisher import CachePublisher
 from layerpool.worker.deferral import SlowdownDetector
 from tests.simulation.model import FULL_LAYER_BYTES
 from tests.simulation.pool import SimulatedPool
+from tests.simulation.scattering import scatter_layers
 
 SEED_COUNT = 40
 REGRESSION_SEEDS = (265, 315)
@@ -80,11 +82,9 @@ def randomize_prompt_holdings(monkeypatch, seed):
     monkeypatch.setattr(interface, "MIN_PROMPT_CACHE_TOKENS", 0)
 
 
-def randomize_routes(monkeypatch, seed):
-    generator = random.Random(seed)
+def override_routes(monkeypatch, generator):
+    """Draw the routes at random, within the holdings that the planner has chosen."""
     decide_placement = PlannerAdapter.decide_placement
-    update_scheduler = PlannerAdapter.update_scheduler
-    requires_deferral = SlowdownDetector.requires_deferral
 
     def decide_randomly(adapter, now_s, healthy, needs_recovery):
         decision = decide_placement(adapter, now_s, healthy, needs_recovery)
@@ -110,6 +110,18 @@ def randomize_routes(monkeypatch, seed):
             return decision
         return dataclasses.replace(decision, stages=new_stages, prompt_stages=new_prompt_stages)
 
+    monkeypatch.setattr(PlannerAdapter, "decide_placement", decide_randomly)
+
+
+def randomize_routes(monkeypatch, pool):
+    generator = random.Random(pool.seed)
+    update_scheduler = PlannerAdapter.update_scheduler
+    requires_deferral = SlowdownDetector.requires_deferral
+    if pool.is_scattered:
+        scatter_layers(monkeypatch, generator, pool.model.manifest.layer_count)
+    else:
+        override_routes(monkeypatch, generator)
+
     def update_both_timings(adapter, *arguments, **options):
         update_scheduler(adapter, *arguments, **options)
         adapter._scheduler.prompt_timing = adapter._scheduler.timing
@@ -118,16 +130,15 @@ def randomize_routes(monkeypatch, seed):
         return requires_deferral(detector, microbatches) or generator.random() < 0.05
 
     monkeypatch.setattr(SlowdownDetector, "requires_deferral", defer_randomly)
-    monkeypatch.setattr(PlannerAdapter, "decide_placement", decide_randomly)
     monkeypatch.setattr(PlannerAdapter, "update_scheduler", update_both_timings)
     monkeypatch.setattr(prompt_route, "MAX_DECODE_ROW_TOKENS", 2)
     monkeypatch.setattr(prompt_route, "MIN_CHUNK_TOKENS", 8)
-    randomize_prompt_holdings(monkeypatch, seed)
+    randomize_prompt_holdings(monkeypatch, pool.seed)
 
 
-def run_with_random_routes(monkeypatch, seed):
+def run_with_random_routes(monkeypatch, seed, is_scattered=False):
     """Return the pool, whose counts include the handovers."""
-    pool = SimulatedPool(seed)
+    pool = SimulatedPool(seed, is_scattered)
     pop_finished = HandoverTable.pop_finished
 
     def count_handovers(table, *arguments):
@@ -137,7 +148,7 @@ def run_with_random_routes(monkeypatch, seed):
         return finished
 
     with monkeypatch.context() as patch:
-        randomize_routes(patch, seed)
+        randomize_routes(patch, pool)
         patch.setattr(HandoverTable, "pop_finished", count_handovers)
         pool.run()
     return pool
@@ -159,10 +170,10 @@ def test_pipeline_that_cannot_run_frees_the_cache_of_its_lost_microbatches(monke
 def retire_prompt_route_before_catch_up(monkeypatch):
     settle_plans = EpochManager.settle_plans
 
-    def settle_early(manager, scheduler, *arguments):
-        settle_plans(manager, scheduler, *arguments)
-        if manager.catch_up_serial:
-            manager.live_plans = manager.live_plans[-1:]
+    def settle_early(manager, *arguments):
+        settle_plans(manager, *arguments)
+        if manager.settlement and manager.settlement.step is SettlementStep.CATCHING_UP:
+            manager.live_plans, manager.settlement = manager.live_plans[-1:], None
 
     monkeypatch.setattr(EpochManager, "settle_plans", settle_early)
 

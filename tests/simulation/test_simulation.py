@@ -8,8 +8,7 @@ from pathlib import Path
 import pytest
 
 from tests.simulation import planted_bugs
-from tests.simulation.__main__ import run_pool, run_seed
-from tests.simulation.pool import SimulatedPool
+from tests.simulation.__main__ import create_pool, run_pool, run_seed
 
 QUICK_SEED_COUNT = 30
 REGRESSION_SEEDS = (271, 4923, 6126, 9338, 27298, 46807, 47671)
@@ -18,7 +17,7 @@ MAX_DETECTION_SEED_COUNT = 200
 
 @pytest.mark.parametrize("seed", [*range(QUICK_SEED_COUNT), *REGRESSION_SEEDS])
 def test_invariants_hold(seed):
-    pool = SimulatedPool(seed)
+    pool = create_pool(seed)
     run_pool(pool)
     assert pool.counts["token"]
 
@@ -29,6 +28,7 @@ def test_invariants_hold(seed):
         (planted_bugs.remove_epoch_check, "fencing"),
         (planted_bugs.run_rows_before_catch_up, "exactness"),
         (planted_bugs.retire_plans_before_catch_up, "make-before-break"),
+        (planted_bugs.report_first_stage_at_fence, "make-before-break"),
         (planted_bugs.shift_resume_index, "exactness"),
         (planted_bugs.answer_before_durability, "durability"),
         (planted_bugs.keep_uncommitted_cache, "exactness"),
@@ -37,6 +37,8 @@ def test_invariants_hold(seed):
         (planted_bugs.run_prompts_on_decode_route, "provenance"),
         (planted_bugs.serve_block_of_other_sequence, "exactness"),
         (planted_bugs.keep_finished_sequences, "leak"),
+        (planted_bugs.keep_expired_blocks, "leak"),
+        (planted_bugs.keep_blocks_of_revoked_keys, "revoked key"),
     ],
 )
 def test_planted_bug_is_detected(monkeypatch, plant_bug, invariant):
@@ -46,7 +48,7 @@ def test_planted_bug_is_detected(monkeypatch, plant_bug, invariant):
 
 
 def test_seed_reproduces_its_events_in_another_process():
-    pool = SimulatedPool(2)
+    pool = create_pool(2)
     run_pool(pool)
     result = subprocess.run(
         [sys.executable, "-m", "tests.simulation", "--replay", "2"],

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable
 
 from layerpool.leader.members import Member
+from layerpool.leader.settlement import SettlementStep
 from layerpool.leader.term import Phase, Term
 from layerpool.protocol.messages import Assignment, Fence
 from layerpool.protocol.routes import get_all_stages
@@ -31,7 +32,9 @@ class AssignmentSender:
         link_rate = term.placement.get_link_rate(member)
         pacing = (degraded_nodes, is_stopped, link_rate)
         incarnations = frozenset(other.incarnation for other in connected.values())
-        state = (plans, holdings, addresses, pacing, incarnations, term.epochs.catch_up_serial)
+        settlement = term.epochs.settlement
+        is_catching_up = settlement is not None and settlement.step is SettlementStep.CATCHING_UP
+        state = (plans, holdings, addresses, pacing, incarnations, is_catching_up)
         if (self.layout_version, state) == member.sent_state:
             return
         fence = self._create_fence() if needs_fence else None

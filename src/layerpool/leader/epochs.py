@@ -7,7 +7,10 @@ from collections.abc import Collection
 from itertools import groupby
 from typing import Literal
 
+from msgspec.structs import replace
+
 from layerpool.leader.members import Member
+from layerpool.leader.settlement import Settlement
 from layerpool.protocol.epochs import Stamp, get_owned_layers
 from layerpool.protocol.plans import Plan, Stage, get_owners
 from layerpool.protocol.routes import Route, get_all_stages, get_route_stages
@@ -15,7 +18,8 @@ from layerpool.protocol.status import Cutover, LayerMove
 from layerpool.scheduler.scheduler import Scheduler
 
 MAX_CUTOVER_HISTORY_COUNT = 100
-MAX_LIVE_PLAN_COUNT = 8
+MAX_LIVE_PLAN_COUNT = 16
+"""Allows a cutover each second while two settlements wait for the prompt route to drain."""
 
 
 def find_layer_moves(previous: Plan, plan: Plan) -> tuple[LayerMove, ...]:
@@ -34,26 +38,19 @@ def find_layer_moves(previous: Plan, plan: Plan) -> tuple[LayerMove, ...]:
 
 
 class EpochManager:
-    """A planned cutover leaves earlier plans live until it has settled, in three steps.
-
-    1. All owners know the new plan, so later microbatches use it alone.
-    2. All earlier microbatches are committed, so previous owners write no more cache.
-    3. The new owners confirm that they have all that the previous owners wrote; on the prompt
-       route, only of the sequences that are still on it.
-    """
+    """A planned cutover leaves earlier plans live until a `Settlement` has retired them."""
 
     def __init__(self, identity: Stamp, stored_plan: Plan | None) -> None:
         self.live_plans: tuple[Plan, ...] = ()
         self.pending_plan: Plan | None = None  # being written to the store
         self.last_plan = stored_plan
         self.last_change_s = 0.0
-        self.catch_up_serial = 0  # step 3 needs an assignment from this serial on; 0 before that
+        self.settlement: Settlement | None = None
         self.cutovers: deque[Cutover] = deque(maxlen=MAX_CUTOVER_HISTORY_COUNT)
         self.max_epoch = max(identity.epoch, stored_plan.epoch if stored_plan else 0)
         self._pipeline_id = identity.pipeline_id
         self._leader = identity.node
         self._leader_incarnation = identity.incarnation
-        self._drain_microbatch_id: int | None = None
 
     @property
     def stages(self) -> tuple[Stage, ...]:
@@ -71,15 +68,19 @@ class EpochManager:
         reason: str,
         first_microbatch_id: int | None,
         members: Collection[Member],
+        min_prompt_microbatch_id: int | None = None,
     ) -> Plan:
         """Without `first_microbatch_id`, the plan revokes all earlier epochs.
 
-        Its epoch is above every worker's too, in case the store was restored from a backup.
+        With `min_prompt_microbatch_id`, it revokes their prompt routes. Its epoch is above every
+        worker's too, in case the store was restored from a backup.
         """
         stamps = [m.report.stamp for m in members if m.report.stamp]
         known_epochs = [stamp.epoch for stamp in stamps if stamp.pipeline_id == self._pipeline_id]
         self.max_epoch = epoch = max([self.max_epoch, *known_epochs]) + 1
         is_revocation = first_microbatch_id is None
+        if min_prompt_microbatch_id is None and not is_revocation:
+            min_prompt_microbatch_id = self.live_plans[-1].min_prompt_microbatch_id
         self.pending_plan = Plan(
             pipeline_id=self._pipeline_id,
             epoch=epoch,
@@ -91,6 +92,7 @@ class EpochManager:
             prompt_stages=prompt_stages,
             incarnations=incarnations,
             reason=reason,
+            min_prompt_microbatch_id=min_prompt_microbatch_id or 0,
         )
         return self.pending_plan
 
@@ -112,49 +114,40 @@ class EpochManager:
                     moves,
                 )
             )
-        self.live_plans = (plan,) if plan.is_revocation else (*self.live_plans, plan)
+        if plan.is_revocation:
+            self.live_plans, self.settlement = (), None
+        elif plan.min_prompt_microbatch_id > self.live_plans[-1].min_prompt_microbatch_id:
+            self.live_plans = tuple(replace(old, prompt_stages=()) for old in self.live_plans)
+            self.settlement = None
+        self.live_plans += (plan,)
         self.last_plan, self.last_change_s = plan, now_s
-        self._drain_microbatch_id, self.catch_up_serial = None, 0
         return plan
 
     def get_pinned_layers(self, member: Member, route: Route | None = None) -> frozenset[int]:
         plans = [*self.live_plans, *filter(None, [self.pending_plan])]
         return get_owned_layers(plans, member.name, member.incarnation, route)
 
-    def find_failed_owner(self, healthy: dict[str, Member]) -> str | None:
-        """Return a description of an owner in a live plan that cannot run its stage."""
+    def find_failed_owner(self, healthy: dict[str, Member], route: Route) -> str | None:
+        """Describe an owner on `route`, in a live plan, that cannot run its stage."""
         for plan in self.live_plans:
-            for stage in get_all_stages(plan):
+            for stage in get_route_stages(plan, route):
                 member = healthy.get(stage.node)
                 if member is None or member.incarnation != plan.incarnations[stage.node]:
                     return f"{stage.node} is unreachable"
-                report = member.report
-                # A new decode owner's prompt cache becomes a replica when its running job ends.
-                cached_layers = report.prompt_cache_layers.union(report.cached_token_counts)
-                has_layers = (cached_layers & report.loaded_layers).issuperset(stage.layers)
-                if plan is self.last_plan and self._has_acknowledged(member) and not has_layers:
+                is_current = plan is self.last_plan and member.has_acknowledged(plan.epoch)
+                if is_current and not member.holds_layers(stage.layers):
                     return f"{stage.node} lost a layer"
         return None
 
-    def settle_plans(self, scheduler: Scheduler, healthy: dict[str, Member], serial: int) -> None:
-        """Advance the three steps. All owners must be healthy; `serial` is the last one sent."""
+    def settle_plans(
+        self, now_s: float, scheduler: Scheduler, healthy: dict[str, Member], serial: int
+    ) -> None:
+        """All owners must be healthy. `serial` is that of the last assignment to any worker."""
         if len(self.live_plans) < 2:
             return
-        owners = [healthy[s.node] for plan in self.live_plans for s in get_all_stages(plan)]
-        if self._drain_microbatch_id is None:
-            if not all(map(self._has_acknowledged, owners)):
-                return
-            self._drain_microbatch_id = scheduler.next_microbatch_id
-        if not self.catch_up_serial:
-            if min(scheduler.in_flight, default=scheduler.next_microbatch_id) >= (
-                self._drain_microbatch_id
-            ):
-                self.catch_up_serial = serial + 1
-        elif all(member.report.catch_up_serial >= self.catch_up_serial for member in owners):
-            self.live_plans = self.live_plans[-1:]
-
-    def _has_acknowledged(self, member: Member) -> bool:
-        stamp = member.report.stamp
-        return (
-            member.is_following and stamp is not None and stamp.epoch == self.live_plans[-1].epoch
-        )
+        settlement = self.settlement or Settlement(self.live_plans[-1].epoch, now_s)
+        self.settlement = settlement
+        plans = [plan for plan in self.live_plans if plan.epoch <= settlement.epoch]
+        owners = {healthy[stage.node] for plan in plans for stage in get_all_stages(plan)}
+        if settlement.advance_step(scheduler, owners, serial):
+            self.live_plans, self.settlement = self.live_plans[len(plans) - 1 :], None

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from typing import NamedTuple
+
 from layerpool.leader.exclusions import ExclusionPolicy
 from layerpool.leader.members import Member
 from layerpool.leader.stalls import StallDetector
@@ -10,6 +12,13 @@ from layerpool.protocol.routes import Route, get_route_stages
 
 FENCE_TIMEOUT_S = 30.0
 SETTLE_TIMEOUT_S = 30.0
+PROMPT_SETTLE_TIMEOUT_S = 20.0
+"""Shorter, since a revocation of the prompt route alone may let the cutover settle."""
+
+
+class Failure(NamedTuple):
+    reason: str
+    route: Route = Route.DECODE  # a failure of the decode route revokes both
 
 
 class FailureDetector:
@@ -22,31 +31,40 @@ class FailureDetector:
         for detector in self._stalls.values():
             detector.reset_deadline(now_s)
 
-    def find_failure(self, now_s: float, healthy: dict[str, Member]) -> str | None:
-        """Return the reason why the live plans must be revoked, if there is one."""
+    def find_failure(self, now_s: float, healthy: dict[str, Member]) -> Failure | None:
+        """Return why a route of the live plans must be revoked, the decode route first."""
         term, epochs = self._term, self._term.epochs
-        plan = epochs.live_plans[-1]
+        plan, is_fencing = epochs.live_plans[-1], term.phase is Phase.FENCING
         if not plan.stages:
-            return "first plan"
-        if reason := epochs.find_failed_owner(healthy):
-            return term.members.explain_absence(plan.incarnations) or reason
+            return Failure("first plan")
+        for route in Route:
+            if reason := epochs.find_failed_owner(healthy, route):
+                names = dict.fromkeys(stage.node for stage in get_route_stages(plan, route))
+                reason = term.members.explain_absence(names) or reason
+                return Failure(reason, Route.DECODE if is_fencing else route)
         if reason := self.find_foreign_epoch(healthy):
-            return reason
-        age_s = now_s - epochs.last_change_s
-        if term.phase is Phase.FENCING:
-            return "an owner did not answer the fence" if age_s > FENCE_TIMEOUT_S else None
-        is_settling = len(epochs.live_plans) > 1
-        if is_settling and age_s > SETTLE_TIMEOUT_S:
-            return "a cutover did not settle"
-        suspects: list[str] = []
+            return Failure(reason)
+        if is_fencing:
+            is_overdue = now_s - epochs.last_change_s > FENCE_TIMEOUT_S
+            return Failure("an owner did not answer the fence") if is_overdue else None
+        age_s = now_s - epochs.settlement.start_s if epochs.settlement else 0.0
+        if age_s > SETTLE_TIMEOUT_S:
+            return Failure("a cutover did not settle")
+        if age_s > PROMPT_SETTLE_TIMEOUT_S and epochs.live_plans[0].prompt_stages:
+            return Failure("a cutover did not settle", Route.PROMPT)
+        return self._find_stall(now_s, healthy)
+
+    def _find_stall(self, now_s: float, healthy: dict[str, Member]) -> Failure | None:
+        plans = self._term.epochs.live_plans
         for route, detector in self._stalls.items():
-            oldest_id = term.scheduler.get_oldest_awaited_id(route)
-            routes = (get_route_stages(p, route) for p in reversed(epochs.live_plans))
-            stages = next(filter(None, routes), ())
-            suspects = suspects or detector.find_suspects(
-                now_s, oldest_id, stages, healthy, is_settling
-            )
-        return self.exclusions.diagnose_stall(now_s, suspects, healthy)
+            oldest_id = self._term.scheduler.get_oldest_awaited_id(route)
+            stages = next(filter(None, (get_route_stages(p, route) for p in reversed(plans))), ())
+            if suspects := detector.find_suspects(
+                now_s, oldest_id, stages, healthy, len(plans) > 1
+            ):
+                break
+        reason = self.exclusions.diagnose_stall(now_s, suspects, healthy)
+        return Failure(reason, route) if reason else None
 
     def find_foreign_epoch(self, healthy: dict[str, Member]) -> str | None:
         """Describe a worker that refuses this leader's plans, as after a restore of the store."""

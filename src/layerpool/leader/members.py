@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import logging
 import math
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from enum import Enum
 
@@ -61,6 +61,16 @@ class Member:
         evicted = (self.sent_replicas - replicas) | (self.sent_weights - weights)
         self.eviction_serials |= dict.fromkeys(evicted, self.sent_serial)
         self.sent_replicas, self.sent_weights = replicas, weights
+
+    def has_acknowledged(self, epoch: int) -> bool:
+        stamp = self.report.stamp
+        return self.is_following and stamp is not None and stamp.epoch >= epoch
+
+    def holds_layers(self, layers: Iterable[int]) -> bool:
+        """Whether it has reported the weights and either cache of each of `layers`."""
+        report = self.report
+        cached_layers = report.prompt_cache_layers.union(report.cached_token_counts)
+        return (cached_layers & report.loaded_layers).issuperset(layers)
 
     @property
     def evicted_layers(self) -> set[int]:

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from itertools import starmap
+
 from layerpool.leader.assignments import AssignmentSender
 from layerpool.leader.epochs import MAX_LIVE_PLAN_COUNT
 from layerpool.leader.failures import FailureDetector
@@ -11,7 +13,7 @@ from layerpool.leader.sequence_state import SequenceStateSender
 from layerpool.leader.term import Phase, Term
 from layerpool.planner.interface import Decision
 from layerpool.protocol.messages import FenceReport, ProbeRequest, Revocation
-from layerpool.protocol.plans import Plan
+from layerpool.protocol.plans import Plan, create_stages, get_owners
 from layerpool.protocol.routes import Route
 from layerpool.settings import CutoverMode
 
@@ -49,12 +51,19 @@ class PlanTransitions:
         if term.phase is Phase.RECOVERING and (reason := failures.find_foreign_epoch(healthy)):
             self.renew_plan(now_s, reason)  # the recovery may need that worker to load layers
             return
-        if term.phase is not Phase.RECOVERING and (reason := failures.find_failure(now_s, healthy)):
+        if term.phase is not Phase.RECOVERING and (
+            failure := failures.find_failure(now_s, healthy)
+        ):
+            healthy = term.members.update_healthy_members(now_s)  # it may have excluded a node
+            if failure.route is Route.PROMPT and not term.epochs.find_failed_owner(
+                healthy, Route.DECODE
+            ):
+                self._revoke_prompt_route(now_s, failure.reason, healthy)
+                return
             term.enter_phase(now_s, Phase.RECOVERING)
-            self._failure_reason = reason
-            healthy = term.members.update_healthy_members(now_s)
+            self._failure_reason = failure.reason
         if term.phase is Phase.RUNNING:
-            term.epochs.settle_plans(term.scheduler, healthy, self._assignments.serial)
+            term.epochs.settle_plans(now_s, term.scheduler, healthy, self._assignments.serial)
         if term.phase is not Phase.FENCING and not self._follow_planner(now_s, healthy):
             return
         if term.phase is Phase.RUNNING:
@@ -80,7 +89,10 @@ class PlanTransitions:
     def activate_plan(self, now_s: float, unix_time_s: float) -> None:
         """The pending plan is durable."""
         plan, scheduler = self._term.epochs.activate_plan(now_s, unix_time_s), self._term.scheduler
-        scheduler.has_prompt_route = bool(plan.prompt_stages)
+        scheduler.has_prompt_route, scheduler.is_prompt_route_revoked = (
+            bool(plan.prompt_stages),
+            False,
+        )
         scheduler.next_microbatch_id = max(scheduler.next_microbatch_id, plan.first_microbatch_id)
         scheduler.next_sequence_id = max(scheduler.next_sequence_id, plan.epoch << 32)
         self.update_plans(now_s)
@@ -93,7 +105,7 @@ class PlanTransitions:
         self._fence_reports[report.stamp.node] = report
         healthy = term.members.update_healthy_members(now_s)
         is_complete = self._fence_reports.keys() >= plan.incarnations.keys()
-        if not is_complete or term.epochs.find_failed_owner(healthy):
+        if not is_complete or any(term.epochs.find_failed_owner(healthy, r) for r in Route):
             return
         term.enter_phase(now_s, Phase.RUNNING)
         term.base = Revocation(plan.epoch, plan.leader_incarnation)
@@ -106,6 +118,32 @@ class PlanTransitions:
             for route in Route
         )
         term.scheduler.resume_sequences(now_s, decode_lengths, prompt_lengths)
+
+    def _revoke_prompt_route(self, now_s: float, reason: str, healthy: dict[str, Member]) -> None:
+        """The decode route keeps running. Its owners take the prompt layers that have none."""
+        term, plan = self._term, self._term.epochs.live_plans[-1]
+        if not term.port.is_lease_valid():
+            return
+
+        def select_owner(layer: int, name: str) -> str:
+            member = healthy.get(name)
+            is_same = member is not None and member.incarnation == plan.incarnations[name]
+            return name if is_same and healthy[name].holds_layers([layer]) else decode_owners[layer]
+
+        decode_owners = get_owners(plan.stages)
+        stages = create_stages(starmap(select_owner, get_owners(plan.prompt_stages).items()))
+        stages = () if stages == plan.stages else stages
+        term.scheduler.revoke_prompt_route(now_s)
+        new_plan = term.epochs.propose_plan(
+            plan.stages,
+            stages,
+            {stage.node: plan.incarnations[stage.node] for stage in plan.stages + stages},
+            reason,
+            plan.first_microbatch_id,
+            term.members.connected.values(),
+            min_prompt_microbatch_id=term.scheduler.next_microbatch_id,
+        )
+        self._write_plan(now_s, new_plan)
 
     def _follow_planner(self, now_s: float, healthy: dict[str, Member]) -> bool:
         """Return False if the decision is void, because excluded nodes have been admitted."""

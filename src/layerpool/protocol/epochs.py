@@ -8,7 +8,13 @@ from enum import Enum
 import msgspec
 
 from layerpool.protocol.plans import Plan, Stage
-from layerpool.protocol.routes import Route, get_all_stages, get_route_stage, get_route_stages
+from layerpool.protocol.routes import (
+    Route,
+    get_all_stages,
+    get_route_stage,
+    get_route_stages,
+    is_microbatch_void,
+)
 
 LEADER_LAYER = -1
 """The leader supplies the input of layer 0, so it counts as the owner of the layer before it."""
@@ -51,18 +57,20 @@ def validate_stamp(
         return Verdict.REJECT
     if stamp.epoch > current.epoch:
         return Verdict.WAIT
-    owned_layers: set[int] = set()
+    unowned_layers = set(layers)
     node, incarnation = stamp.node, stamp.incarnation
-    for plan in live_plans:
+    for plan in reversed(live_plans):  # the newest usually decides
+        if not unowned_layers:
+            break
         if plan.epoch > stamp.epoch:
             continue
         if node == plan.leader and incarnation == plan.leader_incarnation:
-            owned_layers.add(LEADER_LAYER)
+            unowned_layers.discard(LEADER_LAYER)
         if plan.incarnations.get(node) == incarnation:
             for stage in get_all_stages(plan) if route is None else get_route_stages(plan, route):
                 if stage.node == node:
-                    owned_layers.update(stage.layers)
-    return Verdict.ACCEPT if owned_layers.issuperset(layers) else Verdict.REJECT
+                    unowned_layers.difference_update(stage.layers)
+    return Verdict.REJECT if unowned_layers else Verdict.ACCEPT
 
 
 def find_stage(
@@ -72,6 +80,8 @@ def find_stage(
 
     A plan without that stage on `route` leaves the microbatch on the previous plan.
     """
+    if is_microbatch_void(live_plans[-1], microbatch_id, route):
+        return None
     for plan in reversed(live_plans):
         if plan.first_microbatch_id <= microbatch_id and (
             stage := get_route_stage(plan, route, layer)
@@ -83,6 +93,7 @@ def find_stage(
 def get_owned_layers(
     plans: Iterable[Plan], node: str, incarnation: int, route: Route | None = None
 ) -> frozenset[int]:
+    """Return the layers on `route`, or on any route, in any of `plans`."""
     return frozenset(
         layer
         for plan in plans

@@ -269,7 +269,7 @@ class WorkerReport(Message, frozen=True):
     log_version: tuple[int, int]  # epoch and serial of its sequence log; zeros without one
     samples: list[StageSample]
     assignment_serial: int
-    catch_up_serial: int  # it has all cache that previous owners held at this assignment
+    catch_up_serial: int  # the assignment as of which it lacks no cache as a new owner
     progress: tuple[RouteProgress, ...]  # indexed by `Route`
     compute_duration_s: float  # of the running microbatch so far
     freed_sequence_count: int = 0  # by the last `LiveSequences`

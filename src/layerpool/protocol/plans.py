@@ -49,6 +49,9 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     reason: str
     # The route of prompts and replays; empty if `stages` computes them too.
     prompt_stages: tuple[Stage, ...] = ()
+    # The prompt route's microbatches with a lower id are void. A plan that raises it revokes that
+    # route alone: its predecessors stay live, but without their `prompt_stages`.
+    min_prompt_microbatch_id: int = 0
 
     @property
     def is_revocation(self) -> bool:

@@ -20,6 +20,11 @@ def get_all_stages(plan: Plan) -> tuple[Stage, ...]:
     return plan.stages + plan.prompt_stages
 
 
+def is_microbatch_void(plan: Plan, microbatch_id: int, route: Route) -> bool:
+    """Whether a revocation of the prompt route, up to `plan`, has discarded the microbatch."""
+    return route is Route.PROMPT and microbatch_id < plan.min_prompt_microbatch_id
+
+
 def get_route_stage(plan: Plan, route: Route, layer: int) -> Stage | None:
     stages = get_route_stages(plan, route)
     return next((s for s in stages if s.start_layer <= layer < s.end_layer), None)

@@ -12,12 +12,15 @@ QUERY_INTERVAL_S = 0.025
 CONGESTION_AGE_S = 4.0
 HANDOVER_TIMEOUT_S = 10.0
 """After this time without a new entry, the decode route computes what it has not received."""
+INTERRUPTED_TIMEOUT_S = 0.5
+"""Instead, after a revocation of the prompt route: the entries of a lost owner never arrive."""
 
 
 @dataclass
 class Handover:
     start_s: float
     progress_s: float
+    timeout_s: float
     lengths: dict[Stage, int] = field(default_factory=dict)  # as last reported, with the prefix
 
     def get_length(self, stages: tuple[Stage, ...]) -> int:
@@ -33,8 +36,13 @@ class HandoverTable:
 
     def start_handover(self, now_s: float, sequence: Sequence) -> None:
         if sequence not in self.entries:
-            self.entries[sequence] = Handover(now_s, now_s)
+            timeout_s = INTERRUPTED_TIMEOUT_S if sequence.is_interrupted else HANDOVER_TIMEOUT_S
+            self.entries[sequence] = Handover(now_s, now_s, timeout_s)
             self._next_query_s = now_s
+
+    def shorten_timeouts(self, now_s: float) -> None:
+        for handover in self.entries.values():
+            handover.progress_s, handover.timeout_s = now_s, INTERRUPTED_TIMEOUT_S
 
     def is_congested(self, now_s: float) -> bool:
         """Whether replication is too far behind for the prompt route to compute more."""
@@ -64,7 +72,7 @@ class HandoverTable:
         for sequence, handover in list(self.entries.items()):
             length = max(handover.get_length(stages), sequence.prefix_length)
             length = min(length, sequence.committed_length)
-            is_expired = now_s - handover.progress_s > HANDOVER_TIMEOUT_S
+            is_expired = now_s - handover.progress_s > handover.timeout_s
             if length == sequence.committed_length or is_expired:
                 del self.entries[sequence]
                 finished.append((sequence, length))

@@ -21,6 +21,7 @@ from layerpool.protocol.requests import GenerationRequest
 from layerpool.protocol.routes import Route
 from layerpool.scheduler.admission import MAX_ADMITTED_COUNT, AdmissionControl
 from layerpool.scheduler.budget import Budget, BudgetPolicy, Demand
+from layerpool.scheduler.handover import HANDOVER_TIMEOUT_S
 from layerpool.scheduler.microbatches import IssuedMicrobatch, MicrobatchBuilder
 from layerpool.scheduler.prefixes import PrefixCache
 from layerpool.scheduler.progress import ProgressTracker
@@ -53,6 +54,7 @@ class Scheduler:
         self.timing: PipelineTiming | None = None
         self.prompt_timing: PipelineTiming | None = None
         self.has_prompt_route = False  # in the newest plan
+        self.is_prompt_route_revoked = False  # until the plan that replaces it is live
         self.prefix_pull_token_s = math.inf  # 0 if the prompt route's owners have all of the cache
         self.admission_capacity = 0  # cache entries per layer
         self.preemption_capacity = 0
@@ -82,6 +84,7 @@ class Scheduler:
         self._awaited_prompt_s = 0.0  # sum of `bottleneck_s` of those of the prompt route
         self._refreshed_s = -math.inf
         self._prefill_resume_s = -math.inf
+        self._prompt_revocation_s = -math.inf
 
     # Requests.
 
@@ -242,6 +245,22 @@ class Scheduler:
         for sequence in self.admitted.values():
             sequence.issued_length = sequence.committed_length
 
+    def revoke_prompt_route(self, now_s: float) -> None:
+        """Discard that route's microbatches, and leave the decode route's alone.
+
+        No fence removes what they have written. Each prompt in progress therefore continues under
+        a new id, and reuses the committed blocks that the decode route confirms as its prefix.
+        """
+        self.in_flight = {k: b for k, b in self.in_flight.items() if b.route is Route.DECODE}
+        self._awaited_prompt_s, self._prompt_revocation_s = 0.0, now_s
+        self.is_prompt_route_revoked = True
+        self.next_microbatch_id += 2  # so that each revocation raises the lowest valid id
+        self.handovers.shorten_timeouts(now_s)
+        for sequence in self.admitted.values():
+            if sequence.needs_handover and sequence not in self.handovers.entries:
+                sequence.issued_length, sequence.is_interrupted = sequence.committed_length, True
+                self._queues.enqueue_sequence(now_s, sequence)
+
     def resume_sequences(
         self, now_s: float, decode_lengths: StageLengths, prompt_lengths: StageLengths
     ) -> None:
@@ -345,12 +364,16 @@ class Scheduler:
         """Give the decode route, of `stages`, the sequences whose handover has ended."""
         for sequence, length in self.handovers.pop_finished(now_s, stages):
             if length < sequence.committed_length:
-                self._prompt_policy.suspend_route(now_s)
+                if now_s - self._prompt_revocation_s > HANDOVER_TIMEOUT_S:
+                    self._prompt_policy.suspend_route(now_s)
                 sequence.committed_length = sequence.issued_length = length
                 self.changed_sequences.add(sequence)
             sequence.needs_handover = False
             self.prefixes.publish_blocks(sequence)
-            self._queues.enqueue_sequence(now_s, sequence)
+            if sequence.is_interrupted:
+                self._readmit_sequence(now_s, sequence)
+            else:
+                self._queues.enqueue_sequence(now_s, sequence)
 
     def refresh_budget(self, now_s: float) -> None:
         """Recount memory and demand, preempt if memory has run out, and size the microbatches."""
@@ -465,6 +488,7 @@ class Scheduler:
         policy = self._prompt_policy
         if (
             not self.has_prompt_route
+            or self.is_prompt_route_revoked
             or policy.timing is None
             or not policy.is_chunk_due(now_s, self._awaited_prompt_s)
             or self.handovers.is_congested(now_s)
@@ -539,7 +563,8 @@ class Scheduler:
         sequence.set_prefix(())
         sequence.unpinned_token_count = 0
         sequence.sequence_id = sequence.committed_length = sequence.issued_length = 0
-        sequence.retained_lengths, sequence.needs_handover = (), False
+        sequence.retained_lengths = ()
+        sequence.needs_handover = sequence.is_interrupted = False
         if sequence.has_started:
             sequence.mark_replay()
         self._queues.enqueue_sequence(now_s, sequence)

@@ -48,6 +48,8 @@ class Sequence:
     retained_lengths: RetainedLengths = ()
     priority: Priority = Priority()  # noqa: RUF009
     needs_handover: bool = False  # only the prompt route is known to have the issued prefix
+    # A revoked prompt route may have written past `committed_length`, so it needs a new id.
+    is_interrupted: bool = False
     arrival_s: float = 0.0
     first_overtaker_id: int = 0  # the next sequence id when it first lacked memory as queue head
     expiry_s: float | None = None  # set while no client reads it
@@ -112,6 +114,8 @@ class Sequence:
 
         The prompt route stays out of the layers in `trusted_lengths`.
         """
+        if self.is_interrupted:
+            return self.committed_length
         return min([self.length - 1, *(length for _, length in self.trusted_lengths[1:])])
 
     @property
@@ -202,6 +206,7 @@ class Sequence:
         The sequence continues on the prompt route if that has `prompt_route_length` entries in
         all layers, and the decode route has no more. The arguments exclude `prefix_length`.
         """
+        self.is_interrupted = False
         limit = self.length - 1 if self.request else self.length
         steps: list[tuple[int, int]] = []
         prompt_route_length += self.prefix_length

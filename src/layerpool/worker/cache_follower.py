@@ -10,8 +10,8 @@ from __future__ import annotations
 import asyncio
 import logging
 import math
-from collections import deque
-from collections.abc import Iterable
+from collections import defaultdict, deque
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -27,8 +27,8 @@ from layerpool.protocol.messages import (
     Subscribe,
     TrafficClass,
 )
-from layerpool.protocol.plans import Plan
-from layerpool.protocol.routes import Route, get_all_stages, get_route_stage
+from layerpool.protocol.plans import Plan, get_owners
+from layerpool.protocol.routes import Route, get_route_stage, get_route_stages
 from layerpool.protocol.status import Transfer
 from layerpool.settings import Address
 from layerpool.transport.chunks import BUSY_RETRY_DELAY_S, MAX_IN_FLIGHT, ChunkClient
@@ -76,8 +76,27 @@ class Source:
     has_backlog: asyncio.Event = field(default_factory=asyncio.Event)
 
 
-def get_writers(plan: Plan, layer: int) -> list[str]:
-    return [s.node for s in get_all_stages(plan) if s.start_layer <= layer < s.end_layer]
+def find_former_owners(plans: Sequence[Plan], node: str) -> dict[tuple[str, int], Route]:
+    """Return each owner and layer whose entries `node` needs, and the route that it needs them on.
+
+    A decode owner needs those of all that have left the layer on either route, and a prompt owner
+    those of its predecessors. Any of `plans` may become the oldest live one, so each counts.
+    """
+    former_owners: dict[tuple[str, int], Route] = {}
+    earlier_names: dict[tuple[Route, int], set[str]] = defaultdict(set)  # by route and layer
+    for plan in plans:
+        decode_owners = get_owners(plan.stages)
+        for route in Route:
+            owners = get_owners(get_route_stages(plan, route))
+            for layer, decode_owner in decode_owners.items():
+                names, owner = earlier_names[route, layer], owners.get(layer)
+                if node == decode_owner:
+                    former_owners |= {(name, layer): Route.DECODE for name in names - {owner}}
+                elif node == owner:
+                    for name in names:
+                        former_owners.setdefault((name, layer), Route.PROMPT)
+                names.update(filter(None, [owner]))
+    return former_owners
 
 
 def is_owner(plans: Iterable[Plan], route: Route, layer: int, name: str) -> bool:
@@ -100,6 +119,7 @@ class CacheFollower:
         self._live_layers: set[int] = set()
         self._owned_layers: frozenset[int] = frozenset()
         self._prompt_layers: set[int] = set()  # in the prompt cache
+        self._former_owners: dict[tuple[str, int], Route] = {}
         self._suspended_until_s: dict[int, float] = {}  # by layer
         self._blocked_poll_task: asyncio.Task[None] | None = None
 
@@ -141,10 +161,11 @@ class CacheFollower:
 
     def update_sources(self, is_new_revocation: bool = False) -> None:
         node, previous_writers = self._node, self._writers
-        self._writers = {}
+        self._writers, self._former_owners = {}, find_former_owners(node.plans, node.name)
+        owners_by_route = [get_owners(get_route_stages(p, r)) for p in node.plans for r in Route]
         source_layers: dict[str, list[int]] = {}
         for layer in filter(node.caches.layers.__contains__, node.holdings):
-            owners = {name for plan in node.plans for name in get_writers(plan, layer)}
+            owners = {route_owners[layer] for route_owners in owners_by_route if route_owners}
             self._writers[layer] = sorted(owners - {node.name})
             for name in self._writers[layer]:
                 source_layers.setdefault(name, []).append(layer)
@@ -180,20 +201,10 @@ class CacheFollower:
     def _get_catch_up_layers(self, source: Source) -> dict[int, Route]:
         """Return the layers whose entries `source` may free once the cutover has settled.
 
-        Each has the route on which this worker owns it in the newest plan.
+        Each has the route on which this worker needs them.
         """
-        name, earlier, newest = self._node.name, self._node.plans[:-1], self._node.plans[-1:]
-        routes = {}
-        for layer in source.layers if earlier else ():
-            if is_owner(newest, Route.DECODE, layer, name):
-                is_staying = is_owner(newest, Route.PROMPT, layer, source.name)
-                if not is_staying or is_owner(earlier, Route.DECODE, layer, source.name):
-                    routes[layer] = Route.DECODE
-            elif is_owner(newest, Route.PROMPT, layer, name) and is_owner(
-                earlier, Route.PROMPT, layer, source.name
-            ):
-                routes[layer] = Route.PROMPT
-        return routes
+        routes = ((layer, self._former_owners.get((source.name, layer))) for layer in source.layers)
+        return {layer: route for layer, route in routes if route is not None}
 
     def _get_prompt_sources(self) -> list[Source]:
         """Return the other writers of the layers that this worker owns only on the prompt route."""
@@ -204,7 +215,7 @@ class CacheFollower:
         """Return the part of `backlog` that this worker needs to compute the prompt route."""
         node = self._node
         is_needed = backlog.layer in node.owned_layers and (
-            is_owner(node.plans[-1:], Route.PROMPT, backlog.layer, node.name)
+            is_owner(node.plans[1:] or node.plans, Route.PROMPT, backlog.layer, node.name)
             or node.is_prompt_route_blocked
         )
         return backlog.select_sequences(node.caches.demand.lengths if is_needed else {})

@@ -29,7 +29,7 @@ from layerpool.protocol.messages import (
     StageLengths,
 )
 from layerpool.protocol.plans import Holding, Plan
-from layerpool.protocol.routes import Route, get_route_stages
+from layerpool.protocol.routes import Route, get_route_stages, is_microbatch_void
 from layerpool.transport.frames import Buffer
 from layerpool.worker.cache import CacheInUseError, PagedCache
 from layerpool.worker.cache_set import CacheSet
@@ -107,6 +107,7 @@ class WorkerNode:
         self._revocations: deque[Revocation] = deque(maxlen=MAX_REVOCATION_COUNT)
         self._live_sequence_ids: set[int] = set()
         self._next_sequence_id = 0
+        self._live_sequences: LiveSequences | None = None  # the last since the fence
 
     @property
     def stamp(self) -> Stamp:
@@ -193,6 +194,8 @@ class WorkerNode:
             lengths = tuple(map(self._get_stage_lengths, Route))
             self._port.send_to_leader(FenceReport(self.stamp, lengths))
         self._process_queue()
+        if previous and plan.min_prompt_microbatch_id > previous.min_prompt_microbatch_id:
+            self._free_void_entries()
 
     def _is_newest_assignment(self, assignment: Assignment) -> bool:
         stamp, plans = assignment.stamp, assignment.live_plans
@@ -220,7 +223,7 @@ class WorkerNode:
         plan = assignment.live_plans[-1]
         self._revocations += [fence.base] if fence else []
         self._revocations.append(Revocation(plan.revocation_epoch, plan.leader_incarnation))
-        self._live_sequence_ids, self._next_sequence_id = set(), 0
+        self._live_sequence_ids, self._next_sequence_id, self._live_sequences = set(), 0, None
         self._forwarded_ids = {route: {} for route in Route}
 
     def _get_stage_lengths(self, route: Route) -> StageLengths:
@@ -247,10 +250,10 @@ class WorkerNode:
         self._port.send_to_leader(PrefixReport(self.stamp, query.stage, lengths))
 
     def _release_sequences(self, message: LiveSequences) -> None:
-        self._live_sequence_ids = set(message.sequence_ids)
+        self._live_sequences, self._live_sequence_ids = message, set(message.sequence_ids)
         self._next_sequence_id = message.next_sequence_id
         finished_ids = {key for key in self.cache.indexes if not self.is_sequence_live(key)}
-        # A job of a discarded microbatch still writes to its blocks; the coming fence frees them.
+        # A job of a discarded microbatch still writes to its blocks, so they are freed later.
         busy_ids = {row.sequence_id for job in self.jobs for row in job.microbatch.rows}
         self.cache.release_sequences(sorted(finished_ids - busy_ids))
         max_lengths = message.max_lengths
@@ -261,6 +264,12 @@ class WorkerNode:
         self._port.pull_prompt_entries()
         if self.caches.movable_layers:
             self._process_queue()
+
+    def _free_void_entries(self) -> None:
+        """Void microbatches may have written to sequences that had been freed or truncated."""
+        if self._live_sequences:
+            self._release_sequences(self._live_sequences)
+            self.cache.enforce_max_lengths(self.cache.max_lengths)
 
     def release_holdings(self, layout_version: int) -> None:
         is_removed = self.assignment and self.assignment.layout_version <= layout_version
@@ -318,6 +327,8 @@ class WorkerNode:
             messages, self._deferred_messages = self._deferred_messages, deque()
             for message in messages:
                 self.handle_leader_message(message)
+        elif is_microbatch_void(self.plans[-1], job.microbatch.microbatch_id, job.microbatch.route):
+            self._free_void_entries()
         else:
             self._forward_output(job)
             layout, indexes = job.layout, job.sequence_indexes
