@@ -188,7 +188,10 @@ class SimulatedHost(Host):
         pass
 
     def populate_pages(
-        self, get_memory: Callable[[], CacheMemory | None], byte_ranges: list[tuple[int, int]]
+        self,
+        get_memory: Callable[[], CacheMemory | None],
+        byte_ranges: list[tuple[int, int]],
+        is_throttled: bool,
     ) -> None:
         pass
 

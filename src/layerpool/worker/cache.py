@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import heapq
+import math
 import mmap
+from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from itertools import chain, repeat
@@ -17,6 +19,8 @@ from layerpool.worker.pages import CacheMemory, create_cache_memory
 MIN_HUGE_PAGE_ENTRY_BYTES = 1024
 MIN_SPARE_BLOCK_COUNT = 128
 GROWTH_RATIO = 1.5
+MAX_UNPOPULATED_BYTES = 32 * 2**20
+"""Of a layer that accepts copies. A huge page's fault takes up to 12 ms on a virtual machine."""
 
 
 class CacheInUseError(Exception):
@@ -35,6 +39,7 @@ class LayerCache:
     lengths: IndexArray  # by sequence index: the contiguous prefix that is present
     # By sequence index: the sorted positions `[start, end)` that arrived ahead of that prefix.
     detached_ranges: dict[int, list[tuple[int, int]]] = field(default_factory=dict)
+    populated_block_count: int = 0  # the pages of the used blocks below it have been made resident
 
 
 class PagedCache:
@@ -70,12 +75,18 @@ class PagedCache:
         self._next_block = 0
         self._required_block_count = 0  # by a layout that had to wait
         self._mapped_block_count = self._get_target_block_count()
-        self._uses_huge_pages = entry_bytes >= MIN_HUGE_PAGE_ENTRY_BYTES
+        self.uses_huge_pages = entry_bytes >= MIN_HUGE_PAGE_ENTRY_BYTES
+        self.is_trimming = False
         self.index_limit = 1  # no sequence index has reached it
 
     @property
     def used_block_count(self) -> int:
         return self._next_block - len(self._free_blocks)
+
+    @property
+    def block_limit(self) -> int:
+        """No block in use has reached this index."""
+        return self._next_block
 
     @property
     def running_sequence_count(self) -> int:
@@ -106,6 +117,11 @@ class PagedCache:
         """Return the prefixes that `layer` has. `indexes` is a result of `find_indexes`."""
         return self.layers[layer].lengths[indexes] * (indexes >= 0)
 
+    def is_populated(self, layer_cache: LayerCache) -> bool:
+        """Whether scattered writes to the layer cause only a few page faults."""
+        unpopulated_count = self._next_block - layer_cache.populated_block_count
+        return unpopulated_count * self._block_bytes <= MAX_UNPOPULATED_BYTES
+
     def count_entries(self, layer: int) -> int:
         return int(self.layers[layer].lengths[: self.index_limit].sum())
 
@@ -113,7 +129,7 @@ class PagedCache:
         memory = self._create_memory(
             self._mapped_block_count * self._block_bytes, self._max_block_count * self._block_bytes
         )
-        memory.set_huge_pages(self._uses_huge_pages)
+        memory.set_huge_pages(self.uses_huge_pages)
         self.layers[layer] = LayerCache(memory, self._get_entries(memory), create_length_table())
 
     def find_indexes(self, sequence_ids: Iterable[int]) -> IndexArray:
@@ -228,20 +244,42 @@ class PagedCache:
             layer_cache.lengths[indexes] = np.minimum(layer_cache.lengths[indexes], limits)
             layer_cache.detached_ranges.clear()
 
-    def trim_memory(self, max_free_block_count: int) -> None:
-        """Return the pages of free blocks to the system if there are more than the given count."""
-        if len(self._resident_free_blocks) > max_free_block_count:
+    def trim_memory(self, max_free_block_count: int, max_bytes: float = math.inf) -> None:
+        """Return the pages of all free blocks to the system if there are more than the given count.
+
+        One call returns about `max_bytes`. While `is_trimming`, further calls continue.
+        """
+        self.is_trimming |= len(self._resident_free_blocks) > max_free_block_count
+        if self.is_trimming and self._resident_free_blocks:
             self._set_huge_pages(False)  # they would make the returned blocks resident again
-            self._resident_free_blocks.clear()
-            self._free_blocks.sort()  # it remains a heap
-            for start, end in self._get_page_ranges(np.array(self._free_blocks, np.int64)):
-                for layer_cache in self.layers.values():
-                    layer_cache.memory.release_range(start, end)
-            while self._free_blocks and self._free_blocks[-1] == self._next_block - 1:
-                self._next_block = self._free_blocks.pop()
+            max_count = max_bytes / max(self.total_block_bytes, 1)
+            count = max(int(min(max_count, len(self._resident_free_blocks))), 1)
+            self._release_blocks(sorted(self._resident_free_blocks)[-count:])
         else:
             self._set_huge_pages(len(self._resident_free_blocks) == len(self._free_blocks))
-        self.resize_memory()
+        self.is_trimming &= bool(self._resident_free_blocks)
+        if not self.is_trimming:
+            self.resize_memory()
+
+    def _release_blocks(self, sorted_blocks: list[int]) -> None:
+        """Also release the pages that `sorted_blocks` share with other free blocks."""
+        self._resident_free_blocks.difference_update(sorted_blocks)
+        self._free_blocks.sort()  # it remains a heap
+        margin = -(-mmap.PAGESIZE // self._block_bytes)
+        first_index = bisect_left(self._free_blocks, sorted_blocks[0] - margin)
+        end_index = bisect_right(self._free_blocks, sorted_blocks[-1] + margin)
+        blocks = np.array(self._free_blocks[first_index:end_index], np.int64)
+        for start, end in self._get_page_ranges(blocks):
+            for layer_cache in self.layers.values():
+                layer_cache.memory.release_range(start, end)
+        while (
+            self._free_blocks
+            and self._free_blocks[-1] == self._next_block - 1
+            and self._free_blocks[-1] not in self._resident_free_blocks
+        ):
+            self._next_block = self._free_blocks.pop()
+        for cache in self.layers.values():
+            cache.populated_block_count = min(cache.populated_block_count, self._next_block)
 
     def resize_memory(self) -> None:
         if self.needs_resize and not self.is_in_use():
@@ -261,10 +299,10 @@ class PagedCache:
         self._resident_free_blocks |= blocks
         return self._get_page_ranges(np.array(sorted(blocks), np.int64)) if blocks else []
 
-    def get_resident_page_ranges(self) -> list[tuple[int, int]]:
+    def get_resident_page_ranges(self, start_block: int = 0) -> list[tuple[int, int]]:
         is_used = np.ones(self._next_block, np.bool_)
         is_used[list(set(self._free_blocks) - self._resident_free_blocks)] = False
-        return self._get_page_ranges(is_used.nonzero()[0])
+        return self._get_page_ranges(is_used[start_block:].nonzero()[0] + start_block)
 
     def _get_page_ranges(self, sorted_blocks: IndexArray) -> list[tuple[int, int]]:
         """Return the byte ranges of the pages that lie wholly inside `sorted_blocks`."""
@@ -276,8 +314,8 @@ class PagedCache:
 
     def _set_huge_pages(self, is_enabled: bool) -> None:
         is_enabled &= self.entry_bytes >= MIN_HUGE_PAGE_ENTRY_BYTES
-        if is_enabled != self._uses_huge_pages:
-            self._uses_huge_pages = is_enabled
+        if is_enabled != self.uses_huge_pages:
+            self.uses_huge_pages = is_enabled
             for layer_cache in self.layers.values():
                 layer_cache.memory.set_huge_pages(is_enabled)
 

@@ -198,6 +198,11 @@ class CacheFollower:
             self._endpoint.link.ingress.delay_copies(CATCH_UP_COPY_DELAY_S)
         self._owned_layers = node.owned_layers
 
+    def request_lengths(self) -> None:
+        """Find the entries that were dropped while a layer accepted no copies, and pull them."""
+        for source in self._sources.values():
+            source.needs_request.set()
+
     def _get_catch_up_layers(self, source: Source) -> dict[int, Route]:
         """Return the layers whose entries `source` may free once the cutover has settled.
 
@@ -364,7 +369,7 @@ class CacheFollower:
                 # A new owner on the prompt route needs only the prompts in progress at once.
                 priority = Priority(TrafficClass.LIVE, rank)
                 candidates.append((priority, self._select_prompts(backlog)))
-            if backlog.cache is not node.cache:
+            if backlog.cache is not node.cache or not node.accepts_copies(layer):
                 continue
             if source.name in degraded_nodes and not is_tail:
                 others = (s for s in self._sources.values() if s.name not in degraded_nodes)

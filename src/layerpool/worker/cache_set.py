@@ -79,6 +79,8 @@ class CacheSet:
             destination = self._destinations.pop(layer)
             source = self.prompts if destination is self.replicas else self.replicas
             destination.add_layer(layer)
+            memory = destination.layers[layer].memory
+            memory.set_huge_pages(False)  # each scattered block would fault one in, on this thread
             for sequence_id, index in source.indexes.items():
                 length = int(source.layers[layer].lengths[index])
                 if destination is self.prompts:
@@ -87,10 +89,27 @@ class CacheSet:
                     segment = CacheSegment([layer], [sequence_id], [0], [length])
                     segments, arrays = read_segments(source, [segment])
                     apply_segments(destination, segments, arrays[0].data.cast("B"), self._is_live)
+            memory.set_huge_pages(destination.uses_huge_pages)
             del source.layers[layer]
 
-    def apply_update(self, segments: list[CacheSegment], payload: Buffer) -> None:
-        apply_segments(self.replicas, segments, payload, self._is_live)
+    def apply_update(
+        self,
+        segments: list[CacheSegment],
+        payload: Buffer,
+        accepts_copies: Callable[[int], bool],
+        owned_layers: Collection[int],
+    ) -> None:
+        """A replica that accepts no copies still takes the prompts in progress, if it is owned."""
+
+        def is_demanded(sequence_id: int) -> bool:
+            return sequence_id in self.demand.lengths and self._is_live(sequence_id)
+
+        apply_segments(self.replicas, segments, payload, self._is_live, accepts_copies)
+        layers = {key for segment in segments for key in segment.layers if key in owned_layers}
+        if layers := {
+            key for key in layers & self.replicas.layers.keys() if not accepts_copies(key)
+        }:
+            apply_segments(self.replicas, segments, payload, is_demanded, layers.__contains__)
         if any(layer in self.prompts.layers for segment in segments for layer in segment.layers):
             apply_segments(self.prompts, segments, payload, self.demand.lengths.__contains__)
 

@@ -102,9 +102,16 @@ def read_segments(
 
 
 def apply_segments(
-    cache: PagedCache, segments: list[CacheSegment], payload: Buffer, is_live: Callable[[int], bool]
+    cache: PagedCache,
+    segments: list[CacheSegment],
+    payload: Buffer,
+    is_live: Callable[[int], bool],
+    accepts_copies: Callable[[int], bool] = lambda layer: True,
 ) -> None:
-    """Store the entries of live sequences, in any order. A present prefix is never replaced."""
+    """Store the entries of live sequences, in any order. A present prefix is never replaced.
+
+    The entries of a layer that accepts no copies are dropped; the follower pulls them later.
+    """
     expected_bytes = sum(map(count_segment_entries, segments)) * cache.entry_bytes
     if len(payload) != expected_bytes:
         raise ProtocolError(f"cache update has {len(payload)} bytes, expected {expected_bytes}")
@@ -130,7 +137,7 @@ def apply_segments(
             continue  # the follower finds the gap, and pulls it
         ends = starts + layout.token_counts
         for layer, entries in zip(segment.layers, layer_entries, strict=True):
-            if not (layer_cache := cache.layers.get(layer)):
+            if not (layer_cache := cache.layers.get(layer)) or not accepts_copies(layer):
                 continue
             lengths = layer_cache.lengths[indexes]
             if not layer_cache.detached_ranges and starts.tobytes() == lengths.tobytes():

@@ -97,9 +97,12 @@ class Host:
         return create_cache_memory(size_bytes, max_bytes)
 
     def populate_pages(
-        self, get_memory: Callable[[], CacheMemory | None], byte_ranges: list[tuple[int, int]]
+        self,
+        get_memory: Callable[[], CacheMemory | None],
+        byte_ranges: list[tuple[int, int]],
+        is_throttled: bool,
     ) -> None:
-        populate_pages(get_memory, byte_ranges)
+        populate_pages(get_memory, byte_ranges, is_throttled)
 
     def get_total_memory_bytes(self) -> int:
         return psutil.virtual_memory().total

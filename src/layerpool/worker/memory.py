@@ -15,6 +15,7 @@ OWNED_EVICTION_DELAY_S = 8.0
 TIGHT_MEMORY_RATIO = 0.02  # of the limit; with less free, no free block stays resident
 MIN_TRIMMED_BLOCK_COUNT = 64
 MAX_PREPARED_BLOCK_COUNT = 128
+TRIM_STEP_BYTES = 64 * 2**20  # releasing them blocks the event loop for 3 to 10 ms
 MAX_RUNTIME_BYTES = 0.7 * RUNTIME_ALLOWANCE_BYTES  # resident besides weights and cache
 
 logger = logging.getLogger(__name__)
@@ -60,7 +61,7 @@ class MemoryGuard:
         All layers reach a new huge page at once, which stalled the event loop for 0.2 s.
         """
         cache = self._node.cache
-        if self._get_free_bytes() < 2 * TIGHT_MEMORY_RATIO * self.limit_bytes:
+        if cache.is_trimming or self._get_free_bytes() < 2 * TIGHT_MEMORY_RATIO * self.limit_bytes:
             return []
         # Half of the free blocks that `enforce_limit` leaves resident.
         max_count = max(cache.used_block_count // 4, MIN_TRIMMED_BLOCK_COUNT) // 2
@@ -73,10 +74,10 @@ class MemoryGuard:
         is_tight = self._get_free_bytes() < TIGHT_MEMORY_RATIO * self.limit_bytes
         for cache in node.caches:
             slack = 0 if is_tight else cache.used_block_count // 4
-            cache.trim_memory(max(slack, MIN_TRIMMED_BLOCK_COUNT))
+            cache.trim_memory(max(slack, MIN_TRIMMED_BLOCK_COUNT), TRIM_STEP_BYTES)
         if sum(map(self._get_missing_bytes, node.holdings)) > self._get_free_bytes():
             for cache in node.caches:
-                cache.trim_memory(0)
+                cache.trim_memory(0, TRIM_STEP_BYTES)
         if self._get_free_bytes() >= 0:
             self._within_limit_s = now_s
             return False

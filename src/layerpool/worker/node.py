@@ -65,6 +65,9 @@ class NodePort(Protocol):
     def pull_prompt_entries(self) -> None:
         """The prompt route's demand has changed, or its oldest microbatch is blocked."""
 
+    def populate_pages(self) -> None:
+        """Have the pages of the layers that accept no copies made resident."""
+
     def handle_assignment(self, is_new_revocation: bool) -> None:
         """Adjust transfers. After a revocation, all cache connections must be opened anew."""
 
@@ -491,11 +494,20 @@ class WorkerNode:
             return Verdict.WAIT
         return verdict
 
+    def accepts_copies(self, layer: int) -> bool:
+        """A replica waits for its pages to be populated, unless running streams need it."""
+        if (layer_cache := self.cache.layers.get(layer)) is None:
+            return False
+        return layer in self.decode_layers or self.cache.is_populated(layer_cache)
+
     def handle_cache_update(self, update: CacheUpdate, payload: Buffer) -> Verdict:
         layers = {layer for segment in update.segments for layer in segment.layers}
         verdict = self.validate_stamp(update.stamp, list(layers))
         if verdict is Verdict.ACCEPT:
-            self.caches.apply_update(update.segments, payload)
+            self.caches.apply_update(
+                update.segments, payload, self.accepts_copies, self.owned_layers
+            )
+            self._port.populate_pages()
             if self._queue and not self.jobs:
                 self._process_queue()
         return verdict

@@ -24,7 +24,8 @@ HUGE_PAGE_BYTES = 2 * 2**20
 MADV_POPULATE_WRITE = 23  # Linux 5.14 and later
 POPULATE_CHUNK_BYTES = 2 * 2**20  # a call holds the process's memory map lock
 RELEASE_CHUNK_BYTES = 16 * 2**20
-RELEASE_IDLE_RATIO = 4  # so that releasing takes a fifth of a core, which a CPU quota allows
+MIN_BACKGROUND_RELEASE_BYTES = 32 * 2**20
+IDLE_RATIO = 4  # so that a thread takes a fifth of a core, which a CPU quota allows
 MAP_FIXED = 0x10
 MEM_COMMIT, MEM_RESERVE, MEM_DECOMMIT, MEM_RELEASE = 0x1000, 0x2000, 0x4000, 0x8000
 PAGE_READWRITE = 4
@@ -44,7 +45,7 @@ class _LinuxMapping(mmap.mmap):
             self.release_queue.put(self)
 
     def update_release_queue(self) -> None:
-        is_large = len(self) >= MIN_HUGE_PAGE_MAPPING_BYTES
+        is_large = len(self) >= MIN_BACKGROUND_RELEASE_BYTES
         self.release_queue = _start_release_thread() if is_large else None
 
     def set_huge_pages(self, is_enabled: bool) -> None:
@@ -59,7 +60,7 @@ class _LinuxMapping(mmap.mmap):
             size_bytes = min(RELEASE_CHUNK_BYTES, len(self) - offset)
             start_s = time.thread_time()
             _load_libc().madvise(address + offset, size_bytes, mmap.MADV_DONTNEED)
-            time.sleep(RELEASE_IDLE_RATIO * (time.thread_time() - start_s))
+            time.sleep(IDLE_RATIO * (time.thread_time() - start_s))
         self.close()
 
 
@@ -221,7 +222,9 @@ def create_cache_memory(size_bytes: int, max_bytes: int) -> CacheMemory:
 
 
 def populate_pages(
-    get_memory: Callable[[], CacheMemory | None], byte_ranges: list[tuple[int, int]]
+    get_memory: Callable[[], CacheMemory | None],
+    byte_ranges: list[tuple[int, int]],
+    is_throttled: bool = False,
 ) -> None:
     """Make page-aligned `byte_ranges` resident, without changing a byte.
 
@@ -229,8 +232,10 @@ def populate_pages(
     """
     for start, end in byte_ranges:
         for offset in range(start, end, POPULATE_CHUNK_BYTES):
-            memory = get_memory()
+            memory, start_s = get_memory(), time.thread_time()
             if not memory or not memory.populate_range(
                 offset, min(offset + POPULATE_CHUNK_BYTES, end)
             ):
                 return
+            if is_throttled:
+                time.sleep(IDLE_RATIO * (time.thread_time() - start_s))

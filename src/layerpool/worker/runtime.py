@@ -4,11 +4,10 @@ from __future__ import annotations
 
 import asyncio
 import math
-import weakref
 from collections.abc import Awaitable, Callable
 from itertools import pairwise
 
-from layerpool.environment import create_thread_pool, get_process_time_s, get_time_s
+from layerpool.environment import get_process_time_s, get_time_s
 from layerpool.models.interface import Backend, ByteArray, ModelManifest
 from layerpool.protocol.messages import (
     Message,
@@ -22,7 +21,7 @@ from layerpool.settings import Address, WorkerLimits, WorkerSettings
 from layerpool.transport.connection import Connection
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.tasks import TaskSet
-from layerpool.worker.cache import LayerCache, PagedCache
+from layerpool.worker.cache import PagedCache
 from layerpool.worker.cache_follower import CacheFollower
 from layerpool.worker.cache_publisher import CachePublisher
 from layerpool.worker.executor import Executor
@@ -30,13 +29,15 @@ from layerpool.worker.host import Host
 from layerpool.worker.jobs import Job
 from layerpool.worker.link_probe import LinkMonitor
 from layerpool.worker.links import ActivationLink
-from layerpool.worker.memory import MemoryGuard
+from layerpool.worker.memory import TRIM_STEP_BYTES, MemoryGuard
 from layerpool.worker.node import WorkerNode
+from layerpool.worker.page_population import PagePopulator
 from layerpool.worker.weight_disk import WeightDisk
 from layerpool.worker.weight_files import WeightFiles
 from layerpool.worker.weight_loader import WeightLoader
 
 MAINTENANCE_INTERVAL_S = 0.5
+TRIM_INTERVAL_S = 0.005
 BUSY_DURATION_S = 60.0
 
 
@@ -75,7 +76,7 @@ class WorkerRuntime:
             endpoint,
             locate_weights,
             lambda layer: self._memory.has_memory_for(layer),
-            self._follow_layers,
+            self._report_loaded_layer,
         )
         layer_sizes = [file.size_bytes for file in manifest.layers]
         self._memory: MemoryGuard = MemoryGuard(self.node, self.loader, layer_sizes)
@@ -87,8 +88,7 @@ class WorkerRuntime:
         self._limits = WorkerLimits(0, 0)
         self._stop_s = math.inf  # when the present pause times out
         self._failure_domain = settings.failure_domain
-        self._populated_caches: weakref.WeakSet[LayerCache] = weakref.WeakSet()
-        self._page_populator = create_thread_pool("page-populator")
+        self._populator = PagePopulator(host, cache, self._follower.request_lengths)
         self._links: dict[str, ActivationLink] = {}
         self._link_monitor = LinkMonitor(endpoint)
         self._job_start_s = -BUSY_DURATION_S
@@ -198,9 +198,16 @@ class WorkerRuntime:
     def pull_prompt_entries(self) -> None:
         self._follower.pull_prompt_entries()
 
+    def populate_pages(self) -> None:
+        cache = self.node.cache
+        if not all(map(cache.is_populated, cache.layers.values())):
+            self._populator.populate_new_blocks()
+
     def handle_assignment(self, is_new_revocation: bool) -> None:
         if assignment := self.node.assignment:
-            is_throttled = self.node.name in assignment.degraded_nodes
+            self._populator.is_throttled = is_throttled = (
+                self.node.name in assignment.degraded_nodes
+            )
             is_decoding = any(stage.node == self.node.name for stage in self.node.plans[-1].stages)
             self._endpoint.link.set_conditions(
                 assignment.link_bytes_per_s, assignment.is_stopped, is_throttled, is_decoding
@@ -226,26 +233,14 @@ class WorkerRuntime:
         self._send_to_leader(self.create_report(is_for_leader=True))
 
     def _follow_layers(self, is_new_revocation: bool = False) -> None:
-        """Populate new layers' pages, so that copies into them do not fault on the event loop."""
         self._memory.admit_caches()
-        cache = self.node.cache
-        for layer_cache in cache.layers.values():
-            if layer_cache not in self._populated_caches:
-                self._populated_caches.add(layer_cache)
-                self._populate_pages(layer_cache, cache.get_resident_page_ranges())
+        self._populator.populate_new_blocks()
         self._follower.update_sources(is_new_revocation)
 
-    def _populate_pages(self, layer_cache: LayerCache, byte_ranges: list[tuple[int, int]]) -> None:
-        """A throttled worker lets pages fault one by one, so that its heartbeats get CPU time."""
-        if self.node.assignment and self.node.name in self.node.assignment.degraded_nodes:
-            return
-        get_memory = weakref.ref(layer_cache.memory)
-        self._page_populator.submit(self._host.populate_pages, get_memory, byte_ranges)
-
-    def _prepare_pages(self) -> None:
-        if byte_ranges := self._memory.prepare_pages():
-            for layer_cache in self.node.cache.layers.values():
-                self._populate_pages(layer_cache, byte_ranges)
+    def _report_loaded_layer(self) -> None:
+        """A failover may wait for this layer, so the leader learns of it before the heartbeat."""
+        self._follow_layers()
+        self._send_to_leader(self.create_report(is_for_leader=True))
 
     def _get_addresses(self) -> dict[str, Address]:
         return self.node.assignment.addresses if self.node.assignment else {}
@@ -276,9 +271,23 @@ class WorkerRuntime:
             elif self._memory.admit_caches():
                 self._follow_layers()
             self.loader.is_prefetch_enabled = self._host.is_prefetch_enabled()
-            self._prepare_pages()
+            self._populator.populate_ranges(self._memory.prepare_pages())
+            self._populator.populate_new_blocks()
             self._link_monitor.record_traffic()
             self._resident_bytes = self._host.get_resident_bytes()
             self._peak_resident_bytes = max(self._peak_resident_bytes, self._resident_bytes)
             self._memory.limit_runtime_memory(get_time_s(), self._resident_bytes)
-            await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+            if any(cache.is_trimming for cache in self.node.caches):
+                await self._continue_trimming()
+            else:
+                await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+
+    async def _continue_trimming(self) -> None:
+        """Only this thread may release free blocks, since it may allocate them at any time."""
+        deadline_s = get_time_s() + MAINTENANCE_INTERVAL_S
+        await asyncio.sleep(TRIM_INTERVAL_S)
+        for cache in self.node.caches:
+            while cache.is_trimming and get_time_s() < deadline_s:
+                cache.trim_memory(0, TRIM_STEP_BYTES)
+                await asyncio.sleep(TRIM_INTERVAL_S)
+        self.loader.update_layers()  # a layer may fit now
