@@ -45,3 +45,20 @@ are up to 10 s old. Days are UTC, so that coordinators in different time zones a
 
 Daily counts have store keys of their own. Inside the totals' entries, 92 days of 300 keys would be
 read and written again at every save.
+
+## The daily limit as a bound
+
+0.2.0 checked the count only at admission, and one answer took a key to 3,212 of its 100 tokens.
+
+| Option | Result |
+| --- | --- |
+| Lower `max_tokens` to what is left | Fixes that case, but 50 simultaneous requests each get all of it. |
+| Also end running streams at the limit | No false refusal, but breaks the promise that an admitted request finishes. |
+| Also reserve each running request's `max_tokens` | Chosen. A key whose remainder is a few contexts gets a retryable 429 for parallel requests without `max_tokens`. |
+
+Reservations are not in the store, which would cost a write for each request, so each gateway has its own.
+
+## Unique names
+
+A 409 for a name in use would break scripts that create their keys at each run, as this project's own promise
+checker does. Creation adds a number instead, and only a rename is refused.

@@ -19,8 +19,30 @@ every node's speed and memory each second. Two runs each, on a shared machine wi
 The two changes were not measured apart. A library such as Preact would do the same as `dom.js`, but
 must be copied into the repository or built, since the page loads nothing from other hosts.
 
-Moving an element clears its selection and focus, and rows are sorted by their first layer, so they
-do move. A row that has either stays in place, and the others move around it.
+Moving an element clears its selection and focus, so a row that has either stays in place, and the others move
+around it.
+
+## The row under the pointer
+
+In 0.2.0 rows were grouped by pipeline and sorted by their first layer. Taking a desktop out reordered them, and a
+late "Put back" took out another one.
+
+| Option | Result |
+| --- | --- |
+| Confirm each action | Stops the wrong action, but the row still has to be found again. |
+| Freeze the order while the pointer is over the table | The rows jump when it leaves, and touch screens have no pointer. |
+| Sort by name, with the pipelines in a table of their own | Chosen. It loses the staircase of layers, which desktops with several stages no longer form. |
+
+Sorting was not enough: a banner that appears above, or a row that gains a second line, moves every button by more
+than its height. `scroll_anchor.js` therefore scrolls by the displacement of the hovered button.
+
+Send and Stop first had `disabled`. The second click of a double click then hit a disabled button, which drops the
+focus, so they have `aria-disabled`.
+
+## Firefox
+
+Playwright 1.66 can start Debian's Firefox ESR 153, but fails at `emulation.setMediaFeaturesOverride`, which that
+version lacks. The test needs four WebDriver BiDi commands, and sends them itself.
 
 ## Outages
 

@@ -10,7 +10,7 @@ from layerpool.models.reference import verify_streams
 from tests.coordinator.command_pool import CommandPool, read_events, read_token_ids
 
 REQUEST = {"prompt": [5, 6, 7], "seed": 1, "max_tokens": 20, "temperature": 1.0, "ignore_eos": True}
-BODY = REQUEST | {"stream": True, "return_token_ids": True}
+BODY = REQUEST | {"model": "default", "stream": True, "return_token_ids": True}
 
 
 def create_model(pool, name, layer_count):
@@ -95,3 +95,11 @@ def test_policy_refuses_another_tokenizer_and_names_the_revision():
     policy.set_model(ModelIdentity("model", "digest", "tokenizer", "abc123"))
     with pytest.raises(LayerpoolError, match=r"another tokenizer .* abc123 .* change-model"):
         policy.check_model(ModelIdentity("model", "digest", "other"))
+
+
+def test_change_model_finds_the_pool_of_a_cluster_file(start_pool, tmp_path, monkeypatch):
+    pool, commands = start_pool(workers=1), CommandPool(tmp_path)
+    monkeypatch.setenv("LAYERPOOL_CLUSTER", str(pool.cluster_path))
+    commands.run_command("change-model", create_model(commands, "second", 4))
+    pool.wait_until(lambda: pool.get_status().model == "second", "the new model")
+    assert "initial" in commands.run_command("token", "list")

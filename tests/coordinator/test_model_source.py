@@ -10,6 +10,7 @@ from layerpool.coordinator import model_source
 from layerpool.coordinator.model_source import SOURCE_STAMP_FILE_NAME, open_or_import_model
 from layerpool.models.files import ModelError
 from layerpool.models.llama import import_checkpoint, importer
+from tests.coordinator.command_pool import CommandPool
 from tests.models.llama.checkpoints import (
     DEFAULT_SETTINGS,
     TOKENIZER,
@@ -134,7 +135,7 @@ def test_damaged_layer_file_is_named(checkpoint_path, caplog):
     with pytest.raises(ModelError, match=f"{path.name} of layer 1 fails its checksum"):
         model.check_layer_files(reads_content=True)
     path.unlink()
-    open_checkpoint(checkpoint_path)
+    open_checkpoint(model.path)
     assert f"cannot supply the weights: file {path} of layer 1 is missing" in caplog.text
 
 
@@ -144,3 +145,35 @@ def test_context_limit_changes_no_digest(checkpoint_path):
     assert get_identity(model) == (digest, tokenizer_digest, 100)
     with pytest.raises(ModelError, match="max_context_tokens=513 exceeds the 512"):
         open_checkpoint(checkpoint_path, max_context_tokens=513)
+
+
+@pytest.mark.parametrize("damage", ["directory", "file", "size"])
+def test_deleted_layer_files_are_imported_again(checkpoint_path, damage):
+    model = open_checkpoint(checkpoint_path)
+    path = model.path / "layers" / f"{model.manifest.layers[1].digest}.bin"
+    if damage == "directory":
+        shutil.rmtree(path.parent)
+    elif damage == "file":
+        path.unlink()
+    else:
+        os.truncate(path, 10)
+    assert not model.has_weights
+    assert open_checkpoint(checkpoint_path).path == model.path
+    model.check_layer_files(reads_content=True)
+
+
+def test_layer_files_that_are_deleted_while_serving_are_named(tmp_path, checkpoint_path):
+    with CommandPool(tmp_path) as pool:
+        pool.start_coordinator(0, checkpoint_path)
+        pool.wait_for_log("c0", "Serving at")
+        access = pool.read_access()
+        shutil.rmtree(next(tmp_path.glob("c0/models/*/layers")))
+        pool.start_worker("desk", "--join", access["worker_token"])
+        pool.wait_for_status(
+            access["admin_key"], lambda status: status["outage"]["cause"] == "weights_missing"
+        )
+        text = pool.run_command("status", "--cluster", tmp_path / "c0")
+        assert "are missing" in text and "Restart the coordinators" in text
+        pool.kill_nodes("c0")
+        pool.start_coordinator(0, checkpoint_path)
+        pool.wait_for_status(access["admin_key"])

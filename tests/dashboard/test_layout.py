@@ -3,11 +3,12 @@
 import msgspec
 import pytest
 
-from layerpool.protocol.plans import Stage
-from layerpool.protocol.status import LayerMove
+from layerpool.gateway.api_keys import ApiKeys
+from layerpool.protocol.plans import Stage, create_stages
+from layerpool.protocol.status import Diagnosis, LayerMove
 from tests.dashboard.actions import expect, get_node_row, sign_in, wait_for_refresh
 from tests.gateway.conftest import admin_key, gateway, start_gateway, store  # noqa: F401
-from tests.gateway.fakes import MARKUP_NODE_NAME
+from tests.gateway.fakes import MARKUP_NODE_NAME, wait_until
 
 COUNT_MUTATIONS = """() => {
   window.mutationCount = 0;
@@ -99,17 +100,20 @@ async def test_narrow_window(dashboard):
 
 async def test_refresh_of_a_large_pool_changes_only_what_differs(dashboard, status):
     enlarge_status(status, 300, 18)
-    await expect(dashboard.locator("#nodes tr")).to_have_count(318)
+    await expect(dashboard.locator("#nodes tr")).to_have_count(300)
     await get_node_row(dashboard, "desk-000").locator("strong").select_text()
+    await dashboard.mouse.move(0, 0)
     await dashboard.evaluate(COUNT_MUTATIONS)
     status.nodes[7].speed = 0.5
     await wait_for_refresh(dashboard)
     assert await dashboard.evaluate("mutationCount") == 2  # the bar's width and its label
 
     status.nodes[0].pipeline_id = 17
-    await expect(dashboard.locator("#nodes strong").first).to_have_text("desk-018")
+    await expect(dashboard.locator("#nodes .name").first).to_have_text("desk-000 pipeline 17")
     assert await dashboard.evaluate("getSelection().toString()") == "desk-000"
 
+    await dashboard.get_by_label("Filter desktops").fill("pipeline 1")
+    await expect(dashboard.locator("#nodes strong")).to_have_count(17)
     await dashboard.get_by_label("Filter desktops").fill("DESK-29")
     await expect(dashboard.locator("#nodes strong")).to_have_count(10)
     next(node for node in status.nodes if node.name == "desk-295").is_degraded = True
@@ -122,3 +126,89 @@ async def test_desktop_on_both_routes(dashboard, status):
     status.nodes[0].owned_layers = list(range(8))
     computes = get_node_row(dashboard, "desk-1").locator(".computes")
     await expect(computes).to_have_text("0\u20134 prompts 3\u20137")
+
+
+async def test_desktop_with_several_stages_on_each_route(dashboard, status):
+    pipeline, node = status.pipelines[0], status.nodes[0]
+    pipeline.stages = list(create_stages("desk-1" if x == "a" else x for x in "abbaabba"))
+    pipeline.prompt_stages = list(create_stages("desk-1" if x == "a" else x for x in "babbbaba"))
+    node.owned_layers, node.standby_layers = [0, 1, 3, 4, 5, 7], [2, 6]
+    row = get_node_row(dashboard, "desk-1")
+    await expect(row.locator(".computes")).to_have_text("0, 3\u20134, 7 prompts 1, 5, 7")
+    for role, count in (("decode", 3), ("prompt", 3), ("standby", 2)):
+        await expect(row.locator(f".{role}")).to_have_count(count)
+
+
+async def test_slow_owner_of_only_prompt_layers(dashboard, status):
+    pipeline, node = status.pipelines[0], status.nodes[1]
+    pipeline.stages, pipeline.prompt_stages = [Stage("desk-1", 0, 8)], [Stage(node.name, 0, 8)]
+    node.owned_layers = list(range(8))
+    row = get_node_row(dashboard, node.name)
+    await expect(row.locator(".computes")).to_have_text("prompts 0\u20137")
+    await expect(row.locator(".state .warning")).to_have_text("serving, slow")
+    await expect(dashboard.locator("#health")).to_have_text("Serving, with 1 slow desktop")
+
+
+@pytest.mark.parametrize("view_name", ["Pool", "Keys"])
+async def test_rebalancing_off_stays_visible(dashboard, status, view_name):
+    status.is_rebalancing_enabled = False
+    await dashboard.get_by_role("link", name=view_name).click()
+    await expect(dashboard.locator("#health")).to_contain_text("rebalancing off")
+
+
+@pytest.mark.parametrize("has_banner_at_first", [False, True])
+async def test_button_stays_under_the_pointer(dashboard, status, gateway, has_banner_at_first):  # noqa: F811
+    await dashboard.set_viewport_size({"width": 1280, "height": 2000})
+    enlarge_status(status, 6, 1)
+    banners = [Diagnosis("single_copy", "A long warning. " * 20, "A remedy.")]
+    status.warnings = banners if has_banner_at_first else []
+    requests = []
+
+    async def record_drain(name, is_drained):
+        requests.append((name, is_drained))
+
+    gateway.backend.set_drained = record_drain
+    await wait_for_refresh(dashboard)
+    box = await dashboard.get_by_role("button", name="Take out desk-003").bounding_box()
+    await dashboard.mouse.dblclick(box["x"] + 20, box["y"] + box["height"] / 2)
+    for node in status.nodes[1], status.nodes[3]:
+        node.state, node.drain_reasons = "drained", ["administrator"]
+        node.owned_layers, node.pipeline_id = [], None
+    status.warnings = [] if has_banner_at_first else banners
+    await expect(dashboard.get_by_role("button", name="Put back desk-003")).to_be_focused()
+    await wait_for_refresh(dashboard)
+    await dashboard.mouse.down()
+    await dashboard.mouse.up()
+    await wait_until(lambda: len(requests) == 2)
+    assert requests == [("desk-003", True), ("desk-003", False)]
+
+
+@pytest.mark.parametrize(
+    ("width", "height", "min_button_height"), [(390, 664, 44), (1280, 720, 24)]
+)
+async def test_long_names_leave_every_button_on_screen(
+    dashboard,
+    status,
+    store,  # noqa: F811
+    width,
+    height,
+    min_button_height,
+):
+    await dashboard.set_viewport_size({"width": width, "height": height})
+    await ApiKeys(store).create_key("W" * 128, cache_group="W" * 128, max_tokens_per_day=10**9)
+    enlarge_status(status, 3, 2)
+    status.model = "W" * 100
+    for node in status.nodes:
+        node.name, node.loss_effect, node.explanation = node.name + "W" * 56, "none", "W" * 100
+    status.nodes[1].owned_layers = [*range(10, 20), *range(30, 40), *range(50, 60), 70, 71]
+    status.nodes[2].state, status.nodes[2].last_seen_unix_time_s = "unreachable", 1e9
+    await wait_for_refresh(dashboard)
+    for name, last_button in (("Pool", "Remove"), ("Keys", "Revoke WWW"), ("Chat", "Send")):
+        await dashboard.get_by_role("link", name=name).click()
+        await expect(dashboard.get_by_role("button", name=last_button)).to_be_visible()
+        assert await dashboard.evaluate("document.documentElement.scrollWidth") <= width
+        for button in await dashboard.get_by_role("button").all():
+            box = await button.bounding_box()
+            assert 0 <= box["x"] < box["x"] + box["width"] <= width
+            assert box["height"] >= min_button_height
+    await expect(dashboard.locator("#chat-send")).to_be_in_viewport(ratio=1)

@@ -67,10 +67,12 @@ async def test_taking_out_adding_and_removing_desktops(local_pool, page, tmp_pat
     await click_button(page, f"Remove {name}")
     await page.locator("#confirm-button").click()
     await expect(row).to_have_count(0)
+    await expect(page.locator("#nodes")).to_be_focused()
     assert name not in [node.name for node in pool.get_status().nodes]
 
     await click_button(page, "Turn rebalancing off")
     await expect(page.locator("#rebalancing")).to_have_text("Turn rebalancing on")
+    await expect(page.locator("#diagnoses")).to_contain_text("Rebalancing is off")
     assert not pool.get_status().is_rebalancing_enabled
 
     await click_button(page, "Add a desktop")
@@ -104,7 +106,7 @@ async def test_four_reasons_to_be_out_are_distinct(start_pool, page, tmp_path):
         "paused": "^paused by its owner",
         "night": "^off by its schedule",
         "drained": "^taken out",
-        "dead": r"^down since \d\d:\d\d:\d\dtaken out",
+        "dead": r"^off since \d\d:\d\d:\d\dtaken out",
     }.items():
         await expect(get_node_row(page, name).locator(".state")).to_have_text(re.compile(pattern))
 
@@ -122,7 +124,7 @@ async def test_keys_with_limits_and_a_users_chat(local_pool, page):
     await click_button(page, "Create a key")
     await page.get_by_label("Name", exact=True).fill(MARKUP)
     await page.get_by_label("Priority").select_option("batch")
-    await page.get_by_label("Tokens a day").fill("10")
+    await page.get_by_label("Tokens a day").fill("50")
     await click_button(page, "Save")
     secret = await read_copied_secret(page)
     await expect(page.locator("#secret-text")).to_be_empty()
@@ -131,12 +133,12 @@ async def test_keys_with_limits_and_a_users_chat(local_pool, page):
     await submit_key(page, secret)
     await expect(page.locator("#health")).to_have_text("Ready")
     await expect(page.get_by_role("link")).to_have_count(0)
-    await send_message(page, MARKUP, 12)
+    await send_message(page, MARKUP, 100)
     await expect(page.locator("#chat-log")).to_contain_text(MARKUP)
     await expect(page.locator("#chat-log .assistant p")).not_to_be_empty()
-    await expect(page.locator("#chat-send")).to_be_visible()
+    await expect(page.locator("#chat-send")).to_be_enabled()
     await send_message(page, "Again", 12)
-    await expect(page.locator("#chat-error")).to_contain_text("of its 10 tokens a day")
+    await expect(page.locator("#chat-error")).to_contain_text("used 50 of its 50 tokens a day")
     await expect(page.get_by_label("Message")).to_have_value("Again")
 
     await click_button(page, "Sign out")

@@ -82,7 +82,7 @@ async def test_dead_desktops(start_pool, page):
     await expect(health).to_have_text("Serving, with 3 of 4 desktops down")
     await expect(page.locator("#summary")).to_contain_text("1 of 4 desktops connected")
     await expect(get_node_row(page, "desk-0")).to_contain_text(re.compile(r"down since \d\d:\d\d"))
-    await expect(get_node_row(page, "desk-3").locator(".loss")).to_have_text("streams pause")
+    await expect(get_node_row(page, "desk-3").locator(".loss")).to_have_text("the pool stops")
 
     await start_reproducible_chat(page)
     pool.kill_host("desk-3")
@@ -104,7 +104,7 @@ async def test_failover_and_bad_gateway_behind_a_proxy(start_pool, page, tmp_pat
         pool.kill_host(leader)
         await check_chat_answer(page, pool)
         await page.get_by_role("link", name="Pool").click()
-        await expect(page.locator("#nodes")).to_contain_text(re.compile(f"leader (?!{leader})"))
+        await expect(page.locator("[data-label=Leader]")).to_have_text(re.compile(f"^(?!{leader})"))
         await expect(health).to_have_text(re.compile("Ready|Serving"))
 
         for host in pool.spec.coordinator_names:

@@ -180,6 +180,9 @@ class FakeBackend:
     def is_ready(self):
         return self.refusal is None
 
+    def is_admitting(self):
+        return self.refusal is None
+
     async def set_drained(self, node, is_drained):
         if node != "desk-1":
             raise UnknownNodeError(f"no node is named {node!r}")
@@ -233,6 +236,7 @@ class FakeBackend:
             model="fake",
             layer_count=8,
             is_ready=self.is_ready(),
+            is_admitting=self.is_admitting(),
             is_rebalancing_enabled=self.is_rebalancing_enabled,
             coordinators=["coordinator-0"],
             pipelines=[pipeline],

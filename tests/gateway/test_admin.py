@@ -180,3 +180,17 @@ async def test_metric_names_are_standard(gateway, session):
     command = ["promtool", "check", "metrics"]
     result = subprocess.run(command, input=text, capture_output=True, text=True)
     assert (result.returncode, result.stderr) == (0, "")
+
+
+async def test_names_of_keys_are_unique_across_gateways(start_gateway, admin_session, admin_key):
+    urls = [f"{(await start_gateway()).url}/admin/keys" for _ in range(2)]
+    requests = [admin_session.post(url, json={"name": "ana"}) for url in urls * 2]
+    created = {x["name"]: x["id"] for x in await asyncio.gather(*map(read_json, requests))}
+    assert sorted(created) == ["ana", "ana (2)", "ana (3)", "ana (4)"]
+    second_url = f"{urls[0]}/{created['ana (2)']}"
+    refusal = await read_json(admin_session.patch(second_url, json={"name": " Ana"}), 409)
+    assert refusal["error"]["code"] == "key_name_taken"
+    await read_json(admin_session.delete(f"{urls[1]}/{created['ana']}"))
+    await read_json(admin_session.patch(second_url, json={"name": "ana"}))
+    listing = await read_json(admin_session.get(urls[0]))
+    assert listing["current_key_id"] == get_key_id(admin_key)

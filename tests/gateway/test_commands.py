@@ -1,14 +1,17 @@
 import asyncio
 import json
+import re
 
 import pytest
 import typer
 from typer.testing import CliRunner
 
 from layerpool.cli import admin, chat
-from layerpool.cli.tables import format_layers, print_status
+from layerpool.cli.tables import print_status
 from layerpool.errors import LayerpoolError
-from layerpool.protocol.status import Diagnosis
+from layerpool.gateway.metrics import Metrics
+from layerpool.protocol.plans import create_stages
+from layerpool.protocol.status import Diagnosis, format_layers
 from tests.gateway.fakes import MARKUP_NODE_NAME, find_free_port
 
 
@@ -130,3 +133,33 @@ async def test_key_settings_and_usage(run_command, gateway):
     await run_command("chat", "hi", "--key", key)
     columns = (await run_command("key", "usage")).splitlines()[-1].split()
     assert columns[1:] == [row["id"], "ana", "1", "9", "0", "4"]
+
+
+async def test_keys_are_selected_by_name(run_command, store):
+    assert "admin (in use)" in await run_command("key", "list")
+    [entry] = [x for x in (await store.get_prefix("keys/")).values() if b'"user"' in x.value]
+    duplicate = json.loads(entry.value) | {"id": "key-earlier"}  # as release 0.2.0 allowed
+    await store.commit({"keys/key-earlier": json.dumps(duplicate).encode()})
+    with pytest.raises(LayerpoolError, match=r"key-earlier.*pass one of these ids"):
+        await run_command("key", "revoke", "user")
+    await run_command("key", "update", "key-earlier", "--max-tokens-per-day", "5")
+    await run_command("key", "revoke", "key-earlier")
+    await run_command("key", "update", "user", "--name", "ana")
+    await run_command("key", "revoke", "ana")
+    rows = json.loads(await run_command("key", "list", "--json"))
+    assert sorted(row["name"] for row in rows if row["is_revoked"]) == ["ana", "user"]
+    with pytest.raises(LayerpoolError, match="no API key has the id 'ana'"):
+        await run_command("key", "revoke", "ana")
+
+
+async def test_status_and_metrics_of_several_stages(gateway, capsys):
+    status = await gateway.backend.get_status()
+    pipeline, node = status.pipelines[0], status.nodes[0]
+    pipeline.stages = list(create_stages("desk-1" if x == "a" else x for x in "abbaabba"))
+    pipeline.prompt_stages = list(create_stages("desk-1" if x == "a" else x for x in "babbbaba"))
+    node.owned_layers, node.standby_layers = [0, 1, 3, 4, 5, 7], [2, 6]
+    print_status(status)
+    assert re.search(r"desk-1 .* 0,3-4,7 +1,5,7 +2,6 ", capsys.readouterr().out)
+    text = Metrics("fake").render_text(status).decode()
+    for name, value in (("stages", 6), ("owned_layers", 6), ("standby_layers", 2)):
+        assert f'layerpool_node_{name}{{model_name="fake",node="desk-1"}} {value}.0' in text

@@ -1,5 +1,6 @@
 """An outage names its cause, in the 503, in `status` and in the log."""
 
+import math
 import subprocess
 import sys
 import time
@@ -43,6 +44,10 @@ def wait_for_outage(pool, cause):
     return outage
 
 
+def list_warning_causes(pool):
+    return [warning.cause for warning in pool.get_status().warnings]
+
+
 def restart_coordinator(pool):
     (coordinator,) = pool.spec.coordinator_names
     pool.kill_host(coordinator)
@@ -76,7 +81,7 @@ def test_missing_memory_is_enough_to_serve(start_pool):
     limit_bytes = RUNTIME_ALLOWANCE_BYTES + 2 * TINY_MODEL.layer_weight_bytes
     pool.limit_memory("desk-0", limit_bytes)
     outage = wait_for_outage(pool, "insufficient_memory")
-    assert f"{outage.missing_memory_bytes} bytes" in outage.message
+    assert f"{math.ceil(outage.missing_memory_bytes / 1e7) / 100:.2f} GB are" in outage.message
     pool.limit_memory("desk-0", limit_bytes + outage.missing_memory_bytes)
     pool.wait_until_ready()
 
@@ -162,4 +167,4 @@ def test_worker_that_cannot_run_the_model_is_listed_with_the_reason(
         time.sleep(0.1)
     assert node.state == "incompatible"
     assert reason in node.explanation
-    assert [warning.cause for warning in pool.get_status().warnings] == ["workers_incompatible"]
+    assert list_warning_causes(pool) == ["workers_incompatible", "single_copy"]

@@ -26,7 +26,9 @@ class Client:
         self._pool = pool
         self._random = generator
         key_id = f"key-{generator.randrange(3)}"
-        self._key = SimpleNamespace(id=key_id, cache_scope=key_id, priority="interactive")
+        self._key = SimpleNamespace(
+            id=key_id, cache_scope=key_id, priority="interactive", max_tokens_per_day=None
+        )
         prompt_length = generator.randint(1, generator.choice([10, 35, MAX_PROMPT_TOKEN_COUNT]))
         prompt = [generator.randrange(VOCABULARY_SIZE) for _ in range(prompt_length)]
         if pool.has_conversations:

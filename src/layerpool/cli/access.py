@@ -42,6 +42,7 @@ ClusterOption = Annotated[
 
 class _CoordinatorEntry(msgspec.Struct):
     url: str
+    pid: int | None = None
 
 
 class _AccessFile(msgspec.Struct):
@@ -104,6 +105,23 @@ def find_pool(
         if not url.startswith(("http://", "https://")):
             raise LayerpoolError(f"URL {url!r} must start with http:// or https://")
     return PoolAccess([url.rstrip("/").removesuffix("/v1") for url in urls], key)
+
+
+def find_coordinator_directory(cluster_path: Path) -> Path:
+    """Return the data directory of a coordinator that a `--cluster` value describes."""
+    from layerpool.coordinator.state import STATE_FILE_NAME
+
+    directory = cluster_path if cluster_path.is_dir() else cluster_path.parent
+    if (directory / STATE_FILE_NAME).exists():
+        return directory
+    entries = _read_access_file(cluster_path).coordinators
+    for name in sorted(entries, key=lambda name: entries[name].pid is None):  # running ones first
+        if (directory / "hosts" / name / STATE_FILE_NAME).exists():
+            return directory / "hosts" / name
+    raise LayerpoolError(
+        f"no coordinator's data directory is next to {cluster_path}; run this command on a "
+        "coordinator's machine, with its --data-directory or --config"
+    )
 
 
 def _find_default_access_file() -> Path:

@@ -53,10 +53,15 @@ def drain_node(
     """Move all layers off a worker, and keep them off across restarts."""
     pool = find_pool(urls, key, cluster)
     pool.send_request("POST", "/admin/drain", {"node": node, "drained": not undo})
+    nodes = pool.send_request("GET", "/admin/status")["nodes"]
     if not undo:
         typer.echo(f"Draining {node}. Turn it off once `layerpool status` shows it as drained.")
+        if any(entry["name"] == node and entry["loss_effect"] == "outage" for entry in nodes):
+            typer.echo(
+                "The other workers cannot hold the model, so it keeps its layers until memory is "
+                "added. `layerpool status` says how much."
+            )
         return
-    nodes = pool.send_request("GET", "/admin/status")["nodes"]
     conditions = [
         CONDITIONS[key]
         for entry in nodes

@@ -9,6 +9,7 @@ from typing import Annotated
 
 import typer
 
+from layerpool.cli.access import DEFAULT_CLUSTER_PATH, find_coordinator_directory
 from layerpool.coordinator.config import CONFIG_VARIABLE, load_coordinator_config
 
 ConfigOption = Annotated[
@@ -19,6 +20,14 @@ DataDirectoryOption = Annotated[
     Path | None,
     typer.Option(
         help="The coordinator's keys and store.", show_default="the user's data directory"
+    ),
+]
+LocalClusterOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--cluster",
+        envvar="LAYERPOOL_CLUSTER",
+        help="A cluster.json or access.json of a pool on this machine, or its directory.",
     ),
 ]
 
@@ -161,9 +170,24 @@ def _get_data_directory(config_path: Path | None, data_directory: Path | None) -
     return Path(config.data_directory)
 
 
+def _find_data_directory(
+    config_path: Path | None, data_directory: Path | None, cluster_path: Path | None
+) -> Path:
+    """Return the directory of an existing pool. `cluster_path` yields to the other two."""
+    from layerpool.coordinator.state import STATE_FILE_NAME
+
+    path = _get_data_directory(config_path, data_directory)
+    if config_path or data_directory:
+        return path
+    if not cluster_path and DEFAULT_CLUSTER_PATH.exists() and not (path / STATE_FILE_NAME).exists():
+        cluster_path = DEFAULT_CLUSTER_PATH
+    return find_coordinator_directory(cluster_path) if cluster_path else path
+
+
 def create_token(
     config_path: ConfigOption = None,
     data_directory: DataDirectoryOption = None,
+    cluster: LocalClusterOption = None,
     is_coordinator: Annotated[
         bool, typer.Option("--coordinator", help="For a coordinator: gives full control.")
     ] = False,
@@ -176,14 +200,16 @@ def create_token(
     from layerpool.coordinator.access import CreateToken
     from layerpool.coordinator.commands import call_local_coordinator
 
-    path = _get_data_directory(config_path, data_directory)
+    path = _find_data_directory(config_path, data_directory, cluster)
     validity_s = 3600 * valid_hours or None
     request = CreateToken("coordinator" if is_coordinator else "worker", label, validity_s)
     typer.echo(asyncio.run(call_local_coordinator(path, request, str)))
 
 
 def list_tokens(
-    config_path: ConfigOption = None, data_directory: DataDirectoryOption = None
+    config_path: ConfigOption = None,
+    data_directory: DataDirectoryOption = None,
+    cluster: LocalClusterOption = None,
 ) -> None:
     """List the join tokens, and the nodes that have enrolled."""
     from rich.console import Console
@@ -194,7 +220,7 @@ def list_tokens(
     from layerpool.coordinator.policy import format_expiry
     from layerpool.security.authority import get_token_id
 
-    path = _get_data_directory(config_path, data_directory)
+    path = _find_data_directory(config_path, data_directory, cluster)
     listing = asyncio.run(call_local_coordinator(path, ListAccess(), AccessListing))
     states = {False: "valid", True: "revoked"}
     tokens = Table("token", "role", "created", "expires", "state", "label", box=None)
@@ -222,12 +248,13 @@ def revoke_token(
     token_id: Annotated[str, typer.Argument(help="As shown by `layerpool token list`.")],
     config_path: ConfigOption = None,
     data_directory: DataDirectoryOption = None,
+    cluster: LocalClusterOption = None,
 ) -> None:
     """Refuse further enrollments with a token. Nodes that have enrolled stay in the pool."""
     from layerpool.coordinator.access import RevokeToken
     from layerpool.coordinator.commands import call_local_coordinator
 
-    path = _get_data_directory(config_path, data_directory)
+    path = _find_data_directory(config_path, data_directory, cluster)
     asyncio.run(call_local_coordinator(path, RevokeToken(token_id), object))
     typer.echo(f"Revoked token {token_id}.")
 
@@ -236,12 +263,13 @@ def revoke_node(
     name: Annotated[str, typer.Argument(help="A worker's or coordinator's name.")],
     config_path: ConfigOption = None,
     data_directory: DataDirectoryOption = None,
+    cluster: LocalClusterOption = None,
 ) -> None:
     """Remove a node from the pool. Only a token created afterwards enrolls that name again."""
     from layerpool.coordinator.access import RevokeNode
     from layerpool.coordinator.commands import call_local_coordinator
 
-    path = _get_data_directory(config_path, data_directory)
+    path = _find_data_directory(config_path, data_directory, cluster)
     asyncio.run(call_local_coordinator(path, RevokeNode(name), object))
     typer.echo(f"Revoked node {name}. Revoke its token too, or it can enroll under another name.")
 
@@ -250,11 +278,14 @@ def back_up_pool(
     backup_path: Annotated[Path, typer.Argument(metavar="FILE", help="A new file.")],
     config_path: ConfigOption = None,
     data_directory: DataDirectoryOption = None,
+    cluster: LocalClusterOption = None,
 ) -> None:
     """Save the pool's state and certificate authority, while it serves."""
     from layerpool.coordinator.backup import write_backup
 
-    asyncio.run(write_backup(_get_data_directory(config_path, data_directory), backup_path))
+    asyncio.run(
+        write_backup(_find_data_directory(config_path, data_directory, cluster), backup_path)
+    )
     typer.echo(f"Wrote {backup_path}. Keep it private: it holds private keys and recent prompts.")
 
 
@@ -277,11 +308,12 @@ def change_model(
     ],
     config_path: ConfigOption = None,
     data_directory: DataDirectoryOption = None,
+    cluster: LocalClusterOption = None,
 ) -> None:
     """Switch the pool to another model. Keys and enrolled nodes stay; running requests end."""
     from layerpool.coordinator.model_change import request_model_change
 
-    path = _get_data_directory(config_path, data_directory)
+    path = _find_data_directory(config_path, data_directory, cluster)
     identity = asyncio.run(request_model_change(path, model))
     typer.echo(f"The pool's model is {identity.name}. `layerpool status` shows when it is loaded.")
 

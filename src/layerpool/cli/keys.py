@@ -3,11 +3,17 @@
 import json
 from enum import StrEnum
 from typing import Annotated, Any
-from urllib.parse import quote
 
 import typer
 
-from layerpool.cli.access import AdminKeyOption, ClusterOption, JsonOption, UrlOption, find_pool
+from layerpool.cli.access import (
+    AdminKeyOption,
+    ClusterOption,
+    JsonOption,
+    PoolAccess,
+    UrlOption,
+    find_pool,
+)
 from layerpool.errors import LayerpoolError
 
 
@@ -24,8 +30,8 @@ _SETTING_NAMES = (
     "max_tokens_per_day",
 )
 
-KeyIdArgument = Annotated[
-    str, typer.Argument(metavar="ID", help="As `layerpool key list` shows it.")
+KeyArgument = Annotated[
+    str, typer.Argument(metavar="KEY", help="Its name or id, as `layerpool key list` shows them.")
 ]
 PriorityOption = Annotated[
     Priority | None, typer.Option(help="Batch requests yield to interactive ones.")
@@ -49,8 +55,17 @@ def _collect_settings(context: typer.Context) -> dict[str, Any]:
     return {name: value or None for name, value in values.items() if value is not None}
 
 
-def _get_key_path(key_id: str) -> str:
-    return f"/admin/keys/{quote(key_id, safe='')}"
+def _find_key_id(pool: PoolAccess, name_or_id: str) -> str:
+    """Keys of earlier releases may share a name."""
+    rows = pool.send_request("GET", "/admin/keys?usage=false")["keys"]
+    if any(row["id"] == name_or_id for row in rows):
+        return name_or_id
+    key_ids: list[str] = [x["id"] for x in rows if x["name"] == name_or_id and not x["is_revoked"]]
+    if not key_ids:
+        raise LayerpoolError(f"no API key has the id {name_or_id!r}, and no valid one that name")
+    if len(key_ids) > 1:
+        raise LayerpoolError(f"{name_or_id!r} names {' and '.join(key_ids)}; pass one of these ids")
+    return key_ids[0]
 
 
 @key_app.command("create")
@@ -69,14 +84,15 @@ def create_key(
     """Create an API key, and print it to standard output."""
     body = _collect_settings(context) | {"is_admin": admin}
     created = find_pool(urls, key, cluster).send_request("POST", "/admin/keys", body)
-    typer.echo(f"Created {created['id']}. The key is shown only once:", err=True)
+    renaming = f" as {created['name']!r}, since its name is in use" * (created["name"] != name)
+    typer.echo(f"Created {created['id']}{renaming}. The key is shown only once:", err=True)
     typer.echo(created["key"])
 
 
 @key_app.command("update")
 def update_key(
     context: typer.Context,
-    key_id: KeyIdArgument,
+    name_or_id: KeyArgument,
     name: Annotated[str | None, typer.Option(help="Who or what uses the key.")] = None,
     priority: PriorityOption = None,
     cache_group: CacheGroupOption = None,
@@ -90,7 +106,9 @@ def update_key(
     changes = _collect_settings(context)
     if not changes:
         raise LayerpoolError("pass at least one setting; see `layerpool key update --help`")
-    find_pool(urls, key, cluster).send_request("PATCH", _get_key_path(key_id), changes)
+    pool = find_pool(urls, key, cluster)
+    key_id = _find_key_id(pool, name_or_id)
+    pool.send_request("PATCH", f"/admin/keys/{key_id}", changes)
     typer.echo(f"Updated {key_id}.")
 
 
@@ -104,11 +122,11 @@ def list_keys(
     """List the API keys with their settings and total usage."""
     from layerpool.cli.tables import print_keys
 
-    keys = find_pool(urls, key, cluster).send_request("GET", "/admin/keys")["keys"]
+    listing = find_pool(urls, key, cluster).send_request("GET", "/admin/keys")
     if as_json:
-        typer.echo(json.dumps(keys, indent=2))
+        typer.echo(json.dumps(listing["keys"], indent=2))
     else:
-        print_keys(keys)
+        print_keys(listing["keys"], listing["current_key_id"])
 
 
 @key_app.command("usage")
@@ -133,11 +151,13 @@ def list_usage(
 
 @key_app.command("revoke")
 def revoke_key(
-    key_id: KeyIdArgument,
+    name_or_id: KeyArgument,
     urls: UrlOption = None,
     key: AdminKeyOption = None,
     cluster: ClusterOption = None,
 ) -> None:
     """Revoke an API key, and end its streams."""
-    find_pool(urls, key, cluster).send_request("DELETE", _get_key_path(key_id))
+    pool = find_pool(urls, key, cluster)
+    key_id = _find_key_id(pool, name_or_id)
+    pool.send_request("DELETE", f"/admin/keys/{key_id}")
     typer.echo(f"Revoked {key_id}.")

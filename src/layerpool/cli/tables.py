@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import itertools
 import sys
 import time
 from collections.abc import Iterable, Iterator, Sequence
@@ -11,7 +10,16 @@ from typing import Any
 from rich.console import Console
 from rich.table import Table
 
-from layerpool.protocol.status import Cutover, DrainReason, NodeStatus, PoolStatus
+from layerpool.protocol.plans import Stage
+from layerpool.protocol.status import (
+    Cutover,
+    DrainReason,
+    LossEffect,
+    NodeStatus,
+    PipelineStatus,
+    PoolStatus,
+    format_layers,
+)
 
 CUTOVER_ROW_COUNT = 8
 MOVE_COUNT = 3  # in each row
@@ -21,6 +29,11 @@ DRAIN_REASON_TEXTS: dict[DrainReason, str] = {
     "owner": "paused by its owner",
     "schedule": "paused by its schedule",
     "shutdown": "shut down",
+}
+LOSS_EFFECT_TEXTS: dict[LossEffect, str] = {
+    "none": "streams continue",
+    "replay": "streams pause",
+    "outage": "the pool stops",
 }
 
 
@@ -43,27 +56,26 @@ def _format_share(part: int, total: int) -> str:
     return f"{part / max(total, 1):.0%}"
 
 
-def format_layers(layers: list[int]) -> str:
-    """Return inclusive ranges, such as `0-3,7`."""
-    ranges = []
-    for _, group in itertools.groupby(enumerate(sorted(layers)), lambda pair: pair[1] - pair[0]):
-        first, *others = (layer for _, layer in group)
-        ranges.append(f"{first}-{others[-1]}" if others else str(first))
-    return ",".join(ranges)
-
-
 def _format_state(node: NodeStatus) -> str:
     text: str = node.state
+    if node.state == "unreachable" and node.drain_reasons:
+        text = "off"
     if node.last_seen_unix_time_s is not None:
         text += time.strftime(" since %b %d %H:%M", time.localtime(node.last_seen_unix_time_s))
     if node.drain_reasons:
         text += f" ({', '.join(DRAIN_REASON_TEXTS[reason] for reason in node.drain_reasons)})"
-    return text + (", slow" if node.is_degraded else "")
+    return text + ", slow" * node.is_degraded + ", blocked" * node.is_drain_blocked
+
+
+def _format_readiness(status: PoolStatus) -> str:
+    if status.is_ready:
+        return "ready"
+    return f"not ready (new requests {'wait' if status.is_admitting else 'are refused'})"
 
 
 def _format_moves(cutover: Cutover) -> str:
     texts = [
-        f"{format_layers(list(range(move.start_layer, move.end_layer)))} "
+        f"{format_layers(range(move.start_layer, move.end_layer))} "
         f"{move.source} > {move.destination}" + (" (prompts)" if move.route == "prompt" else "")
         for move in cutover.moves[:MOVE_COUNT]
     ]
@@ -71,33 +83,48 @@ def _format_moves(cutover: Cutover) -> str:
     return ", ".join(texts) + (f", and {omitted_count} more" if omitted_count > 0 else "")
 
 
-def _create_node_row(node: NodeStatus) -> Sequence[object]:
+def _create_node_row(node: NodeStatus, pipeline: PipelineStatus | None) -> Sequence[object]:
+    def select_layers(stages: list[Stage]) -> set[int]:
+        layers = {layer for stage in stages if stage.node == node.name for layer in stage.layers}
+        return layers.intersection(node.owned_layers)
+
+    routes = (pipeline.stages, pipeline.prompt_stages) if pipeline else ([], [])
+    planned_layers, prompt_layers = map(select_layers, routes)
+    # During a move, a node still computes layers that the newest plan has given to another.
+    decode_layers = planned_layers | (set(node.owned_layers) - prompt_layers)
     return (
         node.name,
         _format_state(node),
         node.pipeline_id,
         None if node.speed is None else f"{node.speed:.0%}",
-        format_layers(node.owned_layers),
+        format_layers(decode_layers),
+        format_layers(prompt_layers),
         format_layers(node.standby_layers),
-        f"{node.memory_used_bytes / 1e9:.1f}/{node.memory_limit_bytes / 1e9:.1f}",
+        f"{node.memory_used_bytes / 1e9:.1f}/{node.memory_limit_bytes / 1e9:.1f}"
+        if node.memory_limit_bytes
+        else None,
+        node.loss_effect and LOSS_EFFECT_TEXTS[node.loss_effect],
     )
 
 
 def _list_hints(status: PoolStatus) -> Iterator[str]:
     """Explain the states that may not end without an action of the administrator."""
-    yield from map(str, filter(None, [status.outage, *status.warnings]))
+    if status.outage:
+        yield str(status.outage)
+    yield from (f"Warning: {warning}" for warning in status.warnings)
     if not any(node.transfers for node in status.nodes):
         for node in status.nodes:
-            if node.state == "draining" and node.drain_reasons == ["administrator"]:
+            is_waiting = node.state == "draining" and not node.is_drain_blocked
+            if is_waiting and node.drain_reasons == ["administrator"]:
                 yield (
                     f"{node.name} keeps its layers until the other nodes have memory for the "
-                    "model and its cache."
+                    "model and the cache of the running requests."
                 )
 
 
 def print_status(status: PoolStatus) -> None:
     _create_console().print(
-        f"{status.model}: {'ready' if status.is_ready else 'not ready'},",
+        f"{status.model}: {_format_readiness(status)},",
         f"{status.layer_count} layers,",
         f"rebalancing {'on' if status.is_rebalancing_enabled else 'off'}",
         f"\ncoordinators: {', '.join(status.coordinators)}",
@@ -118,6 +145,7 @@ def print_status(status: PoolStatus) -> None:
             for pipeline in status.pipelines
         ),
     )
+    pipelines: dict[int | None, PipelineStatus] = {x.pipeline_id: x for x in status.pipelines}
     nodes = sorted(
         status.nodes,
         key=lambda node: (
@@ -128,8 +156,11 @@ def print_status(status: PoolStatus) -> None:
         ),
     )
     _print_table(
-        ("Node", "State", "Pipeline", "Speed", "Layers", "Standby", "Memory (GB)"),
-        map(_create_node_row, nodes),
+        (
+            *("Node", "State", "Pipeline", "Speed"),
+            *("Layers", "Prompt layers", "Standby", "Memory (GB)", "If it is lost"),
+        ),
+        (_create_node_row(node, pipelines.get(node.pipeline_id)) for node in nodes),
     )
     _print_table(
         ("Transfer", "From", "To", "Done"),
@@ -171,7 +202,7 @@ _USAGE_COLUMNS = {
 }
 
 
-def print_keys(keys: list[dict[str, Any]]) -> None:
+def print_keys(keys: list[dict[str, Any]], current_key_id: str) -> None:
     columns = {
         "Priority": "priority",
         "Cache group": "cache_group",
@@ -185,7 +216,7 @@ def print_keys(keys: list[dict[str, Any]]) -> None:
         (
             (
                 key["id"],
-                key["name"],
+                key["name"] + " (in use)" * (key["id"] == current_key_id),
                 "revoked" if key["is_revoked"] else "admin" if key["is_admin"] else "user",
                 *(key[field] for field in columns.values()),
             )

@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Collection, Iterator
 
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.pool import count_missing_bytes
-from layerpool.protocol.status import Diagnosis, NodeState, NodeStatus, PipelineState
+from layerpool.protocol.status import Diagnosis, NodeState, NodeStatus, PipelineState, format_layers
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
 
 MAX_LISTED_NODE_COUNT = 3
@@ -16,6 +17,10 @@ STORE_UNAVAILABLE = Diagnosis(
     "store_unavailable",
     "This coordinator cannot write to the pool's store.",
     "Start a majority of the coordinators, and check their network and their free disk space.",
+)
+WEIGHTS_REMEDY = (
+    "Restart the coordinators, which import deleted layer files again from their checkpoint, or "
+    "start an origin or a desktop that has the weights."
 )
 NO_LEADER = Diagnosis(
     "no_leader",
@@ -30,21 +35,24 @@ def diagnose_outage(
     isolated_names: Collection[str],
     pipeline_states: Collection[PipelineState | None],
     min_worker_count: int,
+    missing_layers: Collection[int],
 ) -> Diagnosis:
-    """`pipeline_states` has None for a pipeline without a reachable leader."""
-    workers = [node for node in nodes if node.state != "origin"]
+    """`pipeline_states` has None for a pipeline without a reachable leader.
+
+    No connected node can supply the weights of `missing_layers`.
+    """
+    workers = [node for node in nodes if not node.is_origin]
     if not workers:
         return Diagnosis(
             "no_workers",
             "No worker has joined.",
             "`layerpool token create` prints a token for `layerpool worker --join`.",
+            dashboard_remedy="Select “Add a desktop” below.",
         )
     usable = [node for node in workers if node.state in USABLE_STATES]
-    if all(node.memory_limit_bytes for node in usable):  # a starting worker has not reported it
-        memory_bytes = [max(n.memory_limit_bytes - RUNTIME_ALLOWANCE_BYTES, 0) for n in usable]
-        if missing_bytes := count_missing_bytes(manifest, memory_bytes):
-            missing_bytes += RUNTIME_ALLOWANCE_BYTES
-            return _diagnose_shortage(workers, isolated_names, bool(usable), missing_bytes)
+    is_memory_known = all(node.memory_limit_bytes for node in usable)  # not for a starting worker
+    if is_memory_known and (missing_bytes := count_missing_memory(manifest, usable)):
+        return _diagnose_shortage(workers, isolated_names, bool(usable), missing_bytes)
     if error := _diagnose_errors(usable):
         return error
     if not pipeline_states and len(usable) < min_worker_count:
@@ -55,27 +63,54 @@ def diagnose_outage(
         )
     if pipeline_states and not any(pipeline_states):
         return NO_LEADER
-    absent_names = [node.name for node in nodes if node.state == "unreachable"]
-    absence = f" Not connected: {_join_items(absent_names, ', ')}." if absent_names else ""
+    absent = [node for node in nodes if node.state == "unreachable"]
+    absence = f" Not connected: {join_names(absent)}." if absent else ""
+    if missing_layers and pipeline_states:
+        return Diagnosis(
+            "weights_missing",
+            f"The weights of layers {format_layers(missing_layers)} are missing: no connected "
+            f"node has their files.{absence}",
+            WEIGHTS_REMEDY,
+        )
     return Diagnosis(
         "loading",
         f"The workers are loading layers.{absence}",
-        "`layerpool status` lists the transfers. Without any, start a node that has the weights.",
+        "Requests wait for them. `layerpool status` lists the transfers.",
+        dashboard_remedy="“Transfers” below shows their progress.",
     )
 
 
-def list_warnings(nodes: list[NodeStatus], isolated_names: Collection[str]) -> list[Diagnosis]:
+def list_warnings(
+    nodes: list[NodeStatus], isolated_names: Collection[str], has_weight_source: bool
+) -> list[Diagnosis]:
     """Return the faults that need an administrator, although the pool serves."""
-    faults = _diagnose_absences(nodes, isolated_names)
+    faults = _diagnose_absences([node for node in nodes if not node.is_origin], isolated_names)
     errors = _diagnose_errors([node for node in nodes if node.state in USABLE_STATES])
-    return [d for d in (*faults, errors) if d and d.cause != "workers_drained"]
+    weights = _diagnose_weight_sources(nodes, has_weight_source)
+    return [d for d in (*faults, errors, weights) if d and d.cause != "workers_drained"]
+
+
+def _diagnose_weight_sources(nodes: list[NodeStatus], has_weight_source: bool) -> Diagnosis | None:
+    effect = "Only the desktops have the model's weights, so losing one can stop the pool."
+    if origins := [node for node in nodes if node.is_origin and node.state != "origin"]:
+        return Diagnosis(
+            "origin_unreachable",
+            f"An origin is not connected: {join_names(origins)}."
+            + ("" if has_weight_source else f" {effect}"),
+            "Start it, or run `layerpool remove NODE` if it will not return.",
+            dashboard_remedy="Start it, or select “Remove” if it will not return.",
+        )
+    if has_weight_source:
+        return None
+    message = f"A coordinator's layer files are missing. {effect}"
+    return Diagnosis("weights_missing", message, WEIGHTS_REMEDY)
 
 
 def _diagnose_shortage(
     workers: list[NodeStatus], isolated_names: Collection[str], has_memory: bool, missing_bytes: int
 ) -> Diagnosis:
     """Workers that are out of service come first; more memory is the last remedy."""
-    amount = f"{missing_bytes / 1e9:.2f} GB ({missing_bytes} bytes)"
+    amount = format_memory(missing_bytes)
     causes = list(_diagnose_absences(workers, isolated_names))
     if not causes:
         return Diagnosis(
@@ -90,7 +125,8 @@ def _diagnose_shortage(
         effect if has_memory else "No worker is left.",
     ]
     remedy = " ".join(cause.remedy for cause in causes)
-    return Diagnosis(causes[0].cause, " ".join(messages), remedy, missing_bytes)
+    dashboard_remedy = " ".join(cause.dashboard_remedy or cause.remedy for cause in causes)
+    return Diagnosis(causes[0].cause, " ".join(messages), remedy, missing_bytes, dashboard_remedy)
 
 
 def _diagnose_absences(
@@ -115,23 +151,28 @@ def _diagnose_absences(
             "workers_incompatible",
             f"Workers cannot run the model: {_join_explanations(incompatible)}.",
             "Install the coordinators' version of layerpool there, or run `layerpool remove NODE`.",
+            dashboard_remedy="Install the coordinators' version of layerpool there, or select "
+            "“Remove”.",
         )
     unreachable = [node for node in nodes if node.state == "unreachable"]
-    if down := [node for node in unreachable if "administrator" not in node.drain_reasons]:
+    if down := [node for node in unreachable if not is_switched_off(node)]:
         yield Diagnosis(
             "workers_unreachable",
-            f"Not connected: {_join_items([node.name for node in down], ', ')}.",
+            f"Not connected: {join_names(down)}.",
             "Start those desktops and their workers, or run `layerpool remove NODE` for one that "
             "will not return.",
+            dashboard_remedy="Start those desktops and their workers, or select “Remove” for one "
+            "that will not return.",
         )
-    drained = [n for n in nodes if n.state == "drained" or (n in unreachable and n not in down)]
-    if drained:
+    if drained := [node for node in nodes if node.state == "drained" or is_switched_off(node)]:
         items = [f"{node.name} ({', '.join(node.drain_reasons)})" for node in drained]
         yield Diagnosis(
             "workers_drained",
             f"Drained or paused: {_join_items(items, ', ')}.",
             "`layerpool drain NODE --undo` ends an administrator's drain, and `layerpool resume` "
-            "on the desktop ends its owner's pause.",
+            "on the desktop ends its owner's pause. Start those that are off.",
+            dashboard_remedy="“Put back” ends an administrator's drain, and `layerpool resume` on "
+            "the desktop ends its owner's pause. Start those that are off.",
         )
 
 
@@ -143,6 +184,27 @@ def _diagnose_errors(nodes: list[NodeStatus]) -> Diagnosis | None:
             "Remove the cause; the workers retry by themselves.",
         )
     return None
+
+
+def is_switched_off(node: NodeStatus) -> bool:
+    """Whether `node` was out of service before it disconnected, and so is no fault."""
+    return node.state == "unreachable" and bool(set(node.drain_reasons) - {"shutdown"})
+
+
+def count_missing_memory(manifest: ModelManifest, nodes: list[NodeStatus]) -> int:
+    """Return the memory limit of a worker that `nodes` lack to hold the model, or 0."""
+    memory_bytes = [max(node.memory_limit_bytes - RUNTIME_ALLOWANCE_BYTES, 0) for node in nodes]
+    missing_bytes = count_missing_bytes(manifest, memory_bytes)
+    return missing_bytes and missing_bytes + RUNTIME_ALLOWANCE_BYTES
+
+
+def format_memory(size_bytes: int) -> str:
+    """Round up, so that the amount is enough."""
+    return f"{math.ceil(size_bytes / 1e7) / 100:.2f} GB"
+
+
+def join_names(nodes: list[NodeStatus]) -> str:
+    return _join_items([node.name for node in nodes], ", ")
 
 
 def _join_explanations(nodes: list[NodeStatus]) -> str:

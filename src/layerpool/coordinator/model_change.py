@@ -23,7 +23,7 @@ from layerpool.coordinator.control_state import (
     get_planner_key,
     read_control_state,
 )
-from layerpool.coordinator.model_source import open_or_import_model
+from layerpool.coordinator.model_source import open_or_import_model, pin_source
 from layerpool.coordinator.policy import POLICY_KEY, ModelIdentity, PolicyCache, PoolPolicy
 from layerpool.coordinator.state import POLICY_FILE_NAME, SQLITE_FILE_NAME, read_coordinator_state
 from layerpool.errors import LayerpoolError
@@ -50,10 +50,7 @@ async def request_model_change(data_directory: Path, source: str) -> ModelIdenti
     """Import `source`, and make it the model of a running pool or of a stopped one on SQLite."""
     state = read_coordinator_state(data_directory)
     model = identify_model(open_or_import_model(source, data_directory))
-    if (path := Path(source).expanduser()).exists():
-        source = str(path.resolve())
-    elif model.revision:
-        source = f"{source.partition('@')[0]}@{model.revision}"
+    source = pin_source(source, model.revision)
     try:
         await call_local_coordinator(data_directory, ChangeModel(model, source), object)
     except CoordinatorUnavailableError:

@@ -28,20 +28,45 @@ def open_or_import_model(
     """Open a model directory, or the import of a checkpoint under `data_directory`."""
     with report_file_errors(f"cannot open --model {source}"):
         model = open_model(_find_model_directory(source, data_directory))
+    is_import = model.path != Path(source).expanduser()
     # Without that directory, an origin supplies the weights.
-    if not model.is_synthetic and (model.path / LAYERS_DIRECTORY_NAME).exists():
+    if is_import or (not model.is_synthetic and (model.path / LAYERS_DIRECTORY_NAME).exists()):
         try:
+            if is_import:
+                _restore_missing_layers(source, model)
             model.check_layer_files(reads_content=False)
         except ModelError as error:  # the workers or another coordinator may have every layer
             logger.warning(
-                "this coordinator cannot supply the weights: %s; restore that file, or delete %s "
-                "and import the checkpoint again",
+                "this coordinator cannot supply the weights: %s; restore the checkpoint, or the "
+                "layer files in %s",
                 error,
                 model.path,
             )
     if max_context_tokens is not None:
         model.limit_context(max_context_tokens)
     return model
+
+
+def pin_source(source: str, revision: str) -> str:
+    """Return an absolute path, or a name with its revision."""
+    if (path := Path(source).expanduser()).exists():
+        return str(path.resolve())
+    return f"{source.partition('@')[0]}@{revision}" if revision else source
+
+
+def _restore_missing_layers(source: str, model: ModelDirectory) -> None:
+    if not (layer_indexes := model.list_missing_layers()):
+        return
+    from layerpool.models.llama.importer import restore_layer_files
+
+    source = pin_source(source, model.manifest.revision)
+    logger.warning(
+        "%d layer files of %s are missing; importing them again from %s",
+        len(layer_indexes),
+        model.path,
+        source,
+    )
+    restore_layer_files(source, model.path, layer_indexes)
 
 
 def _find_model_directory(source: str, data_directory: Path) -> Path:

@@ -62,13 +62,25 @@ class PoolMonitor:
         nodes = describe_nodes(state, self._workers.sessions, records, healths, members)
         if not self._lease.is_valid(self._lease.lease_id):
             return nodes, STORE_UNAVAILABLE, []
+        # A worker asks its leader for weights, which knows no other coordinator's files.
+        has_weight_source = any(node.state == "origin" for node in nodes) or all(
+            report.has_weights for report in reports if report.pipelines
+        )
         if self._router.is_ready:
-            return nodes, None, list_warnings(nodes, isolated_names)
+            return nodes, None, list_warnings(nodes, isolated_names, has_weight_source)
+        missing_layers = set() if has_weight_source else self._find_layers_without_holder()
         states = [self._router.get_pipeline_state(key) for key in state.layout.pipelines]
         outage = diagnose_outage(
-            self._manifest, nodes, isolated_names, states, self._min_worker_count
+            self._manifest, nodes, isolated_names, states, self._min_worker_count, missing_layers
         )
         return nodes, outage, []
+
+    def _find_layers_without_holder(self) -> set[int]:
+        layers = set(range(self._manifest.layer_count))
+        for session in self._workers.sessions.values():
+            if session.is_responsive and session.report:
+                layers -= session.report.loaded_layers | session.report.disk_layers
+        return layers
 
     def log_outage(self, outage: Diagnosis | None) -> None:
         """Call this periodically; it logs each cause that lasts, and its end."""
@@ -89,7 +101,8 @@ def get_isolated_names(reports: list[CoordinatorReport]) -> set[str]:
 
 def refine_pipeline_state(pipeline: PipelineStatus, nodes: list[NodeStatus]) -> PipelineStatus:
     """A leader knows only that memory is short, not that the cause is a missing worker."""
-    states = {n.state for n in nodes if n.pipeline_id in (pipeline.pipeline_id, None)} - {"origin"}
+    workers = (node for node in nodes if not node.is_origin)
+    states = {node.state for node in workers if node.pipeline_id in (pipeline.pipeline_id, None)}
     if pipeline.load.state == "insufficient_memory" and not states.issubset(USABLE_STATES):
         return replace(pipeline, load=replace(pipeline.load, state="unavailable"))
     return pipeline

@@ -24,6 +24,7 @@ from layerpool.coordinator.lease import Lease
 from layerpool.coordinator.monitor import PoolMonitor, get_isolated_names, refine_pipeline_state
 from layerpool.coordinator.node_directory import NodeDirectory
 from layerpool.coordinator.peers import PeerLinks
+from layerpool.coordinator.risks import add_risks
 from layerpool.coordinator.samplers.pool import SamplerPool
 from layerpool.coordinator.search_budget import SearchBudget
 from layerpool.coordinator.workers import WorkerRegistry, WorkerSession
@@ -126,12 +127,13 @@ class Coordinator:
         # By pipeline. One process never reuses an epoch, even if the store is restored.
         self._max_epochs: dict[int, int] = {}
         self._gateways: set[Gateway] = set()
+        self._has_weights = self._had_weights = model.has_weights
         self._has_peers = False  # another coordinator has been in the pool
         self._started_s = self._eligible_s = self._layout_changed_s = get_time_s()
         self._leaders_changed_s = self._started_s
 
     async def run(self) -> None:
-        origin_model = self._model if self._model.has_weights else None
+        origin_model = self._model if self._had_weights else None
         handlers: dict[str, Handler] = {
             "control": self._workers.serve_worker,
             "peer": self._serve_gateway,
@@ -194,6 +196,9 @@ class Coordinator:
         is_voting = self._is_voting is None or self._is_voting()
         return is_voting and self._lease.is_valid(self._lease.lease_id) and self._router.is_ready
 
+    def is_admitting(self) -> bool:
+        return self._lease.is_valid(self._lease.lease_id) and self._router.is_admitting
+
     def is_isolated(self) -> bool:
         """During a failover no coordinator reaches that leader, so none is isolated by it."""
         is_settled = get_time_s() - self._leaders_changed_s > UNREACHABLE_LEADER_TIMEOUT_S
@@ -206,7 +211,7 @@ class Coordinator:
         pipelines = {status.pipeline_id: status for status in statuses}
         members = {name: member for reply in replies for name, member in reply.members.items()}
         nodes, outage, warnings = self._describe_pool(members)
-        return PoolStatus(
+        status = PoolStatus(
             model=self._model.manifest.name,
             layer_count=self._model.manifest.layer_count,
             is_ready=self.is_ready(),
@@ -216,7 +221,9 @@ class Coordinator:
             nodes=nodes,
             outage=outage,
             warnings=warnings,
+            is_admitting=self.is_admitting(),
         )
+        return add_risks(self._model.manifest, status)
 
     async def set_drained(self, node: str, is_drained: bool) -> None:
         self._validate_node_name(node)
@@ -249,6 +256,7 @@ class Coordinator:
 
     async def _monitor_pool(self) -> None:
         while True:
+            self._has_weights = self._had_weights and self._model.has_weights
             self._monitor.log_outage(None if self.is_ready() else self._describe_pool({})[1])
             with contextlib.suppress(StoreUnavailableError):
                 await self._directory.synchronize_records(self._workers, self._pipeline_ids)
@@ -282,7 +290,7 @@ class Coordinator:
                 if health.is_excluded or health.has_timed_out
             }
             sources = self._workers.locate_weights(message.layer, degraded_nodes)
-            if self._model.has_weights:
+            if self._has_weights:
                 sources.fallbacks.insert(0, (self._settings.name, self._address))
             session.connection.send(sources)
         elif leader and isinstance(message, WorkerReport):
@@ -350,6 +358,7 @@ class Coordinator:
                 for leader in leaders
                 for name, member in leader.controller.members.connected.items()
             },
+            self._has_weights,
         )
 
     def _create_status_reply(self) -> StatusReply:

@@ -42,6 +42,7 @@ def describe_nodes(
             node.last_seen_unix_time_s = None
         if node.state in ("unreachable", "drained"):
             node.owned_layers, node.standby_layers = [], []
+            node.survives_loss, node.is_degraded = None, False
         nodes.append(node)
     return nodes
 
@@ -65,6 +66,7 @@ def _describe_absent_node(name: str, record: NodeRecord, pipeline_id: int | None
         last_seen_unix_time_s=record.last_seen_unix_time_s,
         explanation=record.incompatibility,
         failure_domain=record.failure_domain,
+        is_origin=record.is_origin,
     )
 
 
@@ -75,7 +77,8 @@ def _apply_session(node: NodeStatus, session: WorkerSession, member: MemberStatu
     node.speed, node.is_degraded = member.speed, member.is_degraded
     node.standby_layers, node.assigned_layers = member.standby_layers, member.assigned_layers
     node.survives_loss = member.survives_loss
-    if session.registration.is_origin:
+    node.is_origin = session.registration.is_origin
+    if node.is_origin:
         node.statistics = {"weight_bytes_sent": session.origin_sent_bytes}
     if report := session.report:
         node.link_bytes_per_s = report.link_bytes_per_s

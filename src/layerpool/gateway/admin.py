@@ -13,6 +13,7 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.errors import LayerpoolError
 from layerpool.gateway.api_keys import ApiKeys, KeySettings
+from layerpool.gateway.authentication import API_KEY
 from layerpool.gateway.backend import PoolBackend
 from layerpool.gateway.bodies import read_json_object, read_struct, reserve_body
 from layerpool.gateway.http import ApiError, convert_fields, create_json_response
@@ -80,7 +81,8 @@ class AdminApi:
 
     async def _get_health(self, request: web.Request) -> web.Response:
         is_ready = self._backend.is_ready()
-        return create_json_response({"is_ready": is_ready}, 200 if is_ready else 503)
+        health = {"is_ready": is_ready, "is_admitting": is_ready or self._backend.is_admitting()}
+        return create_json_response(health, 200 if is_ready else 503)
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
         """Any key may call this, and its cost grows with the pool, so calls share their work."""
@@ -136,11 +138,14 @@ class AdminApi:
     async def _create_key(self, request: web.Request) -> web.Response:
         body = await read_struct(request, _KeyBody)
         secret = await self._api_keys.create_key(**msgspec.structs.asdict(body))
-        return create_json_response({"id": get_key_id(secret), "key": secret})
+        key = await self._api_keys.find_key(get_key_id(secret))
+        assert key is not None
+        return create_json_response({"id": key.id, "name": key.name, "key": secret})
 
     async def _list_keys(self, request: web.Request) -> web.Response:
         query = convert_fields(dict(request.query), _KeysQuery, is_strict=False)
-        return create_json_response({"keys": await self._api_keys.list_keys(query.usage)})
+        rows = await self._api_keys.list_keys(query.usage)
+        return create_json_response({"keys": rows, "current_key_id": request[API_KEY].id})
 
     async def _update_key(self, request: web.Request) -> web.Response:
         async with reserve_body(request):

@@ -4,8 +4,11 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import itertools
 import secrets
-from collections.abc import AsyncIterator
+import unicodedata
+from collections.abc import AsyncIterator, Iterable
+from hashlib import sha256
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -15,7 +18,6 @@ from layerpool.gateway.concurrency import ConcurrencyCounter
 from layerpool.gateway.http import ApiError, convert_fields
 from layerpool.gateway.loop_share import LoopShares
 from layerpool.gateway.usage import (
-    DAY_S,
     UsageCounters,
     count_tokens,
     get_day_index,
@@ -25,10 +27,14 @@ from layerpool.security.key_digests import compute_key_digest, get_key_id
 from layerpool.store.interface import Store, StoreUnavailableError
 
 KEY_PREFIX = "keys/"
+NAME_CLAIM_PREFIX = "key-names/v1/"
+MAX_LABEL_LENGTH = 128
 REFRESH_INTERVAL_S = 2.0
 MIN_REFRESH_INTERVAL_S = 0.1  # bounds the store reads that unknown keys cause
 
-Label = Annotated[str, msgspec.Meta(max_length=128, pattern=r"^[^\x00-\x1f\x7f-\x9f]+\Z")]
+Label = Annotated[
+    str, msgspec.Meta(max_length=MAX_LABEL_LENGTH, pattern=r"^[^\x00-\x1f\x7f-\x9f]+\Z")
+]
 Limit = Annotated[int, msgspec.Meta(ge=1, le=2**53)]
 
 
@@ -56,6 +62,14 @@ class ApiKey(KeySettings, frozen=True, kw_only=True, forbid_unknown_fields=False
         return self.id if self.cache_group is None else f"group:{self.cache_group}"
 
 
+def _normalize_name(name: str) -> str:
+    return " ".join(unicodedata.normalize("NFKC", name).casefold().split())
+
+
+def _list_names(keys: Iterable[ApiKey]) -> set[str]:
+    return {_normalize_name(key.name) for key in keys if not key.is_revoked}
+
+
 def _create_not_found_error(key_id: str) -> ApiError:
     return ApiError(404, "key_not_found", f"no API key has the id {key_id[:100]!r}")
 
@@ -72,7 +86,10 @@ class ApiKeys:
         self.usage = UsageCounters(store)
 
     async def create_key(self, name: str, is_admin: bool = False, **settings: Any) -> str:
-        """Return the new key, which cannot be recovered later. `settings` are `KeySettings`."""
+        """Return the new key, which cannot be recovered later. `settings` are `KeySettings`.
+
+        A name that is in use gets a number, so that a script can create its keys again.
+        """
         secret = f"sk-lp-{secrets.token_hex(24)}"
         key = ApiKey(
             id=get_key_id(secret),
@@ -82,23 +99,29 @@ class ApiKeys:
             created_unix_s=int(get_unix_time_s()),
             **settings,
         )
-        await self._store.commit({KEY_PREFIX + key.id: msgspec.json.encode(key)})
+        while not await self._try_write_key(key, 0):
+            taken_names = _list_names((await self._read_keys())[0].values())
+            stem = name[: MAX_LABEL_LENGTH - 10]
+            names = itertools.chain([name], (f"{stem} ({n})" for n in itertools.count(2)))
+            free_name = next(x for x in names if _normalize_name(x) not in taken_names)
+            key = msgspec.structs.replace(key, name=free_name)
+        self._keys[key.id] = key
         return secret
 
     async def update_key(self, key_id: str, changes: dict[str, Any]) -> KeySettings:
         """Validate and apply `changes`, which holds any fields of `KeySettings`."""
-        store_key = KEY_PREFIX + key_id
         while True:
             keys, revisions = await self._read_keys()
-            if key_id not in keys:
+            if (key := keys.pop(key_id, None)) is None:
                 raise _create_not_found_error(key_id)
-            fields = {name: getattr(keys[key_id], name) for name in KeySettings.__struct_fields__}
+            fields = {name: getattr(key, name) for name in KeySettings.__struct_fields__}
             settings = convert_fields(fields | changes, KeySettings)
-            updated = msgspec.structs.replace(keys[key_id], **msgspec.structs.asdict(settings))
-            if await self._store.commit(
-                {store_key: msgspec.json.encode(updated)},
-                expected_revisions={store_key: revisions[key_id]},
-            ):
+            is_renamed = _normalize_name(settings.name) != _normalize_name(key.name)
+            if is_renamed and _normalize_name(settings.name) in _list_names(keys.values()):
+                message = f"another key is named {settings.name!r}"
+                raise ApiError(409, "key_name_taken", message, "name")
+            updated = msgspec.structs.replace(key, **msgspec.structs.asdict(settings))
+            if await self._try_write_key(updated, revisions[key_id], is_renamed):
                 await self._refresh_keys()
                 return settings
 
@@ -166,7 +189,6 @@ class ApiKeys:
         if limit is not None and choice_count > limit:  # no retry could succeed
             message = f"the request has {choice_count} choices, but {description}"
             raise ApiError(400, "request_too_large", message, "n")
-        await self._check_daily_limit(key)
         if not await self.concurrency.try_add_new_requests(key.id, choice_ids):
             message = f"{description}; retry when one has ended"
             raise ApiError(429, "concurrency_limit_exceeded", message)
@@ -191,19 +213,18 @@ class ApiKeys:
         key = self._keys.get(key_id)
         return None if key is None else key.max_concurrent_requests
 
-    async def _check_daily_limit(self, key: ApiKey) -> None:
-        if key.max_tokens_per_day is None:
-            return
-        token_count = count_tokens(await self.usage.read_key_usage(key.id, get_day_index()))
-        if token_count >= key.max_tokens_per_day:
-            message = (
-                f"this API key has used {token_count} of its {key.max_tokens_per_day} tokens "
-                "a day; the count restarts at 00:00 UTC"
-            )
-            error = ApiError(429, "daily_token_limit_exceeded", message)
-            remaining_s = DAY_S - int(get_unix_time_s()) % DAY_S
-            error.headers = {"Retry-After": str(remaining_s), "X-Should-Retry": "false"}
-            raise error
+    async def _try_write_key(self, key: ApiKey, revision: int, has_new_name: bool = True) -> bool:
+        """Return False if the key has changed since `revision`, or a new name may be in use."""
+        puts = {KEY_PREFIX + key.id: msgspec.json.encode(key)}
+        expected_revisions = {KEY_PREFIX + key.id: revision}
+        if has_new_name:  # gateways that give one name to two keys write the same claim
+            name = _normalize_name(key.name)
+            claim_key = NAME_CLAIM_PREFIX + sha256(name.encode()).hexdigest()[:2]
+            claim = await self._store.get(claim_key)
+            if name in _list_names((await self._read_keys())[0].values()):
+                return False
+            puts[claim_key], expected_revisions[claim_key] = b"1", claim.revision if claim else 0
+        return bool(await self._store.commit(puts, expected_revisions=expected_revisions))
 
     async def _read_keys(self) -> tuple[dict[str, ApiKey], dict[str, int]]:
         keys, revisions = {}, {}

@@ -69,6 +69,9 @@ class PoolBackend(Protocol):
 
     def is_ready(self) -> bool: ...
 
+    def is_admitting(self) -> bool:
+        """Return whether new requests are accepted. Unless the pool is ready, they wait."""
+
     def is_isolated(self) -> bool:
         """Return whether a leader is out of reach here, and another coordinator may reach it."""
 

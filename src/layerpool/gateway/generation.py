@@ -81,6 +81,11 @@ class Generation:
         return self._stream is not None or self._slot_task is not None
 
     @property
+    def unaccounted_token_count(self) -> int:
+        """The most that the running computation can still add to its key's usage."""
+        return self.record.request.max_tokens - self._accounted_count if self.is_running else 0
+
+    @property
     def pipeline_id(self) -> int | None:
         return self._pipeline_id if self._stream is None else self._stream.pipeline_id
 

@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 import asyncio
+import collections
 from bisect import bisect_left
-from collections import deque
 from collections.abc import Callable, Iterator
 from itertools import accumulate
+from typing import get_args
 
 import msgspec
 from prometheus_client import CollectorRegistry, Counter, Histogram, generate_latest
@@ -19,7 +20,7 @@ from prometheus_client.core import (
 from prometheus_client.registry import Collector
 
 from layerpool.environment import get_random, get_time_s, get_unix_time_s
-from layerpool.protocol.status import PoolStatus
+from layerpool.protocol.status import DiagnosisCause, PoolStatus
 
 HISTORY_INTERVAL_S = 1.0
 HISTORY_SAMPLE_COUNT = 600
@@ -91,7 +92,9 @@ class Metrics:
             "e2e_request_latency_seconds", "From admission to the last token.", _LATENCY_BUCKETS_S
         )
         self.gateway_id = get_random().randbytes(8).hex()  # identifies the source of `history`
-        self.history: deque[TrafficSample] = deque(maxlen=HISTORY_SAMPLE_COUNT)
+        self.history: collections.deque[TrafficSample] = collections.deque(
+            maxlen=HISTORY_SAMPLE_COUNT
+        )
         self.prefix_query_count = self.prefix_hit_count = 0
         self._generated_token_count = 0  # not yet in `_generated_tokens`, whose lock is slow
         self._interval_token_count = 0
@@ -171,14 +174,27 @@ class _StatusCollector(Collector):
         loads = [pipeline.load for pipeline in status.pipelines]
         cache_capacity = sum(load.cache_token_capacity for load in loads)
         cache_usage = sum(load.cache_token_count for load in loads) / max(cache_capacity, 1)
+        single_copy_count = sum(len(pipeline.single_copy_layers) for pipeline in status.pipelines)
+        critical_count = sum(node.loss_effect == "outage" for node in status.nodes)
         for name, description, total in (
-            ("ready", "1 if the pool accepts requests.", status.is_ready),
+            ("ready", "1 if the pool generates tokens.", status.is_ready),
+            ("admitting", "1 if the pool accepts new requests.", status.is_admitting),
+            ("rebalancing_enabled", "1 if layers move for speed.", status.is_rebalancing_enabled),
+            ("single_copy_layers", "Layers whose cache is on one node only.", single_copy_count),
+            ("critical_nodes", "Nodes whose loss would stop the pool.", critical_count),
             ("requests_running", "Requests decoding.", sum(x.running_count for x in loads)),
             ("requests_waiting", "Requests queued.", sum(x.waiting_count for x in loads)),
             ("kv_cache_usage_ratio", "Cache in use, from 0 to 1.", cache_usage),
         ):
             yield self._create_family(name, description, None, {"": total})
 
+        causes = {diagnosis.cause for diagnosis in (status.outage, *status.warnings) if diagnosis}
+        values: dict[str, float] = {cause: cause in causes for cause in get_args(DiagnosisCause)}
+        yield self._create_family("diagnosis", "1 for an outage or a warning.", "cause", values)
+
+        stage_counts = collections.Counter(
+            stage.node for x in status.pipelines for stage in (*x.stages, *x.prompt_stages)
+        )
         pipelines = {str(pipeline.pipeline_id): pipeline for pipeline in status.pipelines}
         for name, description, field in (
             ("pipeline_epoch", "Current epoch.", "epoch"),
@@ -191,7 +207,10 @@ class _StatusCollector(Collector):
         node_values = {
             node.name: {
                 "node_up": node.state not in ("unreachable", "incompatible"),
+                "node_drained": bool(node.drain_reasons),
                 "node_degraded": node.is_degraded,
+                "node_survives_loss": node.survives_loss,
+                "node_stages": stage_counts[node.name],
                 "node_speed": node.speed,
                 "node_owned_layers": len(node.owned_layers),
                 "node_standby_layers": len(node.standby_layers),
@@ -203,13 +222,16 @@ class _StatusCollector(Collector):
         for name, description in (
             ("node_up", "1 if the node is reachable and can run the model."),
             ("node_degraded", "1 if the node runs below its usual speed."),
+            ("node_drained", "1 if the node is drained, paused or shut down."),
+            ("node_survives_loss", "1 if streams would continue without the node at once."),
+            ("node_stages", "Ranges of layers that the node owns, on both routes."),
             ("node_speed", "Speed relative to the pipeline's fastest node."),
             ("node_owned_layers", "Layers that the node computes."),
             ("node_standby_layers", "Layers that the node holds as a warm standby."),
             ("node_memory_used_bytes", "Resident memory of the worker."),
             ("node_memory_limit_bytes", "Memory that the worker may use."),
         ):
-            values = {node: row[name] for node, row in node_values.items() if row[name] is not None}
+            values = {node: x for node, row in node_values.items() if (x := row[name]) is not None}
             yield self._create_family(name, description, "node", values)
 
     def _create_family(

@@ -21,6 +21,7 @@ from layerpool.models.sampling_fields import ResponseFormat, SamplingFields, Top
 MAX_STOP_STRING_COUNT = 16
 MAX_STOP_STRING_LENGTH = 256
 MAX_CHOICE_COUNT = 128  # `n` times the number of prompts
+MODEL_ALIAS = "default"  # stays valid after `layerpool change-model`
 BATCH_SERVICE_TIERS = ("flex", "batch")
 
 _IGNORED_PARAMETERS = frozenset(
@@ -209,8 +210,9 @@ def _is_neutral(name: str, value: object) -> bool:
 
 
 def check_model_name(requested_name: str, model_name: str) -> None:
-    if requested_name != model_name:
+    if requested_name not in (model_name, MODEL_ALIAS):
         message = f"model: this pool serves {model_name!r}, not {requested_name[:200]!r}"
+        message += f"; {MODEL_ALIAS!r} selects whichever model it serves"
         raise ApiError(404, "model_not_found", message, "model")
 
 

@@ -31,6 +31,7 @@ from layerpool.gateway.request_store import (
     RequestStore,
     get_choice_id,
 )
+from layerpool.gateway.token_budget import TokenBudgets
 from layerpool.models.interface import JsonObject, Model
 from layerpool.store.interface import StoreUnavailableError
 from layerpool.transport.fair_executor import FairExecutor
@@ -82,6 +83,7 @@ class GenerationRegistry:
         self._active: dict[str, Generation] = {}
         self._idle: OrderedDict[str, tuple[Generation, float, int]] = OrderedDict()
         self._idle_value_count = 0
+        self._token_budgets = TokenBudgets(api_keys.usage, self._active.get)
         self._model_change_error: ApiError | None = None
         self._admission_threads = FairExecutor(
             ADMISSION_THREAD_COUNT, "admission", KEY_ADMISSION_THREAD_COUNT
@@ -114,9 +116,14 @@ class GenerationRegistry:
             echoed_fields=echoed_fields or {},
         )
         choice_ids = [get_choice_id(admission.request_id, i) for i in range(body.count_choices())]
-        async with self._api_keys.reserve_request(key, choice_ids):
+        await self._token_budgets.check_limit(key)
+        async with contextlib.AsyncExitStack() as reservations:
+            await reservations.enter_async_context(self._api_keys.reserve_request(key, choice_ids))
             try:
                 records = await self._create_records(admission)
+                records = await reservations.enter_async_context(
+                    self._token_budgets.reserve_tokens(key, records)
+                )
                 self._check_model()
                 records = await self._reserve_and_save(records, key)
             except (PoolUnavailableError, PoolOverloadedError, StoreUnavailableError):

@@ -126,6 +126,10 @@ class Router:
         return any(route.load.state == "serving" for route in self._get_available_routes())
 
     @property
+    def is_admitting(self) -> bool:
+        return bool(self._get_available_routes())
+
+    @property
     def has_unreachable_leader(self) -> bool:
         oldest_s = get_time_s() - UNREACHABLE_LEADER_TIMEOUT_S
         routes = map(self.routes.get, self._layout.pipelines)

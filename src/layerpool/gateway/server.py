@@ -30,7 +30,7 @@ from layerpool.gateway.https import (
 from layerpool.gateway.listener import Connections, open_listeners
 from layerpool.gateway.memory import reclaim_memory_forever
 from layerpool.gateway.metrics import Metrics
-from layerpool.gateway.parameters import check_model_name
+from layerpool.gateway.parameters import MODEL_ALIAS, check_model_name
 from layerpool.gateway.registry import GenerationRegistry
 from layerpool.gateway.request_store import RequestStore
 from layerpool.gateway.responses import ResponsesApi
@@ -125,6 +125,7 @@ def _get_model_routes(manifest: ModelManifest) -> list[web.RouteDef]:
         "created": int(get_unix_time_s()),
         "owned_by": "layerpool",
         "max_model_len": manifest.max_context_tokens,
+        "aliases": [MODEL_ALIAS],
     }
 
     async def list_models(request: web.Request) -> web.Response:

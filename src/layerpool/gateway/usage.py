@@ -37,6 +37,10 @@ def get_day_index() -> int:
     return int(get_unix_time_s() // DAY_S)
 
 
+def get_day_remainder_s() -> int:
+    return DAY_S - int(get_unix_time_s()) % DAY_S
+
+
 def format_day(day_index: int) -> str:
     return datetime.fromtimestamp(day_index * DAY_S, UTC).date().isoformat()
 

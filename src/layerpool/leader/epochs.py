@@ -9,6 +9,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from layerpool.leader.failure_reasons import describe_unreachable
 from layerpool.leader.members import Member
 from layerpool.leader.settlement import Settlement
 from layerpool.protocol.epochs import Stamp, get_owned_layers
@@ -133,7 +134,7 @@ class EpochManager:
             for stage in get_route_stages(plan, route):
                 member = healthy.get(stage.node)
                 if member is None or member.incarnation != plan.incarnations[stage.node]:
-                    return f"{stage.node} is unreachable"
+                    return describe_unreachable(stage.node)
                 is_current = plan is self.last_plan and member.has_acknowledged(plan.epoch)
                 if is_current and not member.holds_layers(stage.layers):
                     return f"{stage.node} lost a layer"

@@ -6,6 +6,7 @@ from itertools import starmap
 
 from layerpool.leader.assignments import AssignmentSender
 from layerpool.leader.epochs import MAX_LIVE_PLAN_COUNT
+from layerpool.leader.failure_reasons import restate_failure
 from layerpool.leader.failures import FailureDetector
 from layerpool.leader.members import Member
 from layerpool.leader.placement import PREEMPTION_DELAY_S
@@ -200,7 +201,9 @@ class PlanTransitions:
             decision.stages,
             decision.prompt_stages,
             {stage.node: healthy[stage.node].incarnation for stage in all_stages},
-            self._failure_reason if is_recovering else decision.reason,
+            restate_failure(self._failure_reason, term.epochs.live_plans, healthy)
+            if is_recovering
+            else decision.reason,
             first_id,
             term.members.connected.values(),
         )

@@ -63,7 +63,16 @@ class ModelDirectory:
     def has_weights(self) -> bool:
         if self._derive_weights and self.is_synthetic:
             return True
-        return all(self._get_path(index).is_file() for index in range(self.manifest.layer_count))
+        return not self.list_missing_layers()
+
+    def list_missing_layers(self) -> list[int]:
+        """Return the layers whose file is absent or has another size than the manifest's."""
+        present_indexes = set()
+        for index, layer in enumerate(self.manifest.layers):
+            with contextlib.suppress(OSError):
+                if self._get_path(index).stat().st_size == layer.size_bytes:
+                    present_indexes.add(index)
+        return [index for index in range(self.manifest.layer_count) if index not in present_indexes]
 
     def read_weights(self, layer_index: int, offset: int, size_bytes: int) -> bytes:
         """Return a range of a layer's blob, truncated at the end of the blob."""

@@ -489,6 +489,7 @@ class CoordinatorReport(Message, frozen=True):
     worker_count: int
     degraded_nodes: frozenset[str]
     healths: dict[str, MemberHealth] = {}
+    has_weights: bool = True  # it supplies every layer to the workers of its pipelines
 
 
 class MemberStatus(Record, frozen=True):

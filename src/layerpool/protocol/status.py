@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterable
+from itertools import groupby
 from typing import Literal
 
 import msgspec
@@ -32,6 +34,16 @@ DiagnosisCause = Literal[
     "loading",
     "no_leader",
     "store_unavailable",
+    "weights_missing",
+    "origin_unreachable",
+    "single_copy",
+    "drain_blocked",
+    "rebalancing_off",
+]
+LossEffect = Literal[
+    "none",  # streams continue on warm standbys
+    "replay",  # streams pause while their cache is computed again
+    "outage",  # the other workers cannot hold the model
 ]
 
 
@@ -40,6 +52,7 @@ class Diagnosis(msgspec.Struct, frozen=True):
     message: str  # what is wrong, in full sentences
     remedy: str  # what an administrator can do
     missing_memory_bytes: int = 0
+    dashboard_remedy: str = ""  # set if `remedy` names commands for which the page has buttons
 
     def __str__(self) -> str:
         return f"{self.message} {self.remedy}"
@@ -94,6 +107,9 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     failure_count: int = 0  # recent times that it stopped answering or was excluded
     failure_domain: str = ""
     survives_loss: bool | None = None  # its pipeline would continue without a replay
+    loss_effect: LossEffect | None = None  # of losing it now; None while that is unknown
+    is_drain_blocked: bool = False  # it keeps its layers, because they fit nowhere else
+    is_origin: bool = False  # also while it is unreachable
 
 
 class PipelineLoad(msgspec.Struct, frozen=True, kw_only=True):
@@ -118,6 +134,7 @@ class PipelineStatus(msgspec.Struct, kw_only=True):
     preemption_count: int
     cutovers: list[Cutover]  # the most recent ones, oldest first
     prompt_stages: list[Stage] = []  # empty if `stages` computes the prompts too
+    single_copy_layers: list[int] = []  # their cache is on one node only
 
 
 class PoolStatus(msgspec.Struct, kw_only=True):
@@ -129,4 +146,14 @@ class PoolStatus(msgspec.Struct, kw_only=True):
     pipelines: list[PipelineStatus]
     nodes: list[NodeStatus]
     outage: Diagnosis | None = None  # why no pipeline serves
-    warnings: list[Diagnosis] = []  # faults that the pool serves in spite of
+    warnings: list[Diagnosis] = []  # faults that the pool serves in spite of, and risks
+    is_admitting: bool = False  # new requests are accepted; without `is_ready`, they wait
+
+
+def format_layers(layers: Iterable[int]) -> str:
+    """Return inclusive ranges, such as `0-3,7`."""
+    ranges = []
+    for _, group in groupby(enumerate(sorted(layers)), lambda pair: pair[1] - pair[0]):
+        first, *others = (layer for _, layer in group)
+        ranges.append(f"{first}-{others[-1]}" if others else str(first))
+    return ",".join(ranges)

@@ -2,21 +2,28 @@
 
 const REQUEST_TIMEOUT_MS = 15000;
 
-/** `status` is 0 if no response arrived. */
+/** `status` is 0 if no response arrived. `parameter` names the field that was refused. */
 export class ApiError extends Error {
-  constructor(status, message) {
+  constructor(status, { message, code, param: parameter }) {
     super(message);
-    this.status = status;
+    Object.assign(this, { status, code, parameter });
   }
 }
 
-const createConnectionError = () => new ApiError(0, "The coordinator does not answer.");
+const createConnectionError = () =>
+  new ApiError(0, { message: "The coordinator does not answer." });
 
 export class Api {
   #key;
+  #closeController = new AbortController();
 
   constructor(key) {
     this.#key = key;
+  }
+
+  /** Ends all JSON requests, so that no answer reaches the page of the next person. */
+  close() {
+    this.#closeController.abort();
   }
 
   /** Returns a successful response, or throws an `ApiError`. */
@@ -27,14 +34,29 @@ export class Api {
       throw createConnectionError();
     });
     if (response.ok) return response;
-    const message = (await response.json().catch(() => null))?.error?.message;
-    throw new ApiError(response.status, message ?? `The server answered HTTP ${response.status}.`);
+    const error = (await response.json().catch(() => null))?.error;
+    throw new ApiError(response.status,
+      error?.message ? error : { message: `The server answered HTTP ${response.status}.` });
   }
 
+  /** Throws an `AbortError` after `close`. */
   async fetchJson(method, path, body) {
-    const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
-    const response = await this.fetchResponse(method, path, body, signal);
-    return response.json().catch(() => {
+    const closeSignal = this.#closeController.signal;
+    const signal = AbortSignal.any([closeSignal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]);
+    try {
+      const response = await this.fetchResponse(method, path, body, signal);
+      return await response.json().catch(() => {
+        throw createConnectionError();
+      });
+    } finally {
+      closeSignal.throwIfAborted();
+    }
+  }
+
+  /** Returns `is_ready` and `is_admitting`, which a 503 has too. */
+  async fetchHealth() {
+    const options = { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS), cache: "no-store" };
+    return fetch("health", options).then((response) => response.json()).catch(() => {
       throw createConnectionError();
     });
   }

@@ -54,27 +54,31 @@ async function resumeStream(api, path, stopSignal) {
 }
 
 /**
- * Calls `addText` with each token's text exactly once, and `setResuming` with whether the stream
- * is broken. Returns the finish reason. Throws an `ApiError`, or any error once `stopSignal` aborts.
+ * Calls `addDelta` with each chunk's delta exactly once, and `setResuming` with whether the stream
+ * is broken. Keeps `streamId` and `lastIndex` in `cursor`, and continues from them if `body` is null.
+ * Returns the finish reason. Throws an `ApiError`, or any error once `stopSignal` aborts.
  */
-export async function streamChat(api, body, stopSignal, { addText, setResuming }) {
+export async function streamChat(api, body, cursor, stopSignal, { addDelta, setResuming }) {
   let connection = new Connection(stopSignal);
-  let response = await connection.waitFor(
-    api.fetchResponse("POST", "v1/chat/completions", { ...body, stream: true }, connection.signal),
-    ADMISSION_TIMEOUT_MS);
-  const streamPath = `v1/streams/${response.headers.get("X-Request-Id")}`;
-  let lastIndex = -1;
+  let response = null;
+  if (body) {
+    response = await connection.waitFor(
+      api.fetchResponse("POST", "v1/chat/completions", { ...body, stream: true }, connection.signal),
+      ADMISSION_TIMEOUT_MS);
+    Object.assign(cursor, { streamId: response.headers.get("X-Request-Id"), lastIndex: -1 });
+  }
   while (true) {
-    for await (const chunk of connection.readEvents(response)) {
-      if (chunk.error) throw new ApiError(response.status, chunk.error.message);
+    for await (const chunk of response ? connection.readEvents(response) : []) {
+      stopSignal.throwIfAborted();
+      if (chunk.error) throw new ApiError(response.status, chunk.error);
       const [choice] = chunk.choices;
-      lastIndex = choice.token_index;
-      addText(choice.delta.content ?? "");
+      cursor.lastIndex = Math.max(choice.token_index, cursor.lastIndex);
+      addDelta(choice.delta);
       if (choice.finish_reason) return choice.finish_reason;
     }
     stopSignal.throwIfAborted();
     setResuming(true);
-    const path = `${streamPath}?starting_after=${lastIndex}`;
+    const path = `v1/streams/${cursor.streamId}?starting_after=${cursor.lastIndex}`;
     [connection, response] = await resumeStream(api, path, stopSignal);
     setResuming(false);
   }

@@ -1,88 +1,190 @@
 // A conversation with the pool's model. It exists only in this tab.
 
 import { streamChat } from "./chat_stream.js";
+import { Conversations } from "./conversations.js";
 import { describe, getElement, render } from "./dom.js";
+import { describeMessage, formatError } from "./messages.js";
+import { describeMarkdown } from "./rich_text.js";
+import { ignoreRepeatedClicks } from "./widgets.js";
 
 const SCROLL_TOLERANCE_PX = 40;
+const TICK_INTERVAL_MS = 1000;
+const SILENCE_NOTE_DELAY_S = 2;
+const QUOTA_MESSAGE = "The browser has no space left for this text, so a reload loses its end.";
+
+const showError = (message) => render(getElement("chat-error"), describeMessage(message));
 
 export class ChatView {
   #api;
-  #messages = []; // each has `role` and `content`, and may have a `note` about its state
-  #stopController = null; // set while an answer is being streamed
+  #conversations = new Conversations();
+  #stream = null; // the `answer` that is being streamed, its `stopController` and its state
+  #isPoolReady = true;
+  #timer = setInterval(() => this.#stream && this.#render(), TICK_INTERVAL_MS);
+  #input = getElement("chat-input");
 
   constructor(api) {
     this.#api = api;
     const form = getElement("chat-form");
     form.onsubmit = (event) => {
       event.preventDefault();
+      this.#input.focus();
       this.#sendMessage();
     };
-    getElement("chat-input").onkeydown = (event) => {
+    this.#input.onkeydown = (event) => {
       if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
       event.preventDefault();
       form.requestSubmit();
     };
-    getElement("chat-stop").onclick = () => this.#stopController?.abort();
-    getElement("chat-clear").onclick = () => this.clearMessages();
-  }
-
-  clearMessages() {
-    this.#stopController?.abort();
-    this.#messages = [];
-    getElement("chat-error").textContent = "";
+    this.#setButtonAction("chat-stop", () => {});
+    this.#setButtonAction("chat-clear", () => this.#conversations.startNew());
+    this.#setButtonAction("chat-restore", () => this.#conversations.restorePrevious());
+    window.onpagehide = document.onvisibilitychange = () => this.#saveText();
+    this.#input.value = this.#conversations.draft;
+    const lastMessage = this.#conversations.messages.at(-1);
+    if (lastMessage?.cursor?.streamId) this.#streamAnswer(null, lastMessage);
+    else if (lastMessage?.cursor) this.#endAnswer(lastMessage, "The page was reloaded.");
     this.#render();
   }
 
-  async #sendMessage() {
-    const input = getElement("chat-input");
-    const question = { role: "user", content: input.value };
-    if (this.#stopController || !question.content.trim()) return;
-    const messages = this.#messages;
+  /** Removes all text from the page. */
+  close() {
+    this.#stopAnswer();
+    clearInterval(this.#timer);
+    window.onpagehide = document.onvisibilitychange = null;
+    getElement("chat-form").reset();
+    render(getElement("chat-log"));
+    showError("");
+  }
+
+  setPoolReady(isReady) {
+    this.#isPoolReady = isReady;
+  }
+
+  scrollToEnd() {
+    getElement("chat-log").scrollTop = getElement("chat-log").scrollHeight;
+  }
+
+  /** Each of these buttons first stops the answer, and keeps its text. */
+  #setButtonAction(id, changeConversation) {
+    const handleClick = ignoreRepeatedClicks(() => {
+      if (getElement(id).ariaDisabled === "true") return;
+      this.#stopAnswer();
+      changeConversation();
+      showError("");
+      this.#render();
+      this.#saveText();
+    });
+    getElement(id).onclick = (event) => {
+      this.#input.focus();
+      handleClick(event);
+    };
+  }
+
+  #saveText() {
+    this.#conversations.draft = this.#input.value;
+    try {
+      this.#conversations.save();
+    } catch {
+      showError(QUOTA_MESSAGE);
+    }
+  }
+
+  #sendMessage() {
+    const question = { role: "user", content: this.#input.value };
+    if (this.#stream || !question.content.trim()) return;
     const body = {
-      messages: [...messages, question].map(({ role, content }) => ({ role, content })),
+      messages: [...this.#conversations.listHistory(), question],
       max_tokens: Number(getElement("chat-limit").value) || null,
     };
-    const answer = { role: "assistant", content: "", note: "Waiting for the first token…" };
-    messages.push(question, answer);
-    input.value = getElement("chat-error").textContent = "";
-    await this.#streamAnswer(body, answer);
-    if (!answer.content && messages === this.#messages) {
-      messages.splice(-2); // the question can be sent again
-      input.value ||= question.content;
-    }
-    this.#render();
+    const answer = { role: "assistant", content: "", reasoning: "", cursor: {} };
+    this.#conversations.messages.push(question, answer);
+    this.#input.value = "";
+    showError("");
+    this.#streamAnswer(body, answer);
+    this.scrollToEnd();
+    this.#saveText();
   }
 
+  /** Without `body`, continues `answer` from its cursor. */
   async #streamAnswer(body, answer) {
-    const { signal } = (this.#stopController = new AbortController());
-    const updateAnswer = (changes) => {
-      Object.assign(answer, changes);
+    const stopController = new AbortController();
+    const stream = { answer, stopController, isResuming: false, lastTokenMs: performance.now() };
+    const updateStream = (changes) => {
+      Object.assign(stream, changes);
       this.#render();
     };
+    this.#stream = stream;
     this.#render();
+    let note;
     try {
-      const finishReason = await streamChat(this.#api, body, signal, {
-        addText: (text) => updateAnswer({ content: answer.content + text, note: "" }),
-        setResuming: (isResuming) => updateAnswer({
-          note: isResuming ? "The connection broke. Resuming…" : "Waiting for the next token…",
-        }),
+      const finishReason = await streamChat(this.#api, body, answer.cursor, stopController.signal, {
+        addDelta: ({ content, reasoning_content: reasoning }) => {
+          answer.content += content ?? "";
+          answer.reasoning += reasoning ?? "";
+          updateStream({ lastTokenMs: performance.now() });
+        },
+        setResuming: (isResuming) => updateStream({ isResuming }),
       });
-      answer.note = finishReason === "length" ? "The answer reached the token limit." : "";
+      note = finishReason === "length" ? "The answer reached the token limit." : "";
     } catch (error) {
-      answer.note = signal.aborted ? "Stopped." : "The answer is incomplete.";
-      if (!signal.aborted) getElement("chat-error").textContent = error.message;
+      if (stream === this.#stream) showError(formatError(error));
+      note = "The answer is incomplete.";
     }
-    this.#stopController = null;
+    if (stream !== this.#stream) return;
+    this.#endAnswer(answer, note);
+    this.#render();
+    this.#saveText();
+  }
+
+  #stopAnswer() {
+    if (!this.#stream) return;
+    this.#stream.stopController.abort();
+    this.#endAnswer(this.#stream.answer, "Stopped.");
+  }
+
+  /** A question without any answer returns to the input, unless that would replace a draft. */
+  #endAnswer(answer, note) {
+    this.#stream = null;
+    Object.assign(answer, { note, cursor: null });
+    if (!answer.content && !answer.reasoning && !this.#input.value) {
+      this.#input.value = this.#conversations.messages.splice(-2)[0].content;
+    }
+  }
+
+  #formatProgress() {
+    const { answer, isResuming, lastTokenMs } = this.#stream;
+    const silenceS = Math.floor((performance.now() - lastTokenMs) / 1000);
+    const hasText = Boolean(answer.content || answer.reasoning);
+    if (hasText && !isResuming && silenceS < SILENCE_NOTE_DELAY_S) return "";
+    let text = `Waiting for the ${hasText ? "next" : "first"} token…`;
+    if (!this.#isPoolReady) text = "Waiting for the pool to serve again. The answer is not lost…";
+    if (isResuming) text = "The connection broke. Resuming…";
+    return silenceS < SILENCE_NOTE_DELAY_S ? text : `${text} ${silenceS} s`;
+  }
+
+  #describeMessage(message) {
+    const { role, content, reasoning } = message;
+    if (role === "user") {
+      return describe("article", { class: role }, describe("p", { dir: "auto" }, content));
+    }
+    const note = message === this.#stream?.answer ? this.#formatProgress() : message.note;
+    return describe("article", { class: role },
+      Boolean(reasoning) && describe("details", { key: "reasoning" },
+        describe("summary", {}, "Reasoning"), describeMarkdown(reasoning)),
+      describeMarkdown(content),
+      Boolean(note) && describe("small", { key: "note", "aria-live": "off" }, note));
   }
 
   #render() {
     const log = getElement("chat-log");
+    const { messages, earlier } = this.#conversations;
     const isAtEnd = log.scrollHeight - log.scrollTop - log.clientHeight < SCROLL_TOLERANCE_PX;
-    render(log, this.#messages.map(({ role, content, note }) =>
-      describe("article", { class: role },
-        describe("p", {}, content), Boolean(note) && describe("small", {}, note))));
-    if (isAtEnd) log.scrollTop = log.scrollHeight;
-    getElement("chat-send").hidden = Boolean(this.#stopController);
-    getElement("chat-stop").hidden = !this.#stopController;
+    render(log, messages.map((message) => this.#describeMessage(message)));
+    if (isAtEnd) this.scrollToEnd();
+    const states = {
+      "chat-send": !this.#stream, "chat-stop": this.#stream, "chat-restore": earlier.length,
+    };
+    // Unlike `disabled`, this does not lose the focus at the second click of a double click.
+    for (const [id, isEnabled] of Object.entries(states)) getElement(id).ariaDisabled = !isEnabled;
   }
 }

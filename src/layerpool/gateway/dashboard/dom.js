@@ -30,8 +30,17 @@ export function render(parent, ...children) {
     unused.delete(key);
     return updateNode(node, item);
   });
-  for (const node of unused.values()) node.remove();
+  for (const node of unused.values()) {
+    if (node.contains(document.activeElement)) moveFocus(parent);
+    node.remove();
+  }
   arrangeChildren(parent, nodes);
+}
+
+/** Lets Tab continue from `element`, instead of from the start of the page. */
+export function moveFocus(element) {
+  element.tabIndex = -1;
+  element.focus({ preventScroll: true });
 }
 
 function createNode(parent, item) {

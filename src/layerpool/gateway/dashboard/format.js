@@ -17,6 +17,9 @@ export function formatMoment(unixTimeS) {
   return isToday ? formatTime(unixTimeS) : `${DATE_FORMAT.format(date)} ${formatTime(unixTimeS)}`;
 }
 
+export const formatBytes = (bytes) =>
+  bytes >= 1e9 ? `${(bytes / 1e9).toFixed(2)} GB` : `${Number((bytes / 1e6).toPrecision(3))} MB`;
+
 /** Formats both sizes in the unit of `totalBytes`. */
 export function formatByteShare(bytes, totalBytes) {
   const [unit, unitBytes] = totalBytes >= 1e9 ? ["GB", 1e9] : ["MB", 1e6];

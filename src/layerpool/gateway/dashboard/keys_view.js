@@ -1,7 +1,9 @@
 // The API keys with their limits and usage, and the operations on them.
 
-import { describe, getElement } from "./dom.js";
+import { describe, describeText, getElement, render } from "./dom.js";
 import { formatNumber } from "./format.js";
+import { describeMessage, formatError } from "./messages.js";
+import { keepHoveredRowInPlace } from "./scroll_anchor.js";
 import {
   describeBar, describeButton, renderTable, requestConfirmation, runOperation, showSecret,
 } from "./widgets.js";
@@ -41,8 +43,14 @@ const readSettings = (form) => Object.fromEntries(
     return [name, text ? parseValue(text) : null];
   }));
 
+/** Another administrator may have changed the other settings since the form was filled. */
+const selectChanges = (settings, initialSettings) => Object.fromEntries(
+  Object.entries(settings).filter(([name, value]) => value !== initialSettings[name]));
+
 export class KeysView {
   #api;
+  #keys = [];
+  #currentKeyId = null;
 
   constructor(api) {
     this.#api = api;
@@ -51,17 +59,18 @@ export class KeysView {
   }
 
   async refreshKeys() {
-    const [{ keys }, { usage }] = await Promise.all([
+    const [{ keys, current_key_id: currentKeyId }, { usage }] = await Promise.all([
       this.#api.fetchJson("GET", "admin/keys"),
       this.#api.fetchJson("GET", `admin/usage?days=${USAGE_DAY_COUNT}`),
     ]);
-    const keyRows = keys.toSorted((a, b) => a.is_revoked - b.is_revoked)
-      .map((key) => this.#createKeyRow(key));
-    renderTable(getElement("keys"), KEY_COLUMNS, keyRows, "There are no keys.");
+    [this.#keys, this.#currentKeyId] = [keys, currentKeyId];
+    const keyRows = keys.map((key) => this.#createKeyRow(key));
+    keepHoveredRowInPlace(
+      () => renderTable(getElement("keys"), KEY_COLUMNS, keyRows, "There are no keys."));
     const names = new Map(keys.map((key) => [key.id, key.name]));
     const usageRows = usage.map((row) => ({
       key: `${row.day}/${row.key_id}`,
-      cells: [row.day, names.get(row.key_id) ?? row.key_id, ...formatUsage(row)],
+      cells: [row.day, describe("bdi", {}, names.get(row.key_id) ?? row.key_id), ...formatUsage(row)],
     }));
     renderTable(getElement("usage"), ["Day", "Key", ...Object.keys(USAGE_COLUMNS)], usageRows,
       `No key was used in the last ${USAGE_DAY_COUNT} days.`);
@@ -70,7 +79,11 @@ export class KeysView {
   #createKeyRow(key) {
     const access = key.is_admin ? "admin" : "user";
     const cells = [
-      [describe("strong", {}, key.name), describe("small", { class: "unbroken" }, key.id)],
+      [
+        describe("strong", { dir: "auto" }, key.name),
+        key.id === this.#currentKeyId && describeText("badge", "in use here"),
+        describe("small", { class: "unbroken" }, key.id),
+      ],
       key.is_revoked ? "revoked" : access,
       key.priority,
       key.cache_group ?? "none",
@@ -92,35 +105,45 @@ export class KeysView {
     if (key) for (const name in SETTING_PARSERS) form.elements[name].value = key[name] ?? "";
     getElement("key-title").textContent = key ? `Edit ${key.name}` : "Create a key";
     getElement("key-access").hidden = Boolean(key);
-    errorText.textContent = "";
+    render(errorText);
+    const initialSettings = readSettings(form);
     form.onsubmit = async (event) => {
       event.preventDefault();
-      const button = getElement("key-save");
-      button.disabled = true;
+      if (form.ariaBusy) return; // disabling the button instead would take its focus
+      form.ariaBusy = "true";
       try {
-        await (key ? this.#api.fetchJson("PATCH", getKeyPath(key), readSettings(form))
-          : this.#createKey(form));
-        dialog.close();
+        await (key ? this.#updateKey(key, selectChanges(readSettings(form), initialSettings))
+          : this.#createKey({ ...readSettings(form), is_admin: form.elements.is_admin.checked }));
         runOperation(() => this.refreshKeys());
       } catch (error) {
-        errorText.textContent = error.message;
+        if (dialog.open) render(errorText, describeMessage(formatError(error)));
+        form.elements[error.parameter]?.focus();
       }
-      button.disabled = false;
+      form.ariaBusy = null;
     };
     dialog.showModal();
   }
 
-  async #createKey(form) {
-    const body = { ...readSettings(form), is_admin: form.elements.is_admin.checked };
+  async #updateKey(key, changes) {
+    await this.#api.fetchJson("PATCH", getKeyPath(key), changes);
+    getElement("key-dialog").close();
+  }
+
+  async #createKey(body) {
+    if (this.#keys.some((key) => !key.is_revoked && key.name === body.name)) {
+      throw Object.assign(new Error(`another key is named '${body.name}'`), { parameter: "name" });
+    }
     const created = await this.#api.fetchJson("POST", "admin/keys", body);
-    showSecret(`The key of ${body.name}`, "Copy it now: it is shown only once.", created.key);
+    getElement("key-dialog").close(); // first, so that the next dialog returns the focus to the page
+    showSecret(`The key of ${created.name}`, "Copy it now: it is shown only once.", created.key);
   }
 
   async #revokeKey(key) {
-    const question = `Revoke the key of ${key.name}? Its streams end, and this cannot be undone.`;
+    const question = `Revoke the key of ${key.name}? Its streams end, and this cannot be undone.` +
+      (key.id === this.#currentKeyId ? " You are signed in with it, and will be signed out." : "");
     if (!await requestConfirmation(question, "Revoke")) return null;
     await this.#api.fetchJson("DELETE", getKeyPath(key));
-    await this.refreshKeys();
+    if (key.id !== this.#currentKeyId) await this.refreshKeys();
     return `The key of ${key.name} is revoked.`;
   }
 }

@@ -2,6 +2,7 @@
 
 import { Api } from "./api.js";
 import { getElement } from "./dom.js";
+import { formatError } from "./messages.js";
 import { Session } from "./session.js";
 
 const STORAGE_NAME = "layerpool-credentials";
@@ -13,19 +14,19 @@ const INVALID_KEY_MESSAGE = "This key is unknown or revoked.";
 let session = null;
 
 function openSession(credentials) {
+  session?.close();
   sessionStorage.setItem(STORAGE_NAME, JSON.stringify(credentials));
   getElement("sign-in").reset();
   getElement("sign-in").hidden = true;
   getElement("sign-out").hidden = false;
-  session?.close();
   session = new Session(
     new Api(credentials.key), credentials.isAdmin, () => showSignIn(INVALID_KEY_MESSAGE));
 }
 
 function showSignIn(message) {
-  sessionStorage.removeItem(STORAGE_NAME);
   session?.close();
   session = null;
+  sessionStorage.clear(); // the key and the chat's text
   getElement("sign-in").hidden = false;
   getElement("sign-out").hidden = true;
   getElement("sign-in-error").textContent = message;
@@ -39,7 +40,7 @@ async function signIn(key) {
     await new Api(key).fetchJson("GET", "admin/traffic");
   } catch (error) {
     if (error.status === 403) return openSession({ key, isAdmin: false });
-    return showSignIn(error.status === 401 ? INVALID_KEY_MESSAGE : error.message);
+    return showSignIn(error.status === 401 ? INVALID_KEY_MESSAGE : formatError(error));
   }
   return openSession({ key, isAdmin: true });
 }

@@ -11,7 +11,7 @@ function describeMoves({ moves, moved_layer_count: movedLayerCount }) {
   return moves.map((move) => describe("div", { class: "layer-move" },
     describeText("unbroken", formatNamedRange([move.start_layer, move.end_layer])),
     move.route === "prompt" ? " (prompts): " : ": ",
-    describeText("unbroken", move.source), " → ", describeText("unbroken", move.destination)));
+    `${move.source} → ${move.destination}`));
 }
 
 /** Returns the cutovers of all pipelines, newest first. */
@@ -41,7 +41,7 @@ export function renderTransfers(nodes) {
       key: `${node.name}/${layer}/${kind}/${source}`,
       cells: [
         `${kind} of layer ${layer}`,
-        [describeText("unbroken", source), " → ", describeText("unbroken", node.name)],
+        `${source} → ${node.name}`,
         describeBar(bytes / (totalBytes || 1), formatByteShare(bytes, totalBytes), "unbroken"),
       ],
     }));

@@ -16,8 +16,10 @@ const STATE_LABELS = {
   incompatible: ["cannot run the model", "bad"],
 };
 
-export const isDesktop = (node) => node.state !== "origin";
+export const isDesktop = (node) => !node.is_origin;
 export const isDown = (node) => node.state === "unreachable";
+/** A node that was taken out, paused or shut down before it disconnected has not failed. */
+export const hasFailed = (node) => isDown(node) && !node.drain_reasons.length;
 export const isTakenOut = (node) => node.drain_reasons.includes("administrator");
 export const formatDrainReasons = (reasons) =>
   reasons.map((reason) => DRAIN_LABELS[reason]).join(", ");
@@ -27,8 +29,16 @@ export function interpretState(node) {
   const reasons = formatDrainReasons(node.drain_reasons);
   if (isDown(node)) {
     const lastSeenS = node.last_seen_unix_time_s;
-    const label = lastSeenS === null ? "down" : `down since ${formatMoment(lastSeenS)}`;
-    return { label, className: "bad", detail: reasons };
+    const since = lastSeenS === null ? "" : ` since ${formatMoment(lastSeenS)}`;
+    if (!hasFailed(node)) {
+      const detail = reasons.replace(DRAIN_LABELS.shutdown, "shut down");
+      return { label: `off${since}`, className: "muted", detail };
+    }
+    return { label: `${node.is_origin ? "origin, " : ""}down${since}`, className: "bad", detail: "" };
+  }
+  if (node.is_drain_blocked) {
+    const detail = "its layers fit nowhere else: add memory, or put it back";
+    return { label: "cannot be taken out", className: "warning", detail };
   }
   if (node.state === "draining") {
     return { label: reasons, className: "warning", detail: "still computing: keep it on" };
@@ -45,7 +55,7 @@ export function interpretState(node) {
 
 export const needsAttention = (node) =>
   ["bad", "warning"].includes(interpretState(node).className) ||
-  node.survives_loss === false || Boolean(node.explanation);
+  ["replay", "outage"].includes(node.loss_effect) || Boolean(node.explanation);
 
 /** Splits the layers that the node computes by route. A layer may be on both routes. */
 export function getRouteLayers(node, pipeline) {

@@ -1,16 +1,25 @@
-// The table of desktops, grouped by pipeline, and the operations on them.
+// The table of desktops, and the operations on them.
 
 import { describe, describeText, getElement, render } from "./dom.js";
-import { findRanges, formatByteShare, formatLayers, formatNamedRange, formatPercent }
-  from "./format.js";
 import {
-  countRequests, formatDrainReasons, getRouteLayers, interpretState, isDesktop, isDown, isTakenOut,
+  findRanges, formatByteShare, formatLayers, formatMoment, formatNamedRange, formatPercent,
+} from "./format.js";
+import { describeMessage } from "./messages.js";
+import {
+  formatDrainReasons, getRouteLayers, interpretState, isDesktop, isDown, isTakenOut,
   needsAttention,
 } from "./node_state.js";
-import { describeBar, describeButton, requestConfirmation, runOperation, showSecret }
-  from "./widgets.js";
+import {
+  describeBar, describeButton, ignoreRepeatedClicks, requestConfirmation, runOperation, showSecret,
+} from "./widgets.js";
 
 const COLUMN_COUNT = 8;
+const MAX_RANGE_COUNT = 4; // in a row's text; its strip and its tooltip have all
+const LOSS_EFFECTS = {
+  none: ["good", "streams continue"],
+  replay: ["warning", "streams pause"],
+  outage: ["bad", "the pool stops"],
+};
 const ROLE_TITLES = {
   assigned: "loading, or weights only",
   standby: "warm standby",
@@ -35,41 +44,22 @@ function describeLayerStrip(node, routeLayers, layerCount) {
   return describe("div", { class: className, style: { "--layer-count": layerCount } }, segments);
 }
 
+function describeRanges(className, prefix, layers) {
+  const rangeCount = findRanges(layers).length;
+  const title = formatLayers(layers);
+  const text = rangeCount > MAX_RANGE_COUNT ? `${layers.length} layers in ${rangeCount} ranges` : title;
+  return describe("span", { class: className, title }, prefix + text);
+}
+
 function describeLayerText({ decode, prompt }) {
   return [
-    decode.length > 0 && describeText("", formatLayers(decode)),
+    decode.length > 0 && describeRanges("", "", decode),
     decode.length > 0 && prompt.length > 0 && " ",
-    prompt.length > 0 && describeText("prompt-layers", `prompts ${formatLayers(prompt)}`),
+    prompt.length > 0 && describeRanges("prompt-layers", "prompts ", prompt),
   ];
 }
 
-function describeLoss(node) {
-  if (node.survives_loss === null) return null;
-  return node.survives_loss
-    ? describeText("good", "streams continue") : describeText("warning", "streams pause");
-}
-
-function describeGroupRow(key, title, detail) {
-  return describe("tr", { key: `group/${key}`, class: "group" },
-    describe("td", { colspan: COLUMN_COUNT }, describe("b", {}, title), detail));
-}
-
-function describePipelineRow(pipeline) {
-  const { running, waiting } = countRequests(pipeline);
-  const state = pipeline.load.state === "serving" ? "serving" : "not serving";
-  return describeGroupRow(pipeline.pipeline_id, `Pipeline ${pipeline.pipeline_id}`,
-    ` ${state} · ${running} running, ${waiting} waiting · ` +
-    `epoch ${pipeline.epoch} · leader ${pipeline.leader}`);
-}
-
-/** Orders by decode route, then by prompt route, then by the layers that a node holds. */
-function sortRows(rows, layerCount) {
-  const getRank = ({ node, routeLayers: { decode, prompt } }) => {
-    const index = [decode, prompt, node.assigned_layers, [0]].findIndex((layers) => layers.length);
-    return index * layerCount + (decode[0] ?? prompt[0] ?? node.assigned_layers[0] ?? 0);
-  };
-  return rows.toSorted((a, b) => getRank(a) - getRank(b));
-}
+const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 
 export class NodesView {
   #api;
@@ -79,72 +69,83 @@ export class NodesView {
     this.#api = api;
     getElement("node-filter").oninput = () => this.render(this.#status);
     getElement("attention-filter").onchange = () => this.render(this.#status);
-    getElement("add-desktop").onclick = () => runOperation(() => this.#showJoinCommand());
-    getElement("rebalancing").onclick = () => runOperation(() => this.#toggleRebalancing());
+    getElement("add-desktop").onclick =
+      ignoreRepeatedClicks(() => runOperation(() => this.#showJoinCommand()));
+    getElement("rebalancing").onclick =
+      ignoreRepeatedClicks(() => runOperation(() => this.#toggleRebalancing()));
   }
 
+  /** Rows are in the order of their names, so that no change of the pool moves one. */
   render(status) {
+    if (!status) return;
     this.#status = status;
     const filterText = getElement("node-filter").value.trim().toLowerCase();
     const isAttentionOnly = getElement("attention-filter").checked;
-    const nodes = status.nodes.filter((node) =>
-      `${node.name} ${node.address} ${interpretState(node).label}`.toLowerCase()
-        .includes(filterText) && (!isAttentionOnly || needsAttention(node)));
+    const hoveredName = document.querySelector("#nodes tr:hover strong")?.textContent;
+    const isMatching = (node) => (!isAttentionOnly || needsAttention(node)) &&
+      (filterText === `pipeline ${node.pipeline_id}` ||
+        `${node.name} ${node.address} ${interpretState(node).label}`.toLowerCase().includes(filterText));
     const pipelines = new Map(status.pipelines.map((pipeline) => [pipeline.pipeline_id, pipeline]));
-    const rows = [...pipelines.values(), undefined].flatMap((pipeline) => {
-      const members = nodes.filter((node) => pipelines.get(node.pipeline_id) === pipeline)
-        .map((node) => ({ node, routeLayers: getRouteLayers(node, pipeline) }));
-      if (!members.length) return [];
-      return [
-        pipeline ? describePipelineRow(pipeline) : describeGroupRow("none", "In no pipeline"),
-        sortRows(members, status.layer_count).map((row) => this.#describeNodeRow(row)),
-      ];
-    });
-    render(getElement("nodes"), rows.length ? rows : describeGroupRow("none", "No desktops match"));
+    const rows = status.nodes.filter((node) => isMatching(node) || node.name === hoveredName)
+      .sort((a, b) => a.is_origin - b.is_origin || compareNames(a.name, b.name))
+      .map((node) => this.#describeNodeRow(node, pipelines.get(node.pipeline_id)));
+    const emptyRow = describe("tr", {}, describe("td", { colspan: COLUMN_COUNT, class: "muted" },
+      status.nodes.length ? "No desktops match." : "No desktop has joined."));
+    render(getElement("nodes"), rows.length ? rows : emptyRow);
     render(getElement("layer-axis"), `Layers 0 to ${status.layer_count - 1}`);
     render(getElement("rebalancing"),
       status.is_rebalancing_enabled ? "Turn rebalancing off" : "Turn rebalancing on");
   }
 
-  #describeNodeRow({ node, routeLayers }) {
+  #describeNodeRow(node, pipeline) {
+    const routeLayers = getRouteLayers(node, pipeline);
     const { label, className, detail } = interpretState(node);
     const { memory_used_bytes: usedBytes, memory_limit_bytes: limitBytes } = node;
     const isActive = isDesktop(node) && !isDown(node);
     const cells = {
-      name: describe("strong", { title: `${node.address} ${node.failure_domain}` }, node.name),
-      state: [describeText(className, label), detail && describe("small", {}, detail)],
+      name: [
+        describe("strong", { title: `${node.address} ${node.failure_domain}` }, node.name),
+        this.#status.pipelines.length > 1 && Boolean(pipeline) &&
+          describeText("muted unbroken", ` pipeline ${pipeline.pipeline_id}`),
+      ],
+      state: [describeText(className, label), detail && describe("small", {}, describeMessage(detail))],
       speed: isActive && node.speed !== null &&
         describeBar(node.speed, formatPercent(node.speed), node.is_degraded ? "warning" : ""),
       memory: isActive && limitBytes > 0 &&
         describeBar(usedBytes / limitBytes, formatByteShare(usedBytes, limitBytes)),
       computes: isActive && describeLayerText(routeLayers),
       layers: isActive && describeLayerStrip(node, routeLayers, this.#status.layer_count),
-      loss: describeLoss(node),
-      actions: isDesktop(node) && this.#describeActions(node),
+      loss: node.loss_effect && describeText(...LOSS_EFFECTS[node.loss_effect]),
+      actions: this.#describeActions(node),
     };
     return describe("tr", { key: `node/${node.name}` },
       Object.entries(cells).map(([name, cell]) => describe("td", { class: name }, cell)));
   }
 
+  /** The last button is at the right edge, so “Remove” appears without moving it. */
   #describeActions(node) {
-    const describeAction = (label, operation) =>
-      describeButton(label, node.name, () => runOperation(operation));
+    const describeAction = (label, operation, key) =>
+      describeButton(label, node.name, () => runOperation(operation), key);
     return [
-      isTakenOut(node) && describeAction("Put back", () => this.#putBackNode(node)),
-      !isTakenOut(node) && describeAction("Take out", () => this.#takeOutNode(node)),
-      isDown(node) && describeAction("Remove", () => this.#removeNode(node)),
+      (isDown(node) || node.state === "incompatible") &&
+        describeAction("Remove", () => this.#removeNode(node)),
+      isDesktop(node) && (isTakenOut(node)
+        ? describeAction("Put back", () => this.#putBackNode(node), "drain")
+        : describeAction("Take out", () => this.#takeOutNode(node), "drain")),
     ];
   }
 
-  async #takeOutNode({ name }) {
+  async #takeOutNode({ name, loss_effect: lossEffect }) {
     await this.#api.fetchJson("POST", "admin/drain", { node: name, drained: true });
-    return `${name} is being taken out. Its row will say when it may be turned off.`;
+    return lossEffect === "outage"
+      ? `${name} keeps its layers for now, because the other desktops cannot hold the model.`
+      : `${name} is being taken out. Its row will say when it may be turned off.`;
   }
 
   async #putBackNode(node) {
     await this.#api.fetchJson("POST", "admin/drain", { node: node.name, drained: false });
     const otherReasons = node.drain_reasons.filter((reason) => reason !== "administrator");
-    const obstacle = isDown(node) ? "down" : formatDrainReasons(otherReasons);
+    const obstacle = isDown(node) ? "off" : formatDrainReasons(otherReasons);
     return obstacle
       ? `${node.name} is put back, but takes no layers while it is ${obstacle}.`
       : `${node.name} may take layers again.`;
@@ -159,8 +160,9 @@ export class NodesView {
   }
 
   async #showJoinCommand() {
-    const { command } = await this.#api.fetchJson("GET", "admin/join");
-    showSecret("Add a desktop", "Install layerpool on the desktop, and run this there. " +
+    const { command, expires_unix_s: expiryS } = await this.#api.fetchJson("GET", "admin/join");
+    showSecret("Add a desktop", "Install layerpool on the desktop, and run this there before " +
+      `${formatMoment(expiryS)}. ` +
       "A desktop in the pool can read prompts, so keep the command private.", command);
   }
 

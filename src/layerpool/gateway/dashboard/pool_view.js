@@ -3,6 +3,7 @@
 import { renderCharts } from "./charts_view.js";
 import { listCutovers, renderMoves, renderTransfers } from "./moves_view.js";
 import { NodesView } from "./nodes_view.js";
+import { renderPipelines } from "./pipelines_view.js";
 import { renderSummary } from "./summary_view.js";
 import { TrafficHistory } from "./traffic_history.js";
 
@@ -30,6 +31,7 @@ export class PoolView {
     renderCharts(this.#history, cutovers); // first: it reads sizes, which is cheap before changes
     renderSummary(status, this.#history.poolSamples.at(-1).tokens_per_s, this.#prefixHitRate);
     this.#nodesView.render(status);
+    renderPipelines(status.pipelines);
     renderMoves(cutovers);
     renderTransfers(status.nodes);
   }

@@ -1,11 +1,13 @@
 // The page while a key is signed in: polls the coordinator, and shows the selected view.
 
 import { ChatView } from "./chat_view.js";
-import { getElement, render } from "./dom.js";
+import { getElement, moveFocus, render } from "./dom.js";
 import { formatTime } from "./format.js";
 import { KeysView } from "./keys_view.js";
+import { formatError } from "./messages.js";
 import { PoolView } from "./pool_view.js";
-import { interpretHealth } from "./summary_view.js";
+import { keepHoveredRowInPlace } from "./scroll_anchor.js";
+import { interpretHealth, interpretReadiness } from "./summary_view.js";
 import { runOperation } from "./widgets.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -13,8 +15,9 @@ const KEYS_POLL_INTERVAL_MS = 10000;
 const STALE_TIMEOUT_MS = 3000; // a request that takes longer continues, but the data is marked
 const VIEW_NAMES = ["pool", "keys", "chat"];
 const DATA_ELEMENT_IDS = [
-  "model", "summary", "diagnoses", "throughput", "gap", "nodes", "moves", "transfers", "keys",
-  "usage",
+  "model", "summary", "diagnoses", "throughput", "gap", "nodes", "pipelines", "moves",
+  "transfers", "keys", "usage", "notice", "key-title", "key-error", "secret-title",
+  "confirm-question",
 ];
 
 export function showHealth({ label, className }) {
@@ -46,15 +49,20 @@ export class Session {
     window.onresize = () => this.#renderPool();
     showHealth({ label: "Connecting…", className: "muted" });
     this.#selectView();
+    if (this.#viewName !== "chat") moveFocus(getElement(`${this.#viewName}-view`));
     this.#pollForever();
   }
 
-  /** Stops polling, and removes the pool's data from the page. */
+  /** Stops polling, and removes the pool's data and all input from the page. */
   close() {
     this.#isClosed = true;
     window.onhashchange = window.onresize = null;
     clearInterval(this.#keysTimer);
-    this.#chatView.clearMessages();
+    this.#api.close();
+    this.#chatView.close();
+    getElement("key-form").reset();
+    getElement("node-filter").value = "";
+    getElement("attention-filter").checked = false;
     for (const id of DATA_ELEMENT_IDS) render(getElement(id));
     for (const name of VIEW_NAMES) getElement(`${name}-view`).hidden = true;
     for (const dialog of document.querySelectorAll("dialog")) dialog.close();
@@ -76,7 +84,10 @@ export class Session {
       refreshKeys();
       this.#keysTimer = setInterval(refreshKeys, KEYS_POLL_INTERVAL_MS);
     }
-    if (this.#viewName === "chat") getElement("chat-input").focus();
+    if (this.#viewName === "chat") {
+      getElement("chat-input").focus();
+      this.#chatView.scrollToEnd();
+    }
     this.#renderPool();
   }
 
@@ -91,10 +102,10 @@ export class Session {
         () => this.#showDisconnected("The coordinator does not answer."), STALE_TIMEOUT_MS);
       try {
         const data = await (this.#isAdmin ? this.#fetchAdminData() : this.#fetchUserData());
-        if (!this.#isClosed) this.#showData(data);
+        if (!this.#isClosed) keepHoveredRowInPlace(() => this.#showData(data));
       } catch (error) {
         if (error.status === 401 && !this.#isClosed) this.#reportInvalidKey();
-        this.#showDisconnected(error.message);
+        this.#showDisconnected(formatError(error));
       }
       clearTimeout(staleTimer);
       await interval;
@@ -105,21 +116,18 @@ export class Session {
     const [status, traffic] = await Promise.all(
       ["admin/status", "admin/traffic"].map((path) => this.#api.fetchJson("GET", path)));
     this.#poolView.addData(status, traffic);
-    return { model: `${status.model}, ${status.layer_count} layers`, health: interpretHealth(status) };
+    const model = `${status.model}, ${status.layer_count} layers`;
+    return { model, health: interpretHealth(status), isReady: status.is_ready };
   }
 
   async #fetchUserData() {
     const { data: [model] } = await this.#api.fetchJson("GET", "v1/models");
-    const health = await this.#api.fetchJson("GET", "health").then(
-      () => ({ label: "Ready", className: "good" }),
-      (error) => {
-        if (error.status !== 503) throw error;
-        return { label: "Refusing requests", className: "bad" };
-      });
-    return { model: model.id, health };
+    const health = await this.#api.fetchHealth();
+    return { model: model.id, health: interpretReadiness(health), isReady: health.is_ready };
   }
 
-  #showData({ model, health }) {
+  #showData({ model, health, isReady }) {
+    this.#chatView.setPoolReady(isReady);
     this.#lastDataUnixS = Date.now() / 1000;
     this.#renderPool();
     render(getElement("model"), model);
@@ -129,8 +137,10 @@ export class Session {
 
   #showDisconnected(cause) {
     if (this.#isClosed) return;
-    showHealth({ label: `Disconnected, retrying${this.#formatLastData()}`, className: "bad" });
-    this.#showConnectionError(cause);
+    keepHoveredRowInPlace(() => {
+      showHealth({ label: `Disconnected, retrying${this.#formatLastData()}`, className: "bad" });
+      this.#showConnectionError(cause);
+    });
   }
 
   #showConnectionError(message) {

@@ -2,24 +2,47 @@
 
 import { describe, describeText, getElement, render } from "./dom.js";
 import { formatCount, formatNumber, formatPercent, sum } from "./format.js";
-import { countRequests, isDesktop, isDown } from "./node_state.js";
+import { describeMessage } from "./messages.js";
+import { countRequests, hasFailed, isDesktop, isDown } from "./node_state.js";
 
-/** Returns the `label` and the CSS `className` of the pool's health. */
-export function interpretHealth(status) {
-  const desktops = status.nodes.filter(isDesktop);
-  const downCount = desktops.filter(isDown).length;
-  if (downCount === desktops.length) return { label: "No desktops are connected", className: "bad" };
-  if (!status.is_ready) return { label: "Refusing requests", className: "bad" };
-  if (downCount) {
-    const label = `Serving, with ${downCount} of ${formatCount(desktops.length, "desktop")} down`;
-    return { label, className: "warning" };
-  }
-  if (status.warnings.length) return { label: "Serving, with warnings", className: "warning" };
-  return { label: "Ready", className: "good" };
+/** Returns the `label` and the CSS `className` of what any key may know of the pool's health. */
+export function interpretReadiness({ is_ready: isReady, is_admitting: isAdmitting }) {
+  if (isReady) return { label: "Ready", className: "good" };
+  return isAdmitting ? { label: "Loading: requests wait", className: "warning" }
+    : { label: "Refusing requests", className: "bad" };
 }
 
-function describeDiagnosis({ message, remedy }, className) {
-  return describe("p", { class: `banner ${className}` }, describe("b", {}, message), ` ${remedy}`);
+function interpretFaults(status) {
+  const desktops = status.nodes.filter(isDesktop);
+  if (desktops.every(isDown)) return { label: "No desktops are connected", className: "bad" };
+  if (!status.is_ready) return interpretReadiness(status);
+  const failedCount = desktops.filter(hasFailed).length;
+  const slowCount = desktops.filter((node) => node.is_degraded).length;
+  const [fault] = [
+    failedCount && `${failedCount} of ${formatCount(desktops.length, "desktop")} down`,
+    status.warnings.some(({ cause }) => cause !== "rebalancing_off") && "warnings",
+    slowCount && formatCount(slowCount, "slow desktop"),
+  ].filter(Boolean);
+  return fault ? { label: `Serving, with ${fault}`, className: "warning" } : interpretReadiness(status);
+}
+
+/** Like `interpretReadiness`, for an administrator. */
+export function interpretHealth(status) {
+  const { label, className } = interpretFaults(status);
+  if (status.is_rebalancing_enabled) return { label, className };
+  return { label: `${label} · rebalancing off`, className: className === "bad" ? "bad" : "warning" };
+}
+
+function describeDiagnosis(diagnosis, className, effect = "") {
+  return describe("p", { key: `${diagnosis.cause}/${diagnosis.remedy}`, class: `banner ${className}` },
+    describe("b", {}, describeMessage(effect + diagnosis.message)), " ",
+    describeMessage(diagnosis.dashboard_remedy || diagnosis.remedy));
+}
+
+function describeOutage({ outage, is_admitting: isAdmitting }) {
+  if (!isAdmitting) return describeDiagnosis(outage, "bad", "New requests are refused. ");
+  const className = outage.cause === "loading" ? "warning" : "bad";
+  return describeDiagnosis(outage, className, "New requests are accepted, and wait. ");
 }
 
 /** `tokensPerS` and `prefixHitRate` are null while they are unknown. */
@@ -28,22 +51,23 @@ export function renderSummary(status, tokensPerS, prefixHitRate) {
   const requestCounts = status.pipelines.map(countRequests);
   const cacheCapacity = sumLoads("cache_token_capacity");
   const desktops = status.nodes.filter(isDesktop);
-  const assessed = desktops.filter((node) => node.survives_loss !== null);
+  const assessed = desktops.filter((node) => node.loss_effect !== null);
   const formatShare = (nodes, isCounted) => `${nodes.filter(isCounted).length} of ${nodes.length}`;
   const figures = {
     "tokens per second": tokensPerS === null ? "–" : formatNumber(tokensPerS),
     "running requests": formatNumber(sum(requestCounts.map(({ running }) => running))),
-    "waiting requests": formatNumber(sum(requestCounts.map(({ waiting }) => waiting))),
+    [status.is_admitting ? "waiting requests" : "earlier requests on hold"]:
+      formatNumber(sum(requestCounts.map(({ waiting }) => waiting))),
     "cache in use": cacheCapacity ? formatPercent(sumLoads("cache_token_count") / cacheCapacity) : "–",
     "prompt tokens reused": prefixHitRate === null ? "–" : formatPercent(prefixHitRate),
     "desktops connected": formatShare(desktops, (node) => !isDown(node)),
     "can be lost without a replay":
-      assessed.length ? formatShare(assessed, (node) => node.survives_loss) : "–",
-    "coordinators": status.coordinators.length,
+      assessed.length ? formatShare(assessed, (node) => node.loss_effect === "none") : "–",
+    [status.coordinators.length === 1 ? "coordinator" : "coordinators"]: status.coordinators.length,
   };
   render(getElement("summary"), Object.entries(figures).map(([label, value]) =>
     describe("div", {}, describe("strong", {}, value), " ", describeText("muted", label))));
   render(getElement("diagnoses"),
-    status.outage && describeDiagnosis(status.outage, "bad"),
+    status.outage && describeOutage(status),
     status.warnings.map((warning) => describeDiagnosis(warning, "warning")));
 }

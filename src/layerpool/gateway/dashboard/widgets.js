@@ -2,6 +2,7 @@
 
 import { describe, describeText, getElement, render } from "./dom.js";
 import { formatPercent } from "./format.js";
+import { describeMessage, formatError } from "./messages.js";
 
 const NOTICE_DURATION_MS = 10000;
 let noticeTimer;
@@ -11,9 +12,12 @@ export function describeBar(fraction, label, className = "") {
   return describeText(className, describeText("bar", fill), label);
 }
 
-/** `subject` completes the button's accessible name. */
-export const describeButton = (label, subject, onclick) =>
-  describe("button", { key: label, "aria-label": `${label} ${subject}`, onclick }, label);
+/** The second click of a double click would act on what the first one has changed. */
+export const ignoreRepeatedClicks = (handleClick) => (event) => event.detail > 1 || handleClick();
+
+/** `subject` completes the accessible name. Buttons with one `key` share an element and its focus. */
+export const describeButton = (label, subject, handleClick, key = label) => describe("button",
+  { key, "aria-label": `${label} ${subject}`, onclick: ignoreRepeatedClicks(handleClick) }, label);
 
 /** Each cell repeats its column's name in `data-label`, for the layout of narrow windows. */
 export function renderTable(table, columnNames, rows, emptyText) {
@@ -29,7 +33,8 @@ export function renderTable(table, columnNames, rows, emptyText) {
 
 export function showNotice(message, className = "") {
   const notice = getElement("notice");
-  Object.assign(notice, { textContent: message, className, hidden: false });
+  Object.assign(notice, { className, hidden: false });
+  render(notice, describeMessage(message));
   clearTimeout(noticeTimer);
   noticeTimer = setTimeout(() => (notice.hidden = true), NOTICE_DURATION_MS);
 }
@@ -40,14 +45,14 @@ export async function runOperation(operation) {
     const message = await operation();
     if (message) showNotice(message);
   } catch (error) {
-    showNotice(error.message, "bad");
+    if (error.name !== "AbortError") showNotice(formatError(error), "bad");
   }
 }
 
 /** Resolves to whether the user has confirmed. */
 export function requestConfirmation(question, buttonLabel) {
   const dialog = getElement("confirm-dialog");
-  getElement("confirm-question").textContent = question;
+  render(getElement("confirm-question"), describeMessage(question));
   getElement("confirm-button").textContent = buttonLabel;
   dialog.returnValue = "";
   dialog.showModal();

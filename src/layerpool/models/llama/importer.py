@@ -128,6 +128,27 @@ def is_import_current(source: str, directory: Path) -> bool:
     )
 
 
+def restore_layer_files(source: str, directory: Path, layer_indexes: list[int]) -> None:
+    """Convert those layers again, for a `directory` that was imported with the default options."""
+    with report_file_errors(f"cannot import {source} into {directory}"):
+        layers, checkpoint = read_manifest(directory).layers, open_checkpoint(source, directory)
+        check_disk_space(
+            checkpoint.repository.count_download_bytes(checkpoint.weight_file_names),
+            directory,
+            sum(layers[index].size_bytes for index in layer_indexes),
+        )
+        converter = LayerConverter(checkpoint, select_config(checkpoint, "F32", None), Kernels(1))
+        for index in layer_indexes:
+            layer = write_layer_blob(
+                directory / LAYERS_DIRECTORY_NAME, converter.convert_layer(index)
+            )
+            path = get_layer_path(directory / LAYERS_DIRECTORY_NAME, layer)
+            if layer not in layers:
+                path.unlink()
+                raise ModelError(f"layer {index} of {source} differs from its import {directory}")
+            _sync_file(path)
+
+
 def count_model_bytes(config: LlamaConfig) -> int:
     return sum(get_blob_bytes(config, index) for index in range(config.layer_count))
 

@@ -1,0 +1,116 @@
+"""What a serving pool would lose at the next failure, and what it cannot do now. No I/O."""
+
+from __future__ import annotations
+
+from collections import Counter
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from layerpool.coordinator.diagnosis import (
+    USABLE_STATES,
+    count_missing_memory,
+    format_memory,
+    join_names,
+)
+from layerpool.models.interface import ModelManifest
+from layerpool.protocol.status import (
+    Diagnosis,
+    NodeStatus,
+    PipelineStatus,
+    PoolStatus,
+    format_layers,
+)
+
+REBALANCING_OFF = Diagnosis(
+    "rebalancing_off",
+    "Rebalancing is off: layers stay on a desktop that slows down.",
+    'Send `{"enabled": true}` to `POST /admin/rebalancing`, or use the dashboard.',
+    dashboard_remedy="Select “Turn rebalancing on” below.",
+)
+
+
+def add_risks(manifest: ModelManifest, status: PoolStatus) -> PoolStatus:
+    """Complete a status that has the leaders' view of every node."""
+    usable = [node for node in status.nodes if node.state in USABLE_STATES]
+    pipelines = [
+        replace(pipeline, single_copy_layers=_list_single_copies(manifest, pipeline, usable))
+        for pipeline in status.pipelines
+    ]
+    warnings = list(status.warnings)
+    if status.outage is None and all(node.memory_limit_bytes for node in usable):
+        _set_loss_effects(manifest, usable)
+        warnings += _diagnose_drains(manifest, usable)
+        warnings += _diagnose_redundancy(pipelines, usable)
+    if not status.is_rebalancing_enabled:
+        warnings.append(REBALANCING_OFF)
+    return replace(status, pipelines=pipelines, warnings=warnings)
+
+
+def _list_single_copies(
+    manifest: ModelManifest, pipeline: PipelineStatus, usable: list[NodeStatus]
+) -> list[int]:
+    copy_counts = Counter(
+        layer
+        for node in usable
+        if node.pipeline_id == pipeline.pipeline_id
+        for layer in {*node.owned_layers, *node.standby_layers}
+    )
+    return [layer for layer in range(manifest.layer_count) if copy_counts[layer] == 1]
+
+
+def _set_loss_effects(manifest: ModelManifest, usable: list[NodeStatus]) -> None:
+    """If the pool can spare a node's memory, it can spare that of every smaller node."""
+    may_stop = True
+    for node in sorted(usable, key=lambda node: -node.memory_limit_bytes):
+        if may_stop:
+            may_stop = count_missing_memory(manifest, [x for x in usable if x is not node]) > 0
+        if may_stop:
+            node.loss_effect = "outage"
+        elif node.survives_loss is not None:
+            node.loss_effect = "none" if node.survives_loss else "replay"
+
+
+def _diagnose_drains(manifest: ModelManifest, usable: list[NodeStatus]) -> Iterator[Diagnosis]:
+    """An owner's pause and a schedule stop a worker anyway, so only a drain can be blocked."""
+    drained = [x for x in usable if x.state == "draining" and x.drain_reasons == ["administrator"]]
+    staying = [node for node in usable if node.state != "draining"]
+    if not drained or not (missing_bytes := count_missing_memory(manifest, staying)):
+        return
+    for node in drained:
+        node.is_drain_blocked = True
+    addition = "Add a desktop with that much memory, or raise a worker's memory_gb by that amount"
+    yield Diagnosis(
+        "drain_blocked",
+        f"{join_names(drained)} cannot be taken out: the other desktops lack "
+        f"{format_memory(missing_bytes)} of memory to hold the model.",
+        f"{addition}, or run `layerpool drain NODE --undo`. Turning it off now stops the pool.",
+        missing_bytes,
+        f"{addition}, or select “Put back”. Turning it off now stops the pool.",
+    )
+
+
+def _diagnose_redundancy(
+    pipelines: list[PipelineStatus], usable: list[NodeStatus]
+) -> Iterator[Diagnosis]:
+    exposed = [pipeline for pipeline in pipelines if pipeline.single_copy_layers]
+    critical = [node for node in usable if node.loss_effect == "outage"]
+    sentences = []
+    if len(exposed) > 1:
+        sentences.append(f"{len(exposed)} pipelines have layers with only one copy.")
+    elif exposed:
+        layers = exposed[0].single_copy_layers
+        scope = f" of pipeline {exposed[0].pipeline_id}" if len(pipelines) > 1 else ""
+        noun, verb = ("Layers", "have") if len(layers) > 1 else ("Layer", "has")
+        sentences.append(f"{noun} {format_layers(layers)}{scope} {verb} only one copy.")
+    if critical:
+        subject = "any of " * (len(critical) > 1) + join_names(critical)
+        sentences.append(f"The pool stops if {subject} is lost.")
+    elif exposed:
+        sentences.append("Streams pause for a replay if that copy's desktop is lost.")
+    if not sentences:
+        return
+    remedy = "Add a desktop or memory for standbys, and keep standby_mode at warm."
+    if not critical and all(pipeline.pending_layer_count for pipeline in exposed):
+        remedy = f"Copies are being made. If this lasts: {remedy[0].lower()}{remedy[1:]}"
+    yield Diagnosis("single_copy", " ".join(sentences), remedy)

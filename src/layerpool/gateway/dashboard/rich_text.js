@@ -1,0 +1,31 @@
+// Describes a model's answer, with its code and emphasis. Everything else stays plain text.
+
+import { describe } from "./dom.js";
+
+// A fence without its end extends to the end of the text, as while an answer is streamed.
+const CODE_BLOCK = /^[ \t]*(`{3,}(?!`)|~{3,}(?!~))[^`\n]*(?:\n|$(?![^]))([^]*?)(?:^[ \t]*\1[`~]*[ \t]*$|$(?![^]))/gm;
+const INLINE_MARKUP = /`([^`\n]+)`|\*\*(\S(?:[^*\n]*\S)?)\*\*/g;
+
+/** Returns the results of `describeMatch`, and of `describeRest` for the text around them. */
+function replaceMatches(text, pattern, describeMatch, describeRest) {
+  const parts = [];
+  let startIndex = 0;
+  for (const match of text.matchAll(pattern)) {
+    parts.push(describeRest(text.slice(startIndex, match.index)), describeMatch(match));
+    startIndex = match.index + match[0].length;
+  }
+  return [...parts, describeRest(text.slice(startIndex))];
+}
+
+export const describeInline = (text) => replaceMatches(text, INLINE_MARKUP,
+  ([, code, emphasis]) =>
+    code ? describe("code", { dir: "ltr" }, code) : describe("strong", {}, emphasis),
+  (rest) => rest || null);
+
+const describeParagraph = (text) =>
+  text.trim() ? describe("p", { dir: "auto" }, describeInline(text.replace(/^\n+|\n+$/g, ""))) : null;
+
+export const describeMarkdown = (text) => replaceMatches(text, CODE_BLOCK,
+  ([, , code]) => describe("pre", { dir: "ltr", tabindex: 0 },
+    describe("code", {}, code.replace(/\n$/, ""))),
+  describeParagraph);

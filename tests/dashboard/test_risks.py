@@ -1,0 +1,94 @@
+"""What the page, `layerpool status` and the metrics say is at risk, in pools of real processes."""
+
+import re
+import urllib.request
+
+from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
+from tests.dashboard.actions import click_button, expect, get_node_row, send_message, sign_in
+from tests.pool.test_outages import run_admin_command
+
+
+def read_metric(pool, name):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"{pool.urls[0]}/metrics") as response:
+        return float(re.search(rf"^layerpool_{name}\S* (\S+)$", response.read().decode(), re.M)[1])
+
+
+async def check_plain_words(page):
+    text = await page.locator("#diagnoses").inner_text()
+    assert not re.search(r"`|\d{5}|layerpool (status|drain|remove|token)", text), text
+
+
+async def test_single_copies_and_a_blocked_drain(start_pool, page):
+    pool, health = start_pool(workers=2), page.locator("#health")
+    await sign_in(page, pool.urls[0], pool.admin_key)
+    await expect(health).to_have_text("Ready")
+    assert read_metric(pool, "single_copy_layers") == read_metric(pool, "critical_nodes") == 0
+
+    manifest = pool.model.manifest
+    cache_bytes = manifest.min_context_tokens * manifest.cache_bytes_per_token
+    model_bytes = manifest.weight_bytes + manifest.layer_count * cache_bytes
+    pool.limit_memory("desk-1", RUNTIME_ALLOWANCE_BYTES + model_bytes // 2)
+    row, banners = get_node_row(page, "desk-0"), page.locator("#diagnoses")
+    await expect(row.locator(".loss")).to_have_text("the pool stops")
+    await expect(banners).to_contain_text("only one copy. The pool stops if desk-0 is lost.")
+    await expect(health).to_have_text("Serving, with warnings")
+    text = run_admin_command(pool, "status")
+    assert re.search(r"Warning: Layers? \S+ ha(s|ve) only one copy", text)
+    assert re.search(r"desk-0 .* the pool stops", text)
+    assert read_metric(pool, "single_copy_layers") > 0
+    assert read_metric(pool, "critical_nodes") == 1
+
+    assert "cannot hold the model" in run_admin_command(pool, "drain", "desk-0")
+    await expect(row).to_contain_text("cannot be taken out")
+    await expect(banners).to_contain_text(re.compile(r"lack 0\.2\d GB of memory.*Put back"))
+    await check_plain_words(page)
+    assert "desk-0 cannot be taken out" in run_admin_command(pool, "status")
+    assert read_metric(pool, 'diagnosis{cause="drain_blocked"') == 1
+    pool.limit_memory("desk-1", None)
+    await expect(row).to_contain_text("may be turned off")
+
+
+async def test_counts_and_colours_of_absent_nodes(local_pool, page):
+    pool, health = local_pool, page.locator("#health")
+    await sign_in(page, pool.urls[0], pool.admin_key)
+    await click_button(page, "Take out desk-2")
+    row = get_node_row(page, "desk-2")
+    await expect(row).to_contain_text("may be turned off")
+    pool.kill_host("desk-2")
+    await expect(row.locator(".state .muted")).to_contain_text("off since")
+    await expect(health).to_have_text("Ready")
+    assert re.search(r"desk-2 +off since", run_admin_command(pool, "status"))
+
+    pool.kill_host("origin")
+    await expect(get_node_row(page, "origin")).to_contain_text("origin, down since")
+    await expect(page.locator("#diagnoses")).to_contain_text("An origin is not connected")
+    await expect(health).to_have_text("Serving, with warnings")
+    await expect(page.locator("#summary")).to_contain_text("2 of 3 desktops connected")
+    await check_plain_words(page)
+
+
+async def test_refusal_loading_and_history_of_a_restart(start_pool, page):
+    pool, health, banners = start_pool(workers=2), page.locator("#health"), page.locator(".banner")
+    await sign_in(page, pool.urls[0], pool.admin_key)
+    names = ("desk-0", "desk-1")
+    pool.pause_host("origin")
+    for name in names:
+        pool.kill_host(name, disk="empty")
+    await expect(banners.last).to_contain_text("New requests are refused. Not connected: desk-0")
+    await expect(page.locator("#summary")).not_to_contain_text("waiting requests")
+    await check_plain_words(page)
+    assert "new requests are refused" in run_admin_command(pool, "status")
+
+    for name in names:
+        pool.start_host(name)
+    await expect(health).to_have_text("Loading: requests wait")
+    await expect(banners.last).to_contain_text("New requests are accepted, and wait.")
+    assert "new requests wait" in run_admin_command(pool, "status")
+    await page.get_by_role("link", name="Chat").click()
+    await send_message(page, "Hello", 3)
+    await expect(page.locator("#chat-log")).to_contain_text("Waiting for the pool")
+    pool.resume_host("origin")
+    await expect(page.locator("#chat-log")).to_contain_text("reached the token limit")
+    reasons = [x.reason for x in pool.get_status().pipelines[0].cutovers if x.is_revocation]
+    assert "restarted" in reasons[-1]

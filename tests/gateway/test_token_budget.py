@@ -1,0 +1,66 @@
+"""A key's tokens a day bound what its requests generate."""
+
+import asyncio
+
+import pytest
+
+from layerpool.gateway import usage
+from layerpool.gateway.api_keys import ApiKeys
+from tests.gateway.conftest import create_session
+from tests.gateway.events import read_json
+from tests.gateway.fakes import wait_until
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    """The Unix time is `clock[0]`, at first one second before midnight in UTC."""
+    clock = [20_001 * usage.DAY_S - 1]
+    monkeypatch.setattr(usage, "get_unix_time_s", lambda: clock[0])
+    return clock
+
+
+@pytest.fixture
+async def send_prompt(gateway, store, clock):
+    """Sends a prompt of 3 tokens with a key that has 100 a day, and returns the response."""
+    secret = await ApiKeys(store).create_key("ana", max_tokens_per_day=100)
+    async with create_session(secret) as session:
+        url = f"{gateway.url}/v1/completions"
+        yield lambda **fields: session.post(url, json={"prompt": "abc"} | fields)
+
+
+@pytest.mark.parametrize(("choice_count", "expected_count"), [(1, 97), (4, 96)])
+async def test_answer_ends_at_the_limit(send_prompt, choice_count, expected_count):
+    answer = await read_json(send_prompt(max_tokens=500, n=choice_count))
+    assert answer["usage"]["completion_tokens"] == expected_count
+    assert {choice["finish_reason"] for choice in answer["choices"]} == {"length"}
+    assert (await read_json(send_prompt(), 429))["error"]["code"] == "daily_token_limit_exceeded"
+
+
+async def test_concurrent_requests_share_the_limit(send_prompt, gateway):
+    gateway.backend.token_limit = 0
+    responses = await asyncio.gather(*(send_prompt(max_tokens=40, stream=True) for _ in range(8)))
+    limits = sorted(stream.request.max_tokens for stream in gateway.backend.streams)
+    assert len(limits) == 3 and sum(limits) + 3 * 3 <= 100 and limits[1:] == [40, 40]
+    codes = {(await x.json())["error"]["code"] for x in responses if x.status == 429}
+    assert codes == {"daily_tokens_reserved"}
+    for response in responses:
+        response.close()
+    await wait_until(lambda: all(stream.is_closed for stream in gateway.backend.streams))
+    gateway.backend.token_limit = 1000
+    assert (await read_json(send_prompt(max_tokens=500)))["usage"]["total_tokens"] == 100 - 3 * 3
+
+
+async def test_usage_restarts_at_midnight(send_prompt, gateway, admin_session, clock):
+    async def get_counts():
+        rows = (await read_json(admin_session.get(f"{gateway.url}/admin/keys")))["keys"]
+        [row] = [row for row in rows if row["name"] == "ana"]
+        return row["today_token_count"], row["completion_token_count"]
+
+    await read_json(send_prompt(max_tokens=500))
+    async with send_prompt() as response:
+        assert (response.status, response.headers["Retry-After"]) == (429, "1")
+    assert await get_counts() == (100, 97)
+    clock[0] += 1
+    assert await get_counts() == (0, 97)
+    await read_json(send_prompt(max_tokens=7))
+    assert await get_counts() == (10, 104)
