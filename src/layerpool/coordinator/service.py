@@ -72,6 +72,8 @@ MONITOR_INTERVAL_S = 1.0
 WORKER_RECONNECT_S = 3.0
 """After its start, a coordinator gives the workers this long to connect before it judges them."""
 MEMBER_WAIT_S = 0.3
+SLOW_MEMBER_WAIT_S = 2.0  # replaces MEMBER_WAIT_S if a member had a long report interval
+REFUSAL_CACHE_S_PER_WORKER = 0.0005  # bounds the share of time that refusals describe the pool
 ISOLATION_TIMEOUT_S = 3.0
 RELEASE_DELAY_S = 5.0
 """Within this time each leader has either seen a new layout or lost its lease."""
@@ -130,7 +132,8 @@ class Coordinator:
         self._has_weights = self._had_weights = model.has_weights
         self._has_peers = False  # another coordinator has been in the pool
         self._started_s = self._eligible_s = self._layout_changed_s = get_time_s()
-        self._leaders_changed_s = self._started_s
+        self._leaders_changed_s = self._refusal_expiry_s = self._started_s
+        self._refusal_description: tuple[list[NodeStatus], Diagnosis | None] = [], None
 
     async def run(self) -> None:
         origin_model = self._model if self._had_weights else None
@@ -168,7 +171,8 @@ class Coordinator:
         try:
             return self._router.select_pipeline(api_key_id, unsaved_key_ids, prompt_token_count)
         except PromptTooLargeError as error:
-            for node in self._describe_pool({})[0]:  # a retry may succeed if memory is absent
+            nodes, _ = self._describe_pool_for_refusal()
+            for node in nodes:  # a retry may succeed if memory is absent
                 if node.state not in (*USABLE_STATES, "origin"):
                     cause = f"{node.name} is {node.state}", node.explanation
                     message = f"{error}; {': '.join(filter(None, cause))}"
@@ -177,7 +181,7 @@ class Coordinator:
                     raise PoolUnavailableError(f"{error}; {node.name} is joining") from None
             raise
         except PoolUnavailableError as error:
-            raise PoolUnavailableError(str(self._describe_pool({})[1] or error)) from None
+            raise PoolUnavailableError(str(self._describe_pool_for_refusal()[1] or error)) from None
 
     def check_queue(self, api_key_id: str, unsaved_key_ids: Sequence[str] = ()) -> None:
         self._router.check_queue(api_key_id, unsaved_key_ids)
@@ -250,6 +254,14 @@ class Coordinator:
         self, members: dict[str, MemberStatus]
     ) -> tuple[list[NodeStatus], Diagnosis | None, list[Diagnosis]]:
         return self._monitor.describe_pool(self._state, self._list_reports(), members)
+
+    def _describe_pool_for_refusal(self) -> tuple[list[NodeStatus], Diagnosis | None]:
+        """In an outage every client retries, so the refusals share a description."""
+        if get_time_s() >= self._refusal_expiry_s:
+            self._refusal_description = self._describe_pool({})[:2]
+            cache_time_s = REFUSAL_CACHE_S_PER_WORKER * len(self._refusal_description[0])
+            self._refusal_expiry_s = get_time_s() + cache_time_s
+        return self._refusal_description
 
     def _list_reports(self) -> list[CoordinatorReport]:
         return [*self._peers.get_reports().values(), self._create_report()]
@@ -416,6 +428,7 @@ class Coordinator:
         self._peers.update_peers(state.coordinators)
         self._has_peers |= bool(state.coordinators.keys() - {self._settings.name})
         self._workers.announce_coordinators(state.coordinators.values())
+        self._limit_report_rate(state)
         if pipelines and get_time_s() - self._layout_changed_s > RELEASE_DELAY_S:
             for name, session in self._workers.sessions.items():
                 if name not in self._pipeline_ids and session.report and session.report.stamp:
@@ -428,6 +441,14 @@ class Coordinator:
             else:
                 leader.apply_control_state(state)
                 leader.controller.scheduler.prefixes.expire_revoked_extents(self.is_key_revoked)
+
+    def _limit_report_rate(self, state: ControlState) -> None:
+        """Keep current the reports of the pipelines that this coordinator leads, or soon may."""
+        own_ids = self._leaders.keys() | self._router.list_silent_pipelines()
+        foreign_ids = state.leaders.keys() - own_ids
+        self._workers.limit_report_rate(
+            {name for name, key in self._pipeline_ids.items() if key in foreign_ids}
+        )
 
     async def _update_leaderships(self, state: ControlState, lease_id: int) -> None:
         name, now_s = self._settings.name, get_time_s()
@@ -462,6 +483,14 @@ class Coordinator:
         if lease_id != self._lease.lease_id:
             return
         logger.info("leading pipeline %d", pipeline_id)
+        sessions = [
+            session
+            for name, session in self._workers.sessions.items()
+            if self._pipeline_ids.get(name) == pipeline_id and session.is_responsive
+        ]
+        # After a handover without a silence, the reports may have been slow until just now.
+        current_sessions = [s for s in sessions if s.has_recent_report and not s.expected_s]
+        wait_s = MEMBER_WAIT_S if current_sessions == sessions else SLOW_MEMBER_WAIT_S
         endpoint, epoch = self._endpoint, self._max_epochs.get(pipeline_id, 0)
         self._leaders[pipeline_id] = leader = PipelineLeader(
             Stamp(endpoint.pool_id, pipeline_id, epoch, endpoint.name, endpoint.incarnation),
@@ -473,13 +502,13 @@ class Coordinator:
             revision,
             self._workers,
             self._tasks,
-            max(self._started_s + WORKER_RECONNECT_S, get_time_s() + MEMBER_WAIT_S),
+            max(self._started_s + WORKER_RECONNECT_S, get_time_s() + wait_s),
             self._search_budget,
             self._samplers,
         )
         leader.apply_control_state(self._state)
-        for name, session in self._workers.sessions.items():
-            if session.report and session.is_responsive and self._get_leader(name) is leader:
+        for session in current_sessions:
+            if session.report:
                 self._handle_worker_message(session, session.report)
         self._broadcast_report()
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import logging
+import math
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
@@ -11,10 +12,12 @@ from msgspec.structs import replace
 from layerpool.environment import get_random, get_time_s
 from layerpool.models.interface import ModelManifest
 from layerpool.protocol.messages import (
+    MIN_REPORT_INTERVAL_S,
     CoordinatorList,
     Message,
     OriginReport,
     Registration,
+    ReportInterval,
     RevokedCertificates,
     WeightSources,
     Welcome,
@@ -23,7 +26,10 @@ from layerpool.protocol.messages import (
 from layerpool.settings import Address
 from layerpool.transport.connection import Connection, PeerRefusedError
 
-SESSION_TIMEOUT_S = 2.0
+MAX_REPORT_DELAY_S = 1.5
+MAX_FOREIGN_REPORTS_PER_S = 100
+"""From all workers of other coordinators' pipelines together, whatever their number."""
+
 MAX_WEIGHT_SOURCE_COUNT = 10
 
 logger = logging.getLogger(__name__)
@@ -37,10 +43,25 @@ class WorkerSession:
     last_report_s: float
     report: WorkerReport | None = None
     origin_sent_bytes: int = 0
+    report_interval_s: float = MIN_REPORT_INTERVAL_S  # as last requested
+    expected_s: float = 0.0  # of the first report after a change of the interval
 
     @property
     def is_responsive(self) -> bool:
-        return get_time_s() - self.last_report_s < SESSION_TIMEOUT_S
+        """With a long interval, the connection's own timeout removes a silent worker first."""
+        expected_s = max(self.last_report_s + self.report_interval_s, self.expected_s)
+        return get_time_s() < expected_s + MAX_REPORT_DELAY_S
+
+    @property
+    def has_recent_report(self) -> bool:
+        return get_time_s() < self.last_report_s + MIN_REPORT_INTERVAL_S + MAX_REPORT_DELAY_S
+
+    def request_interval(self, interval_s: float) -> None:
+        if interval_s != self.report_interval_s:
+            if self.is_responsive:
+                self.expected_s = get_time_s() + interval_s
+            self.report_interval_s = interval_s
+            self.connection.send(ReportInterval(interval_s))
 
 
 class WorkerRegistry:
@@ -70,6 +91,13 @@ class WorkerRegistry:
         self._coordinator_list = coordinator_list
         for session in self.sessions.values():
             session.connection.send(coordinator_list)
+
+    def limit_report_rate(self, foreign_names: Collection[str]) -> None:
+        """Slow the reports of `foreign_names`, the workers that another coordinator leads."""
+        period_count = len(foreign_names) / MAX_FOREIGN_REPORTS_PER_S / MIN_REPORT_INTERVAL_S
+        interval_s = MIN_REPORT_INTERVAL_S * max(math.ceil(period_count), 1)
+        for name, session in self.sessions.items():
+            session.request_interval(interval_s if name in foreign_names else MIN_REPORT_INTERVAL_S)
 
     def locate_weights(self, layer: int, degraded_nodes: Collection[str]) -> WeightSources:
         peers, origins = [], []
@@ -106,7 +134,7 @@ class WorkerRegistry:
                 message, _ = await connection.receive()
                 if connection.is_closed and self.sessions.get(name) is not session:
                     return
-                session.last_report_s = get_time_s()
+                session.last_report_s, session.expected_s = get_time_s(), 0.0
                 if isinstance(message, WorkerReport):
                     session.report = message
                 elif isinstance(message, OriginReport):

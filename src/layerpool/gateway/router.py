@@ -33,6 +33,7 @@ UNREACHABLE_LEADER_TIMEOUT_S = 5.0
 RESUME_RELOCATION_DELAY_S = LEADERLESS_TIMEOUT_S + 3.0
 """A resume without a saved token may be a running stream, which only its leader can tell."""
 
+OUTDATED_REPORT_S = 1.0
 RELOCATION_DELAY_S = 3.0
 WAITING_WEIGHT = 2
 CONGESTION_RATIO = 6
@@ -140,6 +141,15 @@ class Router:
         route = self.routes.get(pipeline_id)
         is_current = route and get_time_s() - route.reported_s < UNREACHABLE_LEADER_TIMEOUT_S
         return route.load.state if route and is_current else None
+
+    def list_silent_pipelines(self) -> set[int]:
+        """Return those whose leader has missed several reports, so that a failover may follow."""
+        oldest_s = get_time_s() - OUTDATED_REPORT_S
+        return {
+            key
+            for key in self._layout.pipelines
+            if key not in self.routes or self.routes[key].reported_s < oldest_s
+        }
 
     def select_pipeline(
         self, api_key_id: str, unsaved_key_ids: Sequence[str] = (), prompt_token_count: int = 0
@@ -326,7 +336,7 @@ class Router:
 
     def _get_rank(self, route: Route, extra_count: int = 1) -> tuple[bool, bool, float]:
         load, members = route.load, self._layout.pipelines.get(route.pipeline_id)
-        is_outdated = get_time_s() - route.reported_s > 1
+        is_outdated = get_time_s() - route.reported_s > OUTDATED_REPORT_S
         is_delayed = load.state != "serving" or not route.link or is_outdated
         count = load.running_count + WAITING_WEIGHT * load.waiting_count + route.selected_count
         relative_load = (count + extra_count) / max(load.capacity_tokens_per_s, 1e-9)

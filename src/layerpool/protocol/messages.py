@@ -22,6 +22,9 @@ PROTOCOL_VERSION = 3
 MAX_SEQUENCE_COUNT = 8192
 """Sequences that one pipeline's workers can hold cache for."""
 
+MIN_REPORT_INTERVAL_S = 0.5
+"""Between a worker's reports to a coordinator that it does not follow, until a `ReportInterval`."""
+
 LINK_PROBE_LAYER = -1
 """A `WeightRequest` for this layer returns zeros, to measure the link."""
 
@@ -188,6 +191,12 @@ class Release(Message, frozen=True):
     """The worker is in no pipeline of this layout, so no leader will free its memory."""
 
     layout_version: int
+
+
+class ReportInterval(Message, frozen=True):
+    """Sets the time between the worker's reports while it follows another coordinator."""
+
+    interval_s: float
 
 
 class LogRequest(Message, frozen=True):

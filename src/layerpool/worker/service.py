@@ -10,6 +10,7 @@ from layerpool.environment import get_random
 from layerpool.errors import LayerpoolError, ModelChangedError
 from layerpool.models.interface import Backend, ByteArray, Model, ModelManifest
 from layerpool.protocol.messages import (
+    MIN_REPORT_INTERVAL_S,
     CoordinatorList,
     LocateWeights,
     LogRequest,
@@ -19,6 +20,7 @@ from layerpool.protocol.messages import (
     ProbeRequest,
     Registration,
     Release,
+    ReportInterval,
     RevokedCertificates,
     WeightSources,
     Welcome,
@@ -29,6 +31,7 @@ from layerpool.transport.connection import CONNECTION_ERRORS, Connection, PeerRe
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.frames import ProtocolError
 from layerpool.transport.tasks import TaskSet
+from layerpool.worker.follower_reports import FollowerSchedule
 from layerpool.worker.host import Host
 from layerpool.worker.node import LeaderMessage
 from layerpool.worker.peer_test import run_peer_test, serve_echo
@@ -36,7 +39,7 @@ from layerpool.worker.runtime import WorkerRuntime
 from layerpool.worker.weight_server import WeightServer
 
 HEARTBEAT_INTERVAL_S = 0.1
-HEARTBEATS_PER_FOLLOWER_REPORT = 5
+HEARTBEATS_PER_FOLLOWER_REPORT = round(MIN_REPORT_INTERVAL_S / HEARTBEAT_INTERVAL_S)
 RECONNECT_DELAY_S = 0.4
 REFUSED_RECONNECT_DELAY_S = 2.0
 LOCATE_TIMEOUT_S = 2.0
@@ -75,7 +78,7 @@ class Worker:
         self._addresses = dict.fromkeys(settings.coordinator_addresses)
         self._saved_addresses: list[Address] = []
         self._connections: dict[int, Connection] = {}  # by the coordinator's incarnation
-        self._registered_incarnations: set[int] = set()
+        self._registered_incarnations: dict[int, FollowerSchedule] = {}
         self._revoked_certificates: dict[str, RevokedCertificates] = {}  # by coordinator name
         self._weight_sources: asyncio.Queue[WeightSources] = asyncio.Queue()
 
@@ -194,13 +197,13 @@ class Worker:
             connection.send(
                 Registration(address, is_origin, self._model_digest, self._known_answer)
             )
-            self._registered_incarnations.add(connection.peer_incarnation)
+            self._registered_incarnations[connection.peer_incarnation] = FollowerSchedule()
             logger.info("connected to coordinator %r as %s", connection.peer.name, address)
             while True:
                 self._handle_message(connection, (await connection.receive())[0])
         finally:
             del self._connections[connection.peer_incarnation]
-            self._registered_incarnations.discard(connection.peer_incarnation)
+            self._registered_incarnations.pop(connection.peer_incarnation, None)
 
     def _check_model(self, manifest: ModelManifest) -> None:
         """Keep the model while a coordinator serves it: another one may have a stale policy."""
@@ -248,6 +251,9 @@ class Worker:
             self._save_addresses(message.addresses)
         elif isinstance(message, WeightSources):
             self._weight_sources.put_nowait(message)
+        elif isinstance(message, ReportInterval):
+            schedule = self._registered_incarnations[connection.peer_incarnation]
+            schedule.set_interval(message.interval_s)
         elif isinstance(message, Release):
             self._get_runtime().node.release_holdings(message.layout_version)
         elif isinstance(message, ProbeRequest):
@@ -289,5 +295,7 @@ class Worker:
             if heartbeat_count % HEARTBEATS_PER_FOLLOWER_REPORT == 0:
                 if self._runtime:
                     report = self._runtime.create_report(is_for_leader=False)
-                for incarnation in self._registered_incarnations - {self._get_leader_incarnation()}:
-                    self._connections[incarnation].send(report)
+                leader_incarnation = self._get_leader_incarnation()
+                for incarnation, schedule in self._registered_incarnations.items():
+                    if incarnation != leader_incarnation and schedule.take_report(report):
+                        self._connections[incarnation].send(report)
