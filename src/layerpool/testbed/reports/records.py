@@ -45,6 +45,11 @@ class StreamRecord(msgspec.Struct, kw_only=True):
             self.outcome == "completed" and self.ignore_eos and token_count != self.max_tokens
         )
 
+    def create_reference_request(self) -> dict[str, object]:
+        """Return the fields that `verify_streams` takes."""
+        names = ("prompt", "seed", "max_tokens", "temperature", "ignore_eos", "token_ids")
+        return {name: getattr(self, name) for name in names}
+
 
 class EventRecord(msgspec.Struct, kw_only=True):
     """A line of events.jsonl. A file to merge needs only `unix_time_s`, `action` and `hosts`."""

@@ -163,10 +163,9 @@ def verify_run(directory: Path, model_path: Path | None, process_count: int | No
     report = read_report(directory)
     streams = read_lines(directory / "streams.jsonl", StreamRecord)
     numbered = [(number, stream) for number, stream in enumerate(streams, 1) if stream.token_ids]
-    fields = ("prompt", "seed", "max_tokens", "temperature", "ignore_eos", "token_ids")
     wrong_indexes = verify_streams(
         model_path or Path(report["model_path"]),
-        [{name: getattr(stream, name) for name in fields} for _, stream in numbered],
+        [stream.create_reference_request() for _, stream in numbered],
         process_count,
     )
     wrong_streams = [
