@@ -1,7 +1,7 @@
 """Loads real coordinators with many cheap workers and streams on one machine.
 
 The model, the mix of desktops and the API keys are those of company.toml. Prompts are short, links
-are unlimited, and layers sleep instead of computing, so only the coordinators' figures have meaning.
+are unlimited, and layers sleep instead of computing, so only the coordinators' figures count.
 With several coordinators, the first pipeline's leader is killed after the measurement.
 """
 
