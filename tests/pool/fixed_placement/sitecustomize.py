@@ -1,0 +1,44 @@
+"""On PYTHONPATH, replaces a coordinator's placement: desk-0 decodes, and two nodes take prompts.
+
+The replicas retain every finished sequence, and the prompt route may hold two contexts.
+"""
+
+import dataclasses
+import sys
+
+
+def fix_placement():
+    from layerpool.leader.placement import PlannerAdapter
+    from layerpool.models import interface
+    from layerpool.protocol.plans import Holding, Stage
+    from layerpool.scheduler.prefixes import PrefixCache
+    from layerpool.scheduler.prompt_route import PromptRoutePolicy
+
+    stages = (Stage("desk-0", 0, 8),)
+    prompt_stages = (Stage("desk-1", 0, 4), Stage("desk-2", 4, 8))
+    decide_placement = PlannerAdapter.decide_placement
+
+    def decide_fixed_placement(adapter, now_s, healthy, needs_recovery):
+        decision = decide_placement(adapter, now_s, healthy, needs_recovery)
+        is_loaded = len(healthy) == 3
+        for stage in stages + prompt_stages:
+            if member := healthy.get(stage.node):
+                member.holdings = tuple(Holding(i, stage in stages) for i in stage.layers)
+                is_loaded &= member.report.loaded_layers.issuperset(stage.layers)
+        if is_loaded and needs_recovery:
+            return dataclasses.replace(decision, stages=stages, prompt_stages=prompt_stages)
+        return dataclasses.replace(decision, stages=(), prompt_stages=())
+
+    def accept_sequence(policy, sequence):
+        return policy.timing is not None and sequence.issued_length < sequence.prompt_route_end
+
+    PlannerAdapter.decide_placement = decide_fixed_placement
+    PlannerAdapter.count_pending_layers = lambda adapter, members: 0
+    PromptRoutePolicy.accepts_sequence = accept_sequence
+    PromptRoutePolicy.get_overflow_ratio = lambda *arguments: 0.0
+    PrefixCache.get_retention_limit = lambda prefixes, used_token_count: sys.maxsize
+    interface.MIN_PROMPT_CACHE_TOKENS = 0
+
+
+if "coordinator" in sys.orig_argv:
+    fix_placement()
