@@ -11,7 +11,7 @@ from layerpool.leader.epochs import EpochManager
 from layerpool.leader.placement import PlannerAdapter
 from layerpool.leader.settlement import SettlementStep
 from layerpool.models import interface
-from layerpool.protocol.plans import Stage
+from layerpool.protocol.plans import Stage, get_owners
 from layerpool.protocol.routes import Route
 from layerpool.scheduler import prompt_route
 from layerpool.scheduler.handover import HandoverTable
@@ -48,7 +48,7 @@ def draw_route(generator, layers_by_node, layer_count):
 def find_computable_layers(member):
     """Return the loaded layers that `member` has memory to own on either route."""
     report, holdings = member.report, member.holdings or ()
-    layers = {h.layer for h in holdings if h.has_weights} & report.loaded_layers
+    layers = {h.layer for h in holdings if h.has_weights}.intersection(report.loaded_layers)
     if len(holdings) * FULL_LAYER_BYTES > report.usable_memory_bytes:
         cached_layers = report.prompt_cache_layers.union(report.cached_token_counts)
         layers &= {h.layer for h in holdings if h.has_cache} & cached_layers
@@ -99,6 +99,10 @@ def override_routes(monkeypatch, generator):
         if not decision.stages and (needs_recovery or not is_due):
             return decision
         new_stages = decision.stages or stages
+        if generator.random() < 0.7:  # prefer prompt owners that may do without a replica
+            for layer, name in get_owners(new_stages).items():
+                if any(layer in v for k, v in layers_by_node.items() if k != name):
+                    layers_by_node.get(name, set()).discard(layer)
         new_prompt_stages = draw_route(
             generator, layers_by_node, stages[-1].end_layer if stages else -1
         )

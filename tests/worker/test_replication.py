@@ -112,7 +112,7 @@ class Pipeline:
             reason="",
         )
 
-    def assign_layer(self, names, plans=None):
+    def assign_layer(self, names, plans=None, has_cache=True):
         plans = plans or (self.plan,)
         self.serial += 1
         for replica in map(self.replicas.get, names):
@@ -122,7 +122,7 @@ class Pipeline:
                     1,
                     self.serial,
                     plans,
-                    (Holding(0),),
+                    (Holding(0, has_cache),),
                     {name: other.address for name, other in self.replicas.items()},
                     frozenset(),
                     None,
