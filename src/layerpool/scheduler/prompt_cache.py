@@ -9,7 +9,7 @@ from layerpool.models.interface import BLOCK_TOKEN_COUNT
 from layerpool.protocol.messages import Prefix
 from layerpool.scheduler.sequences import Sequence
 
-RETENTION_S = 0.25
+RETENTION_S = 0.4
 """After a handover, in which the prompt owners push the last entries to the standbys."""
 RELEASE_TRANSIT_S = 0.15
 """After that, in which the workers learn of the release; its entries still count."""

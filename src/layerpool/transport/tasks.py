@@ -75,9 +75,11 @@ def _retrieve_error(task: asyncio.Task[None]) -> None:
         task.exception()
 
 
-async def wait_for_event(event: asyncio.Event, timeout_s: float) -> None:
-    """Return when `event` is set or `timeout_s` has passed, with the event cleared."""
+async def wait_for_event(event: asyncio.Event, timeout_s: float) -> bool:
+    """Return whether `event` was set within `timeout_s`, and clear it."""
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(timeout_s):
             await event.wait()
+    was_set = event.is_set()
     event.clear()
+    return was_set

@@ -30,6 +30,7 @@ class Backlog:
         rows = (missing_counts > 0).nonzero()[0]
         self.lengths = dict(zip(sequence_ids[rows].tolist(), lengths[rows].tolist(), strict=True))
         self._unselected_lengths = self.lengths
+        self.had_missing_entries = bool(self.lengths)  # `lengths` shrinks as entries arrive
         self.source_entry_count = int(lengths.sum())
         # A gap in a warm replica, as opposed to a copy of the layer.
         self.is_gap = bool(missing_counts[rows].sum() <= MAX_GAP_RATIO * self.source_entry_count)

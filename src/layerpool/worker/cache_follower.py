@@ -48,6 +48,8 @@ from layerpool.worker.node import WorkerNode
 
 POLL_INTERVAL_S = 1.0
 """Also the time for which entries that one writer has received from another count as in transit."""
+QUIET_POLL_COUNT = 3
+"""A quiet source is polled once in this many intervals; see `_is_quiet`."""
 BLOCKED_POLL_INTERVAL_S = 0.05  # while a chunk lacks entries that no source has reported yet
 RETRY_DELAY_S = 0.1
 LATE_ANSWER_S = 0.6
@@ -292,7 +294,27 @@ class CacheFollower:
             layers = source.interrupted_layers.union(self._get_catch_up_layers(source))
             source.requests.append((get_time_s(), assignment.serial, layers))
             source.interrupted_layers = set()
-            await wait_for_event(source.needs_request, POLL_INTERVAL_S)
+            for _ in range(QUIET_POLL_COUNT):
+                is_requested = await wait_for_event(source.needs_request, POLL_INTERVAL_S)
+                if is_requested or not self._is_quiet(source):
+                    break
+
+    def _is_quiet(self, source: Source) -> bool:
+        """Whether the last answer came in time and showed no gap, and no token could wait for one.
+
+        A layer in the prompt cache is polled whenever a chunk lacks entries.
+        """
+        node = self._node
+        if source.requests or source.is_late:
+            return False
+        return all(
+            layer not in node.owned_layers
+            and not node.holdings[layer].is_urgent
+            and (backlog := source.backlogs.get(layer)) is not None
+            and not backlog.had_missing_entries
+            for layer in source.layers
+            if layer not in self._prompt_layers
+        )
 
     async def _receive_updates(self, source: Source, connection: Connection) -> None:
         while True:

@@ -41,6 +41,8 @@ EPOCH_TIMEOUT_S = 2.0
 # Much of an update's CPU time does not depend on its size. First tokens wait for owners only.
 OWNER_UPDATE_INTERVAL_S = 0.08
 STANDBY_UPDATE_INTERVAL_S = 0.16
+MAX_STANDBY_UPDATE_INTERVAL_S = 0.32
+MAX_STANDBY_UPDATES_PER_S = 12.5  # to all standbys together, as far as that interval allows
 MAX_UPDATE_BYTES = 2 * 2**20  # unless one job wrote more to one layer
 MAX_UNSENT_BYTES = 2 * 2**20
 MAX_UNSENT_DURATION_S = 0.03  # of the link; the rest of a queue stays visible to MAX_LAG_S
@@ -188,10 +190,15 @@ class CachePublisher:
                     await self._send_next_update(subscription, pacer)
             subscription.has_items.clear()
             subscription.needs_flush.clear()
-            delay_s = (
-                OWNER_UPDATE_INTERVAL_S if subscription.is_owner else STANDBY_UPDATE_INTERVAL_S
-            )
-            await wait_for_event(subscription.needs_flush, delay_s)
+            await wait_for_event(subscription.needs_flush, self._get_interval_s(subscription))
+
+    def _get_interval_s(self, subscription: Subscription) -> float:
+        if subscription.is_owner:
+            return OWNER_UPDATE_INTERVAL_S
+        subscriptions = self._subscriptions.values()
+        standby_count = sum(bool(s.request.live_layers) and not s.is_owner for s in subscriptions)
+        interval_s = max(standby_count / MAX_STANDBY_UPDATES_PER_S, STANDBY_UPDATE_INTERVAL_S)
+        return min(interval_s, MAX_STANDBY_UPDATE_INTERVAL_S)
 
     def _get_max_unsent_bytes(self) -> float:
         return min(self._link.bytes_per_s * MAX_UNSENT_DURATION_S or math.inf, MAX_UNSENT_BYTES)
