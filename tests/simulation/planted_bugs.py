@@ -98,6 +98,16 @@ def retire_plans_of_later_cutovers(monkeypatch):
     replace_source(monkeypatch, EpochManager, "settle_plans", "[len(plans) - 1 :]", "[-1:]")
 
 
+def pull_prompts_only_while_blocked(monkeypatch):
+    select_prompts = cache_follower.CacheFollower._select_prompts
+
+    def select_only_while_blocked(instance, backlog):
+        is_blocked = instance._node.is_prompt_route_blocked
+        return select_prompts(instance, backlog) if is_blocked else backlog.select_sequences({})
+
+    monkeypatch.setattr(cache_follower.CacheFollower, "_select_prompts", select_only_while_blocked)
+
+
 def retire_prompt_owner_before_catch_up(monkeypatch):
     find_former_owners = cache_follower.find_former_owners
 

@@ -16,7 +16,6 @@ from layerpool.protocol.routes import Route
 from layerpool.scheduler import prompt_route
 from layerpool.scheduler.handover import HandoverTable
 from layerpool.simulation.clock import InvariantError
-from layerpool.worker.cache_follower import CacheFollower
 from layerpool.worker.cache_publisher import CachePublisher
 from layerpool.worker.cache_set import CacheSet
 from layerpool.worker.deferral import SlowdownDetector
@@ -205,17 +204,6 @@ def test_retiring_an_owner_before_its_cache_is_copied_is_detected(monkeypatch):
     delay_cache_updates(monkeypatch)
     retire_prompt_route_before_catch_up(monkeypatch)
     expect_violation(monkeypatch, "make-before-break:")
-
-
-def test_prompt_owner_that_skips_its_catch_up_is_detected(monkeypatch):
-    select_prompts = CacheFollower._select_prompts
-
-    def select_only_while_blocked(follower, backlog):
-        is_blocked = follower._node.is_prompt_route_blocked
-        return select_prompts(follower, backlog) if is_blocked else backlog.select_sequences({})
-
-    monkeypatch.setattr(CacheFollower, "_select_prompts", select_only_while_blocked)
-    expect_violation(monkeypatch, "make-before-break: the prompt owners")
 
 
 def test_prompt_cache_that_frees_nothing_is_detected(monkeypatch):

@@ -102,8 +102,17 @@ def test_new_prompt_owner_has_the_prompts_in_progress(monkeypatch, lagging_promp
     assert sum(pool.counts["prompt_owner_check"] for pool in run_pools(monkeypatch, BusyPool, 2))
 
 
-def test_prompt_owner_that_does_not_catch_up_is_detected(monkeypatch, lagging_prompt_owners):
-    planted_bugs.retire_prompt_owner_before_catch_up(monkeypatch)
+@pytest.mark.parametrize(
+    "plant_bug",
+    [
+        planted_bugs.retire_prompt_owner_before_catch_up,
+        planted_bugs.pull_prompts_only_while_blocked,
+    ],
+)
+def test_prompt_owner_that_does_not_catch_up_is_detected(
+    monkeypatch, lagging_prompt_owners, plant_bug
+):
+    plant_bug(monkeypatch)
     with pytest.raises(InvariantError, match=r"^make-before-break:"):
         list(run_pools(monkeypatch, BusyPool, MAX_DETECTION_POOL_COUNT))
 
