@@ -135,11 +135,11 @@ class LayoutManager:
         """The nodes of a new pipeline serve nothing until all have vacated and loaded layers."""
         loads = [route.load for route in self._router.routes.values()]
         stream_count = sum(load.running_count + load.waiting_count for load in loads)
-        is_affordable = (
+        is_change_allowed = (
             len(loads) >= MIN_BUSY_SPLIT_PIPELINE_COUNT
             or stream_count <= LIGHT_LOAD_STREAMS_PER_NODE * node_count
         )
-        return is_affordable and now_s - self._changed_s >= SETTLE_DURATION_S
+        return is_change_allowed and now_s - self._changed_s >= SETTLE_DURATION_S
 
 
 def _create_view(name: str, report: WorkerReport, is_unusable: bool) -> PoolNodeView:

@@ -45,7 +45,7 @@ LeaderLink = Callable[[Message], None]
 
 
 @dataclass(eq=False)
-class Route:
+class LeaderSession:
     """One term of leadership, over one connection."""
 
     pipeline_id: int
@@ -110,13 +110,13 @@ class RoutedStream:
 
 class Router:
     def __init__(self, manifest: ModelManifest, max_waiting_count: int) -> None:
-        self.routes: dict[int, Route] = {}
+        self.routes: dict[int, LeaderSession] = {}
         self._manifest = manifest
         self._max_waiting_count = max_waiting_count
         self._layout = PoolLayout()
         self._layout_s = 0.0  # when its version arrived
         self._streams: dict[str, list[RoutedStream]] = {}
-        self._submitted_routes: dict[str, Route] = {}
+        self._submitted_routes: dict[str, LeaderSession] = {}
         self._waiting_counts: Counter[str] = Counter()  # streams without a token, by API key
         # The pipelines of recent prompts, by the hash of their last whole block.
         self._affinities: OrderedDict[bytes, int] = OrderedDict()
@@ -263,7 +263,7 @@ class Router:
             if route and route.link and led.leadership_revision < route.revision:
                 continue
             if not route or (route.revision, route.link) != (led.leadership_revision, link):
-                route = Route(
+                route = LeaderSession(
                     led.pipeline_id, led.leadership_revision, link, led.load, now_s, now_s
                 )
                 self.routes[led.pipeline_id], self._needs_routing = route, True
@@ -315,26 +315,26 @@ class Router:
                 self._route_request(request_id)
                 return
 
-    def _can_continue(self, route: Route) -> bool:
+    def _can_continue(self, route: LeaderSession) -> bool:
         timeout_s = LEADERLESS_TIMEOUT_S
         if route.load.state == "insufficient_memory":
             timeout_s = RELOCATION_DELAY_S
         return get_time_s() - route.available_s < timeout_s
 
-    def _get_available_routes(self) -> list[Route]:
+    def _get_available_routes(self) -> list[LeaderSession]:
         return [
             route
             for route in self.routes.values()
             if route.load.state != "insufficient_memory" and self._can_continue(route)
         ]
 
-    def _select_route(self, routes: list[Route], token_count: int) -> Route:
+    def _select_route(self, routes: list[LeaderSession], token_count: int) -> LeaderSession:
         """Return the least loaded pipeline; prefer those that hold `token_count` and are ready."""
         route = min(routes, key=lambda r: (not r.can_hold_tokens(token_count), self._get_rank(r)))
         route.selected_count += 1
         return route
 
-    def _get_rank(self, route: Route, extra_count: int = 1) -> tuple[bool, bool, float]:
+    def _get_rank(self, route: LeaderSession, extra_count: int = 1) -> tuple[bool, bool, float]:
         load, members = route.load, self._layout.pipelines.get(route.pipeline_id)
         is_outdated = get_time_s() - route.reported_s > OUTDATED_REPORT_S
         is_delayed = load.state != "serving" or not route.link or is_outdated

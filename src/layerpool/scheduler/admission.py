@@ -171,10 +171,10 @@ class AdmissionControl:
         deadline_s = now_s - OVERSIZED_TIMEOUT_S
         return [s for s, since_s in self._oversized_since_s.items() if since_s <= deadline_s]
 
-    def _has_memory_for(self, token_count: int, sole: Sequence | None, capacity: int) -> bool:
-        """`sole` needs no reserve for growth if it would be the only admitted sequence."""
-        if sole and not self._admitted:
-            return sole.cache_token_count <= capacity
+    def _has_memory_for(self, token_count: int, candidate: Sequence | None, capacity: int) -> bool:
+        """`candidate` needs no reserve for growth if it would be the only admitted sequence."""
+        if candidate and not self._admitted:
+            return candidate.cache_token_count <= capacity
         has_cache = self.reserved_token_count + token_count <= capacity
         return has_cache and not self._is_sequence_count_full()
 
