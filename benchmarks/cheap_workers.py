@@ -21,8 +21,8 @@ from layerpool.models.synthetic.cost import CpuBudget
 from layerpool.security.enrollment import load_or_enroll
 from layerpool.settings import Address, WorkerLimits, WorkerSettings
 from layerpool.testbed.hosts.spec import WorkerSpec
-from layerpool.worker import link_probe
 from layerpool.worker.host import Host
+from layerpool.worker.probes import link as link_probe
 from layerpool.worker.service import Worker
 
 DISK_BYTES = 10**9

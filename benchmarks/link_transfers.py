@@ -41,10 +41,10 @@ from layerpool.settings import Address, WorkerLimits, WorkerSettings
 from layerpool.transport.connection import Connection
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.tasks import TaskSet
-from layerpool.worker import weight_disk
 from layerpool.worker.host import Host
 from layerpool.worker.runtime import WorkerRuntime
-from layerpool.worker.weight_server import WeightServer
+from layerpool.worker.weights import disk as weight_disk
+from layerpool.worker.weights.server import WeightServer
 
 PORT = 7500
 LAYER_COUNT = 27

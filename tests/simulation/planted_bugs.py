@@ -14,8 +14,9 @@ from layerpool.protocol.epochs import Verdict
 from layerpool.protocol.routes import Route
 from layerpool.scheduler import prefixes
 from layerpool.scheduler.scheduler import Scheduler
-from layerpool.worker import cache_follower, cache_updates
-from layerpool.worker.cache import PagedCache
+from layerpool.worker.cache import follower as cache_follower
+from layerpool.worker.cache import updates as cache_updates
+from layerpool.worker.cache.paged import PagedCache
 from layerpool.worker.node import WorkerNode
 
 

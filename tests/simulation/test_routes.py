@@ -16,8 +16,8 @@ from layerpool.protocol.routes import Route
 from layerpool.scheduler import prompt_route
 from layerpool.scheduler.handover import HandoverTable
 from layerpool.simulation.clock import InvariantError
-from layerpool.worker.cache_publisher import CachePublisher
-from layerpool.worker.cache_set import CacheSet
+from layerpool.worker.cache.cache_set import CacheSet
+from layerpool.worker.cache.publisher import CachePublisher
 from layerpool.worker.deferral import SlowdownDetector
 from tests.simulation.model import FULL_LAYER_BYTES
 from tests.simulation.pool import SimulatedPool

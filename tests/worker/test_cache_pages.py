@@ -11,7 +11,7 @@ import pytest
 
 from layerpool.models.interface import BLOCK_TOKEN_COUNT
 from layerpool.worker import pages
-from layerpool.worker.cache import CacheInUseError, PagedCache
+from layerpool.worker.cache.paged import CacheInUseError, PagedCache
 from layerpool.worker.pages import MIN_HUGE_PAGE_MAPPING_BYTES, map_array, populate_pages
 
 ENTRY_BYTES = 512  # below MIN_HUGE_PAGE_ENTRY_BYTES, so residency is exact to a page
@@ -122,7 +122,7 @@ def test_memory_does_not_move_under_a_job():
 def test_many_layers_fit_into_a_small_address_space():
     script = """
 import resource, numpy as np, psutil
-from layerpool.worker.cache import PagedCache
+from layerpool.worker.cache.paged import PagedCache
 limit_bytes = psutil.Process().memory_info().vms + 2**30
 resource.setrlimit(resource.RLIMIT_AS, (limit_bytes, limit_bytes))
 cache = PagedCache(1024, 8192, 64 * 2**30)

@@ -10,7 +10,7 @@ from layerpool.models.interface import SamplingParameters
 from layerpool.protocol.messages import Microbatch, Revocation, Row
 from layerpool.protocol.plans import Stage
 from layerpool.protocol.routes import Route
-from layerpool.worker.cache import PagedCache
+from layerpool.worker.cache.paged import PagedCache
 from layerpool.worker.node import WorkerNode
 from layerpool.worker.route_sharing import MIN_PROMPT_SHARE
 from tests.worker.test_fence import create_assignment

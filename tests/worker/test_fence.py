@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.messages import Assignment, Fence, Revocation, TrustedCache
 from layerpool.protocol.plans import Holding, Plan, Stage
-from layerpool.worker.cache import PagedCache
+from layerpool.worker.cache.paged import PagedCache
 from layerpool.worker.node import WorkerNode
 
 SEQUENCE_ID = 7

@@ -5,7 +5,7 @@ import pytest
 
 from layerpool.settings import Address
 from layerpool.transport.link import Link
-from layerpool.worker import link_probe
+from layerpool.worker.probes import link as link_probe
 
 
 class FakeLink:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.messages import LiveSequences, Microbatch, Row
 from layerpool.protocol.plans import Stage
-from layerpool.worker.prompt_demand import PromptDemand
+from layerpool.worker.cache.prompt_demand import PromptDemand
 from tests.worker import test_replication
 from tests.worker.test_replication import NAMES, create_entries, read_entries, wait_until
 

@@ -22,11 +22,11 @@ from layerpool.security.authority import create_pool_authority
 from layerpool.settings import Address
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.tasks import TaskSet
-from layerpool.worker import cache_follower
-from layerpool.worker.cache import PagedCache
-from layerpool.worker.cache_follower import CacheFollower
-from layerpool.worker.cache_publisher import CachePublisher
-from layerpool.worker.cache_updates import apply_segments
+from layerpool.worker.cache import follower as cache_follower
+from layerpool.worker.cache.follower import CacheFollower
+from layerpool.worker.cache.paged import PagedCache
+from layerpool.worker.cache.publisher import CachePublisher
+from layerpool.worker.cache.updates import apply_segments
 from layerpool.worker.jobs import Job
 from layerpool.worker.node import WorkerNode
 from tests.transport.test_endpoint import TIMEOUT_S, create_credentials

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from layerpool.protocol.measurements import LayerCost
-from layerpool.worker import speed_probe
+from layerpool.worker.probes import speed as speed_probe
 from tests.planner.pools import create_manifest
 
 COST = LayerCost(1.5e-3, 9e-5, 1.5e-8)

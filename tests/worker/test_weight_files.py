@@ -4,8 +4,8 @@ from types import SimpleNamespace
 import numpy as np
 from blake3 import blake3
 
-from layerpool.worker import weight_files
 from layerpool.worker.host import Host
+from layerpool.worker.weights import files as weight_files
 
 
 def test_file_is_synced_before_its_rename_and_its_directories_after(tmp_path, monkeypatch):

@@ -1,5 +1,5 @@
 from layerpool.protocol.plans import Holding
-from layerpool.worker.weight_prefetch import (
+from layerpool.worker.weights.prefetch import (
     get_max_kept_rank,
     rank_layers,
     select_disk_layers,

@@ -18,10 +18,10 @@ from layerpool.security.authority import create_pool_authority
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, Address, WorkerLimits, WorkerSettings
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.tasks import TaskSet
-from layerpool.worker import weight_disk
 from layerpool.worker.host import Directory, Host
 from layerpool.worker.runtime import WorkerRuntime
-from layerpool.worker.weight_server import WeightServer
+from layerpool.worker.weights import disk as weight_disk
+from layerpool.worker.weights.server import WeightServer
 from tests.transport.test_endpoint import create_credentials
 from tests.worker.test_replication import wait_until
 
@@ -175,7 +175,7 @@ async def test_a_corrupt_source_among_several_is_identified(pool):
 async def test_a_layer_that_no_source_supplies_is_reported_with_its_causes(
     pool, monkeypatch, caplog
 ):
-    monkeypatch.setattr("layerpool.worker.weight_loader.MAX_FAILURE_DURATION_S", 1.0)
+    monkeypatch.setattr("layerpool.worker.weights.loader.MAX_FAILURE_DURATION_S", 1.0)
     worker, corrupt, _ = pool.peers
     corrupt.get_path(3).write_bytes(bytes(pool.layer_bytes))
     corrupt.runtime.files.scan_directory()

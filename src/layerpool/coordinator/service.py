@@ -63,7 +63,7 @@ from layerpool.store.interface import Store, StoreUnavailableError
 from layerpool.transport.connection import Connection, PeerRefusedError
 from layerpool.transport.endpoint import Endpoint, Handler
 from layerpool.transport.tasks import TaskSet
-from layerpool.worker.weight_server import WeightServer
+from layerpool.worker.weights.server import WeightServer
 
 CONTROL_POLL_INTERVAL_S = 0.2
 REPORT_INTERVAL_S = 0.2

@@ -18,7 +18,7 @@ from layerpool.environment import (
 from layerpool.models.interface import Backend, ModelManifest
 from layerpool.protocol.measurements import ProbeResult
 from layerpool.worker.jobs import Job, run_job
-from layerpool.worker.speed_probe import SpeedProbe
+from layerpool.worker.probes.speed import SpeedProbe
 
 GIL_SWITCH_INTERVAL_S = 0.0005
 

@@ -10,7 +10,7 @@ import numpy as np
 from layerpool.models.interface import BatchLayout, ByteArray, IndexArray, Layer, TokenLogprobs
 from layerpool.models.sampling import sample_rows
 from layerpool.protocol.messages import Microbatch
-from layerpool.worker.cache import LayerCache
+from layerpool.worker.cache.paged import LayerCache
 
 
 @dataclass(eq=False)

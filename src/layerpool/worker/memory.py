@@ -8,11 +8,11 @@ import logging
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
 from layerpool.transport.heap import HEAP_TRIM_INTERVAL_S, trim_heap
 from layerpool.worker.node import WorkerNode
-from layerpool.worker.weight_loader import WeightLoader
+from layerpool.worker.weights.loader import WeightLoader
 
 STANDBY_EVICTION_DELAY_S = 2.0
 OWNED_EVICTION_DELAY_S = 8.0
-TIGHT_MEMORY_RATIO = 0.02  # of the limit; with less free, no free block stays resident
+LOW_MEMORY_RATIO = 0.02  # of the limit; with less free, no free block stays resident
 MIN_TRIMMED_BLOCK_COUNT = 64
 MAX_PREPARED_BLOCK_COUNT = 128
 TRIM_STEP_BYTES = 64 * 2**20  # releasing them blocks the event loop for 3 to 10 ms
@@ -61,19 +61,19 @@ class MemoryGuard:
         All layers reach a new huge page at once, which stalled the event loop for 0.2 s.
         """
         cache = self._node.cache
-        if cache.is_trimming or self._get_free_bytes() < 2 * TIGHT_MEMORY_RATIO * self.limit_bytes:
+        if cache.is_trimming or self._get_free_bytes() < 2 * LOW_MEMORY_RATIO * self.limit_bytes:
             return []
         # Half of the free blocks that `enforce_limit` leaves resident.
         max_count = max(cache.used_block_count // 4, MIN_TRIMMED_BLOCK_COUNT) // 2
-        spare_count = int(TIGHT_MEMORY_RATIO * self.limit_bytes) // max(cache.total_block_bytes, 1)
+        spare_count = int(LOW_MEMORY_RATIO * self.limit_bytes) // max(cache.total_block_bytes, 1)
         return cache.prepare_free_blocks(min(max_count, spare_count, MAX_PREPARED_BLOCK_COUNT))
 
     def enforce_limit(self, now_s: float) -> bool:
         """Evict standbys, and later owned layers, while over the limit. Returns whether it did."""
         node = self._node
-        is_tight = self._get_free_bytes() < TIGHT_MEMORY_RATIO * self.limit_bytes
+        is_memory_low = self._get_free_bytes() < LOW_MEMORY_RATIO * self.limit_bytes
         for cache in node.caches:
-            slack = 0 if is_tight else cache.used_block_count // 4
+            slack = 0 if is_memory_low else cache.used_block_count // 4
             cache.trim_memory(max(slack, MIN_TRIMMED_BLOCK_COUNT), TRIM_STEP_BYTES)
         if sum(map(self._get_missing_bytes, node.holdings)) > self._get_free_bytes():
             for cache in node.caches:

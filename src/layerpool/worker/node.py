@@ -31,8 +31,8 @@ from layerpool.protocol.messages import (
 from layerpool.protocol.plans import Holding, Plan
 from layerpool.protocol.routes import Route, get_route_stages, is_microbatch_void
 from layerpool.transport.frames import Buffer
-from layerpool.worker.cache import CacheInUseError, PagedCache
-from layerpool.worker.cache_set import CacheSet
+from layerpool.worker.cache.cache_set import CacheSet
+from layerpool.worker.cache.paged import CacheInUseError, PagedCache
 from layerpool.worker.deferral import SlowdownDetector, defer_prompt_rows
 from layerpool.worker.jobs import Job
 from layerpool.worker.route_sharing import RouteSharing

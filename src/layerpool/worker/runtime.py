@@ -21,20 +21,20 @@ from layerpool.settings import Address, WorkerLimits, WorkerSettings
 from layerpool.transport.connection import Connection
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.tasks import TaskSet
-from layerpool.worker.cache import PagedCache
-from layerpool.worker.cache_follower import CacheFollower
-from layerpool.worker.cache_publisher import CachePublisher
+from layerpool.worker.cache.follower import CacheFollower
+from layerpool.worker.cache.page_population import PagePopulator
+from layerpool.worker.cache.paged import PagedCache
+from layerpool.worker.cache.publisher import CachePublisher
 from layerpool.worker.executor import Executor
 from layerpool.worker.host import Host
 from layerpool.worker.jobs import Job
-from layerpool.worker.link_probe import LinkMonitor
 from layerpool.worker.links import ActivationLink
 from layerpool.worker.memory import TRIM_STEP_BYTES, MemoryGuard
 from layerpool.worker.node import WorkerNode
-from layerpool.worker.page_population import PagePopulator
-from layerpool.worker.weight_disk import WeightDisk
-from layerpool.worker.weight_files import WeightFiles
-from layerpool.worker.weight_loader import WeightLoader
+from layerpool.worker.probes.link import LinkMonitor
+from layerpool.worker.weights.disk import WeightDisk
+from layerpool.worker.weights.files import WeightFiles
+from layerpool.worker.weights.loader import WeightLoader
 
 MAINTENANCE_INTERVAL_S = 0.5
 TRIM_INTERVAL_S = 0.005

@@ -34,9 +34,9 @@ from layerpool.transport.tasks import TaskSet
 from layerpool.worker.follower_reports import FollowerSchedule
 from layerpool.worker.host import Host
 from layerpool.worker.node import LeaderMessage
-from layerpool.worker.peer_test import run_peer_test, serve_echo
+from layerpool.worker.probes.peers import run_peer_test, serve_echo
 from layerpool.worker.runtime import WorkerRuntime
-from layerpool.worker.weight_server import WeightServer
+from layerpool.worker.weights.server import WeightServer
 
 HEARTBEAT_INTERVAL_S = 0.1
 HEARTBEATS_PER_FOLLOWER_REPORT = round(MIN_REPORT_INTERVAL_S / HEARTBEAT_INTERVAL_S)

@@ -12,7 +12,7 @@ from layerpool.protocol.status import PoolStatus
 from layerpool.testbed.hosts.interface import Pool
 from layerpool.testbed.hosts.model_cache import get_cache_directory, preload_layer
 from layerpool.testbed.hosts.pool import LocalPool
-from layerpool.worker.weight_prefetch import select_disk_layers
+from layerpool.worker.weights.prefetch import select_disk_layers
 
 THREAD_COUNT = 8
 

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from functools import partial
 
 from layerpool.environment import create_thread_pool
-from layerpool.worker.cache import LayerCache, PagedCache
+from layerpool.worker.cache.paged import LayerCache, PagedCache
 from layerpool.worker.host import Host
 
 

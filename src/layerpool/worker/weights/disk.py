@@ -9,9 +9,9 @@ from collections.abc import Callable, Collection
 from layerpool.environment import create_thread_pool, get_time_s
 from layerpool.models.interface import ByteArray
 from layerpool.protocol.plans import Holding
-from layerpool.worker.weight_download import Download
-from layerpool.worker.weight_files import WeightFiles, WeightFileWriter
-from layerpool.worker.weight_prefetch import (
+from layerpool.worker.weights.download import Download
+from layerpool.worker.weights.files import WeightFiles, WeightFileWriter
+from layerpool.worker.weights.prefetch import (
     LOADED_RANK,
     get_max_kept_rank,
     rank_layers,

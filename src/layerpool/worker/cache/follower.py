@@ -37,13 +37,13 @@ from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.frames import Buffer, ProtocolError
 from layerpool.transport.link import Priority
 from layerpool.transport.tasks import TaskSet, run_concurrently, wait_for_event
-from layerpool.worker.cache_backlog import Backlog, PullTracker
-from layerpool.worker.cache_publisher import (
+from layerpool.worker.cache.backlog import Backlog, PullTracker
+from layerpool.worker.cache.publisher import (
     CATCH_UP_COPY_DELAY_S,
     LATE_COPY_DELAY_S,
     wait_for_verdict,
 )
-from layerpool.worker.cache_updates import decode_lengths
+from layerpool.worker.cache.updates import decode_lengths
 from layerpool.worker.node import WorkerNode
 
 POLL_INTERVAL_S = 1.0
@@ -235,7 +235,7 @@ class CacheFollower:
                     source.needs_request.set()
             await asyncio.sleep(BLOCKED_POLL_INTERVAL_S)
 
-    def _is_dispensable(self, layer: int) -> bool:
+    def _is_third_copy(self, layer: int) -> bool:
         """Whether two healthy owners have a replica, and nothing waits for this third copy."""
         node = self._node
         writers = [
@@ -250,11 +250,11 @@ class CacheFollower:
 
     def _is_suspended(self, layer: int) -> bool:
         until_s = self._suspended_until_s.get(layer, -math.inf)
-        return get_time_s() < until_s and self._is_dispensable(layer)
+        return get_time_s() < until_s and self._is_third_copy(layer)
 
     def _suspend_layers(self, source: Source) -> None:
         """Relieve an overloaded link, on which the owners' pushes and activations wait too."""
-        layers = [k for k in source.layers if k in self._live_layers and self._is_dispensable(k)]
+        layers = [k for k in source.layers if k in self._live_layers and self._is_third_copy(k)]
         for layer in layers[len(layers) // 2 :]:
             self._live_layers.remove(layer)
             self._suspended_until_s[layer] = get_time_s() + SUSPENSION_DURATION_S

@@ -16,7 +16,7 @@ from layerpool.transport.chunks import wait_for_egress
 from layerpool.transport.connection import Connection
 from layerpool.transport.frames import Buffer, ProtocolError
 from layerpool.transport.link import MAX_CHUNK_BYTES, Link
-from layerpool.worker.weight_files import WeightFiles
+from layerpool.worker.weights.files import WeightFiles
 
 MAX_PEER_UPLOAD_COUNT = 3  # in one traffic class
 UPLOAD_TIMEOUT_S = 1.0  # an upload without a request for this long no longer counts

@@ -26,7 +26,7 @@ from layerpool.transport.frames import ProtocolError
 from layerpool.transport.link import MAX_CHUNK_BYTES, Link, Priority
 from layerpool.transport.pacing import UpdatePacer
 from layerpool.transport.tasks import run_concurrently, wait_for_event
-from layerpool.worker.cache_updates import (
+from layerpool.worker.cache.updates import (
     count_segment_entries,
     encode_lengths,
     get_written_segments,

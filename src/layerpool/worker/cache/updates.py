@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from layerpool.models.interface import ByteArray, IndexArray
 from layerpool.protocol.messages import CacheSegment
 from layerpool.transport.frames import Buffer, ProtocolError
-from layerpool.worker.cache import CacheInUseError, LayerCache, PagedCache
+from layerpool.worker.cache.paged import CacheInUseError, LayerCache, PagedCache
 from layerpool.worker.jobs import Job
 
 LENGTH_TYPE = np.dtype("<i4")

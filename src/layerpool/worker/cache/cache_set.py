@@ -6,9 +6,9 @@ from collections.abc import Callable, Collection, Iterable, Iterator
 
 from layerpool.protocol.messages import CacheSegment, LiveSequences, TrustedCache
 from layerpool.transport.frames import Buffer
-from layerpool.worker.cache import PagedCache
-from layerpool.worker.cache_updates import apply_segments, read_segments
-from layerpool.worker.prompt_demand import PromptDemand
+from layerpool.worker.cache.paged import PagedCache
+from layerpool.worker.cache.prompt_demand import PromptDemand
+from layerpool.worker.cache.updates import apply_segments, read_segments
 
 
 class CacheSet:

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 
 from layerpool.models.interface import IndexArray
 from layerpool.protocol.messages import CacheSegment
-from layerpool.worker.cache import PagedCache
+from layerpool.worker.cache.paged import PagedCache
 
 MAX_GAP_RATIO = 0.02
 

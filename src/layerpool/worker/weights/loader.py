@@ -15,8 +15,8 @@ from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.link import Priority
 from layerpool.transport.tasks import run_concurrently, wait_for_event
 from layerpool.worker.node import WorkerNode
-from layerpool.worker.weight_disk import WeightDisk
-from layerpool.worker.weight_download import Download, MemorySink, Outcome, WeightClient
+from layerpool.worker.weights.disk import WeightDisk
+from layerpool.worker.weights.download import Download, MemorySink, Outcome, WeightClient
 
 POLL_INTERVAL_S = 0.5
 RETRY_DELAY_S = 0.5

@@ -1,0 +1,1 @@
+"""The paged cache of a worker, and its replication."""

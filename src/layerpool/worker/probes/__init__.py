@@ -1,0 +1,1 @@
+"""Measurements of a worker's speed, link and connectivity."""

@@ -1,0 +1,1 @@
+"""Layer weights: their files, downloads, loading and serving."""
