@@ -206,13 +206,10 @@ def test_refusal_names_the_tool_and_the_cause(tmp_path, schema, cause):
     [
         ('{"t', "x\\i", "i"),
         ('{"t', "\\xi", "\\"),
-        ("{", 'x "', '"'),
-        ("{", ' x"', " "),
+        ('{"title":"', "\n\\i", "\\"),
     ],
 )
-def test_escape_or_whitespace_is_chosen_only_as_the_first_choice(
-    tmp_path, prefix, ranking, expected
-):
+def test_blocked_model_avoids_escapes_except_in_free_text(tmp_path, prefix, ranking, expected):
     model = create_model(tmp_path)
     sampler = create_sampler(model, {"response_format": FORMAT}, SamplingParameters(0, 0))
     size = model.manifest.vocabulary_size

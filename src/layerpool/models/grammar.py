@@ -37,9 +37,9 @@ class GrammarMatcher:
         validators: dict[str, ValueValidator],
         vocabulary_size: int,
         final_token_ids: Sequence[int],
-        preference_masks: Sequence[NDArray[np.uint8]],
+        unescaped_mask: NDArray[np.uint8] | None,
     ) -> None:
-        self._preference_masks = preference_masks
+        self._unescaped_mask = unescaped_mask
         self._matcher = matcher
         self._validators = validators
         self._validated_count = 0
@@ -78,18 +78,15 @@ class GrammarMatcher:
         return mask
 
     def compute_fallback_mask(self, mask: NDArray[np.uint8]) -> NDArray[np.uint8] | None:
-        """Return `mask` without avoidable escapes and whitespace, or None for `mask` itself.
+        """Return `mask` without its escapes if they are avoidable, or None for `mask` itself.
 
-        A model whose preferred token is masked would choose those: it spells a key that it did
-        not expect as `n\\u0061\\u006d`. In free text, an escape is often the right substitute.
+        A model whose first choice is masked often takes the backslash, and then escapes every
+        letter of a key that it did not expect. In free text, an escape is a good substitute.
         """
-        if np.count_nonzero(mask) > len(mask) // 2:
+        if self._unescaped_mask is None or np.count_nonzero(mask) > len(mask) // 2:
             return None
-        fallback = mask
-        for preferred in self._preference_masks:
-            if (remaining := fallback & preferred).any():
-                fallback = remaining
-        return None if np.array_equal(fallback, mask) else fallback
+        fallback = mask & self._unescaped_mask
+        return fallback if fallback.any() and not np.array_equal(fallback, mask) else None
 
     def _find_violation(self, captures: list[tuple[str, bytes]]) -> str | None:
         for name, text in captures:
@@ -116,13 +113,8 @@ class GrammarCompiler:
         )
         self._tokenizer = llguidance.LLTokenizer(llguidance.TokenizerWrapper(vocabulary))
         padding = [True] * (32 - len(tokens) % 32)  # llguidance's masks are 32-bit words
-        self._preference_masks = [
-            np.packbits([*is_preferred, *padding], bitorder="little")
-            for is_preferred in (
-                [b"\\" not in text for text in tokens],
-                [not text.isspace() for text in tokens],
-            )
-        ]
+        is_unescaped = [b"\\" not in text for text in tokens]
+        self._unescaped_mask = np.packbits(is_unescaped + padding, bitorder="little")
         self._expand_grammar = lru_cache(CACHED_GRAMMAR_COUNT)(expand_grammar)
 
     def create_matcher(self, grammar: str, final_token_ids: Sequence[int]) -> GrammarMatcher:
@@ -138,9 +130,9 @@ class GrammarCompiler:
                 _check_matcher(create_library_matcher(self._tokenizer, part_source), tool_name)
         _check_matcher(matcher)
         # A stored grammar of 0.2.0 has no validator, and must keep its tokens.
-        preference_masks = self._preference_masks if validators else []
+        unescaped_mask = self._unescaped_mask if validators else None
         return GrammarMatcher(
-            matcher, validators, self._vocabulary_size, final_token_ids, preference_masks
+            matcher, validators, self._vocabulary_size, final_token_ids, unescaped_mask
         )
 
 

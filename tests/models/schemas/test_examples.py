@@ -69,8 +69,8 @@ CASES = {
     ),
     "int64": (
         INT64,
-        [f"{2**63 - 1}", f"{-(2**63)}", "-0", "2.0", "1.5e1"],
-        [f"{2**63}", "1.5", "1.55e1"],
+        [f"{2**63 - 1}", f"{-(2**63)}", "-0", "2.0", "2e1"],
+        [f"{2**63}", "1.5", "4.5e1"],
         [],
     ),
     "uint64": (
@@ -210,6 +210,14 @@ CASES = {
         ['"a-.@X"'],
         ['"a@y"', '"/@x"'],
         [],
+    ),
+    "POSIX class": (STRING | {"pattern": "^[[:alpha:]_]+$"}, ['"a_"'], ['"a1"'], []),
+    "large double": ({"enum": [1e22, 1e-7]}, ["1e22", "1e-07"], ["1e21"], []),
+    "many conditions": (
+        {"dependentRequired": {f"a{index}": [f"b{index}"] for index in range(30)}},
+        ['{"a1": 1, "b1": 1}'],
+        [],
+        ['{"a1": 1}'],
     ),
     "empty string": (STRING | {"maxLength": 0}, ['""'], ['"a"'], []),
     "length": (STRING | {"maxLength": 1}, ['"\\ud83d\\ude00"', '"😀"'], ['"ab"'], []),

@@ -138,7 +138,8 @@ def spell_number(value, generator):
     if abs(value) < 1e15:
         scientific = f"{number.normalize():e}"
         forms += [forms[1] + ("0" if "." in forms[1] else ".0")]
-        forms += [scientific, scientific.upper().replace("+", "")] * bool(value)
+        if value and ("." not in scientific or number != number.to_integral_value()):
+            forms += [scientific, scientific.upper().replace("+", "")]
     return generator.choice(forms)
 
 
@@ -219,6 +220,21 @@ def test_number_is_masked_exactly_if_it_is_invalid(case, other, generator):
         if not (schema["type"] == "integer" and isinstance(number, float) and abs(number) >= 1e15):
             expected = "stop" if is_valid(schema, text) else "masked"
             assert classify_answer(schema, text + " ") == expected, text
+
+
+@PROPERTY_SETTINGS
+@given(
+    st.sampled_from([0.001, 0.01, 0.05, 0.125, 0.25, 0.5, 1.5, 2.5, 3, 20, 1000]),
+    st.integers(-300, 300),
+    st.sampled_from(["0", "0", "0.1", "0.002", "1"]),
+    st.integers(0, 4),
+)
+def test_multiple_is_accepted_with_any_trailing_zeros(divisor, factor, offset, zero_count):
+    step = Decimal(str(divisor))
+    value = (step * factor + Decimal(offset)).normalize()
+    text = f"{value:.{max(-value.as_tuple().exponent, 0) + zero_count}f} "
+    expected = "masked" if value % step else "stop"
+    assert classify_answer({"type": "number", "multipleOf": divisor}, text) == expected
 
 
 @pytest.mark.parametrize("name", FORMAT_VALUES)

@@ -29,6 +29,11 @@ _SCHEMA_KEYWORDS = _SCHEMA_MAP_KEYWORDS | (
     | {"additionalProperties", "propertyNames", "unevaluatedProperties"}
 )
 
+_POSIX_CLASSES = {
+    "alnum": "0-9A-Za-z", "alpha": "A-Za-z", "digit": "0-9", "lower": "a-z", "upper": "A-Z",
+    "punct": r"!-/:-@\[-`{-~", "space": r" \t-\r", "xdigit": "0-9A-Fa-f",
+}  # fmt: skip
+
 
 class SchemaError(LayerpoolError):
     """A JSON schema exceeds a limit."""
@@ -113,10 +118,13 @@ def _normalize_keywords(schema: Schema) -> None:
         schema["patternProperties"] = {_normalize_pattern(k): v for k, v in patterns.items()}
 
     # The remaining forms are those of drafts 3 to 7.
-    if isinstance(required := schema.get("required"), bool):
+    if isinstance(schema.get("required"), bool):
         del schema["required"]
-    elif isinstance(required, list) and all(isinstance(name, str) for name in required):
-        schema["required"] = list(dict.fromkeys(required))
+    for keyword in ("required", "type"):
+        if isinstance(names := schema.get(keyword), list) and all(
+            isinstance(n, str) for n in names
+        ):
+            schema[keyword] = list(dict.fromkeys(names))
     for bound, exclusive in (("minimum", "exclusiveMinimum"), ("maximum", "exclusiveMaximum")):
         if isinstance(schema.get(exclusive), bool) and schema.pop(exclusive) and bound in schema:
             schema[exclusive] = schema.pop(bound)
@@ -146,4 +154,6 @@ def _normalize_pattern(pattern: str) -> str:
             return rf"\x{ord(escape[1]):02x}"
         return {r"\A": "^", r"\Z": "$", r"\z": "$"}.get(escape, escape)
 
+    for name, characters in _POSIX_CLASSES.items():
+        pattern = pattern.replace(f"[:{name}:]", characters)
     return re.sub(r"\\[dswDSW]-|\\.", rewrite_escape, pattern).replace("(?P<", "(?<")

@@ -2,19 +2,26 @@
 
 from __future__ import annotations
 
+import math
 import re
 from collections.abc import Sequence
 from decimal import Decimal
 from typing import NamedTuple
 
 MAX_EXPONENT = 308  # of a finite double
+MAX_DIVISOR_DIGIT_COUNT = 4
 MAX_EXACT_DIGIT_COUNT = 15
 """Clients parse `5.0` and `5e0` as doubles, so a longer integer must be written in digits alone."""
 
 ANY_NUMBER = r"/-?(0|[1-9][0-9]*)(\.[0-9]+)?([eE][+-]?[0-9]{1,3})?/"
 
 _DECIMAL = r"/(0|[1-9][0-9]*)(\.[0-9]+)?/"
-_MANTISSA = r"/[1-9](\.[0-9]+)?/"
+_MANTISSA = r"/[1-9](\.[0-9]{1,17})?/"
+# With a fraction in the mantissa, a model that prefers 4.5 would have to continue as in 4.5e14.
+_INTEGER = (
+    rf"/[0-9]+|[0-9]{{1,{MAX_EXACT_DIGIT_COUNT}}}\.0{{1,16}}"
+    r"|[0-9](\.0{1,16})?[eE]\+?0?([0-9]|1[0-4])/"
+)
 _ZERO = r"/-?0(\.0{1,16})?([eE][+-]?0{1,3})?/"
 
 Number = int | float | Decimal
@@ -35,7 +42,7 @@ def format_number_range(
     """With a bound, an exponent requires a mantissa from 1 to below 10."""
     if minimum is None and maximum is None and not is_integer and not divisors:
         return ANY_NUMBER
-    restrictions = [_format_integer_magnitude()] * is_integer
+    restrictions = [_INTEGER] * is_integer
     restrictions += filter(None, map(_format_multiples, divisors))
     forms = []
     for sign, low, high in (("", minimum, maximum), ('"-" ', _negate(maximum), _negate(minimum))):
@@ -51,7 +58,7 @@ def format_number_literal(number: Number) -> str:
     if not value:
         return _ZERO
     sign, decimal = "-" * (value < 0), _format_decimal(value.copy_abs())
-    if "." not in decimal and len(decimal) > MAX_EXACT_DIGIT_COUNT:
+    if "." not in decimal and float(value) != value:
         return f"/{sign}{decimal}/"
     mantissa, exponent = _split_exponent(value)
     exponent_sign = "-" if exponent < 0 else r"\+?" if exponent else "[+-]?"
@@ -131,20 +138,18 @@ def _format_exponents(first: int, last: int) -> str:
     return f"({' | '.join(forms)})"
 
 
-def _format_integer_magnitude() -> str:
-    """A mantissa may have as many fractional digits as its exponent."""
-    forms = ["[0-9]+", rf"[0-9]{{1,{MAX_EXACT_DIGIT_COUNT}}}\.0{{1,16}}"]
-    for exponent in range(MAX_EXACT_DIGIT_COUNT):
-        fraction = f"[0-9]{{1,{exponent}}}" if exponent else "0"
-        forms.append(rf"[0-9](\.{fraction})?[eE]\+?0?{exponent}")
-    return f"/{'|'.join(forms)}/"
-
-
 def _format_multiples(divisor: Number) -> str | None:
-    """Return None for a `divisor` beyond llguidance's 32-bit arithmetic."""
+    """Return None if the automaton, with a state for each remainder, would be too large."""
+    numerator, denominator = Decimal(str(divisor)).as_integer_ratio()
     decimal = _format_decimal(Decimal(str(divisor)))
-    if len(decimal) > 9:
+    if len(decimal) > 9 or len(decimal.replace(".", "").strip("0")) > MAX_DIVISOR_DIGIT_COUNT:
         return None
-    multiples = f'(%regex {{"type": "number", "multipleOf": {decimal}}})'
-    # llguidance omits the spellings with other than the divisor's count of fractional digits.
-    return rf"(/[0-9.]+/ & {multiples} /\.?0{{0,16}}/)"
+    # llguidance requires the divisor's count of fractional digits, so each count has its own.
+    steps = {
+        _format_decimal(
+            Decimal(math.lcm(numerator * 10**count, denominator) // denominator) / 10**count
+        )
+        for count in range(len(decimal.partition(".")[2]) + 1)
+    }
+    forms = [f'(%regex {{"type": "number", "multipleOf": {step}}})' for step in sorted(steps)]
+    return rf"(/[0-9.]+/ & ({' | '.join(forms)}) /\.?0{{0,16}}/)"

@@ -23,7 +23,7 @@ _TOKEN = re.compile(
     r"(?P<quantifier>[*+?]|\{\d+(?:,\d*)?\})[?+]?"
     r"|\(\?(?P<flags>[a-zA-Z-]+)[:)]"
     r"|\((?:\?(?:<?[=!]|[:>]|<[^>]*>))?"
-    rf"|\[(?:\\.|\[:\w+:\]|[^\]])*\]|{_SURROGATE_PAIR}|{_ESCAPE}|.",
+    rf"|\[(?:\\.|[^\]])*\]|{_SURROGATE_PAIR}|{_ESCAPE}|.",
     re.DOTALL,
 )
 # ECMA-262's classes, which differ from Python's. Each ends with a range.

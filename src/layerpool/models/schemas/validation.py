@@ -13,6 +13,8 @@ from jsonschema_rs import CanonicalSchema, canonical
 from layerpool.errors import LayerpoolError
 from layerpool.models.schemas.documents import Schema, iterate_subschemas
 
+MAX_CONDITION_COUNT = 4  # each can double the branches of the canonical form
+
 # `offline` keeps a `$ref` from opening a file or a URL.
 _OPTIONS: dict[str, Any] = {"validate_formats": True, "offline": True}
 # A schema without these keywords accepts at least the same values.
@@ -46,7 +48,10 @@ def find_violation(validator: jsonschema_rs.JsonTextValidator, text: bytes) -> s
 def canonicalize_schema(schema: Schema) -> CanonicalSchema:
     """Return a form that accepts each instance of `schema`, and for most schemas no other value."""
     try:
-        result = jsonschema_rs.canonicalize(schema, **_OPTIONS)
+        is_tractable = _count_conditions(schema) <= MAX_CONDITION_COUNT
+        result = jsonschema_rs.canonicalize(
+            schema if is_tractable else _remove_conditions(schema), **_OPTIONS
+        )
         if isinstance(result.view(), canonical.RawView):
             result = jsonschema_rs.canonicalize(_remove_conditions(schema), **_OPTIONS)
     except ValueError as error:
@@ -59,6 +64,14 @@ def canonicalize_schema(schema: Schema) -> CanonicalSchema:
         pointers = canonical.find_unsatisfiable(schema, **_OPTIONS)
         raise InvalidSchemaError(f"no value satisfies #{max(pointers, key=len, default='')}")
     return result
+
+
+def _count_conditions(schema: Schema) -> int:
+    dependencies = ("dependencies", "dependentRequired", "dependentSchemas")
+    return sum(
+        ("if" in subschema) + sum(len(subschema.get(keyword, ())) for keyword in dependencies)
+        for subschema in iterate_subschemas([schema])
+    )
 
 
 def _remove_conditions(schema: Schema) -> Schema:
