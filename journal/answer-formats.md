@@ -15,6 +15,7 @@ reasoning. The grammar knew one spelling for each family: `{"type": "function", 
 - **A request stores the expressions**, not the format's name, so a later change of a format cannot change a stored answer.
   The heads of 0.2.0 convert into the same structure; keeping the old parser would have been a second copy of its logic.
   27 of 27 streams that 0.2.0 had stored (three families, chat and Responses) resumed byte for byte on a real pool.
+  SmolLM2-1.7B gave the same 11 answers to tool prompts, with the same token counts, before and after.
 - **Special tokens reach the parser as surrogate characters**, as they already reached stop strings. Passing token ids
   beside the text would misplace them: byte-fallback text is held back, and arrives after a later special token.
 - **`regex` for partial matches.** Enumerating literal heads does not survive optional whitespace. Running an llguidance

@@ -6,11 +6,13 @@ import json
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
+from openai.types.chat import ChatCompletion
 
 from layerpool.client import AsyncClient
 from tests.gateway.events import read_events
 from tests.gateway.fakes import wait_until
 from tests.gateway.test_answers import MESSAGES, create_client, post_body
+from tests.gateway.test_third_party_clients import run_node_script
 
 OPTIONS = {"model": "fake", "messages": MESSAGES, "seed": 1, "logprobs": True}
 
@@ -38,6 +40,14 @@ async def test_chat_helper_equals_the_completion(gateway, api_key, choice_count)
         gateway.backend.token_limit = 9
         expected = await client.chat.completions.create(n=choice_count, **OPTIONS)
         assert summarize_choices(await task) == summarize_choices(expected)
+
+
+async def test_chat_helper_for_node_equals_the_completion(gateway, api_key):
+    gateway.backend.script = "abc"
+    arguments = f"{gateway.url}/v1", api_key, json.dumps(OPTIONS | {"n": 3})
+    output = await asyncio.to_thread(run_node_script, "openai_helper.cjs", *arguments)
+    streamed, expected = (ChatCompletion.construct(**item) for item in json.loads(output))
+    assert summarize_choices(streamed) == summarize_choices(expected)
 
 
 async def test_opening_chunks_precede_only_the_first_token(gateway, session):

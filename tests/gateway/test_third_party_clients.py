@@ -80,13 +80,16 @@ def stream_with_litellm(url, key, model_name, max_tokens):
     return "".join(chunk.choices[0].delta.content or "" for chunk in stream)
 
 
-def stream_with_node(url, key, model_name, max_tokens):
+def run_node_script(file_name, *arguments):
     try:
         run_program("node", "--eval", "require.resolve('openai')")
     except (FileNotFoundError, CommandError):
         pytest.skip("node or its openai package is not installed")
-    script = Path(__file__).with_name("openai_client.cjs")
-    return run_program("node", script, url, key, model_name, str(max_tokens))
+    return run_program("node", Path(__file__).with_name(file_name), *arguments)
+
+
+def stream_with_node(url, key, model_name, max_tokens):
+    return run_node_script("openai_client.cjs", url, key, model_name, str(max_tokens))
 
 
 def post_with_curl(url, key, model_name, max_tokens):

@@ -237,6 +237,7 @@ def test_text_that_quotes_a_call_is_content(tmp_path, tool_format, text):
         {"step": {"name": "add", "parameters": {"b": True}}},
         {"name": "add", "parameters": {"b": True}},
         {"name": "add", "parameters": {"a": "é"}, "reason": "x"},
+        {"name": "add", "parameters": "é"},
         {"name": "ana", "age": 3},
         {"type": "fruit"},
         {"text": '<tool_call>{"name": "add", "arguments": {}} [TOOL_CALLS]add[ARGS]{}'},

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import json
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -12,6 +11,7 @@ from blake3 import blake3
 
 from layerpool.gateway.text import remove_markers
 from layerpool.models.answer_syntax import AnswerSyntax
+from layerpool.models.interface import JsonObject
 from layerpool.models.schemas.documents import normalize_schema
 from layerpool.models.schemas.validation import create_validator, find_violation
 
@@ -114,7 +114,7 @@ class AnswerParser:
             return False
         match = self._find(self._syntax.initial_head, is_anchored=True)
         assert match is not None
-        if _is_call(self._text, self._syntax):
+        if _is_call(self._text, match, self._syntax):
             self._start_call(match)
         else:
             self._state = self._parse_content
@@ -223,23 +223,17 @@ def _get_name(head: regex.Match[str]) -> str:
     return head.groupdict().get("name") or ""
 
 
-def _is_call(text: str, syntax: AnswerSyntax) -> bool:
-    """`text` starts with a head, and the grammar has admitted it as an answer or as calls."""
-    text = text.strip()
-    try:
-        value, end = json.JSONDecoder().raw_decode(text)
-    except (ValueError, RecursionError):
-        return False
-    if end < len(text):  # only a call has a separator
-        return True
+def _is_call(text: str, head: regex.Match[str], syntax: AnswerSyntax) -> bool:
+    """`text` starts with `head`, and the grammar has admitted it as an answer or as calls."""
+    end = head.end() + _ObjectScanner().find_end(text[head.end() :])
+    ending = "".join(text[end:].split())
+    if ending != "}":
+        return ending.startswith("};")  # only a call has a separator
     answer_schema = syntax.preferred_answer_schema
-    if answer_schema is not None and _is_instance(value, answer_schema):
+    if answer_schema is not None and _is_instance(text, answer_schema):
         return False
-    schema = syntax.argument_schemas.get(str(value["name"]))
-    has_call_members = list(value)[-1] == "parameters"
-    return has_call_members and schema is not None and _is_instance(value["parameters"], schema)
+    return _is_instance(text[head.end() : end], syntax.argument_schemas[_get_name(head)])
 
 
-def _is_instance(value: object, schema: dict[str, object]) -> bool:
-    validator = create_validator(normalize_schema(schema))
-    return find_violation(validator, json.dumps(value).encode()) is None
+def _is_instance(text: str, schema: JsonObject) -> bool:
+    return find_violation(create_validator(normalize_schema(schema)), text.encode()) is None
