@@ -213,6 +213,29 @@ CASES = {
     ),
     "POSIX class": (STRING | {"pattern": "^[[:alpha:]_]+$"}, ['"a_"'], ['"a1"'], []),
     "large double": ({"enum": [1e22, 1e-7]}, ["1e22", "1e-07"], ["1e21"], []),
+    "inexact double": ({"enum": [1e23]}, [f"{10**23}"], [f"{int(1e23)}"], []),
+    "inexact bound": ({"type": "number", "maximum": 1e23}, ["1e23"], [f"{10**23 + 1}"], []),
+    "inexact exclusive bound": ({"exclusiveMinimum": 1e23}, [f"{10**23 + 1}"], ["1e23 "], []),
+    "literal braces": (
+        STRING | {"pattern": r"^{{\p{Ll}{,2}}}[}]]$"},
+        ['"{{ab}}}]"', '"{{}}}]"'],
+        ['"{{abc}}}]"'],
+        [],
+    ),
+    "unencoded references": (
+        {
+            "$id": "my schema",
+            "$defs": {"Page[é]": INTEGER, "Map<a, b>": STRING},
+            "components": {"a b": STRING | {"format": "regex"}},
+            "prefixItems": [
+                *map(refer_to, ["Page[é]", "Map<a, b>", "Map%3Ca,%20b%3E"]),
+                {"$ref": "#/components/a%20b"},
+            ],
+        },
+        ['[1, "", "", "("]'],
+        ['[""]', "[1, 1]", '[1, "", 1]'],
+        [],
+    ),
     "many conditions": (
         {"dependentRequired": {f"a{index}": [f"b{index}"] for index in range(30)}},
         ['{"a1": 1, "b1": 1}'],

@@ -2,9 +2,12 @@
 
 from __future__ import annotations
 
+import math
 import re
 from collections.abc import Iterator
+from decimal import Decimal
 from typing import Any
+from urllib.parse import quote, unquote
 
 from layerpool.errors import LayerpoolError
 from layerpool.models.schemas.formats import FORMAT_PATTERNS
@@ -33,6 +36,10 @@ _POSIX_CLASSES = {
     "alnum": "0-9A-Za-z", "alpha": "A-Za-z", "digit": "0-9", "lower": "a-z", "upper": "A-Z",
     "punct": r"!-/:-@\[-`{-~", "space": r" \t-\r", "xdigit": "0-9A-Fa-f",
 }  # fmt: skip
+# A brace or `]` is a literal unless it is part of an escape, a class or a quantifier.
+_BRACE_PATTERN = re.compile(
+    r"\\[pPux]\{[^}]*\}|\\.|\[(?:\\.|[^\]\\])*\]|\{(?:\d+,?\d*|,\d+)\}|(?P<literal>[{}\]])"
+)
 
 
 class SchemaError(LayerpoolError):
@@ -82,6 +89,8 @@ def _copy_value(value: Any, depth: int) -> Any:
         return [_copy_value(item, depth + 1) for item in value]
     if isinstance(value, dict):
         return {key: _copy_value(item, depth + 1) for key, item in value.items()}
+    if isinstance(value, float) and 2**53 < abs(value) < math.inf:
+        return int(Decimal(repr(value)))  # the request has 1e23, not 99999999999999991611392
     return value
 
 
@@ -99,7 +108,7 @@ def _resolve_pointers(document: Schema) -> Iterator[Schema]:
     for value, _ in _iterate_objects(document, depth=1):
         if isinstance(pointer := value.get("$ref"), str) and pointer.startswith("#/"):
             target: Any = document
-            for part in pointer.split("/")[1:]:
+            for part in unquote(pointer).split("/")[1:]:
                 key = part.replace("~1", "/").replace("~0", "~")
                 target = target.get(key) if isinstance(target, dict) else None
             if isinstance(target, dict):
@@ -140,9 +149,14 @@ def _normalize_keywords(schema: Schema) -> None:
         if re.fullmatch(r"#[A-Za-z_][-\w.]*", identifier, re.ASCII):
             schema["$anchor"] = identifier[1:]
 
+    # Generators write type names such as `Page<Item>` without percent-encoding.
+    for keyword in ("$ref", "$id"):
+        if isinstance(uri := schema.get(keyword), str):
+            schema[keyword] = quote(uri, safe="%/:?#@!$&'()*+,;=")
+
 
 def _normalize_pattern(pattern: str) -> str:
-    """Rewrite the escapes that other dialects accept, and ECMA-262's Unicode mode does not."""
+    """Rewrite the syntax that other dialects accept, and ECMA-262's Unicode mode does not."""
     if len(pattern) > MAX_PATTERN_LENGTH:
         raise SchemaError(f"a pattern has more than {MAX_PATTERN_LENGTH} characters")
 
@@ -154,6 +168,12 @@ def _normalize_pattern(pattern: str) -> str:
             return rf"\x{ord(escape[1]):02x}"
         return {r"\A": "^", r"\Z": "$", r"\z": "$"}.get(escape, escape)
 
+    def rewrite_brace(match: re.Match[str]) -> str:
+        if match["literal"]:
+            return "\\" + match[0]
+        return "{0" + match[0][1:] if match[0].startswith("{,") else match[0]
+
     for name, characters in _POSIX_CLASSES.items():
         pattern = pattern.replace(f"[:{name}:]", characters)
+    pattern = _BRACE_PATTERN.sub(rewrite_brace, pattern)
     return re.sub(r"\\[dswDSW]-|\\.", rewrite_escape, pattern).replace("(?P<", "(?<")
