@@ -14,7 +14,7 @@ FIXTURE_DIRECTORY = Path(__file__).with_name("fixtures")
 WORKER_NAMES = ("desk-0", "desk-1")
 
 
-def extract_fixture(pool, name, release="0.1.0"):
+def extract_fixture(pool, name, release):
     """Adapt what depends on the machine: addresses, and the name of an imported checkpoint."""
     with tarfile.open(FIXTURE_DIRECTORY / f"{release}-{name}.tar.xz") as archive:
         archive.extractall(
@@ -58,9 +58,10 @@ def summarize_response(response):
 
 @pytest.mark.parametrize("is_restored", [False, True], ids=["data-directory", "backup"])
 @pytest.mark.parametrize("store_name", ["sqlite", "etcd"])
-def test_stored_pool_opens_whole(tmp_path, store_name, is_restored):
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+def test_stored_pool_opens_whole(tmp_path, release, store_name, is_restored):
     with CommandPool(tmp_path) as pool:
-        expected = extract_fixture(pool, store_name)
+        expected = extract_fixture(pool, store_name, release)
         admin_key, key = expected["access"]["admin_key"], expected["keys"]["user"]
         if is_restored:
             shutil.rmtree(tmp_path / "c0")
@@ -79,6 +80,7 @@ def test_stored_pool_opens_whole(tmp_path, store_name, is_restored):
 
         listing = {item["id"]: item for item in pool.send_request("/admin/keys", admin_key)["keys"]}
         for item in expected["key_listing"]["keys"]:
+            item.pop("today_token_count", None)  # it is 0 after the day of the recording
             check_subset(listing[item["id"]], item)
         pool.send_request("/v1/models", expected["keys"]["revoked"], expected_status=401)
         nodes = pool.run_command("token", "list", "--data-directory", tmp_path / "c0").splitlines()
