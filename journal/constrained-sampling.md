@@ -3,7 +3,8 @@
 ## Problem
 
 These features make a token depend on the earlier ones. The tokens must still equal the reference's after any move,
-crash or resume, and other requests must not pay.
+crash or resume, and other requests must not pay. [json-grammar.md](json-grammar.md) describes the rules that later replaced
+llguidance's JSON compiler.
 
 ## Where the state lives
 

@@ -157,4 +157,5 @@ new one, so the older limit came last. Suspended callbacks now go first.
 On b70ffef, 9,998 pass. Seeds 46807 and 47671 break the liveness rule. Both have `--cutover-mode revoke` and random routes: the test adds a prompt route that the planner
 predicts to be several times slower, the planner removes it, and each of those cutovers discards the microbatches in flight. The annealing planner answered within 0.1 s, so
 a cutover that can wait now comes at least 2 s after the previous one. Seed 47671 passes with that. In seed 46807 tokens then advance about once a second, but a queued request still has none after 240 s.
-It is not fixed.
+A prompt chunk took longer than the interval between cutovers, and each cutover discarded it, which no fixed delay prevents. A revoking cutover now waits until the oldest stream
+and the first sequence to prefill have each received a token since the previous one. Both seeds are regression seeds.
