@@ -53,3 +53,38 @@ fixed, and it is not known how much of it the budget's slower searches cause.
 The rest of the profile is flat: about 0.3 to 0.5 cores, in which no function has a tenth of a core. `Scheduler.refresh_budget` summed
 every sequence's cache twice. Summing it once took a refresh of 400 streams from 0.63-0.71 ms to 0.29-0.40 ms in three alternated
 runs of a loop, but only from 5.9% to 5.2% of a core in the simulation, whose sequences are probably not in the processor's cache.
+
+## Costly requests
+
+On 92e4259, three requests with 128 choices and a large schema expired the lease twelve times. Masks now run in a process
+(db9a332), and each key has a share of the loop (ee0c897). Commit and lease in a process of their own were not built.
+`tests/pool/measure_costly_requests.py` ran once on ee0c897 with the report limit, on three cores, beside 400 streams whose
+longest gap was 0.15 s before. No lease expired, and the other key got no 429. Tokens were not compared.
+
+| Case | Longest pause | Another key's short request | Memory |
+| --- | --- | --- | --- |
+| masks | 0.20 s | 0.43 s | 1,108 MB |
+| large_schemas | 0.21 s | 0.60 s | 1,325 MB |
+| new_schemas | 0.20 s | 0.43 s | 305 MB |
+| large_answers | 0.22 s | 0.55 s | 264 MB |
+| large_prompts | 0.23 s | 0.45 s | 254 MB |
+| large_bodies | 0.36 s | 0.48 s | 311 MB |
+| readers | 0.22 s | 0.52 s | 276 MB |
+
+All requests of `penalties`, and most of `large_prompts`, got a 400. Their token ids exceeded the vocabulary; the corrected
+cases have not run.
+
+## Many cheap workers
+
+`benchmarks/many_workers.py`, with everything on five cores and the annealing planner of 92e4259; one run each.
+
+| Workers, streams, coordinators | Layers, cost factor | Result |
+| --- | --- | --- |
+| 100, 1,667, 1 | 80, 2 | 1,119 tokens/s, exact. The coordinator took 0.71 cores, and the workers 3.9. |
+| 100, 1,667, 1 | 20, 1.3 | 2,096 tokens/s, exact; longest pause 1.01 s. The coordinator took 0.72 cores. |
+| 120, 5,000, 5 | 20, 1.3 | Invalid: missed heartbeats, and a worker raised `KeyError` in `CacheFollower.update_sources`. |
+| 300, 5,000, 5 | 20, 4 | Invalid: not all pipelines served within 420 s. No lease expired, but there were over 300 exclusions and over 200 layouts. |
+
+The coordinator's load is the same at both rates, probably because searches fill the loop to `MAX_LOOP_UTILIZATION`. In the second
+run, ticks were 50% of the profile's samples, and searches 25%. The failed runs probably lacked CPU time for the workers; that
+was not measured. No run reached the kill of a coordinator, so the resume fix of ee0c897 has only unit tests.
