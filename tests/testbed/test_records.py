@@ -89,6 +89,7 @@ def test_most_layers_counts_the_distinct_layers_of_both_routes():
     )
     status = create_struct(pipelines=[pipeline], nodes=[])
     assert resolve_selector("most_layers", status, (), {}, random.Random()) == "b"
+    assert resolve_selector("most_decode_layers", status, (), {}, random.Random()) == "a"
     assert resolve_selector("random", status, "abc", {}, random.Random()) == "d"
 
 

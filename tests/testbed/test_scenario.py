@@ -7,7 +7,7 @@ from layerpool.testbed.demo import DEMO_SCENARIO
 from layerpool.testbed.scenario import read_scenario
 
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "benchmarks" / "scenarios"
-THROTTLE = 'action = "throttle", target = "most_layers", factor = 0.15'
+THROTTLE = 'action = "throttle", target = "most_decode_layers", factor = 0.15'
 
 
 @pytest.mark.parametrize("path", sorted(SCENARIO_DIRECTORY.glob("*.toml")), ids=lambda p: p.stem)
@@ -36,8 +36,8 @@ def test_count_expands_to_numbered_nodes():
         ('name = "laptop"', 'name = "../laptop"', "nodes[2].name"),
         ("[network]", 'layer_cost_factors = { "20" = 2.0 }\n[network]', "layer_cost_factors"),
         ("at_s = 5", "at_s = 25", "events[0].at_s"),
-        ('"most_layers"', '"layer:20"', "events[0].target"),
-        ('"most_layers"', '["laptop", "tablet"]', "'tablet'"),
+        ('"most_decode_layers"', '"layer:20"', "events[0].target"),
+        ('"most_decode_layers"', '["laptop", "tablet"]', "'tablet'"),
         (", factor = 0.15", "", "requires the key `factor`"),
         (THROTTLE, THROTTLE + ', disk = "old"', "does not accept the key `disk`"),
         (THROTTLE, 'action = "reboot", target = "laptop"', "events[0].action"),

@@ -19,7 +19,7 @@ DEMO_SCENARIO = """\
 name = "demo"
 seed = 1
 duration_s = 25
-events = [{ at_s = 5, action = "throttle", target = "most_layers", factor = 0.15 }]
+events = [{ at_s = 5, action = "throttle", target = "most_decode_layers", factor = 0.15 }]
 nodes = [
   { name = "workstation", memory_gb = 0.5, speed = 1.0 },
   { name = "desktop", memory_gb = 0.5, speed = 0.6 },

@@ -17,7 +17,15 @@ ORIGIN = "origin"
 LOAD_GENERATOR = "load-generator"
 MAX_NODE_COUNT = 480
 SELECTORS = frozenset(
-    {"most_layers", "random", "migration_source", "migration_destination", "leader", "gateway"}
+    {
+        "most_layers",
+        "most_decode_layers",
+        "random",
+        "migration_source",
+        "migration_destination",
+        "leader",
+        "gateway",
+    }
 )
 COORDINATOR_SELECTORS = frozenset({"leader", "gateway"})
 

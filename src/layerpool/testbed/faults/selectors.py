@@ -57,9 +57,10 @@ def resolve_selector(
         return next((stage.node for stage in first_pipeline.stages if layer in stage.layers), None)
 
     dead_hosts = {*unavailable_hosts, *(n.name for n in status.nodes if n.state == "unreachable")}
-    layers_by_node: dict[str, set[int]] = {}  # on any route
+    layers_by_node: dict[str, set[int]] = {}
     for pipeline in status.pipelines:
-        for stage in (*pipeline.stages, *pipeline.prompt_stages):
+        prompt_stages = () if selector == "most_decode_layers" else pipeline.prompt_stages
+        for stage in (*pipeline.stages, *prompt_stages):
             if stage.node not in dead_hosts:
                 layers_by_node.setdefault(stage.node, set()).update(stage.layers)
     if not layers_by_node:
