@@ -51,8 +51,10 @@ def retire_plans_before_catch_up(monkeypatch):
 def shift_resume_index(monkeypatch):
     open_stream = Router.open_stream
 
-    def open_shifted_stream(self, request, known_token_ids, pipeline_id):
-        return open_stream(self, request, known_token_ids + known_token_ids[-1:], pipeline_id)
+    def open_shifted_stream(self, request, known_token_ids, *arguments, **options):
+        return open_stream(
+            self, request, known_token_ids + known_token_ids[-1:], *arguments, **options
+        )
 
     monkeypatch.setattr(Router, "open_stream", open_shifted_stream)
 
