@@ -1,1 +1,0 @@
-"""The division of a pool into pipelines."""
