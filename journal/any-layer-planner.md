@@ -31,8 +31,9 @@ until the plan has settled. This favours the prototype, and was reverted with it
 | noise | no move | 12 layers moved |
 
 An earlier state (step 4 below) ran real-size.toml on 24 machines with the victim `layer:25`: 67% before the render, 75% after it
-with recovery after 217 s, and 68% after the crash, against 88, 62 and 57%. The longest pause was 2.7 s. Tokens were not compared.
-The plan had not settled when the warm-up ended, healthy nodes were reported as slowed, and the routes had about 20 and 30 stages.
+with recovery after 217 s, and 68% after the crash, against 88, 62 and 57%. The longest pause was 2.7 s, no living node was revoked, and all 393,228 compared tokens were exact.
+Steal time confounds the run: 0.22 cores at the median, and 0.97 and 0.59 on two decode owners.
+The plan had not settled when the warm-up ended, those two were often reported as slowed, and the routes had about 20 and 30 stages.
 A first attempt failed: assignments changed so often before the first plan that the testbed's preloader filled the disks.
 
 ## Steps
