@@ -1,19 +1,22 @@
-"""A pipeline whose transfers take one step each, for tests of the planner's decisions."""
+"""A pipeline without microbatches, whose transfers have constant rates, to test decisions."""
 
 from dataclasses import dataclass, field
 from itertools import pairwise
 
 from layerpool.models.interface import LayerFile, ModelManifest
-from layerpool.planner.cost_model import scale_cost
-from layerpool.planner.interface import NodeView, PipelineView
+from layerpool.planner.estimation.layer_costs import scale_cost
+from layerpool.planner.interface import NodeView, PipelineView, Routes
 from layerpool.planner.memory import get_holding_bytes
 from layerpool.planner.pipeline import PipelinePlanner
-from layerpool.planner.plan_batch import Routes
 from layerpool.protocol.measurements import LayerCost, ProbeResult
+from layerpool.protocol.plans import Holding, get_owners
 
 COST = LayerCost(0.0015, 0.00009, 1.5e-8)
 WEIGHT_BYTES = 1_750_000_000
 TOKENS_PER_STREAM = 1120
+TICK_S = 0.1
+SETTLING_S = 3.0
+COPY_LINK_SHARE = 0.6
 
 
 def create_manifest(layer_count):
@@ -38,19 +41,34 @@ class Node:
     memory_bytes: int
     failure_domain: str = ""
     link_bytes_per_s: float = 117e6
+    disk_bytes_per_s: float = 500e6
     is_leaving: bool = False
     loaded: set = field(default_factory=set)
     cached: set = field(default_factory=set)
     disk: set = field(default_factory=set)
+    progress: dict = field(default_factory=dict)  # the completed share, by kind and layer
+
+
+def get_owned_holdings(routes):
+    """Return by node and layer whether the node needs the cache."""
+    owned = {}
+    for stages, has_cache in ((routes.prompt, False), (routes.decode, True)):
+        for layer, node in get_owners(stages).items():
+            owned.setdefault(node, {})[layer] = has_cache
+    return owned
 
 
 class Pool:
-    """`nodes` holds a speed, the memory in GB and optionally a failure domain for each node."""
+    """`nodes` holds a speed, the memory in GB and optionally a failure domain for each node.
+
+    Transfers take no time until the end of the first call of `run`.
+    """
 
     def __init__(self, nodes, layer_count, stream_count, standby_mode="warm", parameters=None):
         self.manifest = create_manifest(layer_count)
         self.planner = PipelinePlanner(self.manifest, standby_mode, parameters)
         self.stream_count = stream_count
+        self.cost, self.prompt_ratio, self.stream_tokens = COST, 0.87, TOKENS_PER_STREAM
         self.nodes = {}
         self.routes = Routes()
         self.needs_recovery = True
@@ -58,115 +76,171 @@ class Pool:
         self.replay_count = self.replay_token_count = 0
         self.now_s = self.round_trip_s = 0.0
         self.decision = None
+        self.transfer_factor = 1e6
         self._generated_count = 0
+        self._unsettled = []  # the earlier live plans
         for index, values in enumerate(nodes):
             self.add_node(f"node-{index:02}", *values)
+
+    @property
+    def token_count(self):
+        return self.stream_count * self.stream_tokens * bool(self.routes.decode)
 
     def add_node(self, name, speed, memory_gb, failure_domain=""):
         self.nodes[name] = Node(speed, int(memory_gb * 1e9), failure_domain)
         self.set_speed(name, speed)
 
     def set_speed(self, name, speed):
-        self.planner.record_probe(self.now_s, name, ProbeResult(1, scale_cost(COST, 1 / speed), 1))
+        probe = ProbeResult(1, scale_cost(self.cost, 1 / speed), 1)
+        self.planner.record_probe(self.now_s, name, probe)
         self.nodes[name].speed = speed
+
+    def throttle_node(self, name, factor):
+        estimator = self.planner._estimator
+        if factor < 1:
+            estimator._degrade_node(self.now_s, name, estimator.nodes[name].layer_s / factor)
+        else:
+            estimator._restore_node(self.now_s, name, "recovered its speed")
 
     def remove_node(self, name):
         del self.nodes[name]
         self.planner.remove_node(name)
-        self.needs_recovery |= name in self.routes.get_layers()
+        self.needs_recovery |= any(name in r.get_layers() for r in (self.routes, *self._unsettled))
 
     def predict_rate(self):
-        return self.planner._snapshot.model.predict_routes(self.routes).generated_per_s.item()
+        snapshot = self.planner._snapshot
+        return self.stream_count / snapshot.model.predict_routes(self.routes).cycle_s
 
-    def run(self, duration_s, copy_interval_s=5.0):
-        """Each node completes one missing holding in every `copy_interval_s`."""
-        for _ in range(round(duration_s * 10)):
-            self.now_s = round(self.now_s + 0.1, 1)
+    def run(self, duration_s, transfer_factor=1):
+        self.transfer_factor = transfer_factor if self.now_s else 1e6
+        for _ in range(round(duration_s / TICK_S)):
+            self.now_s = round(self.now_s + TICK_S, 1)
             self._apply_decision(self.planner.compute_decision(self.now_s, self._create_view()))
             if self.decision.fits:
-                self._transfer_layers(round(self.now_s * 10) % round(copy_interval_s * 10) == 0)
+                self._transfer_layers()
         return self
 
     def _create_view(self):
+        if self.needs_recovery or (
+            self.cutovers and self.now_s > self.cutovers[-1][0] + SETTLING_S
+        ):
+            self._unsettled = []
+        pinned = {}
+        for routes in (*self._unsettled, self.routes) if self._unsettled else ():
+            for name, owned in get_owned_holdings(routes).items():
+                for layer, has_cache in owned.items():
+                    held = pinned.setdefault(name, {})
+                    held[layer] = has_cache or held.get(layer, False)
         stream_count = self.stream_count * bool(self.routes.decode)
-        self._generated_count += stream_count
-        views = {
-            name: NodeView(
-                name,
-                node.memory_bytes,
-                node.link_bytes_per_s,
-                node.is_leaving,
-                frozenset(node.loaded),
-                frozenset(node.disk),
-                dict.fromkeys(node.cached, 0),
-                failure_domain=node.failure_domain,
-                round_trip_s=self.round_trip_s,
-            )
-            for name, node in self.nodes.items()
-        }
-        token_count = stream_count * TOKENS_PER_STREAM
+        self._generated_count += 10 * stream_count
         return PipelineView(
-            views,
+            {name: self._describe_node(name, node) for name, node in self.nodes.items()},
             self.routes.decode,
             self.needs_recovery,
-            {},
-            token_count,
-            token_count,
+            {name: tuple(map(Holding, held, held.values())) for name, held in pinned.items()},
+            self.token_count,
+            self.token_count,
             stream_count,
             True,
             self.routes.prompt,
-            computed_token_count=int(1.87 * self._generated_count),
+            computed_token_count=self.token_count
+            + int((1 + self.prompt_ratio) * self._generated_count),
             generated_token_count=self._generated_count,
             replay_token_count=self.replay_token_count,
+        )
+
+    def _describe_node(self, name, node):
+        shares = {kind: {} for kind in ("cache", "download", "read")}
+        for (kind, layer), share in node.progress.items():
+            shares[kind][layer] = share
+        backlogs = {k: int((1 - share) * self.token_count) for k, share in shares["cache"].items()}
+        return NodeView(
+            name,
+            node.memory_bytes,
+            node.link_bytes_per_s,
+            node.is_leaving,
+            frozenset(node.loaded),
+            frozenset(node.disk),
+            backlogs | dict.fromkeys(node.cached, 0),
+            {layer: int(share * WEIGHT_BYTES) for layer, share in shares["download"].items()},
+            node.disk_bytes_per_s,
+            self.round_trip_s,
+            node.failure_domain,
         )
 
     def _apply_decision(self, decision):
         self.decision = decision
         assert decision.holdings.keys() == self.nodes.keys()
         if decision.stages:
-            routes = Routes(decision.stages, decision.prompt_stages)
-            for stages in filter(None, routes):
-                assert (stages[0].start_layer, stages[-1].end_layer) == (
-                    0,
-                    len(self.manifest.layers),
-                )
-                assert all(a.end_layer == b.start_layer for a, b in pairwise(stages))
-                assert len({stage.node for stage in stages}) == len(stages)
-            assert self.needs_recovery or not decision.loses_cache
-            assert all(self.nodes[n].loaded >= held for n, held in routes.get_layers().items())
-            if decision.loses_cache or not (self.routes.decode and self.stream_count):
-                for name, layers in routes.get_layers().items():
-                    self.nodes[name].cached |= layers
-            assert all(self.nodes[s.node].cached.issuperset(s.layers) for s in routes.decode)
-            self.replay_count += decision.loses_cache
-            self.cutovers.append((self.now_s, decision.reason))
-            self.routes, self.needs_recovery = routes, False
-        owned = {} if self.needs_recovery else self.routes.get_layers()
-        token_count = self.planner._snapshot.token_count
-        for name, holdings in decision.holdings.items() if decision.fits else ():
-            layers = owned.get(name, set())
-            assert layers <= {h.layer for h in holdings if h.has_cache and h.has_weights}
-            if len(holdings) > len(layers) and not decision.stages:
+            self._cut_over(decision, Routes(decision.stages, decision.prompt_stages))
+        if not decision.fits:
+            return
+        owned = {} if self.needs_recovery else get_owned_holdings(self.routes)
+        for name, holdings in decision.holdings.items():
+            by_layer = {holding.layer: holding for holding in holdings}
+            for layer, has_cache in owned.get(name, {}).items():
+                assert by_layer[layer].has_weights
+                assert by_layer[layer].has_cache >= has_cache
+            token_count = self.planner._snapshot.token_count
+            is_fixed = self.needs_recovery or self._unsettled or decision.stages
+            if len(holdings) > len(owned.get(name, ())) and not is_fixed:
                 sizes = [get_holding_bytes(self.manifest, h, token_count) for h in holdings]
                 assert sum(sizes) <= self.nodes[name].memory_bytes
 
-    def _transfer_layers(self, completes_copy):
+    def _cut_over(self, decision, routes):
+        for stages in filter(None, routes):
+            assert (stages[0].start_layer, stages[-1].end_layer) == (0, self.manifest.layer_count)
+            assert all(
+                a.end_layer == b.start_layer and a.node != b.node for a, b in pairwise(stages)
+            )
+        assert self.needs_recovery or not decision.loses_cache
+        assert all(self.nodes[n].loaded >= held for n, held in routes.get_layers().items())
+        for stage in routes.decode:
+            node = self.nodes[stage.node]
+            for layer in set(stage.layers) - node.cached:
+                is_nearly_complete = node.progress.pop(("cache", layer), 0) > 0.97
+                assert is_nearly_complete or decision.loses_cache or not self.token_count
+                node.cached.add(layer)
+        self.replay_count += decision.loses_cache and bool(self.token_count)
+        self.cutovers.append((self.now_s, decision.reason))
+        if not self.needs_recovery:
+            self._unsettled.append(self.routes)
+        self.routes, self.needs_recovery = routes, False
+
+    def _transfer_layers(self):
+        """Each node has one transfer over its link and one from its disk at a time."""
         sources = {
             layer
-            for name, layers in self.routes.get_layers().items()
-            if name in self.nodes
-            for layer in layers & self.nodes[name].cached
+            for layer, name in get_owners(self.routes.decode).items()
+            if name in self.nodes and layer in self.nodes[name].cached
         }
+        cache_bytes = self.token_count * self.manifest.cache_bytes_per_token
         for name, holdings in self.decision.holdings.items():
             node = self.nodes[name]
-            node.loaded &= {h.layer for h in holdings if h.has_weights}
+            weight_layers = {h.layer for h in holdings if h.has_weights}
+            node.loaded &= weight_layers
             node.cached &= {h.layer for h in holdings if h.has_cache}
-            for holding in holdings if completes_copy or not self.routes.decode else ():
-                size = len(node.loaded) + len(node.cached)
-                if holding.has_weights:
-                    node.loaded.add(holding.layer)
-                    node.disk.add(holding.layer)
-                if holding.has_cache and (holding.layer in sources or not self.routes.decode):
-                    node.cached.add(holding.layer)
-                if self.routes.decode and len(node.loaded) + len(node.cached) > size:
-                    break
+            copies, reads = [], []
+            for h in holdings:
+                if h.has_cache and h.layer not in node.cached:
+                    if not cache_bytes:
+                        node.cached.add(h.layer)
+                    elif h.layer in sources:
+                        copies.append(("cache", h.layer, cache_bytes, node.cached))
+                if h.layer not in node.disk:
+                    copies.append(("download", h.layer, WEIGHT_BYTES, node.disk))
+                elif h.has_weights and h.layer not in node.loaded:
+                    reads.append(("read", h.layer, WEIGHT_BYTES, node.loaded))
+            keys = {transfer[:2] for transfer in copies + reads}
+            node.progress = {key: share for key, share in node.progress.items() if key in keys}
+            link_rate = node.link_bytes_per_s * COPY_LINK_SHARE
+            for transfers, rate in ((copies, link_rate), (reads, node.disk_bytes_per_s)):
+                for kind, layer, size_bytes, layers in transfers[:1]:
+                    share = node.progress.pop((kind, layer), 0)
+                    share += rate * self.transfer_factor * TICK_S / size_bytes
+                    if share < 1:
+                        node.progress[kind, layer] = share
+                        continue
+                    layers.add(layer)
+                    if kind == "download" and layer in weight_layers:
+                        node.loaded.add(layer)

@@ -1,7 +1,5 @@
 """Copies of each layer's cache in two failure domains."""
 
-from layerpool.planner.parameters import PlannerParameters
-from layerpool.protocol.plans import get_owners
 from tests.planner.pools import Pool
 
 LAYER_COUNT = 36
@@ -15,10 +13,10 @@ def get_exposed_layers(pool):
     return {layer for layer, names in enumerate(domains) if len(names) < 2}
 
 
-def create_pool(parameters=None):
+def create_pool():
     speeds = [1, 0.9, 0.8, 0.8, 0.6, 0.6, 0.5, 0.4, 0.4, 0.3, 0.3, 0.3]
     nodes = [(speed, 40, f"room-{index % 3}") for index, speed in enumerate(speeds)]
-    return Pool(nodes, LAYER_COUNT, 200, parameters=parameters).run(100)
+    return Pool(nodes, LAYER_COUNT, 200).run(100)
 
 
 def test_a_copy_that_adds_the_second_domain_is_urgent():
@@ -27,7 +25,7 @@ def test_a_copy_that_adds_the_second_domain_is_urgent():
         pool.remove_node(f"node-{index:02}")
     copy_count = 0
     for _ in range(100):
-        exposed_layers = get_exposed_layers(pool.run(5, copy_interval_s=1000))
+        exposed_layers = get_exposed_layers(pool.run(5, transfer_factor=0.01))
         cached = {name: set(node.cached) for name, node in pool.nodes.items()}
         for name, holdings in pool.decision.holdings.items():
             domain = pool.nodes[name].failure_domain
@@ -37,7 +35,7 @@ def test_a_copy_that_adds_the_second_domain_is_urgent():
                 if holding.has_cache and holding.layer in exposed_layers and is_new:
                     assert holding.is_urgent
                     copy_count += 1
-        pool.run(1, copy_interval_s=1)
+        pool.run(1, transfer_factor=25)
         if not get_exposed_layers(pool):
             break
     assert copy_count
@@ -51,11 +49,3 @@ def test_no_layer_returns_to_one_domain_while_the_plan_changes():
     for _ in range(100):
         assert not get_exposed_layers(pool.run(2))
     assert "joiner-0" in pool.routes.get_layers()
-
-
-def test_a_high_colocation_price_puts_the_two_owners_of_a_layer_in_different_domains():
-    pool = create_pool(PlannerParameters(colocation_price=0.02))
-    decode, prompt = map(get_owners, pool.routes)
-    for layer in range(LAYER_COUNT):
-        owners = {decode[layer], prompt[layer]}
-        assert len({pool.nodes[name].failure_domain for name in owners}) == len(owners)

@@ -4,9 +4,9 @@ import math
 
 import pytest
 
-from layerpool.planner.cost_model import scale_cost
-from layerpool.planner.estimation import Estimator
-from layerpool.planner.state import decode_state, encode_state
+from layerpool.planner.estimation.layer_costs import scale_cost
+from layerpool.planner.estimation.speeds import Estimator
+from layerpool.planner.estimation.state import decode_state, encode_state
 from layerpool.protocol.measurements import LayerCost, ProbeResult, StageSample
 from tests.planner.pools import create_manifest
 

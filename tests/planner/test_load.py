@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import pytest
 
+from layerpool.planner.estimation.load import LoadEstimator
 from layerpool.planner.interface import PipelineView
-from layerpool.planner.load import LoadEstimator
 from layerpool.planner.parameters import PlannerParameters
 
 

@@ -1,5 +1,5 @@
 from layerpool.planner.interface import NodeView, PipelineView
-from layerpool.planner.memory import CacheReserve
+from layerpool.planner.memory import CacheReserve, limit_token_count
 from layerpool.planner.parameters import PlannerParameters
 from layerpool.protocol.plans import Stage
 from tests.planner.pools import WEIGHT_BYTES, create_manifest
@@ -14,5 +14,5 @@ def test_reserve_grows_for_a_prompt_slightly_above_the_running_capacity():
     }
     view = PipelineView(nodes, (Stage("a", 0, 4),), False, {}, 0, 4100, 0, True, waiting_count=1)
     reserve = CacheReserve(manifest, PlannerParameters())
-    reserve.record_view(0, view)
-    assert reserve.limit_token_count(view, list(nodes)) >= 4100
+    reserve.record_view(0, view, is_load_measured=True)
+    assert limit_token_count(manifest, view, list(nodes), reserve.token_count) >= 4100

@@ -8,9 +8,11 @@ from hypothesis import Phase, given, settings
 from hypothesis import strategies as st
 
 from layerpool.errors import LayerpoolError
-from layerpool.planner import target
+from layerpool.planner import cutover
+from layerpool.planner.memory import get_holding_bytes
 from layerpool.planner.pipeline import PipelinePlanner
-from tests.planner.pools import COST, Pool, ProbeResult, scale_cost
+from layerpool.protocol.plans import Holding
+from tests.planner.pools import COST, Pool, ProbeResult, get_owned_holdings, scale_cost
 
 EIGHT_NODES = [(1, 32), (0.9, 32), (0.8, 32), (0.6, 24), (0.5, 24), (0.4, 16), (0.3, 16), (0.3, 16)]
 
@@ -173,7 +175,7 @@ def test_a_warm_restart_starts_from_the_layers_on_disk():
     first, second = Pool(EIGHT_NODES, 24, 128).run(5), Pool(EIGHT_NODES, 24, 128)
     for name, node in second.nodes.items():
         node.disk = set(first.nodes[name].disk)
-    second.planner._target._generator = np.random.default_rng(99)
+    second.planner._policy._generator = np.random.default_rng(99)
     owned = second.run(5).routes.get_layers()
     assert sum(len(layers - first.nodes[name].disk) for name, layers in owned.items()) <= 2
 
@@ -181,7 +183,7 @@ def test_a_warm_restart_starts_from_the_layers_on_disk():
 def test_an_error_in_the_search_leaves_the_running_plan(monkeypatch, caplog):
     pool = Pool(EIGHT_NODES, 24, 128).run(20)
     routes = pool.routes
-    monkeypatch.setattr(target, "TargetSearch", None)
+    monkeypatch.setattr(cutover, "search_plan", None)
     assert pool.run(70).routes == routes
     assert "the running plan stays" in caplog.text
 
@@ -207,29 +209,18 @@ def test_desktops_that_join_an_idle_pool_reach_the_throughput_of_a_first_plan():
 def test_the_old_and_the_new_layers_of_a_cutover_fit_together(index):
     """Otherwise the cache capacity falls until the cutover settles, which preempts streams."""
     pool = Pool([(speed, 19) for speed, _ in EIGHT_NODES], 24, 160).run(20)
-    name, old_layers = f"node-{index:02}", pool.routes.get_layers()
-    for node_name, layers in old_layers.items():
-        pool.nodes[node_name].loaded |= {max(min(layers) - 1, 0), min(max(layers) + 1, 23)}
-    pool.planner._estimator._degrade_node(
-        pool.now_s, name, 4 * pool.planner._estimator.nodes[name].layer_s
-    )
-    slot_counts = pool.planner._snapshot.slot_counts
-    for node_name, layers in pool.run(0.1).routes.get_layers().items():
-        assert len(layers.union(old_layers.get(node_name, ()))) <= slot_counts[node_name]
+    old_routes = pool.routes
+    pool.throttle_node(f"node-{index:02}", 0.25)
+    old_holdings, new_holdings = map(get_owned_holdings, (old_routes, pool.run(1).routes))
+    for name, new in new_holdings.items():
+        old = old_holdings.get(name, {})
+        holdings = [Holding(layer, old.get(layer) or new.get(layer)) for layer in old | new]
+        sizes = [get_holding_bytes(pool.manifest, held, pool.token_count) for held in holdings]
+        assert sum(sizes) <= pool.nodes[name].memory_bytes
 
 
-def test_a_former_prompt_owner_keeps_its_cache_until_the_new_one_has_it():
-    pool = Pool([(speed, 48) for speed, _ in EIGHT_NODES], 24, 128).run(20)
-    former_owners = {layer: stage.node for stage in pool.routes.prompt for layer in stage.layers}
-    victim = max(pool.routes.prompt, key=lambda stage: len(stage.layers)).node
-    for node in pool.nodes.values():
-        node.loaded |= set(range(24))
-    estimator = pool.planner._estimator
-    estimator._degrade_node(pool.now_s, victim, 4 * estimator.nodes[victim].layer_s)
-    checked_count = 0
-    for _ in range(100):
-        for stage in pool.run(0.1).routes.prompt:
-            for layer in set(stage.layers) - pool.nodes[stage.node].cached:
-                assert layer in pool.nodes[former_owners[layer]].cached
-                checked_count += 1
-    assert checked_count
+@pytest.mark.parametrize("memory_gb", [11, 14, 19, 32])
+def test_every_layer_has_a_second_copy_if_memory_has_room(memory_gb):
+    pool = Pool([(speed, memory_gb) for speed, _ in EIGHT_NODES], 24, 160).run(30).run(120)
+    for layer in range(24):
+        assert sum(layer in node.cached for node in pool.nodes.values()) >= 2

@@ -9,8 +9,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from layerpool.planner.division.layout import PIPELINE_NODE_COUNT, plan_pool
 from layerpool.planner.interface import PoolNodeView
-from layerpool.planner.pool import PIPELINE_NODE_COUNT, plan_pool
 from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.plans import PoolLayout
 from tests.planner.pools import create_manifest

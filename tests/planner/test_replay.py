@@ -1,7 +1,10 @@
 """The recovery from the loss of every copy of some layers' cache."""
 
+from collections import Counter
+
 import pytest
 
+from layerpool.protocol.plans import get_owners
 from tests.planner.pools import Pool
 
 NODES = [(1, 40), (0.9, 40), (0.8, 40), (0.6, 40), (0.5, 40), (0.4, 40)] * 2
@@ -26,15 +29,14 @@ def pool():
 
 def run_until_recovered(pool):
     while pool.needs_recovery and pool.now_s < 200:
-        pool.run(0.1, copy_interval_s=1)
+        pool.run(0.1, transfer_factor=25)
     assert pool.replay_count == 1
 
 
 def get_replay_bottleneck(pool, end_layer):
-    return max(
-        len(range(s.start_layer, min(s.end_layer, end_layer))) / pool.nodes[s.node].speed
-        for s in pool.routes.decode
-    )
+    owners = get_owners(pool.routes.prompt or pool.routes.decode)
+    layer_counts = Counter(owners[layer] for layer in range(end_layer))
+    return max(count / pool.nodes[name].speed for name, count in layer_counts.items())
 
 
 def test_the_replayed_layers_get_more_than_their_share_of_the_speed(pool):
@@ -81,11 +83,3 @@ def test_replays_of_preempted_streams_do_not_stop_the_rebalancing(pool):
     pool.replay_token_count = 100_000
     pool.add_node("joiner", 1, 40)
     assert "joiner" in pool.run(100).routes.get_layers()
-
-
-def test_an_idle_pool_stores_every_layer_beyond_the_nodes_that_cache_it_or_its_neighbours():
-    pool = Pool([(speed, 64) for speed, _ in NODES], LAYER_COUNT, 0).run(60)
-    for first_layer in range(LAYER_COUNT - 4):
-        layers = set(range(first_layer, first_layer + 5))
-        survivors = [node for node in pool.nodes.values() if not layers & node.cached]
-        assert layers <= set().union(*(node.disk for node in survivors))

@@ -19,11 +19,11 @@ def test_owners_keep_their_layers_while_nodes_return(seed):
         pool.remove_node(name)
         if index == 4:  # the timeouts expire at different times, and the rest can hold the model
             pool.run(0.3)
-    pool.run(6, copy_interval_s=60)
+    pool.run(6, transfer_factor=0.4)
     for name in generator.sample(sorted(nodes), len(nodes)):
         pool.nodes[name] = nodes[name]
         pool.set_speed(name, nodes[name].speed)
-        pool.run(0.4, copy_interval_s=60)
+        pool.run(0.4, transfer_factor=0.4)
     assert (pool.needs_recovery, pool.replay_count) == (False, 0)
 
 
@@ -35,5 +35,5 @@ def test_recovery_does_not_wait_for_weights_that_have_no_memory():
             pool.nodes[name].loaded, pool.nodes[name].cached = set(layers), set(layers)
         else:
             pool.remove_node(name)
-    pool.run(PlannerParameters().loading_timeout_s - 1, copy_interval_s=0.4)
+    pool.run(PlannerParameters().return_timeout_s + 3, transfer_factor=60)
     assert (pool.needs_recovery, pool.replay_count) == (False, 1)

@@ -121,4 +121,4 @@ def scatter_layers(monkeypatch, generator, layer_count):
         return planners[planner].compute_decision(view)
 
     monkeypatch.setattr(PipelinePlanner, "compute_decision", compute_decision)
-    monkeypatch.setattr(PipelinePlanner, "get_prompt_timing", lambda *arguments: None)
+    monkeypatch.setattr(PipelinePlanner, "get_timings", lambda *arguments: [])

@@ -6,7 +6,7 @@ import math
 from collections.abc import Collection, Iterator
 
 from layerpool.models.interface import ModelManifest
-from layerpool.planner.pool import count_missing_bytes
+from layerpool.planner.division.layout import count_missing_bytes
 from layerpool.protocol.status import Diagnosis, NodeState, NodeStatus, PipelineState, format_layers
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
 

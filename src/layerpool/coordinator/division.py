@@ -19,9 +19,9 @@ from layerpool.coordinator.workers import WorkerRegistry
 from layerpool.environment import get_time_s
 from layerpool.gateway.router import Router
 from layerpool.models.interface import ModelManifest
-from layerpool.planner.cost_model import scale_cost
+from layerpool.planner.division.layout import plan_pool
+from layerpool.planner.estimation.layer_costs import scale_cost
 from layerpool.planner.interface import PoolNodeView
-from layerpool.planner.pool import plan_pool
 from layerpool.protocol.messages import WorkerReport
 from layerpool.settings import PoolSettings
 from layerpool.store.interface import Store

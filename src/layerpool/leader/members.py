@@ -267,7 +267,8 @@ class MemberTable:
         """Whether the member is out of service until its drain or its pause ends."""
         if not self._is_draining(member):
             return False
-        return member.report.is_stopped or not self._runs_layers(member)
+        # The planner releases its last copies of a cache once other nodes have them.
+        return member.report.is_stopped or not (self._runs_layers(member) or member.holdings)
 
     def explain_absence(self, names: Collection[str]) -> str | None:
         """Say why one of `names` cannot compute, although it sends heartbeats."""

@@ -9,10 +9,9 @@ from collections.abc import Collection
 from layerpool.leader.epochs import EpochManager
 from layerpool.leader.members import Member
 from layerpool.models.interface import ModelManifest
-from layerpool.planner.interface import Decision, NodeView, PipelineView
+from layerpool.planner.interface import Decision, NodeView, PipelineView, Routes
 from layerpool.planner.memory import count_cache_capacity
 from layerpool.planner.pipeline import PipelinePlanner
-from layerpool.planner.plan_batch import Routes
 from layerpool.planner.snapshot import get_warm_backlog_limit
 from layerpool.protocol.messages import MemberStatus
 from layerpool.protocol.plans import Holding
@@ -68,8 +67,8 @@ class PlannerAdapter:
                 nodes=self._views,
                 stages=self._epochs.stages,
                 needs_recovery=needs_recovery,
-                pinned_layers={
-                    name: self._epochs.get_pinned_layers(member)
+                pinned_holdings={
+                    name: self._get_pinned_holdings(member)
                     for name, member in healthy.items()
                     if is_unsettled
                 },
@@ -79,7 +78,6 @@ class PlannerAdapter:
                 is_rebalancing_enabled=self.is_rebalancing_enabled,
                 prompt_stages=self._epochs.prompt_stages,
                 context_token_count=scheduler.demand.running_token_count,
-                prefixed_token_count=scheduler.demand.prefixed_token_count,
                 replay_token_count=scheduler.demand.replay_token_count,
                 waiting_count=scheduler.demand.waiting_count,
                 computed_token_count=scheduler.committed_token_count,
@@ -87,7 +85,10 @@ class PlannerAdapter:
             ),
         )
         for name, member in healthy.items():
-            if decision.fits:  # otherwise everything stays, for the moment when nodes return
+            # Otherwise everything stays, for the moment when nodes return.
+            if decision.fits or (
+                not self._epochs.get_pinned_layers(member) and self._views[name].is_leaving
+            ):
                 member.holdings = decision.holdings.get(name, ())
         return decision
 
@@ -100,20 +101,18 @@ class PlannerAdapter:
                 Holding(layer, layer in cached, has_weights=layer in loaded)
                 for layer in sorted(loaded.union(cached))
             )
-        pinned_layers = self._epochs.get_pinned_layers(member) if is_pinned else frozenset()
-        # A layer that is pinned only on the prompt route needs its weights, and no replica.
-        replica_layers = self._epochs.get_pinned_layers(member, Route.DECODE).union(
-            h.layer for h in holdings if h.has_cache
-        )
-        missing_layers = pinned_layers - {
-            h.layer
-            for h in holdings
-            if h.has_weights and h.has_cache == (h.layer in replica_layers)
-        }
-        return (
-            *(Holding(layer, layer in replica_layers) for layer in sorted(missing_layers)),
-            *(holding for holding in holdings if holding.layer not in missing_layers),
-        )
+        by_layer, missing = {holding.layer: holding for holding in holdings}, {}
+        for pinned in self._get_pinned_holdings(member) if is_pinned else ():
+            held = by_layer.get(pinned.layer, Holding(pinned.layer, False, has_weights=False))
+            if not held.has_weights or held.has_cache < pinned.has_cache:
+                missing[pinned.layer] = Holding(pinned.layer, held.has_cache or pinned.has_cache)
+        return (*missing.values(), *(h for h in holdings if h.layer not in missing))
+
+    def _get_pinned_holdings(self, member: Member) -> tuple[Holding, ...]:
+        """A layer that is pinned only on the prompt route needs its weights, and no replica."""
+        decode_layers = self._epochs.get_pinned_layers(member, Route.DECODE)
+        layers = sorted(self._epochs.get_pinned_layers(member))
+        return tuple(Holding(layer, layer in decode_layers) for layer in layers)
 
     def get_link_rate(self, member: Member) -> float:
         return view.link_bytes_per_s if (view := self._views.get(member.name)) else 0.0
@@ -149,9 +148,10 @@ class PlannerAdapter:
             self._capacities.popleft()
         self._scheduler.admission_capacity = capacity
         self._scheduler.preemption_capacity = max(count for _, count in self._capacities)
-        self._scheduler.timing = self.planner.get_timing(self._epochs.stages)
         routes = Routes(self._epochs.stages, self._epochs.prompt_stages)
-        self._scheduler.prompt_timing = self.planner.get_prompt_timing(routes)
+        if timings := self.planner.get_timings(routes):
+            self._scheduler.timing = timings[0]
+            self._scheduler.prompt_timing = timings[1] if routes.prompt else None
 
     def describe_members(self, members: Collection[Member]) -> dict[str, MemberStatus]:
         speeds = self.planner.get_speeds()
@@ -169,7 +169,7 @@ class PlannerAdapter:
 
     def count_pending_layers(self, members: Collection[Member]) -> int:
         """Count the holdings that are incomplete; a search that may add some counts as one."""
-        count = int(self.planner.is_searching())
+        count = int(self.planner.is_searching() or self.planner.is_moving())
         for member in members:
             cached, loaded = self._get_warm_layers(member), member.report.loaded_layers
             count += sum(

@@ -1,96 +1,78 @@
-"""Predicts the throughput of any routes from a snapshot of the estimates and the load."""
+"""Predicts the throughput of plans from the estimates and the load.
+
+A plan is an array of node indexes by `[route, layer]`. A batch of plans has one more axis in front.
+A plan without a prompt route has its decode owners in both rows.
+"""
 
 from __future__ import annotations
 
-from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import cached_property
-from itertools import pairwise
+from itertools import groupby, pairwise
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from layerpool.planner.interface import PipelineTiming
+from layerpool.models.interface import ModelManifest
+from layerpool.planner.estimation.load import Load
+from layerpool.planner.interface import PipelineTiming, Routes, Stages
 from layerpool.planner.parameters import PlannerParameters
-from layerpool.planner.plan_batch import (
-    FloatArray,
-    IntArray,
-    PlanBatch,
-    Routes,
-    Stages,
-    create_plan_batch,
-)
 from layerpool.protocol.measurements import LayerCost
+from layerpool.protocol.plans import Stage
 
-# Node speeds are compared on this microbatch.
-MICROBATCH_TOKEN_COUNT = 32
-ATTENDED_TOKEN_COUNT = 700  # per token
+FloatArray = NDArray[np.float64]
+BoolArray = NDArray[np.bool_]
+IntArray = NDArray[np.int64]
 
-EXACT_MICROBATCH_COUNT = 4
-MIN_FREE_SHARE = 0.03
-MIN_FACTOR = 1e-9
-
-MIN_HOP_OVERHEAD_S = 0.001
-"""The scheduler starts from this latency, and measures the rest."""
-
-
-class Load(NamedTuple):
-    stream_count: float  # at least 1
-    prompt_ratio: float  # prompt tokens per generated token
-    context_tokens: float  # that a token attends to
+OVERFLOW_RATIOS = np.array([0.0, 0.05, 0.12, 0.25, 0.5])
+"""The shares of the prompts that the decode route may compute for a saturated prompt route."""
+MIN_ROUTE_SHARES = (0.5, 0.15)  # of the time of a node that has stages on both routes
 
 
 class Prediction(NamedTuple):
-    """Each array is indexed by plan."""
+    """The last axis is the plan."""
 
-    generated_per_s: FloatArray
-    offloaded_per_s: FloatArray  # prompt tokens on the prompt route
-    prompt_capacity_per_s: FloatArray
-    free_shares: FloatArray  # `[node, plan]`: of the node's time, what its decodes leave
-
-
-class NodeCosts(NamedTuple):
-    """Each array is indexed `[node, 1]`."""
-
-    factors: FloatArray  # on the time of a layer
-    hop_token_s: FloatArray
-    link_factors: FloatArray  # the stage factor that limits a route as much as its activations do
-    overhead_s: FloatArray  # latency that a decode stage adds, whatever its size
-    blocking_s: FloatArray  # mean wait of a decode for the layer of a prompt that is running
+    cycle_s: FloatArray  # the time in which each stream generates one token
+    smooth_cycle_s: FloatArray  # a longer time, which falls with the load of any busy node
+    busy_s: FloatArray  # `[route, node, plan]`: of one cycle
+    link_s: FloatArray  # `[outgoing or incoming, node, plan]`: without what standbys receive
+    hop_overhead_s: FloatArray  # the latency of the decode route's hops, whatever their size
 
 
-def predict_nominal_duration_s(cost: LayerCost) -> float:
-    """Return the time of one layer for the nominal microbatch; always positive."""
-    attended_token_count = MICROBATCH_TOKEN_COUNT * ATTENDED_TOKEN_COUNT
-    return max(cost.predict_duration_s(MICROBATCH_TOKEN_COUNT, attended_token_count), 1e-7)
+class NodeSums:
+    """Sums values by `[plan, route, layer]` over the layers that each node owns."""
 
+    def __init__(self, plans: IntArray, node_count: int) -> None:
+        plan_count = len(plans)
+        self._shape = (2, node_count, plan_count)
+        self._size = 2 * node_count * plan_count
+        rows = plans + np.array([[0], [node_count]])
+        self._cells = (rows * plan_count + np.arange(plan_count)[:, None, None]).ravel()
+        self._plan_shape = plans.shape
 
-def scale_cost(cost: LayerCost, factor: float) -> LayerCost:
-    return LayerCost(cost.batch_s * factor, cost.token_s * factor, cost.context_s * factor)
+    def sum_values(self, values: FloatArray | BoolArray) -> FloatArray:
+        """Return the sums by `[route, node, plan]`."""
+        weights = np.broadcast_to(values, self._plan_shape).ravel()
+        sums = np.bincount(self._cells, weights, self._size)
+        return np.asarray(sums, np.float64).reshape(self._shape)
 
 
 @dataclass(frozen=True)
 class CostModel:
-    """Layer `l` on node `n` takes `cost * layer_factors[l] * node_factors[n]`."""
+    """Layer `l` on node `n` takes `cost * layer_factors[route, l] * node_factors[n]`."""
 
     parameters: PlannerParameters
+    manifest: ModelManifest
     cost: LayerCost
     load: Load
-    layer_factors: tuple[float, ...]
-    node_factors: dict[str, float]
-    hop_token_s: dict[str, float]  # time of one token's activations on the node's link
-    replication_ratio: float  # bytes of one replicated cache entry per byte of activations
-    degraded_nodes: frozenset[str] = frozenset()
-    round_trip_s: float = 0.0  # typical, between workers
-
-    @cached_property
-    def nodes(self) -> list[str]:
-        """In the order of the arrays."""
-        return list(self.node_factors)
-
-    @cached_property
-    def factor_sums(self) -> FloatArray:
-        return np.cumsum([0.0, *self.layer_factors])
+    layer_factors: FloatArray  # a replay's prompts skip the layers past the last lost one
+    nodes: list[str]  # in the order of the arrays
+    node_factors: FloatArray
+    link_rates: FloatArray
+    is_degraded: BoolArray
+    round_trip_s: float
+    standby_count: int  # that receive each cache entry
 
     @cached_property
     def token_s(self) -> float:
@@ -99,153 +81,142 @@ class CostModel:
     @cached_property
     def prompt_token_s(self) -> float:
         """Of one layer on the prompt route, with the token's share of the fixed cost."""
-        token_s = self.token_s + self.cost.batch_s / self.parameters.prompt_chunk_tokens
-        # Few streams tolerate only a short queue of prompts, which leaves the route idle at times.
-        queue_length = 3 + self.parameters.queue_tolerance * self.load.stream_count
-        return token_s / min(1 - 1 / queue_length, self.parameters.max_utilization)
+        return self.token_s + self.cost.batch_s / self.parameters.prompt_chunk_tokens
 
     @cached_property
-    def microbatch_tokens(self) -> float:
-        """Of a typical microbatch on the decode route."""
-        return max(self.load.stream_count / (len(self.node_factors) / 2 + 1), 1.0)
-
-    @cached_property
-    def stall_s(self) -> float:
-        """The latency that a throttled stage adds. A short cycle meets a stall only at times."""
-        layer_s = self.cost.batch_s + self.token_s * self.microbatch_tokens
-        return min(self.parameters.throttle_stall_s, layer_s * sum(self.layer_factors) / 2)
-
-    @cached_property
-    def node_costs(self) -> NodeCosts:
-        parameters, nodes = self.parameters, self.nodes
-        factors = np.array([self.node_factors[node] for node in nodes])[:, None]
-        hop_token_s = np.array([self.hop_token_s[node] for node in nodes])[:, None]
-        is_degraded = np.array([node in self.degraded_nodes for node in nodes])[:, None]
-        token_s = self.token_s + self.cost.batch_s / self.microbatch_tokens
+    def hop_overheads_s(self) -> FloatArray:
+        """By node: the latency that each of its decode stages adds, whatever the size."""
+        parameters = self.parameters
+        # A short cycle meets a stall only at times.
+        layer_s = self.cost.batch_s + self.token_s * self.load.stream_count / len(self.nodes)
+        stall_s = min(parameters.throttle_stall_s, layer_s * self.layer_factors[0].sum() / 2)
         hop_s = parameters.hop_overhead_s + parameters.hop_round_trip_ratio * self.round_trip_s
-        return NodeCosts(
-            factors,
-            hop_token_s,
-            hop_token_s / parameters.link_share / token_s,
-            hop_s + self.stall_s * is_degraded,
-            factors * self.prompt_token_s * parameters.prompt_chunk_tokens / 2,
-        )
+        overheads_s: FloatArray = hop_s + stall_s * self.is_degraded
+        return overheads_s
 
-    def create_batch(self, plans: Sequence[Routes]) -> PlanBatch:
-        return create_plan_batch(self.nodes, plans)
+    def encode_routes(self, routes: Routes) -> IntArray:
+        """Return the plan of `routes`, with -1 for the layers of absent nodes."""
+        indexes = {node: index for index, node in enumerate(self.nodes)}
+        plan = np.full((2, self.manifest.layer_count), -1)
+        for owners, stages in zip(
+            plan, (routes.decode, routes.prompt or routes.decode), strict=True
+        ):
+            for stage in stages:
+                owners[stage.start_layer : stage.end_layer] = indexes.get(stage.node, -1)
+        return plan
 
-    def get_compute_factors(self, stages: Stages) -> list[float]:
-        return [
-            sum(self.layer_factors[s.start_layer : s.end_layer]) * self.node_factors.get(s.node, 1)
-            for s in stages
-        ]
+    def decode_plan(self, plan: IntArray, has_prompt_route: bool) -> Routes:
+        def create_stages(owners: IntArray) -> Stages:
+            stages, start = [], 0
+            for index, run in groupby(owners.tolist()):
+                stages.append(Stage(self.nodes[index], start, start := start + len(list(run))))
+            return tuple(stages)
 
-    def get_link_loads(self, lengths: IntArray) -> FloatArray:
-        """Return the activations and entries that stages of `lengths` send, in activations."""
-        has_hop = (lengths > 0) & (lengths < len(self.layer_factors))
-        return (1 + lengths * self.replication_ratio) * has_hop
-
-    def get_timing(self, stages: Stages) -> PipelineTiming:
-        factors = self.get_compute_factors(stages)
-        links = [self.hop_token_s.get(stage.node, 0.0) for stage in stages]
-        hops = [max(pair) for pair in pairwise(links)]
-        degraded_count = sum(stage.node in self.degraded_nodes for stage in stages)
-        return PipelineTiming(
-            cost=self.cost,
-            bottleneck_factor=max(factors, default=1.0),
-            total_factor=sum(factors) or 1.0,
-            slowest_hop_token_s=max(hops, default=0.0),
-            total_hop_token_s=sum(hops),
-            hop_overhead_s=MIN_HOP_OVERHEAD_S * (len(stages) + 1) + self.stall_s * degraded_count,
-            stage_factors=tuple(zip(stages, factors, strict=True)),
-        )
-
-    def get_prompt_timing(self, routes: Routes) -> PipelineTiming:
-        """Return the timing of the prompt route in the time that the decodes leave."""
-        shares = self.predict_routes(routes).free_shares
-        factors = self.get_compute_factors(routes.prompt)
-        times = [
-            factor / shares.item(self.nodes.index(stage.node))
-            for factor, stage in zip(factors, routes.prompt, strict=True)
-        ]
-        timing = self.get_timing(routes.prompt)
-        return replace(timing, bottleneck_factor=max(times), total_factor=sum(times))
+        return Routes(*map(create_stages, plan[: 1 + has_prompt_route]))
 
     def predict_routes(self, routes: Routes) -> Prediction:
-        return self.predict_batch(self.create_batch([routes]))
+        """All nodes of `routes` must be present. The result has no axis for the plan."""
+        plans = self.encode_routes(routes)[None]
+        sums = NodeSums(plans, len(self.nodes))
+        prediction = self.predict_plans(plans, sums, bool(routes.prompt))
+        return Prediction(*(values[..., 0] for values in prediction))
 
-    def predict_value(self, routes: Routes) -> float:
-        return self.get_values(self.predict_routes(routes)).item()
+    def predict_plans(self, plans: IntArray, sums: NodeSums, has_prompt_route: bool) -> Prediction:
+        """Arrays are indexed `[overflow ratio, node, plan]`, and the best ratio is selected."""
+        parameters, manifest, stream_count = self.parameters, self.manifest, self.load.stream_count
+        ratios = (OVERFLOW_RATIOS if has_prompt_route else np.ones(1))[:, None, None]
+        prompt_count = stream_count * self.load.prompt_ratio
+        decode_counts = stream_count + prompt_count * ratios  # tokens in one cycle
+        prompt_counts = prompt_count * (1 - ratios)
+        node_factors, link_rates = self.node_factors[:, None], self.link_rates[:, None]
+        work = sums.sum_values(self.layer_factors) * node_factors
+        is_first = np.ones(plans.shape, np.bool_)
+        np.not_equal(plans[..., 1:], plans[..., :-1], out=is_first[..., 1:])
+        stage_counts = sums.sum_values(is_first)
 
-    def predict_batch(
-        self, batch: PlanBatch, prompt_factors: FloatArray | None = None
-    ) -> Prediction:
-        """The decode route carries the prompts that exceed the capacity of the prompt route.
-
-        `prompt_factors` stand for prompt routes by their slowest stages over their free shares.
-        """
-        costs, stream_count = self.node_costs, self.load.stream_count
-        batch_s, token_s = max(self.cost.batch_s, 1e-9), self.token_s
-        shared_share = self.parameters.shared_decode_share
-        computed = (self.factor_sums[batch.ends] - self.factor_sums[batch.starts]) * costs.factors
-        factors = np.maximum(computed, costs.link_factors * self.get_link_loads(batch.lengths))
-        is_decoding, is_shared = batch.has_stage[0], batch.has_stage.all(axis=0)
-        bottleneck = self._get_bottlenecks(factors[0] / np.where(is_shared, shared_share, 1.0))
-        total = computed[0].sum(axis=0)
-        # A hop takes the time of its slower end, so a slow link counts twice.
-        fastest_s = np.where(is_decoding, costs.hop_token_s, costs.hop_token_s.max()).min(axis=0)
-        wire_s = ((2 * costs.hop_token_s - fastest_s) * is_decoding).sum(axis=0) - fastest_s
-        fixed_s = (costs.overhead_s * is_decoding + costs.blocking_s * is_shared).sum(axis=0)
-        fixed_s += total * batch_s
-
-        # At the best microbatch count, the slowest stage is just saturated: its busy time equals
-        # the latency of one microbatch, which is a quadratic equation. The rows are without
-        # prompts, and with all of them.
-        prompt_count = max(self.load.prompt_ratio * stream_count, 1e-6)  # per cycle
-        token_counts = np.array([[stream_count], [stream_count + prompt_count]])
-        step_s = bottleneck * batch_s
-        busy_s = bottleneck * token_s * token_counts
-        serial_s = (total * token_s + wire_s) * token_counts
-        cycles_s = (busy_s + fixed_s + np.sqrt((busy_s - fixed_s) ** 2 + 4 * step_s * serial_s)) / 2
-        counts = np.maximum((cycles_s - busy_s) / step_s, 1.0)
-        whole_s = np.minimum(
-            busy_s + np.ceil(counts) * step_s, fixed_s + serial_s / np.floor(counts)
+        # Activations cross the link at both ends of a stage. A cache entry goes to the standbys,
+        # and from its prompt owner to its decode owner.
+        hop_s = stage_counts * (stage_counts.sum(axis=1, keepdims=True) > 1)
+        hop_s *= manifest.activation_bytes / link_rates
+        entry_s = manifest.cache_bytes_per_token / link_rates
+        remote_s = sums.sum_values((plans[:, 0] != plans[:, 1])[:, None]) * entry_s
+        outgoing_s = hop_s + sums.sum_values(np.ones(1)) * entry_s * self.standby_count
+        link_s = np.array(
+            [
+                outgoing_s[0] * decode_counts + (outgoing_s[1] + remote_s[1]) * prompt_counts,
+                hop_s[0] * decode_counts + (hop_s[1] + remote_s[0]) * prompt_counts,
+            ]
         )
-        # On a long route, jitter hides that the count is a whole number.
-        cycles_s += (whole_s - cycles_s) * np.minimum(EXACT_MICROBATCH_COUNT / counts, 1.0) ** 2
-        decode_s, mixed_s = np.maximum(cycles_s, fixed_s + serial_s / stream_count)
 
-        decode_share = np.minimum(stream_count * (batch_s + token_s) / decode_s, 1 / bottleneck)
-        free_shares = np.maximum(1 - factors[0] * (decode_share / shared_share), MIN_FREE_SHARE)
-        if prompt_factors is None:
-            prompt_factors = self._get_bottlenecks(factors[1] / free_shares)
-        has_prompt_route = prompt_factors > MIN_FACTOR
-        capacity = has_prompt_route / (prompt_factors * self.prompt_token_s)
-        slope_s = (mixed_s - decode_s) / prompt_count
-        carried_count = np.maximum(prompt_count - capacity * decode_s, 0) / (1 + capacity * slope_s)
-        cycle_s = decode_s + slope_s * carried_count
-        offloaded_per_s = (prompt_count - carried_count) / cycle_s
-        return Prediction(stream_count / cycle_s, offloaded_per_s, capacity, free_shares)
+        # With m microbatches, a node is busy for `m * step_s + busy_s`, and one microbatch has the
+        # latency `fixed_s + serial_s / m`. At the best m, both are equal for the busiest node.
+        step_s = work[0] * max(self.cost.batch_s, 1e-9)
+        prompt_s = work[1] * (self.prompt_token_s * prompt_counts)
+        busy_s = work[0] * (self.token_s * decode_counts) + prompt_s
+        serial_s = (work[0] * self.token_s + hop_s[0]).sum(axis=0) * decode_counts
+        # A decode waits for half a layer of the prompt chunk that it finds running.
+        blocking_s = node_factors * self.prompt_token_s * parameters.prompt_chunk_tokens / 2
+        blocking_s = blocking_s * np.minimum(2 * prompt_s / busy_s.max(axis=1, keepdims=True), 1)
+        overhead_s = (self.hop_overheads_s[:, None] + blocking_s) * stage_counts[0]
+        overhead_s = overhead_s.sum(axis=1, keepdims=True)
+        fixed_s = step_s.sum(axis=0) + overhead_s
+        cycles_s = (busy_s + fixed_s + np.sqrt((busy_s - fixed_s) ** 2 + 4 * step_s * serial_s)) / 2
+        cycles_s = np.maximum(cycles_s, link_s.max(axis=0) / parameters.link_share)
+        cycles_s = np.maximum(cycles_s, step_s + busy_s)  # m is at least 1
+        longest_s = np.maximum(
+            cycles_s.max(axis=1, keepdims=True), fixed_s + serial_s / stream_count
+        )
 
-    def get_values(self, prediction: Prediction) -> FloatArray:
-        """Return the generated tokens per second, with a bonus for earlier first tokens.
-
-        The bonus is negative for a prompt route that carries less than a quarter of the prompts.
-        """
-        demand_per_s = prediction.generated_per_s * max(self.load.prompt_ratio, 0.1)
-        capacity_ratio = prediction.prompt_capacity_per_s / demand_per_s
-        bonus = self.parameters.prompt_capacity_bonus * (1 - 1.25 / (1 + capacity_ratio)) * 2
-        return prediction.generated_per_s * (1 + bonus * (capacity_ratio > 0))
-
-    def _get_bottlenecks(self, factors: FloatArray) -> FloatArray:
-        """Return a little more than the largest factor, if others are close to it.
-
-        With jitter, each of those is the slowest at times. This also guides the search.
-        """
-        largest = np.maximum(factors.max(axis=0), MIN_FACTOR)
-        powers = factors / largest
-        for _ in range(4):
+        # With jitter, each nearly saturated node is the slowest at times.
+        powers = cycles_s / longest_s
+        for _ in range(3):
             powers *= powers
-        norms = np.maximum(powers.sum(axis=0), 1.0) ** (1 / 16)
-        bottlenecks: FloatArray = largest * (1 + self.parameters.contention_ratio * (norms - 1))
-        return bottlenecks
+        smooth_norms = np.maximum(powers.sum(axis=1), 1.0) ** (1 / 8)
+        norms = np.maximum((powers * powers).sum(axis=1), 1.0) ** (1 / 16)
+        contentions = 1 + parameters.contention_ratio * (norms - 1)
+        totals_s = longest_s[:, 0] * contentions
+        totals_s += prompt_s.max(axis=1) * min(parameters.queued_prompt_count / stream_count, 1.0)
+        totals_s *= 1 + parameters.stage_price * stage_counts[: 1 + has_prompt_route].sum((0, 1))
+
+        best, columns = totals_s.argmin(axis=0), np.arange(len(plans))
+        counts = (serial_s / (longest_s - fixed_s))[best, 0, columns]
+        prompt_s = prompt_s[best, :, columns].T
+        decode_s = np.maximum(counts, 1) * step_s + busy_s[best, :, columns].T - prompt_s
+        return Prediction(
+            totals_s[best, columns],
+            (totals_s * smooth_norms / contentions).min(axis=0),
+            np.array([decode_s, prompt_s]),
+            link_s[:, best, :, columns].transpose(1, 2, 0),
+            overhead_s[best, 0, columns],
+        )
+
+    def get_timings(self, routes: Routes) -> list[PipelineTiming]:
+        """Return the timing of each route, in the time that the other route leaves its nodes."""
+        prediction = self.predict_routes(routes)
+        timings = []
+        for route, stages in enumerate(filter(None, routes)):
+            indexes = [self.nodes.index(stage.node) for stage in stages]
+            factors = self.node_factors[indexes] * np.add.reduceat(
+                self.layer_factors[route], [stage.start_layer for stage in stages]
+            )
+            shares = 1 - prediction.busy_s[1 - route] / prediction.cycle_s
+            shares = np.maximum(shares, MIN_ROUTE_SHARES[route])
+            links_s = self.manifest.activation_bytes / self.link_rates[indexes]
+            hops_s = [max(pair) for pair in pairwise(links_s.tolist())]
+            # Decodes go first, so prompts reduce only their rate, and not their latency.
+            total_factor = (factors / shares[indexes] if route else factors).sum()
+            overhead_s = self.hop_overheads_s[indexes].sum() if route else prediction.hop_overhead_s
+            timings.append(
+                PipelineTiming(
+                    cost=self.cost,
+                    bottleneck_factor=float(
+                        max(np.bincount(indexes, factors, len(shares)) / shares)
+                    ),
+                    total_factor=float(total_factor),
+                    slowest_hop_token_s=max(hops_s, default=0.0),
+                    total_hop_token_s=sum(hops_s),
+                    hop_overhead_s=float(overhead_s),
+                    stage_factors=tuple(zip(stages, factors.tolist(), strict=True)),
+                )
+            )
+        return timings

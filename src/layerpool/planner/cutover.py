@@ -1,174 +1,392 @@
-"""Decides when the running plan changes: on the way to the target, and after a failure."""
+"""Keeps a target plan, and decides when the running plan changes on the way to it.
+
+The searches advance by a few steps in each tick, so that they delay no commit. Their results are
+scored again on the newest snapshot before they are used.
+"""
 
 from __future__ import annotations
 
+import logging
 import math
+from collections.abc import Callable, Generator
 from dataclasses import replace
+from enum import Enum
 
-from layerpool.planner import recovery, replay
-from layerpool.planner.holdings import Holdings, compose_holdings
-from layerpool.planner.immediate import find_immediate_plan, find_unblocking_step, is_blocked
-from layerpool.planner.objective import Objective
+import numpy as np
+
+from layerpool.planner.cost_model import BoolArray, FloatArray, IntArray
+from layerpool.planner.holdings import Claim, claim_plan, claim_replicas, fit_claims, rank_moves
+from layerpool.planner.interface import Holdings, Routes
 from layerpool.planner.parameters import PlannerParameters
-from layerpool.planner.plan_batch import Routes
-from layerpool.planner.snapshot import Snapshot, is_reachable
-from layerpool.planner.target import TargetTracker
+from layerpool.planner.replicas import Standbys, create_standby_masks, place_replicas
+from layerpool.planner.score import VIOLATION_PRICE, PlanScorer, Reservation
+from layerpool.planner.search import Candidate, search_plan
+from layerpool.planner.snapshot import Snapshot
+from layerpool.planner.starts import apply_ready_moves, create_balanced_plans, repair_plan
+
+URGENT_STEP_FACTOR = 10  # on the steps of a tick, while streams wait for the search
+FIRST_PLAN_STEP_FACTOR = 4  # on the steps of a search
+COPY_TIMEOUT_RATIO = 4.5  # on a drain's timeout, for the second copies that the node holds
+IDLE_HORIZON_S = 3600.0  # while no request waits for the transfers
+
+StepRunner = Callable[[Callable[[], None]], bool]
+"""Runs one step of a search and returns True, or returns False if the search has no time left."""
+
+logger = logging.getLogger(__name__)
+
+
+def run_step_without_limit(run_step: Callable[[], None]) -> bool:
+    run_step()
+    return True
+
+
+class Mode(Enum):
+    FIXED = "fixed"  # the running plan is valid, and rebalancing is off
+    BALANCING = "balancing"  # the running plan is valid, and stays unless another gains enough
+    VACATING = "vacating"  # it runs, but uses a leaving node or lacks memory for the cache
+    RECOVERING = "recovering"  # it cannot run
 
 
 class CutoverPolicy:
-    def __init__(self, parameters: PlannerParameters, target: TargetTracker) -> None:
+    def __init__(self, parameters: PlannerParameters) -> None:
+        self.target = Routes()  # the running plan if none is better; empty until one is found
+        self.mode = Mode.RECOVERING
         self._parameters = parameters
-        self._target = target
-        self._step_key: object = None  # the inputs of the last immediate search
-        self._forced_since_s = math.inf  # since when the running plan has had to change
-        self._remaining_s = math.inf  # of a recovery's transfers
-        self._progress_at_s = 0.0  # when that last changed
-        self._has_released_layers = False  # of the running plan, in this recovery
-        self._awaits_weights = False  # of a layer of the target for which its node has memory
+        self._generator = np.random.default_rng(0)
+        self._standbys: Standbys = []
+        self._step = Routes()  # the best plan without transfers that the last search found
+        self._search: Generator[None, None, None] | None = None
+        self._search_count = 0
+        self._has_new_event = False  # the target is older than the last event
+        self._snapshot: Snapshot | None = None
+        self._now_s = self._min_gain = 0.0
+        self._changed_at_s = 0.0  # when the mode or the pool last changed
+        self._leaving_since_s: dict[str, float] = {}
+        self._missing_bytes = math.inf  # of the target and its second copies
+        self._progress_at_s = 0.0  # when that last fell
+        self._may_evict = False  # the target takes memory from second copies
+        self._abandoned_at_s = -math.inf  # when a target last made no progress
 
-    def select_cutover(
+    @property
+    def is_searching(self) -> bool:
+        return self._search is not None
+
+    @property
+    def snapshot(self) -> Snapshot:
+        assert self._snapshot is not None
+        return self._snapshot
+
+    def set_snapshot(
         self, now_s: float, snapshot: Snapshot, min_gain: float, has_event: bool
-    ) -> tuple[Routes, bool]:
-        """Return the plan to run now, or an empty one, and whether it loses cache."""
-        is_forced = snapshot.needs_change
-        self._forced_since_s = min(self._forced_since_s, now_s) if is_forced else math.inf
-        if snapshot.view.needs_recovery:
-            if has_event and not self._has_released_layers:  # more owners may be about to return
-                self._forced_since_s = now_s
-            return self._select_failover(now_s, snapshot)
-        self._remaining_s, self._progress_at_s = math.inf, now_s
-        if not is_forced and not snapshot.view.is_rebalancing_enabled:
-            return Routes(), False
-        if not is_forced and snapshot.view.replay_end_layer:
-            target = self._target.routes
-            is_due = target != snapshot.routes and snapshot.is_ready(target)
-            is_due = is_due and snapshot.get_lag_s(target) <= self._parameters.max_lag_s
-            return target if is_due else Routes(), False
-        return self._select_step(now_s, snapshot, min_gain, has_event), False
+    ) -> None:
+        """An event, or a change of the mode or the running plan, restarts the search."""
+        previous, self._snapshot = self._snapshot, snapshot
+        self._now_s, self._min_gain = now_s, min_gain
+        self._leaving_since_s = {
+            node.name: self._leaving_since_s.get(node.name, now_s)
+            for node in snapshot.nodes
+            if node.is_leaving
+        }
+        previous_mode, self.mode = self.mode, _get_mode(snapshot)
+        if has_event or self.mode is not previous_mode:
+            self._changed_at_s = self._progress_at_s = now_s
+            self._step, self._has_new_event = Routes(), True
+            self.start_search()
+        elif previous and previous.view.routes != snapshot.view.routes:
+            self.start_search()
+        if not self.target.get_layers().keys() <= snapshot.view.nodes.keys():
+            self.target = Routes()
+        self._record_progress()
 
-    def select_holdings(
-        self, now_s: float, snapshot: Snapshot, cutover: Routes, previous: Holdings
-    ) -> Holdings:
-        view, target, parameters = snapshot.view, self._target, self._parameters
-        # Old replicas stay warm until their replacements are.
-        is_incomplete = target.is_searching or target.routes != snapshot.routes
-        is_incomplete |= bool(view.replay_end_layer)
-        is_incomplete |= any(
-            holding.has_cache and holding.layer not in cached_layers
-            for node, cached_layers in snapshot.cached_layers.items()
-            for holding in previous.get(node, ())
-        )
-        self._awaits_weights = any(
-            h.has_weights and h.layer in layers - snapshot.loaded_layers.get(node, layers)
-            for node, layers in target.routes.get_layers().items()
-            for h in previous.get(node, ())
-        )
-        may_return = now_s - self._forced_since_s < parameters.return_timeout_s
-        self._has_released_layers = view.needs_recovery and not may_return
-        return compose_holdings(
-            snapshot,
-            cutover,
-            target.routes,
-            target.standbys,
-            keeps_surplus_cache=view.needs_recovery
-            or (snapshot.standby_mode == "warm" and is_incomplete),
-            releases_owned=self._has_released_layers,
-            keeps_only_copies=view.needs_recovery and self._is_loading(now_s),
-        )
+    def _record_progress(self) -> None:
+        """A target that waits for memory takes it from second copies, or is given up."""
+        snapshot, view = self.snapshot, self.snapshot.view
+        is_decode, is_prompt = snapshot.get_owner_masks(snapshot.model.encode_routes(self.target))
+        missing_bytes = (
+            snapshot.missing_weight_bytes + ~snapshot.is_loaded * snapshot.weight_bytes
+        )[is_decode | is_prompt].sum()
+        is_second = create_standby_masks(snapshot, self._standbys)[0]
+        missing_bytes += snapshot.missing_cache_bytes[is_decode | is_second].sum()
+        # The backlog of a cache that is not being copied grows, which is no progress.
+        has_progress = missing_bytes < self._missing_bytes - snapshot.weight_bytes.mean() / 50
+        if has_progress or self.target == view.routes or view.pinned_holdings:
+            self._progress_at_s = self._now_s
+        if has_progress or missing_bytes > self._missing_bytes:
+            self._missing_bytes = missing_bytes
+        if self.target == view.routes:
+            self._may_evict = False
+        elif (
+            view.needs_recovery
+            or self._get_gain() > self._parameters.eviction_gain
+            or self._find_overdue_nodes()[snapshot.plan].any()
+        ):
+            self._may_evict = True
+        elif self._now_s - self._progress_at_s > 3 * self._parameters.return_timeout_s:
+            self._progress_at_s = self._now_s
+            self._may_evict = self._is_target_urgent()
+            if not self._may_evict:
+                self.target, self._abandoned_at_s = view.routes, self._now_s
+        else:
+            self._may_evict &= self._is_target_urgent()
 
-    def _is_loading(self, now_s: float) -> bool:
-        """Whether a recovery's transfers may still advance. The only copies can block them."""
+    def start_search(self) -> None:
+        self._search = self._run_searches()
+
+    def advance_search(self, try_run_step: StepRunner) -> bool:
+        """Run a few steps, and return whether that has produced a result."""
+        before = (self.target, self._step, self.is_searching)
+        is_urgent = self.mode is Mode.RECOVERING or self._has_new_event
+        step_count = self._parameters.search_steps_per_tick * (
+            URGENT_STEP_FACTOR if is_urgent else 1
+        )
+        try:
+            for _ in range(step_count):
+                if self._search is None or not try_run_step(self._search.__next__):
+                    break
+                if before[:2] != (self.target, self._step):
+                    break
+        except StopIteration:
+            self._search = None
+        except Exception:
+            logger.exception("the search for a better plan failed; the running plan stays")
+            self._search = None
+        return before != (self.target, self._step, self.is_searching)
+
+    def select_cutover(self) -> Routes:
+        """Return the plan to run now, or an empty one."""
+        snapshot, step, self._step = self.snapshot, self._step, Routes()
+        running = snapshot.view.routes
+        if self.mode is Mode.RECOVERING:
+            return self._select_failover()
+        scorer = self._create_step_scorer()
+        running_score = scorer.score_routes(running)
+        # A cutover that has not settled still holds the memory of the layers that it moved.
+        min_gain = self._parameters.overlap_gain if snapshot.view.pinned_holdings else 0.0
+        for routes, margin in ((self.target, min_gain), (step, max(min_gain, self._min_gain))):
+            is_valid = routes != running and snapshot.is_ready(snapshot.model.encode_routes(routes))
+            if is_valid and scorer.score_routes(routes) > running_score + margin:
+                return routes
+        return Routes()
+
+    def select_holdings(self, cutover: Routes) -> Holdings:
+        snapshot, view, model = self.snapshot, self.snapshot.view, self.snapshot.model
+        target_plan = model.encode_routes(self.target)
+        running = claim_plan(snapshot, snapshot.plan, is_urgent=True, is_required=True)
+        pins = [view.pinned_holdings.get(name, ()) for name in model.nodes]
+        claims = [
+            claim_plan(snapshot, model.encode_routes(cutover), is_urgent=True, is_required=True),
+            Claim(
+                snapshot.create_mask([h.layer for h in held] for held in pins),
+                snapshot.create_mask([h.layer for h in held if h.has_cache] for held in pins),
+                is_urgent=True,
+                is_required=True,
+            ),
+        ]
+        if self.mode is not Mode.RECOVERING:
+            is_urgent = self._is_target_urgent()
+            target = claim_plan(snapshot, target_plan, is_urgent, is_required=False)
+            target = replace(target, ranks=rank_moves(snapshot, target_plan))
+            claims.append(running)
+        else:
+            # The lost owners may return, so a replay does not evict anything at first.
+            is_waiting = not self.target.decode or (
+                not snapshot.is_cached[target_plan[0], np.arange(target_plan.shape[1])].all()
+                and self._now_s - self._changed_at_s < self._parameters.return_timeout_s
+            )
+            target = claim_plan(snapshot, target_plan, is_urgent=True, is_required=not is_waiting)
+            kept = Claim(running.has_weights & snapshot.is_loaded, running.has_cache, True)
+            is_only_copy = snapshot.is_cached & (snapshot.is_cached.sum(axis=0) == 1)
+            only_copies = Claim(np.zeros_like(is_only_copy), is_only_copy, is_urgent=True)
+            claims += [only_copies, kept] if is_waiting else [target, only_copies, kept]
+        is_moving = self.is_searching or self.target != view.routes
+        is_held = ~self._find_overdue_nodes(COPY_TIMEOUT_RATIO)
+        is_held &= [not node.is_paused for node in snapshot.nodes]
+        claims += claim_replicas(
+            snapshot, target, self._standbys, is_held, is_moving, self._may_evict
+        )
+        return fit_claims(snapshot, claims)
+
+    def _select_failover(self) -> Routes:
+        """Copying a cache that survives is faster than a replay, for as long as it advances."""
+        snapshot, running = self.snapshot, self.snapshot.view.routes
+        if (
+            snapshot.is_ready(snapshot.plan)
+            and snapshot.count_capacity() >= snapshot.view.cache_token_count
+        ):
+            self.target = running
+            return running
+        plan = snapshot.model.encode_routes(self.target)
+        if not snapshot.is_ready(plan, needs_cache=False) or (
+            self.is_searching and not running.decode
+        ):
+            return Routes()
+        is_copying = (
+            self._create_target_scorer().ready_s[0, plan[0], np.arange(plan.shape[1])].any()
+        )
+        is_stalled = self._now_s - self._progress_at_s > self._parameters.return_timeout_s
+        return self.target if is_stalled or not is_copying else Routes()
+
+    def _get_gain(self) -> float:
+        """Return the share of throughput that the target adds to the running plan."""
+        snapshot = self.snapshot
+        if not (self.target.decode and snapshot.prediction):
+            return 0.0
+        cycle_s = snapshot.model.predict_routes(self.target).cycle_s
+        return math.log(snapshot.prediction.cycle_s / cycle_s)
+
+    def _is_target_urgent(self) -> bool:
+        """Decode layers may leave a throttled node in several small steps, each of them urgent."""
+        if self.mode is Mode.VACATING:
+            return True
+        if self.snapshot.has_throttled_owner:
+            return self._get_gain() > self._parameters.overlap_gain
+        return self._get_gain() > self._parameters.urgent_gain
+
+    def _find_overdue_nodes(self, ratio: float = 1.0) -> BoolArray:
         parameters = self._parameters
-        start_s = max(self._progress_at_s, self._forced_since_s + parameters.return_timeout_s)
-        if self._awaits_weights:
-            return now_s - start_s < parameters.loading_timeout_s
-        return now_s - start_s < parameters.return_timeout_s
-
-    def _select_step(
-        self, now_s: float, snapshot: Snapshot, min_gain: float, has_event: bool
-    ) -> Routes:
-        """After an event, the target is outdated, and only the warm replicas count."""
-        view, parameters = snapshot.view, self._parameters
-        current, target, is_forced = snapshot.routes, self._target.routes, snapshot.needs_change
-        if target == current and not has_event:
-            return Routes()
-        can_wait = not (has_event or is_forced)
-        if can_wait and now_s - self._target.cutover_at_s < parameters.cutover_interval_s:
-            return Routes()
-        objective = Objective(snapshot)
-        # The caches of new prompt layers need memory from the cutover on.
-        has_room = is_reachable(target, snapshot.warm_layers) or not is_blocked(snapshot, target)
-        if not has_event and snapshot.is_ready(target) and has_room:
-            if can_wait and snapshot.get_lag_s(target) > parameters.max_lag_s:
-                return Routes()
-            if is_forced or objective.score_routes(target) > objective.score_routes(current):
-                return target
-        is_paused = any(view.nodes[node].is_paused for node in snapshot.owned_layers)
-        timeout_s = parameters.pause_timeout_s if is_paused else parameters.drain_timeout_s
-        is_overdue = now_s - self._forced_since_s > timeout_s
-        replicas = (snapshot.warm_layers, snapshot.loaded_layers)
-        step_key = (current, target, replicas, is_forced, is_overdue)
-        if step_key == self._step_key and not has_event:
-            return Routes()
-        self._step_key = step_key
-        predict_value = snapshot.model.predict_value
-        if not has_event and (unblocking := find_unblocking_step(snapshot, target)).decode:
-            min_value = predict_value(Routes(current.decode)) * (1 - parameters.vacate_tolerance)
-            if is_forced or predict_value(unblocking) >= min_value:
-                return unblocking
-
-        warm = {node: snapshot.warm_layers[node] for node in snapshot.usable_nodes}
-        step = find_immediate_plan(snapshot, warm, snapshot.token_count)
-        min_ratio = 1 + min_gain
-        if is_forced and step:
-            is_urgent = is_overdue and not snapshot.owned_layers.keys() <= warm.keys()
-            is_urgent |= snapshot.count_capacity(current) < view.cache_token_count
-            min_ratio = 0.0 if is_urgent else 1 - parameters.vacate_tolerance
-        elif is_forced and has_event:
-            # A slow node must be relieved even while another one cannot be vacated.
-            warm |= {
-                n: held & snapshot.warm_layers[n]
-                for n, held in snapshot.owned_layers.items()
-                if n not in warm
-            }
-            step = find_immediate_plan(snapshot, warm, max(snapshot.count_capacity(current), 0))
-        if not step or objective.score_routes(*step) <= min_ratio * objective.score_routes(current):
-            return Routes()
-        if can_wait:
-            if snapshot.get_lag_s(step.routes) > parameters.max_lag_s:
-                self._step_key = None
-                return Routes()
-            view = replace(view, stages=step.routes.decode, prompt_stages=step.routes.prompt)
-            if is_blocked(replace(snapshot, view=view), target):
-                return Routes()
-        is_outdated = not target.decode or predict_value(target) <= predict_value(step.routes)
-        replaces_target = is_outdated and snapshot.is_sustainable(step.routes)
-        self._target.set_routes(step.routes if replaces_target else target)
-        return step.routes
-
-    def _select_failover(self, now_s: float, snapshot: Snapshot) -> tuple[Routes, bool]:
-        target, parameters = self._target.routes, self._parameters
-        is_loaded = is_reachable(target, snapshot.loaded_layers)
-        if not snapshot.view.stages:
-            if self._target.is_searching or not is_loaded:
-                return Routes(), False
-            return target, not snapshot.is_ready(target)
-        if (failover := recovery.find_warm_failover(snapshot)).decode:
-            self._target.set_routes(failover)
-            return failover, False
-        remaining_s = sum(
-            snapshot.ready_s[node][list(layers)].sum()
-            for node, layers in target.get_layers().items()
+        return np.array(
+            [
+                self._now_s - self._leaving_since_s.get(node.name, math.inf)
+                > ratio
+                * (parameters.pause_timeout_s if node.is_paused else parameters.drain_timeout_s)
+                for node in self.snapshot.nodes
+            ]
         )
-        if remaining_s != self._remaining_s or (self._target.is_searching and not target.decode):
-            self._remaining_s, self._progress_at_s = remaining_s, now_s
-        # Copying the surviving cache, or loading the weights beside it, is faster than a replay.
-        is_copying = now_s - self._progress_at_s < parameters.return_timeout_s
-        needs_replay = bool(replay.get_lost_end_layer(snapshot))
-        if needs_replay and is_loaded and replay.keeps_later_caches(snapshot, target.decode):
-            return target, True
-        is_waiting = snapshot.copy_counts.all() or (needs_replay and not is_loaded)
-        if is_waiting and (is_copying if is_loaded else self._is_loading(now_s)):
-            return Routes(), needs_replay
-        failover = recovery.find_cold_failover(snapshot)
-        return failover, bool(failover.decode)
+
+    # Scorers.
+
+    def _get_leaving_prices(self, initial_price: float) -> FloatArray:
+        prices = np.where(self._find_overdue_nodes(), VIOLATION_PRICE / 10, initial_price)
+        return prices * ~self.snapshot.is_usable
+
+    def _create_step_scorer(self) -> PlanScorer:
+        """A step may cost some throughput if it frees memory that the target waits for."""
+        snapshot, parameters = self.snapshot, self._parameters
+        reservations = []
+        if self.target.decode and not self._has_new_event:
+            target = claim_plan(snapshot, snapshot.model.encode_routes(self.target), False, False)
+            has_cache = target.has_cache | snapshot.select_second_copies(0.5 * target.has_cache)
+            is_stalled = self._now_s - self._progress_at_s > parameters.return_timeout_s
+            price = parameters.leaving_price if is_stalled else parameters.relocation_price
+            sizes = snapshot.get_replica_bytes(target.has_weights, has_cache)
+            reservations.append(Reservation(sizes, max(price, self._get_gain() / 10)))
+        return PlanScorer(
+            snapshot, 0.0, reservations, self._get_leaving_prices(parameters.min_gain)
+        )
+
+    def _create_target_scorer(self) -> PlanScorer:
+        snapshot, view, parameters = self.snapshot, self.snapshot.view, self._parameters
+        is_decode, is_prompt = snapshot.get_owner_masks(snapshot.plan)
+        has_copy = is_decode | snapshot.select_second_copies()
+        horizon_s = parameters.horizon_s
+        if self.mode is Mode.RECOVERING:
+            is_only_copy = snapshot.is_cached & (snapshot.is_cached.sum(axis=0) == 1)
+            reservations = [
+                Reservation(is_only_copy * snapshot.cache_bytes, parameters.leaving_price)
+            ]
+            horizon_s = parameters.recovery_horizon_s
+        else:
+            # Decode layers cannot leave before the cutover. Second copies and prompt layers can.
+            is_blocked = self._now_s - self._abandoned_at_s < parameters.settling_s
+            relocation_price = (
+                parameters.leaving_price if is_blocked else parameters.copy_relocation_price
+            )
+            reservations = [
+                Reservation(snapshot.get_replica_bytes(has_weights, has_cache), price)
+                for has_weights, has_cache, price in (
+                    (is_decode, is_decode, VIOLATION_PRICE),
+                    (is_decode, has_copy, relocation_price),
+                    (is_decode | is_prompt, has_copy, parameters.relocation_price),
+                )
+            ]
+        is_replay = snapshot.model.layer_factors[1, -1] < snapshot.model.layer_factors[0, -1]
+        if (
+            is_replay
+            or self.mode is Mode.VACATING
+            or snapshot.lost_end_layer
+            or snapshot.has_throttled_owner
+        ):
+            horizon_s = parameters.slowdown_horizon_s
+        if not view.stages or not (view.running_count or view.needs_recovery):
+            horizon_s = IDLE_HORIZON_S
+        leaving_prices = self._get_leaving_prices(parameters.leaving_price)
+        return PlanScorer(snapshot, horizon_s, reservations, leaving_prices)
+
+    # Searches.
+
+    def _run_searches(self) -> Generator[None, None, None]:
+        """Search for a step, then for the target, and place the target's standbys."""
+        self._search_count += 1
+        if self.mode in (Mode.BALANCING, Mode.VACATING) and (
+            self._has_new_event or self.target != self.snapshot.view.routes
+        ):
+            yield from self._search_step()
+        self._has_new_event &= self.mode is Mode.RECOVERING
+        if self.mode is Mode.FIXED:
+            self.target = self.snapshot.view.routes
+        elif self.snapshot.view.stages or self._has_new_event or not self.target.decode:
+            yield from self._search_target()  # a first plan is revised only after an event
+        self._has_new_event = False
+        if self.target.decode:
+            self._standbys = yield from place_replicas(self.snapshot, self.target, self._standbys)
+
+    def _search_step(self) -> Generator[None, None, None]:
+        snapshot, scorer = self.snapshot, self._create_step_scorer()
+        ready_plan = apply_ready_moves(snapshot, snapshot.model.encode_routes(self.target))
+        starts = [snapshot.plan, ready_plan, np.array([ready_plan[0], snapshot.plan[1]])]
+        self._step = (yield from self._search_routes(scorer, starts, 0.5)).routes
+        yield
+
+    def _search_target(self) -> Generator[None, None, None]:
+        snapshot, scorer = self.snapshot, self._create_target_scorer()
+        running, model = snapshot.view.routes, snapshot.model
+        starts = [model.encode_routes(routes) for routes in (running, self.target) if routes.decode]
+        starts = [repair_plan(scorer, plan) for plan in starts]
+        step_factor = 1.0 if running.decode else FIRST_PLAN_STEP_FACTOR
+        balanced_plans = create_balanced_plans(snapshot, snapshot.standby_mode == "warm")
+        if self.mode is Mode.RECOVERING and not snapshot.lost_end_layer and starts:
+            step_factor = 0.3
+        elif self._search_count % 3 == 0 and not snapshot.has_throttled_owner:
+            starts = []  # a distant plan starts with a lower score, and would never be drawn
+        found = yield from self._search_routes(scorer, starts + balanced_plans, step_factor)
+
+        # An incumbent stays unless it is clearly worse, so that its transfers are not in vain.
+        scorer, target = self._create_target_scorer(), self.target
+        min_gain = 0.0 if self.mode is Mode.RECOVERING else self._min_gain
+        running_score = scorer.score_routes(running)
+        candidates = [
+            (scorer.score_routes(target) + min_gain / 2, target),
+            (running_score + min_gain * (target == running or not target.decode), running),
+            (scorer.score_routes(found.routes), found.routes),
+        ]
+        if target != running and candidates[0][0] - min_gain / 2 < running_score:
+            candidates[:2] = [(running_score + min_gain, running)]
+        score, routes = max(candidates, key=lambda candidate: candidate[0])
+        self.target = routes if score > -math.inf else Routes()
+        if self.target not in (target, running):
+            logger.info("preparing the plan %s", self.target.describe())
+        yield
+
+    def _search_routes(
+        self, scorer: PlanScorer, starts: list[IntArray], step_factor: float
+    ) -> Generator[None, None, Candidate]:
+        """Search with and without a prompt route; the running plan's kind gets more steps."""
+        snapshot = scorer.snapshot
+        step_count = step_factor * self._parameters.search_steps_per_node * len(snapshot.nodes)
+        is_preferred = bool(snapshot.view.prompt_stages) or not snapshot.view.stages
+        candidates = []
+        for has_prompt_route in (False, True)[: 1 + (snapshot.standby_mode == "warm")]:
+            count = int(step_count if has_prompt_route or not is_preferred else step_count / 6) + 2
+            search = search_plan(scorer, starts, has_prompt_route, count, self._generator)
+            candidates.append((yield from search))
+        return max(candidates, key=lambda candidate: candidate.score)
+
+
+def _get_mode(snapshot: Snapshot) -> Mode:
+    view = snapshot.view
+    if view.needs_recovery:
+        return Mode.RECOVERING
+    min_count = min(snapshot.token_count, view.desired_cache_token_count)
+    if not snapshot.is_usable[snapshot.plan].all() or snapshot.count_capacity() < min_count:
+        return Mode.VACATING
+    return Mode.BALANCING if view.is_rebalancing_enabled else Mode.FIXED

@@ -3,9 +3,32 @@
 from __future__ import annotations
 
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.plans import Holding, Stage
+
+Stages = tuple[Stage, ...]
+Holdings = dict[str, tuple[Holding, ...]]
+
+
+class Routes(NamedTuple):
+    decode: Stages = ()
+    prompt: Stages = ()  # empty if the decode route computes the prompts too
+
+    def get_layers(self) -> dict[str, frozenset[int]]:
+        """Return the layers that each node owns on either route."""
+        layers: dict[str, frozenset[int]] = {}
+        for stage in (*self.decode, *self.prompt):
+            layers[stage.node] = layers.get(stage.node, frozenset()).union(stage.layers)
+        return layers
+
+    def describe(self) -> str:
+        return "; prompts on ".join(
+            " ".join(f"{s.node}:{s.start_layer}-{s.end_layer - 1}" for s in stages)
+            for stages in self
+            if stages
+        )
 
 
 @dataclass(frozen=True)
@@ -31,7 +54,7 @@ class PipelineView:
     nodes: dict[str, NodeView]
     stages: tuple[Stage, ...]  # last plan with stages; empty at first; may name absent nodes
     needs_recovery: bool  # `stages` cannot run: an owner is gone, or nothing has run yet
-    pinned_layers: dict[str, frozenset[int]]  # owned in an unsettled epoch; must stay held
+    pinned_holdings: Holdings  # owned in an epoch that has not settled; must stay held
     cache_token_count: int  # entries per layer in use
     desired_cache_token_count: int  # with headroom and queued requests
     running_count: int
@@ -41,15 +64,17 @@ class PipelineView:
     computed_token_count: int = 0  # cumulative, prompts included
     generated_token_count: int = 0  # cumulative
     context_token_count: int = 0  # of the running streams; each counts the blocks that they share
-    prefixed_token_count: int = 0  # the part of those in streams that reuse a prefix
     replay_token_count: int = 0  # that paused streams must recompute
-    replay_end_layer: int = 0  # set by the planner while `stages` are made for a running replay
+
+    @property
+    def routes(self) -> Routes:
+        return Routes(self.stages, self.prompt_stages)
 
 
 @dataclass(frozen=True)
 class Decision:
     fits: bool  # whether the nodes' memory can hold the model
-    holdings: dict[str, tuple[Holding, ...]]  # complete for each node, in transfer order
+    holdings: Holdings  # complete for each node, in transfer order
     stages: tuple[Stage, ...] | None = None  # cut over now; every new owner has the weights
     reason: str = ""
     loses_cache: bool = False  # the recovery needs a long replay; only with `needs_recovery`
@@ -62,7 +87,7 @@ class PipelineTiming:
     """Predicts the time of a pipeline from the `cost` of one typical layer."""
 
     cost: LayerCost
-    bottleneck_factor: float  # slowest stage, as a multiple of the layer's time
+    bottleneck_factor: float  # busiest node, as a multiple of the layer's time
     total_factor: float  # sum over the stages
     slowest_hop_token_s: float  # transfer time of one token's activations
     total_hop_token_s: float

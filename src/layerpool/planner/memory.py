@@ -2,31 +2,23 @@
 
 from __future__ import annotations
 
+from bisect import bisect_left
 from collections.abc import Collection, Iterable
 
-import numpy as np
-from numpy.typing import NDArray
-
 from layerpool.models.interface import ModelManifest
+from layerpool.planner.estimation.layer_costs import ATTENDED_TOKEN_COUNT
+from layerpool.planner.estimation.window import WindowMaximum
 from layerpool.planner.interface import PipelineView
 from layerpool.planner.parameters import PlannerParameters
-from layerpool.planner.plan_batch import Routes
 from layerpool.protocol.plans import Holding
-
-GROWTH_RATIO = 1.02  # reserved beyond the desired count, so that each new request does not replan
-SHRINK_RATIO = 0.92
-SHRINK_DELAY_S = 60.0
-
-
-def get_layer_bytes(manifest: ModelManifest, token_count: int) -> NDArray[np.float64]:
-    """Return the size of each layer with a cache of `token_count` entries."""
-    sizes = np.array([layer.size_bytes for layer in manifest.layers], dtype=np.float64)
-    return sizes + token_count * manifest.cache_bytes_per_token
 
 
 def get_holding_bytes(manifest: ModelManifest, holding: Holding, token_count: int) -> int:
+    """Weights without the cache leave room for the prompts in progress."""
+    if not holding.has_cache:
+        token_count = min(token_count, manifest.max_prompt_cache_tokens)
     weight_bytes = manifest.layers[holding.layer].size_bytes * holding.has_weights
-    return weight_bytes + token_count * manifest.cache_bytes_per_token * holding.has_cache
+    return weight_bytes + token_count * manifest.cache_bytes_per_token
 
 
 def count_cache_capacity(
@@ -34,19 +26,13 @@ def count_cache_capacity(
 ) -> int:
     """Return the entries per layer that fit beside the weights; -1 if the weights do not."""
     free_bytes = memory_bytes - sum(get_holding_bytes(manifest, h, 0) for h in holdings)
-    token_bytes = sum(holding.has_cache for holding in holdings) * manifest.cache_bytes_per_token
-    return max(free_bytes // max(token_bytes, 1), -1)
-
-
-def count_route_capacity(manifest: ModelManifest, view: PipelineView, routes: Routes) -> int:
-    """Return the entries per layer that the owners in `view` have room for; 0 without any."""
-    return min(
-        (
-            count_cache_capacity(manifest, view.nodes[name].memory_bytes, [*map(Holding, layers)])
-            for name, layers in routes.get_layers().items()
-            if name in view.nodes
-        ),
-        default=0,
+    entry_count = free_bytes // max(manifest.cache_bytes_per_token, 1)
+    cached_count = sum(holding.has_cache for holding in holdings)
+    prompt_count = (len(holdings) - cached_count) * manifest.max_prompt_cache_tokens
+    return max(
+        entry_count // max(len(holdings), 1),
+        (entry_count - prompt_count) // max(cached_count, 1),
+        -1,
     )
 
 
@@ -68,7 +54,7 @@ def sort_by_memory(view: PipelineView, nodes: Iterable[str]) -> list[str]:
     return ranked[1:] + ranked[:1]
 
 
-def _can_serve(
+def can_serve(
     manifest: ModelManifest, view: PipelineView, nodes: Iterable[str], token_count: int
 ) -> bool:
     memory_bytes = (view.nodes[node].memory_bytes for node in sort_by_memory(view, nodes))
@@ -81,10 +67,21 @@ def select_usable_nodes(manifest: ModelManifest, view: PipelineView) -> tuple[li
     A leaving node is among them only while it owns layers and the others cannot hold the model.
     """
     nodes = sorted(name for name, node in view.nodes.items() if not node.is_leaving)
-    if not _can_serve(manifest, view, nodes, manifest.min_context_tokens):
-        owners = {stage.node for stage in (*view.stages, *view.prompt_stages)}
+    if not can_serve(manifest, view, nodes, manifest.min_context_tokens):
+        owners = set(view.routes.get_layers())
         nodes = sorted({*nodes, *(owners & view.nodes.keys())})
-    return nodes, _can_serve(manifest, view, nodes, manifest.min_context_tokens)
+    return nodes, can_serve(manifest, view, nodes, manifest.min_context_tokens)
+
+
+def limit_token_count(
+    manifest: ModelManifest, view: PipelineView, nodes: list[str], token_count: int
+) -> int:
+    """Return the largest count up to `token_count` with which `nodes` hold the model."""
+    counts = range(token_count, manifest.min_context_tokens, -1)
+    if counts and can_serve(manifest, view, nodes, token_count):
+        return token_count
+    index = bisect_left(counts, True, key=lambda count: can_serve(manifest, view, nodes, count))
+    return counts[index] if index < len(counts) else manifest.min_context_tokens
 
 
 class CacheReserve:
@@ -94,83 +91,24 @@ class CacheReserve:
         self.token_count = 0
         self._manifest = manifest
         self._parameters = parameters
-        self._weight_bytes = manifest.weight_bytes
-        self._desired_count = 0
-        self._used_at_s = 0.0
-        self._capacity = 0  # of the running plan
-        self._sufficient_at_s = 0.0  # when that capacity last kept few requests waiting
-        self._is_capacity_sufficient = True
+        self._desired_counts = WindowMaximum(parameters.load_window_s)
+        self._reserved_count = 0.0
 
-    def record_view(self, now_s: float, view: PipelineView) -> None:
+    def record_view(self, now_s: float, view: PipelineView, is_load_measured: bool) -> None:
         manifest, parameters = self._manifest, self._parameters
         desired_count = max(view.desired_cache_token_count, view.cache_token_count)
-        if desired_count >= SHRINK_RATIO * self._desired_count:
-            self._used_at_s = now_s
-        if desired_count > self._desired_count or now_s - self._used_at_s > SHRINK_DELAY_S:
-            self._desired_count = int(desired_count * GROWTH_RATIO)
-        memory_bytes = sum(node.memory_bytes for node in view.nodes.values())
-        spare_bytes = memory_bytes / parameters.idle_copy_count - self._weight_bytes
+        peak_count = self._desired_counts.record_value(now_s, desired_count)
+        # The reserve moves in steps, so that each new request does not change the holdings.
+        headroom = parameters.cache_headroom
+        if not 1 + headroom / 4 <= self._reserved_count / max(peak_count, 1) <= 1 + 3 * headroom:
+            self._reserved_count = peak_count * (1 + headroom)
+        # Beyond that, one context and the nominal load get what two copies of the model leave.
+        idle_count = manifest.max_context_tokens
+        if not is_load_measured:
+            stream_count = parameters.nominal_streams_per_node * len(view.nodes)
+            idle_count = max(idle_count, stream_count * ATTENDED_TOKEN_COUNT)
+        spare_bytes = sum(node.memory_bytes for node in view.nodes.values()) // 2
+        spare_bytes -= manifest.weight_bytes
         token_bytes = max(manifest.cache_bytes_per_token * manifest.layer_count, 1)
-        peak_count = parameters.nominal_cache_tokens_per_node * len(view.nodes)
-        idle_count = min(max(peak_count, manifest.max_context_tokens), spare_bytes // token_bytes)
-        self.token_count = max(self._desired_count, int(idle_count), manifest.min_context_tokens)
-
-        tolerance = parameters.queue_tolerance
-        is_full = view.cache_token_count >= (1 - tolerance) * self._capacity
-        if not is_full or view.waiting_count <= tolerance / 2 * view.running_count:
-            self._sufficient_at_s = now_s
-        self._is_capacity_sufficient = now_s - self._sufficient_at_s < SHRINK_DELAY_S
-
-    def limit_token_count(self, view: PipelineView, nodes: list[str]) -> int:
-        """Return the largest count up to `token_count` that fits into `nodes`.
-
-        Slightly less than `token_count` is enough if the running plan has room for no more:
-        a few waiting requests cost less than a layer less on each node.
-        """
-        manifest = self._manifest
-        self._capacity = capacity = count_route_capacity(
-            manifest, view, Routes(view.stages, view.prompt_stages)
-        )
-        low, high = manifest.min_context_tokens, self.token_count
-        # Below one context, a single request may need the rest, and would never be admitted.
-        min_capacity = max(SHRINK_RATIO * high, min(high, manifest.max_context_tokens))
-        if self._is_capacity_sufficient and capacity >= min_capacity:
-            high = max(min(high, capacity), low)
-        if _can_serve(manifest, view, nodes, high):
-            return high
-        while high - low > 1:
-            middle = (low + high) // 2
-            low, high = (
-                (middle, high) if _can_serve(manifest, view, nodes, middle) else (low, middle)
-            )
-        return low
-
-
-def fit_holdings(
-    manifest: ModelManifest,
-    memory_bytes: int,
-    token_count: int,
-    required: Iterable[Holding],
-    candidates: Iterable[Holding],
-) -> tuple[Holding, ...]:
-    """Return `required`, then each candidate that fits.
-
-    A later candidate for a layer adds its weights or its cache to the earlier one.
-    """
-    holdings = {holding.layer: holding for holding in required}
-    memory_bytes -= sum(get_holding_bytes(manifest, h, token_count) for h in holdings.values())
-    for candidate in candidates:
-        size_bytes = 0
-        if previous := holdings.get(candidate.layer):
-            size_bytes -= get_holding_bytes(manifest, previous, token_count)
-            candidate = Holding(
-                candidate.layer,
-                previous.has_cache or candidate.has_cache,
-                previous.is_urgent or candidate.is_urgent,
-                previous.has_weights or candidate.has_weights,
-            )
-        size_bytes += get_holding_bytes(manifest, candidate, token_count)
-        if size_bytes <= memory_bytes:
-            memory_bytes -= size_bytes
-            holdings[candidate.layer] = candidate
-    return tuple(holdings.values())
+        idle_count = min(idle_count, spare_bytes // token_bytes)
+        self.token_count = max(int(self._reserved_count), idle_count, manifest.min_context_tokens)

@@ -1,4 +1,4 @@
-"""Every tunable value of the planner. journal/objective.md has the measurements behind them."""
+"""Every tunable value of the planner. journal/any-layer-planner.md has the loss without each."""
 
 from __future__ import annotations
 
@@ -9,65 +9,60 @@ from dataclasses import dataclass
 class PlannerParameters:
     """Prices and gains are fractions of the pipeline's throughput."""
 
-    # The cost model.
+    # The throughput of a plan.
     hop_overhead_s: float = 0.002  # latency that a decode stage adds besides its bytes
     hop_round_trip_ratio: float = 1.5  # and so many round trips, since jitter grows with them
-    throttle_stall_s: float = 0.12  # a throttled node waits for its next quota period twice
-    throttle_margin: float = 1.2  # on a throttled node's time, whose stalls its mean speed hides
-    contention_ratio: float = 0.3  # weight of the stages that are nearly as slow as the slowest
-    prompt_chunk_tokens: int = 200  # of a typical microbatch on the prompt route
-    max_utilization: float = 0.98  # of the prompt route, whose queue must stay short
-    shared_decode_share: float = 0.9  # of a node on both routes, since prompts delay its decodes
-    link_share: float = 0.75  # of a link's measured rate that traffic can use
-    prompt_capacity_bonus: float = 0.008  # for earlier first tokens from a faster prompt route
+    throttle_stall_s: float = 0.08  # for which a throttled stage waits for its next quota period
+    throttle_margin: float = 1.3  # on a throttled node's time, since traffic uses its quota too
+    contention_ratio: float = 0.3  # weight of the nodes that are nearly as busy as the busiest
+    prompt_chunk_tokens: float = 150  # of a typical microbatch on the prompt route
+    queued_prompt_count: float = 3  # streams that wait for a saturated prompt route
+    stage_price: float = 0.004  # since each stage costs CPU time, and delays first tokens
+    link_share: float = 0.7  # of a link's measured rate that traffic can use
 
-    # The objective.
-    horizon_s: float = 40.0  # a gain that starts after this time counts half
-    lasting_horizon_s: float = 100.0  # the same without a slowdown, which may end soon
-    vacating_horizon_s: float = 500.0  # the same for the whole score, while a node must be vacated
-    idle_horizon_s: float = 3600.0  # the same while no request waits for the transfers
-    move_price: float = 0.015  # of giving all layers of a route new owners
-    route_removal_price: float = 0.06  # since the prompt route takes long to come back
-    copy_price_per_s: float = 8e-5  # of one second of one node's transfers
-    lag_price_per_s: float = 0.2  # of the entries that a new owner must pull after a cutover
-    cache_copy_price: float = 0.003  # of a layer's cache that a node must copy later, or gives up
-    exposure_price: float = 0.01  # of evicting the last standby of one layer
-    colocation_price: float = 0.002  # of a layer whose two owners share a failure domain
-    risk_price: float = 0.8  # of the loss of throughput that one node's failure would cause
-    risk_credit: float = 0.12  # the same during a fault, and for a plan that lowers the loss
-    min_gain: float = 0.015  # below which the plan stays
-    urgent_gain: float = 0.03  # above which the target's copies take most of each link
-    lasting_urgent_gain: float = 0.15  # the same without a slowdown
+    # The cost of reaching a plan.
+    horizon_s: float = 800.0  # for which a plan is expected to stay the best
+    slowdown_horizon_s: float = 60.0  # the same while an owner is throttled, or during a replay
+    recovery_horizon_s: float = 3.0  # the same while all streams wait
+    copy_price_per_s: float = 4e-5  # of one second of one node's link
+    move_price: float = 1e-4  # of a new owner for one layer
+    lag_price_per_s: float = 0.1  # of a transfer that all streams wait for
+    exposure_price: float = 0.04  # of a layer whose second copy has no memory
+    failover_layer_count: float = 2.0  # whose weights each node should have free memory for
+    relocation_price: float = 0.003  # of a layer's worth of memory that must be freed first
+    copy_relocation_price: float = 0.01  # the same if second copies use that memory
+    leaving_price: float = 0.05  # of a layer on a leaving node
+    shortage_price: float = 2.0  # of the cache's share that memory has no room for
+
+    # Cutovers.
+    min_gain: float = 0.012  # below which the plan stays
     noise_gain_ratio: float = 0.9  # added to `min_gain` per unit of speed noise, once settled
-    settling_s: float = 240.0  # after a change of nodes or load, noise does not raise `min_gain`
-    calibration_s: float = 35.0  # the same for the first samples of a new pool
+    settling_s: float = 150.0  # after a change of nodes or load, noise does not raise `min_gain`
+    overlap_gain: float = 0.04  # above which a cutover does not wait for the last one to settle
+    urgent_gain: float = 0.15  # above which copies take most of each link
+    eviction_gain: float = 0.4  # above which a target takes the memory of second copies at once
+    pause_timeout_s: float = 8.0  # a paused node waits this long for a balanced plan
+    drain_timeout_s: float = 20.0  # the same for a drained one
+    return_timeout_s: float = 4.0  # a recovery waits this long for an owner or a stalled copy
 
-    # Replicas.
-    max_copy_count: int = 3  # of a layer's cache, owners included, unless a failure domain has all
-    max_spare_ratio: float = 2.5  # standbys that a node's link carries, in mean stages of one route
-    replication_link_share: float = 0.6  # up to which a link carries more than two copies
-    existing_replica_preference: float = 50.0  # factor on the worth of a replica that is warm
+    # Replicas. Their costs are cubes of a standby's busy share after its owner's loss.
+    max_copy_count: int = 3  # of a layer's cache, with that of its decode owner
+    replication_link_share: float = 0.5  # up to which a link carries third copies
+    standby_hop_cost: float = 0.4  # of a further stage after the failover
+    standby_latency_cost: float = 10.0  # of a layer's time there, per time of the whole route
+    standby_read_cost_per_s: float = 0.05  # of the failover's disk reads
+    standby_copy_cost_per_s: float = 0.015  # of the transfers that create the standby
+    standby_change_cost: float = 0.1  # of another node than the one that was selected before
+    spare_weight_distance: int = 2  # spare memory holds the weights this near to a stage
 
     # The load.
     nominal_streams_per_node: int = 16  # assumed until the load is measured
-    nominal_cache_tokens_per_node: int = 20_000  # that the cache reserve holds for a peak load
     nominal_prompt_ratio: float = 0.85  # prompt tokens per generated token, likewise
-    load_average_s: float = 120.0
-    idle_copy_count: float = 2.3  # copies of the model that the cache reserve leaves room for
-    queue_tolerance: float = 0.07  # share of the requests that may wait; half of it for cache
+    load_average_tokens: float = 200_000  # generated tokens over which that ratio is averaged
+    load_window_s: float = 60.0  # for the peaks of the streams, the cache and the network's delays
+    cache_headroom: float = 0.04  # reserved beyond the peak of the cache
 
-    # Timeouts.
-    max_lag_s: float = 0.2  # for which a cutover that can wait may pause the streams
-    cutover_interval_s: float = 2.0  # before a cutover that can wait, so that tokens flow between
-    pause_timeout_s: float = 8.0  # a paused node waits this long for a balanced plan
-    drain_timeout_s: float = 120.0  # the same for a drained one
-    vacate_tolerance: float = 0.12  # the loss at which a plan counts as balanced
-    return_timeout_s: float = 4.0  # a recovery waits this long for an owner or a stalled copy
-    loading_timeout_s: float = 20.0  # the same for weights that make no progress
-    repair_delay_s: float = 40.0  # without a cutover, before copies beyond the second are made
-    search_interval_s: float = 15.0
-
-    # The step counts of the searches. A step takes about a millisecond.
-    search_steps_per_tick: int = 12
-    annealing_steps_per_node: float = 3
-    immediate_steps_per_node: float = 2
+    # The search. A step takes about 3 ms.
+    search_steps_per_node: float = 6
+    search_steps_per_tick: int = 15
+    temperature: float = 0.002  # at the start of a search

@@ -25,13 +25,13 @@ PACING_RATIO = 0.85  # of a chunk's predicted time, which may be too high
 ROUND_TRIP_WEIGHT = 0.2
 PACING_LEAD_S = 0.12  # more than the leader's tick interval
 WINDOW_LATENCY_RATIO = 1.15
-MAX_PROMPT_DURATION_S, MAX_PROMPT_DURATION_RATIO = 20.0, 4.0
+MAX_PROMPT_DURATION_S, MAX_PROMPT_DURATION_RATIO = 45.0, 4.0
 """A prompt may slow the running streams if the prompt route would exceed both for it.
 
 The ratio is to the time of an otherwise idle decode route.
 """
-RESERVE_STREAM_COUNTS = (0, 8, 400, 4000)
-RESERVE_PROMPT_COUNTS, RESERVE_DURATIONS_S = (1, 3, 14, 100), (4.0, 4.0, 12.0, 12.0)
+RESERVE_STREAM_COUNTS = (0, 8, 64, 400, 4000)
+RESERVE_PROMPT_COUNTS, RESERVE_DURATIONS_S = (1, 3, 8, 14, 100), (4.0, 4.0, 20.0, 20.0, 20.0)
 """A prompt on the decode route delays every running stream, so more streams mean a longer queue."""
 OVERFLOW_STREAM_TOKENS = 300_000
 """Limits a prompt that overflows to this over the running streams, unless the backlog is large.

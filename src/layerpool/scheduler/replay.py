@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections import defaultdict
 from dataclasses import replace
 
 from layerpool.planner.interface import PipelineTiming
@@ -24,11 +25,11 @@ def get_replay_timing(
     partial_ratio = sum(s.unissued_count for s in partial) / sum(s.unissued_count for s in replays)
     decode_s = timing.cost.predict_duration_s(budget.decode_row_count, 0)
     skipped_ratio = partial_ratio * max(1 - decode_s / budget.layer_duration_s, 0.0)
-    factors = [
-        factor
-        * (1 - skipped_ratio * sum(i >= exit_layer for i in stage.layers) / len(stage.layers))
-        for stage, factor in timing.stage_factors
-    ]
+    node_factors: dict[str, float] = defaultdict(float)
+    for stage, factor in timing.stage_factors:
+        later_ratio = sum(layer >= exit_layer for layer in stage.layers) / len(stage.layers)
+        node_factors[stage.node] += factor * (1 - skipped_ratio * later_ratio)
+    factors = node_factors.values()
     total_factor = sum(factors) or timing.total_factor
     return replace(
         timing,

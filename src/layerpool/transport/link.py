@@ -27,6 +27,9 @@ RATE_SHARES = {
 DECODE_RATE_SHARES = RATE_SHARES | {TrafficClass.REPAIR: 0.35, TrafficClass.PREFETCH: 0.15}
 """For a node of the decode route, where a copy lengthens each hop in proportion to its share."""
 
+THROTTLED_DECODE_RATE_SHARES = DECODE_RATE_SHARES | {TrafficClass.REPAIR: 0.15}
+"""For such a node while it is throttled, since a copy also uses the quota of the next step."""
+
 CPU_LIMITED_COPY_BYTES_PER_S = 30e6
 """Takes about 0.07 cores. At the link's rate, a copy leaves a throttled node no time to compute."""
 
@@ -182,6 +185,7 @@ class Link:
         self.round_trip_s = 0.0  # typical, to other workers
         self._allows_queueing = False
         self._is_stopped = False
+        self._is_throttled = False
         self._assigned_bytes_per_s = 0.0
         self._carried_bytes_per_s = 0.0
         self._recipients_s: dict[str, float] = {}  # by peer: its last urgent chunk
@@ -198,13 +202,14 @@ class Link:
         is_decoding: bool = False,
     ) -> None:
         """`is_stopped` describes the pipeline; the other flags describe this node."""
-        self._is_stopped = is_stopped
+        self._is_stopped, self._is_throttled = is_stopped, is_throttled
         self._allows_queueing = allows_queueing = is_stopped or is_throttled
         is_decoding &= not is_stopped
         self._assigned_bytes_per_s = bytes_per_s
         self.set_carried_rate(self._carried_bytes_per_s)
+        decode_shares = THROTTLED_DECODE_RATE_SHARES if is_throttled else DECODE_RATE_SHARES
         for scheduler in (self.ingress, self.egress):
-            scheduler.shares = DECODE_RATE_SHARES if is_decoding else RATE_SHARES
+            scheduler.shares = decode_shares if is_decoding else RATE_SHARES
             scheduler.credit_s = MAX_DEBT_S if allows_queueing else CHUNK_DURATION_S
 
     def set_carried_rate(self, bytes_per_s: float) -> None:
@@ -231,9 +236,11 @@ class Link:
             return UNMEASURED_CHUNK_BYTES
         duration_s = CHUNK_DURATION_S + min(self.round_trip_s, MAX_ROUND_TRIP_S) / 3
         duration_s *= 1 + min(self.bytes_per_s * PROCESSING_S_PER_BYTE, 1)
-        if traffic_class > TrafficClass.URGENT:
+        if is_source_throttled or self._is_throttled:  # each frame uses the CPU quota
+            duration_s = LONG_CHUNK_DURATION_S
+        elif traffic_class > TrafficClass.URGENT:
             duration_s = max(duration_s, BACKGROUND_CHUNK_DURATION_S)
-        elif is_source_throttled or self._is_stopped:
+        elif self._is_stopped:
             duration_s = LONG_CHUNK_DURATION_S
         return int(min(max(self.bytes_per_s * duration_s, MIN_CHUNK_BYTES), MAX_CHUNK_BYTES))
 

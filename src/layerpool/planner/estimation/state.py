@@ -5,8 +5,8 @@ from __future__ import annotations
 import msgspec
 
 from layerpool.errors import LayerpoolError
-from layerpool.planner.cost_model import scale_cost
-from layerpool.planner.estimation import Estimator, NodeEstimate
+from layerpool.planner.estimation.layer_costs import scale_cost
+from layerpool.planner.estimation.speeds import Estimator, NodeEstimate
 
 FORMAT_VERSION = 1
 

@@ -8,10 +8,10 @@ from dataclasses import dataclass, field
 from statistics import median
 
 from layerpool.models.interface import ModelManifest
-from layerpool.planner.cost_model import predict_nominal_duration_s
+from layerpool.planner.division.split import select_stored_route
+from layerpool.planner.estimation.layer_costs import predict_nominal_duration_s
 from layerpool.planner.interface import PoolNodeView
 from layerpool.planner.memory import can_hold_model
-from layerpool.planner.pool_split import select_stored_route
 from layerpool.protocol.plans import PipelineMembers, PoolLayout
 
 PIPELINE_NODE_COUNT = 16

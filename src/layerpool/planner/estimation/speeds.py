@@ -17,9 +17,14 @@ from dataclasses import dataclass, field
 from statistics import median
 
 from layerpool.models.interface import ModelManifest
-from layerpool.planner.batch_sizes import AVERAGE_BLOCK_COUNT, BatchMix, CostRatio, get_size_class
-from layerpool.planner.cost_model import predict_nominal_duration_s, scale_cost
-from layerpool.planner.layer_factors import LayerFactors
+from layerpool.planner.estimation.batch_sizes import (
+    AVERAGE_BLOCK_COUNT,
+    BatchMix,
+    CostRatio,
+    get_size_class,
+)
+from layerpool.planner.estimation.layer_costs import predict_nominal_duration_s, scale_cost
+from layerpool.planner.estimation.layer_factors import LayerFactors
 from layerpool.protocol.measurements import LayerCost, ProbeResult, StageSample
 
 BLOCK_DURATION_S = 1.0  # wall-clock duration of one term of a long average

@@ -1,0 +1,88 @@
+"""The load to plan for: recent peaks of the streams and the cache, and the share of prompts."""
+
+from __future__ import annotations
+
+import math
+from typing import NamedTuple
+
+from layerpool.planner.estimation.layer_costs import ATTENDED_TOKEN_COUNT
+from layerpool.planner.estimation.window import WindowMaximum
+from layerpool.planner.interface import PipelineView
+from layerpool.planner.parameters import PlannerParameters
+
+MIN_MEASURED_S = 8.0  # of load, before the measured stream count replaces the nominal one
+PRIOR_RATIO = 0.02  # of `load_average_tokens`: the evidence for the nominal prompt ratio
+CHANGE_RATIO = 1.25  # a smaller change of the stream count or the tokens per cycle is no event
+
+
+class Load(NamedTuple):
+    stream_count: float  # at least 1
+    prompt_ratio: float  # prompt tokens per generated token
+    context_tokens: float  # that a token attends to
+
+
+class LoadEstimator:
+    """Time passes only while there is load, so an idle pool keeps the plan of its last load."""
+
+    def __init__(self, parameters: PlannerParameters) -> None:
+        self._parameters = parameters
+        self._previous: tuple[float, PipelineView] | None = None
+        self._measured_s = 0.0
+        self._stream_counts = WindowMaximum(parameters.load_window_s)
+        self._prompt_sum = self._generated_sum = 0.0
+        self._context_tokens = float(ATTENDED_TOKEN_COUNT)
+        self._reported_load: Load | None = None
+
+    @property
+    def is_measured(self) -> bool:
+        return self._measured_s >= MIN_MEASURED_S
+
+    def record_view(self, now_s: float, view: PipelineView) -> None:
+        previous_s, previous = self._previous or (now_s, view)
+        self._previous = (now_s, view)
+        if view.needs_recovery or view.replay_token_count > view.cache_token_count / 10:
+            return
+        # A rising load begins with prompts. The entries that finished streams free lack that bias.
+        generated_count = view.generated_token_count - previous.generated_token_count
+        freed_count = view.computed_token_count - previous.computed_token_count
+        freed_count -= view.cache_token_count - previous.cache_token_count
+        decay = math.exp(-generated_count / self._parameters.load_average_tokens)
+        self._generated_sum = self._generated_sum * decay + generated_count
+        self._prompt_sum = self._prompt_sum * decay + freed_count - generated_count
+        if view.running_count:
+            elapsed_s = min(now_s - previous_s, 1.0)
+            self._measured_s += elapsed_s
+            token_count = max(view.cache_token_count, view.context_token_count)
+            weight = elapsed_s / max(min(self._measured_s, MIN_MEASURED_S), 1e-9)
+            self._context_tokens += weight * (
+                token_count / view.running_count - self._context_tokens
+            )
+            # A long queue says little about the number of streams that will run at once.
+            count = view.running_count + min(view.waiting_count, view.running_count)
+            self._stream_counts.record_value(self._measured_s, count)
+
+    def get_load(self, node_count: int) -> Load:
+        parameters = self._parameters
+        stream_count: float = parameters.nominal_streams_per_node * max(node_count, 1)
+        if self.is_measured:
+            stream_count = self._stream_counts.value
+        prior_count = PRIOR_RATIO * parameters.load_average_tokens
+        prompt_sum = max(self._prompt_sum, 0) + prior_count * parameters.nominal_prompt_ratio
+        prompt_ratio = prompt_sum / (self._generated_sum + prior_count)
+        return Load(stream_count, prompt_ratio, self._context_tokens)
+
+    def pop_change(self) -> str:
+        """Describe the load if it differs much from the one that this method last described."""
+        load, previous = self.get_load(0), self._reported_load
+        if not self.is_measured:
+            return ""
+        if previous:
+            stream_ratio = load.stream_count / previous.stream_count
+            token_ratio = (1 + load.prompt_ratio) / (1 + previous.prompt_ratio)
+            if all(1 / CHANGE_RATIO < r < CHANGE_RATIO for r in (stream_ratio, token_ratio)):
+                return ""
+        self._reported_load = load
+        return (
+            f"The load changed to {load.stream_count:.0f} streams, with "
+            f"{load.prompt_ratio:.1f} prompt tokens for each generated one"
+        )

@@ -1,0 +1,176 @@
+"""Places the standbys of a plan, so that each node's layers can fail over to several others."""
+
+from __future__ import annotations
+
+from collections.abc import Generator
+
+import numpy as np
+
+from layerpool.planner.cost_model import BoolArray, FloatArray
+from layerpool.planner.interface import Routes
+from layerpool.planner.snapshot import Snapshot
+
+UNSUITABLE_COST = 10.0  # of a standby in its owner's failure domain, or without room to take over
+NEW_COPY_COST = 2.0  # above that of any suitable copy that exists
+LAYERS_PER_STEP = 16
+
+Standbys = list[dict[int, str]]
+"""The nodes of the second copies by layer, then those of the third copies."""
+
+
+def create_standby_masks(snapshot: Snapshot, standbys: Standbys) -> list[BoolArray]:
+    """Return a mask by `[node, layer]` for the second copies, and one for each further rank."""
+    indexes = {name: index for index, name in enumerate(snapshot.model.nodes)}
+    layers = range(snapshot.plan.shape[1])
+    nodes = [[indexes.get(names.get(i, ""), -1) for i in layers] for names in standbys or [{}]]
+    return list(snapshot.get_owner_masks(np.array(nodes)) & snapshot.is_usable[:, None])
+
+
+def place_replicas(
+    snapshot: Snapshot, target: Routes, previous: Standbys
+) -> Generator[None, None, Standbys]:
+    """Give every layer a second copy where memory has room, before any layer gets a third."""
+    if snapshot.standby_mode == "off":
+        return []
+    placer = _Placer(snapshot, target, previous)
+    copy_count = snapshot.model.parameters.max_copy_count if snapshot.standby_mode == "warm" else 2
+    standbys: Standbys = [{} for _ in range(copy_count - 1)]
+    for rank, nodes in enumerate(standbys):
+        placer.start_rank(rank)
+        for layer in range(snapshot.plan.shape[1]):
+            if (node := placer.place_copy(layer, rank)) is not None:
+                nodes[layer] = snapshot.model.nodes[node]
+            if layer % LAYERS_PER_STEP == 0:
+                yield
+    return standbys
+
+
+class _Placer:
+    """Each copy goes to the node for which taking over the layer costs least."""
+
+    def __init__(self, snapshot: Snapshot, target: Routes, previous: Standbys) -> None:
+        self._snapshot, model = snapshot, snapshot.model
+        plan, prediction = model.encode_routes(target), model.predict_routes(target)
+        self._owners = plan[0]
+        is_decode, is_prompt = snapshot.get_owner_masks(plan)
+        was_decode, was_prompt = snapshot.get_owner_masks(snapshot.plan)
+        self._is_prompt, self._is_copy = is_prompt, is_decode.copy()
+
+        # Running layers keep their memory until the cutover. Prompt layers can leave before it,
+        # which makes room for existing copies, but not for new ones.
+        self._has_weights = is_decode | is_prompt | was_decode
+        has_cache = is_decode | was_decode
+        sizes = snapshot.get_replica_bytes(self._has_weights, has_cache)
+        self._copy_bytes = snapshot.get_replica_bytes(self._has_weights, np.ones_like(has_cache))
+        self._is_existing = snapshot.is_cached
+        missing_bytes = snapshot.missing_cache_bytes + snapshot.missing_weight_bytes
+        if snapshot.standby_mode != "warm":
+            self._copy_bytes = snapshot.get_replica_bytes(np.ones_like(has_cache), has_cache)
+            self._is_existing, missing_bytes = snapshot.is_loaded, snapshot.missing_weight_bytes
+        self._copy_bytes -= sizes
+        self._free_bytes = snapshot.memory_bytes - sizes.sum(axis=1)
+        self._leaving_bytes = (was_prompt & ~self._has_weights) @ snapshot.weight_bytes
+        self._reserved_bytes = self._copy_bytes * snapshot.select_second_copies(0.5 * has_cache)
+        self._reserved_sums = self._reserved_bytes.sum(axis=1)
+        decode_bytes = snapshot.weight_bytes + snapshot.cache_bytes
+        self._takeover_counts = (snapshot.memory_bytes - is_decode @ decode_bytes) // np.median(
+            decode_bytes
+        )
+        spare_bytes = self._free_bytes @ snapshot.is_usable - snapshot.cache_bytes * len(plan[0])
+        self._unloaded_ratio = np.clip(1 - spare_bytes / snapshot.weight_bytes.sum(), 0.3, 1)
+
+        self._copy_costs = missing_bytes / snapshot.copy_rates[:, None]
+        self._copy_costs *= model.parameters.standby_copy_cost_per_s
+        was_planned = np.any(create_standby_masks(snapshot, previous), axis=0)
+        self._copy_costs += model.parameters.standby_change_cost * ~was_planned
+        if not snapshot.view.running_count:
+            self._copy_costs *= 0.2
+        # Optional copies wait while the links have more urgent work.
+        self._is_settled = target == snapshot.view.routes or not snapshot.view.running_count
+        is_second = create_standby_masks(snapshot, previous)[0]
+        is_exposed = ~(self._is_existing & ~was_decode).any(axis=0)
+        self._is_settled &= not (snapshot.view.running_count and (is_second & is_exposed).any())
+        is_started = snapshot.backlogs < 0.9 * snapshot.view.cache_token_count
+        self._is_new = ~(self._is_existing | is_started)
+
+        # Shares of one cycle: of each node's time for decodes, and of its link.
+        self._shares = prediction.busy_s[0] / prediction.cycle_s
+        layer_share = self._shares.sum() / model.node_factors[self._owners].sum()
+        self._layer_shares = layer_share * model.node_factors
+        self._link_shares = prediction.link_s / prediction.cycle_s
+        entry_rate = model.load.stream_count * model.manifest.cache_bytes_per_token
+        self._entry_shares = entry_rate / prediction.cycle_s / model.link_rates
+        self._writers = plan
+        self._group_sizes = np.zeros((len(model.nodes),) * 2)  # by `[owner, standby]`
+        self._read_s = np.zeros_like(self._group_sizes)
+
+    def start_rank(self, rank: int) -> None:
+        self._read_s[:] = 0.0
+        if rank == 1:  # the weights of the second copies come first
+            is_unloaded = self._is_copy & ~self._has_weights
+            self._free_bytes -= is_unloaded @ self._snapshot.weight_bytes
+
+    def place_copy(self, layer: int, rank: int) -> int | None:
+        """Return the node of a further copy of `layer`, or None if no node has room."""
+        snapshot, model = self._snapshot, self._snapshot.model
+        owner, prompt_owner = self._writers[:, layer]
+        self._reserved_sums -= self._reserved_bytes[:, layer]
+        self._reserved_bytes[:, layer] = 0.0
+        free_bytes = self._free_bytes - self._copy_bytes[:, layer]
+        is_existing, is_new = self._is_existing[:, layer], self._is_new[:, layer]
+        free_bytes -= np.where(is_existing, 0.0, self._reserved_sums + self._leaving_bytes)
+        is_allowed = (free_bytes >= 0) & snapshot.is_usable & ~self._is_copy[:, layer]
+
+        # A prompt owner has the entries of the prompts already.
+        prompt_ratios = model.load.prompt_ratio * ~self._is_prompt[:, layer]
+        incoming_shares = self._link_shares[1] + self._entry_shares * (1 + prompt_ratios)
+        decode_share = self._link_shares[0, owner] + self._entry_shares[owner]
+        prompt_shares = self._entry_shares[prompt_owner] * prompt_ratios
+        if rank:
+            outgoing_shares = self._link_shares[0, prompt_owner] + prompt_shares
+            shares = np.maximum(np.maximum(incoming_shares, outgoing_shares), decode_share)
+            is_allowed &= shares <= model.parameters.replication_link_share
+            is_allowed &= ~is_new | (not snapshot.view.running_count)  # it would slow the streams
+        if not is_allowed.any():
+            return None
+        costs = self._compute_failover_costs(layer) + self._copy_costs[:, layer]
+        costs += (incoming_shares / model.parameters.link_share) ** 4 + prompt_shares
+        costs += NEW_COPY_COST * is_new * (rank > 0 or not self._is_settled)
+        # Pushes use a throttled node's CPU quota, but its old copies let it take its layers back.
+        costs += NEW_COPY_COST * model.is_degraded * np.where(is_new, 2, -rank)
+        # Memory that is nearly full cannot take the weights in a failover, nor a moved layer.
+        size = self._copy_bytes[:, layer]
+        costs += size / (np.maximum(free_bytes, 0) + size + snapshot.weight_bytes[layer]) / 2
+        node = int(np.where(is_allowed, costs, np.inf).argmin())
+
+        self._is_copy[node, layer] = True
+        self._free_bytes[node] -= self._copy_bytes[node, layer]
+        self._group_sizes[owner, node] += 1
+        self._read_s[owner, node] += snapshot.read_s[node, layer] * ~self._has_weights[node, layer]
+        self._link_shares[1, node] = incoming_shares[node]
+        if rank:
+            self._link_shares[0, owner] = decode_share
+            self._link_shares[0, prompt_owner] += prompt_shares[node]
+        return node
+
+    def _compute_failover_costs(self, layer: int) -> FloatArray:
+        snapshot, parameters = self._snapshot, self._snapshot.model.parameters
+        owner = self._owners[layer]
+        counts = self._group_sizes[owner]
+        shares = self._shares + counts * self._layer_shares
+        costs: FloatArray = np.minimum(
+            (shares + self._layer_shares) ** 3 - shares**3, NEW_COPY_COST
+        )
+        costs += parameters.standby_latency_cost * self._layer_shares / self._shares.sum()
+        is_adjacent: BoolArray = np.zeros(len(counts), np.bool_)
+        for other in {layer - 1, layer + 1} - {-1, len(self._owners)}:
+            if self._owners[other] == owner:
+                is_adjacent |= self._is_copy[:, other]
+            else:
+                is_adjacent[self._owners[other]] = True
+        costs += parameters.standby_hop_cost * ~is_adjacent
+        read_s = (self._read_s[owner] + snapshot.read_s[:, layer]) * ~self._has_weights[:, layer]
+        costs += parameters.standby_read_cost_per_s * self._unloaded_ratio * read_s
+        is_unsuitable = snapshot.domains == snapshot.domains[owner]
+        costs += UNSUITABLE_COST * (is_unsuitable | (counts >= self._takeover_counts))
+        return costs

@@ -1,0 +1,168 @@
+"""The only evaluator: the logarithm of a plan's throughput, less the cost of getting there."""
+
+from __future__ import annotations
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from layerpool.planner.cost_model import BoolArray, FloatArray, IntArray, NodeSums
+from layerpool.planner.interface import Routes
+from layerpool.planner.snapshot import WARM_BACKLOG_PER_SEQUENCE, Snapshot
+
+VIOLATION_PRICE = 10.0  # of a layer that breaks a constraint; finite, so that a search can mend it
+MAX_LEAVING_DELAY_PRICE = 0.2
+REPLAY_PRICE = 3.0  # of a layer whose cache a recovery loses, although a copy exists
+
+
+class Reservation(NamedTuple):
+    """Memory that a plan should leave free. A plan's own replicas count towards it."""
+
+    sizes: FloatArray  # by `[node, layer]`
+    price: float  # of each layer's worth of memory by which a node is overbooked
+
+
+class PlanScorer:
+    """Tables are indexed `[route, node, layer]`.
+
+    A `horizon_s` of 0 admits only plans that need no transfer.
+    """
+
+    def __init__(
+        self,
+        snapshot: Snapshot,
+        horizon_s: float,
+        reservations: list[Reservation],
+        leaving_prices: FloatArray,
+    ) -> None:
+        self.snapshot, self._horizon_s = snapshot, horizon_s
+        view, model = snapshot.view, snapshot.model
+        parameters, is_running = model.parameters, snapshot.get_owner_masks(snapshot.plan)
+        is_decode = np.array([True, False])[:, None, None]
+        rates = snapshot.copy_rates[:, None]
+
+        # Only a decode owner sends the cache, and a replay recomputes the layers up to a lost one.
+        is_cache_source = is_running[0] & snapshot.is_cached
+        is_needed = np.arange(snapshot.plan.shape[1]) >= snapshot.lost_end_layer
+        is_copied = is_cache_source.any(axis=0) & is_needed
+        self._cache_bytes = snapshot.missing_cache_bytes * is_copied
+        self._link_s = (snapshot.missing_weight_bytes + self._cache_bytes * is_decode) / rates
+        is_read = snapshot.is_stored & ~snapshot.is_loaded
+        self._disk_s = np.broadcast_to(snapshot.read_s * is_read, is_running.shape)
+        self._upload_s = (
+            self._divide_uploads(snapshot.is_loaded | snapshot.is_stored),
+            self._divide_uploads(is_cache_source),
+        )
+
+        lags = np.maximum(snapshot.backlogs - WARM_BACKLOG_PER_SEQUENCE / 2 * view.running_count, 0)
+        lags_s = lags * snapshot.is_cached * model.manifest.cache_bytes_per_token / rates
+        losses = snapshot.backlogs / max(view.cache_token_count, 1) * ~snapshot.is_cached
+        self.prices: FloatArray = (  # only a recovery gives a leaving node further layers
+            parameters.move_price * ~is_running
+            + parameters.copy_price_per_s * self._link_s * bool(view.running_count)
+            + leaving_prices[:, None] * np.where(is_running | view.needs_recovery, 1, 100)
+            + is_decode * REPLAY_PRICE * losses * (is_needed & ~is_copied)
+        )
+        if not horizon_s:
+            is_ready = snapshot.is_loaded & (snapshot.is_cached | ~is_decode)
+            self.prices += VIOLATION_PRICE * ~is_ready
+            self.prices[0] += parameters.lag_price_per_s * lags_s
+        self.ready_s: FloatArray = self._link_s + self._disk_s
+        if view.needs_recovery and view.stages and not snapshot.lost_end_layer:
+            self.prices += parameters.lag_price_per_s * self.ready_s  # any transfer may be late
+
+        self._sizes = snapshot.get_replica_bytes(np.ones(is_running.shape, np.bool_), is_decode)
+        self._layer_bytes = self._sizes[0].mean()
+        self._reservations = [
+            (np.maximum(self._sizes - sizes, 0), snapshot.memory_bytes - sizes.sum(axis=1), price)
+            for sizes, price in reservations
+        ]
+        # A delay forfeits a part of the plan's gain. It costs more while layers wait to leave a
+        # node, and most while all streams wait.
+        self._delay_price = 2.0 if view.stages and not snapshot.lost_end_layer else 1.0
+        self._running_score = math.inf
+        if snapshot.prediction:
+            leaving_price = leaving_prices @ is_running[0].sum(axis=1) / 2
+            self._delay_price = parameters.min_gain + min(leaving_price, MAX_LEAVING_DELAY_PRICE)
+            self._running_score = -math.log(snapshot.prediction.cycle_s)
+
+    def _divide_uploads(self, is_holder: BoolArray) -> FloatArray:
+        """Return each node's time for a byte of each layer. A throttled node is the last resort."""
+        is_healthy = is_holder & ~self.snapshot.model.is_degraded[:, None]
+        is_source = np.where(is_healthy.any(axis=0), is_healthy, is_holder)
+        shares = is_source / np.maximum(is_source.sum(axis=0), 1)
+        times_s: FloatArray = shares / self.snapshot.copy_rates[:, None]
+        return times_s
+
+    def score_routes(self, routes: Routes) -> float:
+        """Return minus infinity if `routes` is empty or has an absent node."""
+        plan = self.snapshot.model.encode_routes(routes)
+        if (plan < 0).any():
+            return -math.inf
+        return float(self.score_plans(plan[None], bool(routes.prompt))[0, 0])
+
+    def score_plans(self, plans: IntArray, has_prompt_route: bool) -> FloatArray:
+        """Return two rows: the scores, and smooth ones that guide a search across plateaus."""
+        snapshot, model = self.snapshot, self.snapshot.model
+        parameters, (node_count, layer_count) = model.parameters, snapshot.is_loaded.shape
+        sums = NodeSums(plans, node_count)
+        cells = (plans + np.array([[0], [node_count]])) * layer_count + np.arange(layer_count)
+        is_replica = np.ones(plans.shape)  # a decode owner needs nothing more to compute prompts
+        is_replica[:, 1] = plans[:, 0] != plans[:, 1]
+
+        def sum_table(table: FloatArray) -> FloatArray:
+            totals: FloatArray = sums.sum_values(table.take(cells) * is_replica).sum(axis=0)
+            return totals
+
+        prediction = model.predict_plans(plans, sums, has_prompt_route)
+        scores = -np.log([prediction.cycle_s, prediction.smooth_cycle_s])
+        prices = (self.prices.take(cells) * is_replica).sum(axis=(1, 2))
+        if self._horizon_s:
+            weight_bytes = snapshot.missing_weight_bytes.take(cells % snapshot.is_loaded.size)
+            upload_s = self._upload_s[0] @ (weight_bytes * is_replica).sum(axis=1).T
+            upload_s += self._upload_s[1] @ self._cache_bytes.take(cells[:, 0]).T
+            ready_s = np.maximum(sum_table(self._link_s), sum_table(self._disk_s))
+            ready_s = np.maximum(ready_s, upload_s) ** 2
+            ready_s = (ready_s**4).sum(axis=0) ** (1 / 8)  # a smooth maximum
+            gains = np.maximum(scores[0] - self._running_score, 0.0)
+            prices += gains * ready_s / (ready_s + self._horizon_s)
+            prices += self._delay_price * np.log1p(ready_s / self._horizon_s)
+
+        # Memory: for the cache, then for a second copy of it, then for the reservations.
+        free_bytes = snapshot.memory_bytes[:, None] - sum_table(self._sizes)
+        decode_counts = sums.sum_values(np.ones(1))[0]
+        shortages = np.maximum(-free_bytes, 0) / np.maximum(decode_counts, 0.01)
+        shortages /= snapshot.cache_bytes
+        tolerance = max(1 - model.manifest.max_context_tokens / snapshot.token_count, 0.0)
+        prices += parameters.shortage_price * np.linalg.norm(np.minimum(shortages, 1), 3, axis=0)
+        violation_counts = np.ceil(-free_bytes / self._layer_bytes) * (shortages > tolerance)
+        prices += VIOLATION_PRICE * violation_counts.sum(axis=0)
+        prices += self._price_exposure(free_bytes, decode_counts, layer_count)
+        # A standby that takes over needs room for the weights, or it evicts other second copies.
+        spare_bytes = free_bytes - parameters.failover_layer_count * snapshot.weight_bytes.mean()
+        prices += self._price_exposure(spare_bytes, decode_counts, layer_count) / 10
+        for index, (sizes, unreserved_bytes, price) in enumerate(self._reservations):
+            added_bytes = sum_table(sizes)
+            left_bytes = unreserved_bytes[:, None] - added_bytes
+            excess_counts = np.ceil(np.clip(-left_bytes, 0, added_bytes) / self._layer_bytes)
+            prices += price * excess_counts.sum(axis=0)
+            if index == 0 and self._horizon_s:
+                # Until the cutover, the two owners of a moved layer are each other's second copy.
+                kept_counts = (plans[:, 0] == snapshot.plan[0]).sum(axis=1)
+                prices += self._price_exposure(left_bytes, decode_counts, kept_counts) / 10
+        totals: FloatArray = scores - prices
+        return totals
+
+    def _price_exposure(
+        self, free_bytes: FloatArray, decode_counts: FloatArray, copy_counts: IntArray | int
+    ) -> FloatArray | float:
+        """Price those of `copy_counts` second copies for which `free_bytes` have no room."""
+        snapshot = self.snapshot
+        if snapshot.standby_mode != "warm":
+            return 0.0
+        slot_counts = np.floor(free_bytes / snapshot.cache_bytes)
+        slot_counts = np.clip(slot_counts, 0, snapshot.plan.shape[1] - decode_counts)
+        missing_counts = np.maximum(copy_counts - slot_counts[snapshot.is_usable].sum(axis=0), 0)
+        prices: FloatArray = snapshot.model.parameters.exposure_price * missing_counts
+        return prices

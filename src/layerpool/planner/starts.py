@@ -1,0 +1,93 @@
+"""The plans from which searches start."""
+
+from __future__ import annotations
+
+import heapq
+
+import numpy as np
+
+from layerpool.planner.cost_model import FloatArray, IntArray
+from layerpool.planner.memory import sort_by_memory
+from layerpool.planner.score import PlanScorer
+from layerpool.planner.snapshot import Snapshot
+
+DECODE_NODE_SHARES = np.linspace(0.1, 1.0, 10)
+
+
+def repair_plan(scorer: PlanScorer, plan: IntArray) -> IntArray:
+    """Give each layer of an absent or leaving node to the node that can take it soonest."""
+    snapshot, plan = scorer.snapshot, plan.copy()
+    is_vacated = (plan < 0) | ~snapshot.is_usable[plan]
+    counts = np.zeros(len(snapshot.nodes))
+    for layer in np.flatnonzero(is_vacated[0]):
+        times_s = (scorer.ready_s[0, :, layer] + 0.01) * (1 + counts)
+        plan[0, layer] = node = (times_s + 100 * scorer.prices[0, :, layer]).argmin()
+        counts[node] += 1
+    plan[1] = np.where(is_vacated[1], plan[0], plan[1])
+    return plan
+
+
+def apply_ready_moves(snapshot: Snapshot, target: IntArray) -> IntArray:
+    """Return the running plan with those owners of `target` that need no transfer."""
+    layers = np.arange(target.shape[1])
+    is_ready = (target >= 0) & snapshot.is_loaded[target, layers]
+    is_ready[0] &= snapshot.is_cached[target[0], layers]
+    return np.where(is_ready, target, snapshot.plan)
+
+
+def create_balanced_plans(snapshot: Snapshot, has_prompt_route: bool) -> list[IntArray]:
+    """Return plans with one stage for each node and route, with decodes on ever more nodes.
+
+    The last plan only fills memory, and fits whenever the nodes can hold the model.
+    """
+    model, node_count = snapshot.model, len(snapshot.nodes)
+    memory_bytes = snapshot.memory_bytes * snapshot.is_usable
+    ranks = np.where(snapshot.is_usable, model.node_factors, np.inf).argsort().argsort()
+    weight_bytes, layer_count = np.median(snapshot.weight_bytes), snapshot.plan.shape[1]
+    layer_bytes = weight_bytes + snapshot.cache_bytes
+    # The nodes stay in the order of the layers that they own, or else of those on their disks.
+    weights = snapshot.get_owner_masks(snapshot.plan) + 0.01 * snapshot.is_stored + 1e-9
+    orders = (
+        (weights @ np.arange(layer_count) / weights.sum(axis=2)).round(3).argsort(kind="stable")
+    )
+    plans = []
+    for count in sorted({max(round(share * node_count), 1) for share in DECODE_NODE_SHARES}):
+        capacities = memory_bytes // layer_bytes * (ranks < count)
+        decode_counts = _divide_layers(snapshot, capacities, np.zeros(node_count))
+        prompt_counts = decode_counts
+        if has_prompt_route and decode_counts.any():
+            decode_s = count * model.cost.batch_s + model.load.stream_count * model.token_s
+            prompt_s = model.load.stream_count * model.load.prompt_ratio * model.prompt_token_s
+            capacities = memory_bytes - decode_counts * layer_bytes
+            capacities //= weight_bytes + snapshot.prompt_cache_bytes
+            loads = decode_counts * decode_s / max(prompt_s, 1e-9)
+            prompt_counts = _divide_layers(snapshot, capacities, loads)
+        if decode_counts.any():
+            plans.append(np.array([np.repeat(orders[0], decode_counts[orders[0]])] * 2))
+            if has_prompt_route and prompt_counts.any():
+                plans.append(
+                    np.array([plans[-1][0], np.repeat(orders[1], prompt_counts[orders[1]])])
+                )
+    return [*plans, _fill_memory(snapshot)]
+
+
+def _divide_layers(snapshot: Snapshot, capacities: FloatArray, loads: FloatArray) -> IntArray:
+    """Return the most even layer counts on top of `loads`; all 0 if `capacities` are too small."""
+    factors, layer_count = snapshot.model.node_factors, snapshot.plan.shape[1]
+    slots = (
+        ((load + count) * factor, node)
+        for node, (load, factor) in enumerate(zip(loads.tolist(), factors.tolist(), strict=True))
+        for count in range(1, int(min(capacities[node], layer_count)) + 1)
+    )
+    nodes = [node for _, node in heapq.nsmallest(layer_count, slots)]
+    return np.bincount(np.array(nodes * (len(nodes) == layer_count), int), minlength=len(factors))
+
+
+def _fill_memory(snapshot: Snapshot) -> IntArray:
+    names, sizes = snapshot.model.nodes, snapshot.weight_bytes + snapshot.cache_bytes
+    usable_names = [names[index] for index in np.flatnonzero(snapshot.is_usable)]
+    owners, start = np.zeros(len(sizes), np.int64), 0
+    for index in map(names.index, sort_by_memory(snapshot.view, usable_names)):
+        owners[start:] = index
+        start += int(sizes[start:].cumsum().searchsorted(snapshot.memory_bytes[index], "right"))
+    return np.array([owners, owners])
