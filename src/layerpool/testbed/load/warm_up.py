@@ -26,7 +26,6 @@ ANNOUNCEMENT_S = 8.0  # time for `testbed-host` to read the start of the next st
 PROFILE_DELAY_S = 0.5  # time for a worker to notice a new profile
 READY_TIMEOUT_S = 3600.0
 STANDBY_TIMEOUT_S = 120.0
-PLACED_S = 2.0  # without a pending layer
 PREFILL_TIMEOUT_S = 1800.0
 BACKLOG_TIMEOUT_S = 30.0
 BACKLOG_FRACTION = 0.02
@@ -90,21 +89,22 @@ class WarmUp:
         self._monitor.interval_s = POLL_INTERVAL_S
 
     async def calibrate_planner(self, load: LoadGenerator) -> None:
-        """At true cost, let the planner measure the nodes and their links."""
+        """At true cost, let the planner measure the nodes and place layers and standbys."""
         await self._set_rebalancing(True)
         await self._wait_for_step(
             "loading standbys", lambda: is_settled(self._monitor.status) or None, STANDBY_TIMEOUT_S
         )
-        await self._set_links_limited(True)
         load.start_calibration(self._stream_count, self._options.calibration_s)
         end_s = get_time_s() + self._options.calibration_s
         await wait_for_time("Warm-up: calibrating", end_s, self._poll_progress)
-        await self._set_rebalancing(False)
-        await self._set_links_limited(False)
+        await self._wait_for_step(
+            "placing standbys", lambda: is_settled(self._monitor.status) or None, STANDBY_TIMEOUT_S
+        )
         await load.cancel_requests()
 
     async def reach_steady_state(self, load: LoadGenerator) -> None:
         """At a fraction of the cost and with a fixed plan, fill the caches."""
+        await self._set_rebalancing(False)
         await self._set_conditions("prefill", WARM_UP_COST_SCALE)
         load.start_closed_loop(self._stream_count)
         await self._wait_for_step(
@@ -116,14 +116,15 @@ class WarmUp:
             lambda: load.count_waiting_streams(BACKLOG_AGE_S) <= max_waiting_count or None,
             BACKLOG_TIMEOUT_S,
         )
+        await self._wait_for_step(
+            "filling standbys", lambda: is_settled(self._monitor.status) or None, BACKLOG_TIMEOUT_S
+        )
 
     async def settle_at_true_cost(self, load: LoadGenerator) -> float:
         """Run under true conditions, and return the time at which the measurement starts."""
         await self._set_conditions("settle", 1.0)
         if self._options.is_rebalancing_enabled:
             await self._set_rebalancing(True)
-        await self._wait_for_placement()
-        await self._set_links_limited(True)
         start_s = get_time_s() + self._options.settling_s
         if requests_per_hour := self._scenario.load.requests_per_hour:
             load.switch_to_open_loop(requests_per_hour)
@@ -134,25 +135,10 @@ class WarmUp:
         await wait_for_time("Warm-up: true cost", start_s, self._poll_progress)
         return start_s
 
-    async def _wait_for_placement(self) -> None:
-        """Wait until the plan and the standbys suit the load, as in a pool that has long had it."""
-        pending_at_s = get_time_s()
-
-        def is_placed() -> bool | None:
-            nonlocal pending_at_s
-            if not is_settled(self._monitor.status):
-                pending_at_s = get_time_s()
-            return get_time_s() - pending_at_s >= PLACED_S or None
-
-        await self._wait_for_step("placing layers", is_placed, STANDBY_TIMEOUT_S)
-
-    async def _set_links_limited(self, is_limited: bool) -> None:
-        if self._pool:
-            await asyncio.to_thread(self._pool.set_links_limited, is_limited)
-
     async def _set_conditions(self, step: Step, cost_scale: float) -> None:
         if self._pool:
             await asyncio.to_thread(self._pool.set_cost_scale, cost_scale)
+            await asyncio.to_thread(self._pool.set_links_limited, step == "settle")
         else:
             start_s = get_time_s() + ANNOUNCEMENT_S
             await self._announce_step(step, start_s)
