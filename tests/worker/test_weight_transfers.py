@@ -71,7 +71,7 @@ class Peer:
             self.get_path(layer).write_bytes(self.pool.read_layer(layer))
         self.runtime.files.scan_directory()
 
-    def assign_holdings(self, *holdings):
+    def assign_holdings(self, *holdings, is_stopped=False):
         plan = Plan(
             pipeline_id=0,
             epoch=1,
@@ -86,7 +86,7 @@ class Peer:
         stamp = Stamp(self.endpoint.pool_id, 0, 1, "leader", 1)
         self.runtime.node.handle_leader_message(
             Assignment(
-                stamp, 1, 1, (plan,), holdings, {}, frozenset(), None, False, LINK_BYTES_PER_S
+                stamp, 1, 1, (plan,), holdings, {}, frozenset(), None, is_stopped, LINK_BYTES_PER_S
             )
         )
 
@@ -213,6 +213,19 @@ async def test_cache_only_holdings_are_evicted_above_the_memory_limit(pool, monk
     token_count = int(0.7 * pool.layer_bytes / cache.entry_bytes)
     cache.create_layout(cache.get_indexes([0]), np.array([0]), np.array([token_count]))
     await wait_until(lambda: cache.layers.keys() == {1})
+
+
+async def test_a_stopped_pipeline_evicts_later_holdings_for_urgent_weights(pool, monkeypatch):
+    monkeypatch.setattr("layerpool.worker.memory.STANDBY_EVICTION_DELAY_S", 0)
+    worker, standbys = pool.peers[0], [Holding(layer, has_weights=False) for layer in (1, 2, 3)]
+    worker.set_limits(memory_layer_count=2, disk_layer_count=0)
+    worker.assign_holdings(*standbys)
+    node = worker.runtime.node
+    token_count = int(0.45 * pool.layer_bytes / node.cache.entry_bytes)
+    node.cache.create_layout(node.cache.get_indexes([0]), np.array([0]), np.array([token_count]))
+    worker.assign_holdings(Holding(0, is_urgent=True), *standbys, is_stopped=True)
+    await wait_until(lambda: 0 in node.layers)
+    assert 1 in node.cache.layers
 
 
 async def test_prefetch_fills_the_disk_from_peers_around_the_holdings(pool, monkeypatch):

@@ -28,6 +28,7 @@ class MemoryGuard:
         self._loader = loader
         self._layer_sizes = layer_sizes
         self._within_limit_s = 0.0
+        self._unblocked_s = 0.0  # when no stopped pipeline last waited for this node's memory
         self._trimmed_s = 0.0
 
     def limit_runtime_memory(self, now_s: float, resident_bytes: int) -> None:
@@ -44,10 +45,11 @@ class MemoryGuard:
     def admit_caches(self) -> bool:
         """Add the cache of holdings without loaded weights. Returns whether it added any.
 
-        Memory is reserved in transfer order, for the weights too, and for owned layers first.
+        Memory is reserved in transfer order, for the weights too, and for running layers first.
         """
         node, free_bytes, has_added = self._node, self._get_free_bytes(), False
-        for layer in sorted(node.holdings, key=lambda key: key not in node.owned_layers):
+        running_layers = frozenset() if node.is_stopped else node.owned_layers
+        for layer in sorted(node.holdings, key=lambda key: key not in running_layers):
             if (missing_bytes := self._get_missing_bytes(layer)) <= free_bytes:
                 free_bytes -= missing_bytes
                 if node.holdings[layer].has_cache and not node.caches.find_cache(layer):
@@ -80,7 +82,7 @@ class MemoryGuard:
                 cache.trim_memory(0, TRIM_STEP_BYTES)
         if self._get_free_bytes() >= 0:
             self._within_limit_s = now_s
-            return False
+            return self._unblock_recovery(now_s)
         excess_s = now_s - self._within_limit_s
         self._loader.downloads.clear()
         candidates = []
@@ -93,6 +95,31 @@ class MemoryGuard:
                 logger.warning("evicting layer %d to stay below %d bytes", layer, self.limit_bytes)
                 node.evict_layer(layer)
         return bool(candidates)
+
+    def _unblock_recovery(self, now_s: float) -> bool:
+        """Evict later holdings for urgent weights that do not fit. Returns whether it did.
+
+        The cache may be larger than the leader assumes, and a stopped pipeline frees none of it.
+        """
+        node, layers = self._node, list(self._node.holdings)
+        blocked_layers = [
+            layer
+            for layer, holding in node.holdings.items()
+            if node.is_stopped and holding.is_urgent and holding.has_weights
+            if layer not in node.layers and not self.has_memory_for(layer)
+        ]
+        if not blocked_layers:
+            self._unblocked_s = now_s
+        if now_s - self._unblocked_s <= STANDBY_EVICTION_DELAY_S:
+            return False
+        self._unblocked_s, blocked_layer = now_s, blocked_layers[0]
+        for layer in reversed(layers[layers.index(blocked_layer) + 1 :]):
+            holding = node.holdings[layer]
+            is_needed = holding.is_urgent and holding.has_weights
+            if not (is_needed or self.has_memory_for(blocked_layer)):
+                logger.warning("evicting layer %d to load layer %d", layer, blocked_layer)
+                node.evict_layer(layer)
+        return True
 
     def _get_missing_bytes(self, layer: int) -> int:
         node, cache = self._node, self._node.cache

@@ -288,11 +288,15 @@ class WorkerNode:
 
     # Weights.
 
+    @property
+    def is_stopped(self) -> bool:
+        """Whether the pipeline waits for a recovery."""
+        return self.assignment is not None and self.assignment.is_stopped
+
     def needs_weights(self, layer_index: int) -> bool:
         """A stopped pipeline may need the memory of an owned layer's weights for another layer."""
         holding = self.holdings.get(layer_index)
-        is_stopped = self.assignment is not None and self.assignment.is_stopped
-        is_computed = layer_index in self.owned_layers and not is_stopped
+        is_computed = layer_index in self.owned_layers and not self.is_stopped
         return holding is not None and (holding.has_weights or is_computed)
 
     def add_layer(self, layer_index: int, layer: Layer) -> None:
