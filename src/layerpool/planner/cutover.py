@@ -19,7 +19,13 @@ from layerpool.planner.holdings import Claim, claim_plan, claim_replicas, fit_cl
 from layerpool.planner.interface import Holdings, Routes
 from layerpool.planner.parameters import PlannerParameters
 from layerpool.planner.replicas import Standbys, create_standby_masks, place_replicas
-from layerpool.planner.score import VIOLATION_PRICE, PlanScorer, Reservation
+from layerpool.planner.score import (
+    OVERDUE_PRICE,
+    REPLAY_PRICE,
+    VIOLATION_PRICE,
+    PlanScorer,
+    Reservation,
+)
 from layerpool.planner.search import Candidate, search_plan
 from layerpool.planner.snapshot import Snapshot
 from layerpool.planner.starts import apply_ready_moves, create_balanced_plans, repair_plan
@@ -105,7 +111,7 @@ class CutoverPolicy:
         missing_bytes = (
             snapshot.missing_weight_bytes + ~snapshot.is_loaded * snapshot.weight_bytes
         )[is_decode | is_prompt].sum()
-        is_second = create_standby_masks(snapshot, self._standbys)[0]
+        is_second = create_standby_masks(snapshot, self._standbys)[0] & (not view.needs_recovery)
         missing_bytes += snapshot.missing_cache_bytes[is_decode | is_second].sum()
         # The backlog of a cache that is not being copied grows, which is no progress.
         has_progress = missing_bytes < self._missing_bytes - snapshot.weight_bytes.mean() / 50
@@ -256,7 +262,8 @@ class CutoverPolicy:
     # Scorers.
 
     def _get_leaving_prices(self, initial_price: float) -> FloatArray:
-        prices = np.where(self._find_overdue_nodes(), VIOLATION_PRICE / 10, initial_price)
+        overdue_price = REPLAY_PRICE / 3 if self.mode is Mode.RECOVERING else OVERDUE_PRICE
+        prices = np.where(self._find_overdue_nodes(), overdue_price, initial_price)
         return prices * ~self.snapshot.is_usable
 
     def _create_step_scorer(self) -> PlanScorer:

@@ -78,10 +78,12 @@ def claim_replicas(
             yield target
         yield Claim(nothing, existing, is_urgent=True)
         # When the cache reserve grows, a copy stays until its replacement is warm.
-        yield Claim(nothing, existing & second.any(axis=0), is_urgent=True, may_use_headroom=True)
+        is_replaced = second.any(axis=0) & bool(snapshot.view.running_count)
+        yield Claim(nothing, existing & is_replaced, is_urgent=True, may_use_headroom=True)
         yield target
         is_apart = snapshot.domains[:, None] != snapshot.domains[snapshot.plan[0]]
         is_protected = (existing & is_apart & snapshot.is_usable[:, None]).any(axis=0)
+        yield Claim(nothing, target.has_cache & is_apart & ~is_protected, is_urgent=True)
         is_protected |= (target.has_cache & is_apart).any(axis=0)
         yield Claim(nothing, second & ~is_protected, is_urgent=True)
         for mask in masks:
