@@ -185,7 +185,6 @@ class Link:
         self.round_trip_s = 0.0  # typical, to other workers
         self._allows_queueing = False
         self._is_stopped = False
-        self._is_throttled = False
         self._assigned_bytes_per_s = 0.0
         self._carried_bytes_per_s = 0.0
         self._recipients_s: dict[str, float] = {}  # by peer: its last urgent chunk
@@ -202,7 +201,7 @@ class Link:
         is_decoding: bool = False,
     ) -> None:
         """`is_stopped` describes the pipeline; the other flags describe this node."""
-        self._is_stopped, self._is_throttled = is_stopped, is_throttled
+        self._is_stopped = is_stopped
         self._allows_queueing = allows_queueing = is_stopped or is_throttled
         is_decoding &= not is_stopped
         self._assigned_bytes_per_s = bytes_per_s
@@ -236,7 +235,7 @@ class Link:
             return UNMEASURED_CHUNK_BYTES
         duration_s = CHUNK_DURATION_S + min(self.round_trip_s, MAX_ROUND_TRIP_S) / 3
         duration_s *= 1 + min(self.bytes_per_s * PROCESSING_S_PER_BYTE, 1)
-        if is_source_throttled or self._is_throttled:  # each frame uses the CPU quota
+        if is_source_throttled:  # each frame uses the CPU quota
             duration_s = LONG_CHUNK_DURATION_S
         elif traffic_class > TrafficClass.URGENT:
             duration_s = max(duration_s, BACKGROUND_CHUNK_DURATION_S)
