@@ -145,6 +145,7 @@ def main() -> None:
     with (
         mock.patch.object(PipelinePlanner, "compute_decision", compute_fixed_decision),
         mock.patch.object(PipelinePlanner, "is_searching", lambda planner: False),
+        mock.patch.object(PipelinePlanner, "is_moving", lambda planner: False),
     ):
         simulate_scenario(
             arguments.scenario,

@@ -19,12 +19,14 @@ SETTLING_S = 3.0
 COPY_LINK_SHARE = 0.6
 
 
-def create_manifest(layer_count):
+def create_manifest(layer_count, end_layer_ratio=1):
+    layers = [LayerFile(WEIGHT_BYTES, "")] * layer_count
+    layers[0] = layers[-1] = LayerFile(int(WEIGHT_BYTES * end_layer_ratio), "")
     return ModelManifest(
         name="model",
         backend="synthetic",
         digest="",
-        layers=(LayerFile(WEIGHT_BYTES, ""),) * layer_count,
+        layers=tuple(layers),
         activation_bytes=16384,
         cache_bytes_per_token=4096,
         max_context_tokens=8192,
@@ -49,12 +51,13 @@ class Node:
     progress: dict = field(default_factory=dict)  # the completed share, by kind and layer
 
 
-def get_owned_holdings(routes):
-    """Return by node and layer whether the node needs the cache."""
+def get_owned_holdings(*plans):
+    """Return by node and layer whether the node needs the cache for any of `plans`."""
     owned = {}
-    for stages, has_cache in ((routes.prompt, False), (routes.decode, True)):
-        for layer, node in get_owners(stages).items():
-            owned.setdefault(node, {})[layer] = has_cache
+    for has_cache in (False, True):
+        for routes in plans:
+            for layer, node in get_owners(routes.decode if has_cache else routes.prompt).items():
+                owned.setdefault(node, {})[layer] = has_cache
     return owned
 
 
@@ -64,9 +67,10 @@ class Pool:
     Transfers take no time until the end of the first call of `run`.
     """
 
-    def __init__(self, nodes, layer_count, stream_count, standby_mode="warm", parameters=None):
-        self.manifest = create_manifest(layer_count)
-        self.planner = PipelinePlanner(self.manifest, standby_mode, parameters)
+    def __init__(self, nodes, layer_count, stream_count, standby_mode="warm", end_layer_ratio=1):
+        self.manifest = create_manifest(layer_count, end_layer_ratio)
+        self.standby_mode = standby_mode
+        self.planner = PipelinePlanner(self.manifest, standby_mode)
         self.stream_count = stream_count
         self.cost, self.prompt_ratio, self.stream_tokens = COST, 0.87, TOKENS_PER_STREAM
         self.nodes = {}
@@ -83,8 +87,25 @@ class Pool:
             self.add_node(f"node-{index:02}", *values)
 
     @property
-    def token_count(self):
+    def desired_token_count(self):
         return self.stream_count * self.stream_tokens * bool(self.routes.decode)
+
+    @property
+    def token_count(self):
+        return self.desired_token_count
+
+    def count_weight_bytes(self, layers):
+        return sum(self.manifest.layers[layer].size_bytes for layer in layers)
+
+    def replace_planner(self, has_state=True):
+        """Start the planner of a new leader."""
+        state = self.planner.export_state()
+        self.planner = PipelinePlanner(self.manifest, self.standby_mode)
+        if has_state:
+            self.planner.import_state(self.now_s, state)
+        for name, node in self.nodes.items():
+            self.set_speed(name, node.speed)
+        self.needs_recovery = True
 
     def add_node(self, name, speed, memory_gb, failure_domain=""):
         self.nodes[name] = Node(speed, int(memory_gb * 1e9), failure_domain)
@@ -125,12 +146,7 @@ class Pool:
             self.cutovers and self.now_s > self.cutovers[-1][0] + SETTLING_S
         ):
             self._unsettled = []
-        pinned = {}
-        for routes in (*self._unsettled, self.routes) if self._unsettled else ():
-            for name, owned in get_owned_holdings(routes).items():
-                for layer, has_cache in owned.items():
-                    held = pinned.setdefault(name, {})
-                    held[layer] = has_cache or held.get(layer, False)
+        pinned = get_owned_holdings(self.routes, *self._unsettled) if self._unsettled else {}
         stream_count = self.stream_count * bool(self.routes.decode)
         self._generated_count += 10 * stream_count
         return PipelineView(
@@ -139,7 +155,7 @@ class Pool:
             self.needs_recovery,
             {name: tuple(map(Holding, held, held.values())) for name, held in pinned.items()},
             self.token_count,
-            self.token_count,
+            self.desired_token_count,
             stream_count,
             True,
             self.routes.prompt,
@@ -162,7 +178,10 @@ class Pool:
             frozenset(node.loaded),
             frozenset(node.disk),
             backlogs | dict.fromkeys(node.cached, 0),
-            {layer: int(share * WEIGHT_BYTES) for layer, share in shares["download"].items()},
+            {
+                k: int(share * self.count_weight_bytes([k]))
+                for k, share in shares["download"].items()
+            },
             node.disk_bytes_per_s,
             self.round_trip_s,
             node.failure_domain,
@@ -175,17 +194,23 @@ class Pool:
             self._cut_over(decision, Routes(decision.stages, decision.prompt_stages))
         if not decision.fits:
             return
-        owned = {} if self.needs_recovery else get_owned_holdings(self.routes)
+        owned = {}
+        if not self.needs_recovery:
+            owned = get_owned_holdings(self.routes, *self._unsettled)
         for name, holdings in decision.holdings.items():
             by_layer = {holding.layer: holding for holding in holdings}
             for layer, has_cache in owned.get(name, {}).items():
                 assert by_layer[layer].has_weights
                 assert by_layer[layer].has_cache >= has_cache
-            token_count = self.planner._snapshot.token_count
-            is_fixed = self.needs_recovery or self._unsettled or decision.stages
-            if len(holdings) > len(owned.get(name, ())) and not is_fixed:
+            held = {holding.layer: holding.has_cache for holding in holdings}
+            if held != owned.get(name, {}) and not decision.stages:
+                token_count = self._get_required_token_count()
                 sizes = [get_holding_bytes(self.manifest, h, token_count) for h in holdings]
                 assert sum(sizes) <= self.nodes[name].memory_bytes
+
+    def _get_required_token_count(self):
+        """Return the entries per layer that must fit on a node that holds more than it owns."""
+        return self.planner._snapshot.token_count
 
     def _cut_over(self, decision, routes):
         for stages in filter(None, routes):
@@ -221,16 +246,22 @@ class Pool:
             node.loaded &= weight_layers
             node.cached &= {h.layer for h in holdings if h.has_cache}
             copies, reads = [], []
+            free_bytes = node.memory_bytes - self.count_weight_bytes(node.loaded)
             for h in holdings:
                 if h.has_cache and h.layer not in node.cached:
                     if not cache_bytes:
                         node.cached.add(h.layer)
                     elif h.layer in sources:
                         copies.append(("cache", h.layer, cache_bytes, node.cached))
+                weight_bytes = self.count_weight_bytes([h.layer])
+                if h.has_weights and h.layer not in node.loaded:
+                    free_bytes -= weight_bytes
+                    if free_bytes < 0:
+                        continue
                 if h.layer not in node.disk:
-                    copies.append(("download", h.layer, WEIGHT_BYTES, node.disk))
+                    copies.append(("download", h.layer, weight_bytes, node.disk))
                 elif h.has_weights and h.layer not in node.loaded:
-                    reads.append(("read", h.layer, WEIGHT_BYTES, node.loaded))
+                    reads.append(("read", h.layer, weight_bytes, node.loaded))
             keys = {transfer[:2] for transfer in copies + reads}
             node.progress = {key: share for key, share in node.progress.items() if key in keys}
             link_rate = node.link_bytes_per_s * COPY_LINK_SHARE

@@ -4,15 +4,14 @@ import random
 
 import numpy as np
 import pytest
-from hypothesis import Phase, given, settings
+from hypothesis import Phase, example, given, settings
 from hypothesis import strategies as st
 
 from layerpool.errors import LayerpoolError
 from layerpool.planner import cutover
 from layerpool.planner.memory import get_holding_bytes
-from layerpool.planner.pipeline import PipelinePlanner
 from layerpool.protocol.plans import Holding
-from tests.planner.pools import COST, Pool, ProbeResult, get_owned_holdings, scale_cost
+from tests.planner.pools import Pool, get_owned_holdings
 
 EIGHT_NODES = [(1, 32), (0.9, 32), (0.8, 32), (0.6, 24), (0.5, 24), (0.4, 16), (0.3, 16), (0.3, 16)]
 
@@ -132,6 +131,7 @@ def test_a_joiner_gets_layers_unless_its_link_is_slow(link_bytes_per_s, is_used)
     faults=st.lists(st.sampled_from(["kill", "throttle", "drain", "join"]), max_size=4),
     standby_mode=st.sampled_from(["warm", "weights", "off"]),
 )
+@example(seed=799, faults=["kill", "kill", "kill", "drain"], standby_mode="off")
 def test_service_returns_after_random_faults(seed, faults, standby_mode):
     generator = random.Random(seed)
     nodes = [(generator.uniform(0.25, 1), generator.uniform(3, 24)) for _ in range(6)]
@@ -146,8 +146,8 @@ def test_service_returns_after_random_faults(seed, faults, standby_mode):
             pool.nodes[name].is_leaving = True
         else:
             pool.add_node(f"joiner-{index}", 1, 16)
-        pool.run(generator.choice([0.2, 3, 10]))
-    pool.run(90)
+        pool.run(generator.choice([0.2, 3, 10]), transfer_factor=5)
+    pool.run(90, transfer_factor=5)  # 5 s for each download
     staying = [node for node in pool.nodes.values() if not node.is_leaving]
     if sum(node.memory_bytes // 1_850_000_000 for node in staying) >= 10:
         assert pool.decision.fits
@@ -157,15 +157,9 @@ def test_service_returns_after_random_faults(seed, faults, standby_mode):
 @pytest.mark.parametrize("has_state", [True, False])
 def test_a_new_leader_adopts_the_routes_and_the_replicas(has_state):
     pool = Pool(EIGHT_NODES, 24, 128).run(60)
-    routes, state = pool.routes, pool.planner.export_state()
+    routes = pool.routes
     cached = {name: set(node.cached) for name, node in pool.nodes.items()}
-    pool.planner = PipelinePlanner(pool.manifest, "warm")
-    if has_state:
-        pool.planner.import_state(pool.now_s, state)
-    for name, node in pool.nodes.items():
-        probe = ProbeResult(1, scale_cost(COST, 1 / node.speed), 1)
-        pool.planner.record_probe(pool.now_s, name, probe)
-    pool.needs_recovery = True
+    pool.replace_planner(has_state)
     pool.run(30)
     assert (pool.routes, pool.needs_recovery) == (routes, False)
     assert sum(len(cached[name] - node.cached) for name, node in pool.nodes.items()) <= 2

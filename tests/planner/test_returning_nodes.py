@@ -27,13 +27,26 @@ def test_owners_keep_their_layers_while_nodes_return(seed):
     assert (pool.needs_recovery, pool.replay_count) == (False, 0)
 
 
-def test_recovery_does_not_wait_for_weights_that_have_no_memory():
-    """Each survivor needs both of its slots, and has only copies of layers that are far apart."""
+def run_recovery(*holdings):
+    """Two of four nodes survive, with the loaded and the cached layers of `holdings`.
+
+    Each has memory for two layers.
+    """
     pool = Pool([(1.0, 3.8)] * 4, 4, 30, "off").run(30)
-    for name, layers in zip(list(pool.nodes), [{0, 2}, {1, 3}, None, None], strict=True):
-        if layers:
-            pool.nodes[name].loaded, pool.nodes[name].cached = set(layers), set(layers)
-        else:
-            pool.remove_node(name)
-    pool.run(PlannerParameters().return_timeout_s + 3, transfer_factor=60)
+    names = [stage.node for stage in pool.routes.decode]
+    for name in pool.nodes.keys() - {names[0], names[-1]}:
+        pool.remove_node(name)
+    for name, (loaded, cached) in zip((names[0], names[-1]), holdings, strict=True):
+        pool.nodes[name].loaded, pool.nodes[name].cached = loaded, cached
+    return pool.run(PlannerParameters().return_timeout_s + 3, transfer_factor=60)
+
+
+def test_copies_of_layers_that_are_far_apart_need_no_replay():
+    pool = run_recovery(({0, 2}, {0, 2}), ({1, 3}, {1, 3}))
+    assert (pool.needs_recovery, pool.replay_count) == (False, 0)
+
+
+def test_recovery_does_not_wait_for_weights_that_have_no_memory():
+    """The only copies of three caches leave their node no room for a second layer's weights."""
+    pool = run_recovery(({0}, {0, 1, 2}), ({3}, {3}))
     assert (pool.needs_recovery, pool.replay_count) == (False, 1)

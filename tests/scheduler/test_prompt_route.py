@@ -5,6 +5,7 @@ from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.plans import Stage
 from layerpool.protocol.routes import Route
 from layerpool.scheduler.handover import HANDOVER_TIMEOUT_S
+from layerpool.scheduler.prompt_route import RESERVE_DURATIONS_S
 from tests.scheduler.pipeline import LAYER_COUNT, Pipeline, start_streams
 
 STAGES = (Stage("first", 0, 3), Stage("second", 3, LAYER_COUNT))
@@ -224,7 +225,8 @@ def test_small_backlog_of_long_prompts_does_not_overflow_onto_many_streams():
     for index in range(400):
         pipeline.submit_request(f"stream-{index}", prompt_length=1, max_tokens=1000)
     pipeline.run_until(lambda: len(pipeline.outputs) == 401)
-    prompts = [pipeline.submit_request(str(index), prompt_length=3000) for index in range(12)]
+    length = int(250 * RESERVE_DURATIONS_S[-1])  # twelve slightly exceed the route's reserve
+    prompts = [pipeline.submit_request(str(index), prompt_length=length) for index in range(12)]
     short = pipeline.submit_request("short", prompt_length=100)
     pipeline.run_step()
     assert pipeline.get_positions(short, Route.DECODE)

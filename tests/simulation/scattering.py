@@ -3,7 +3,7 @@
 import math
 from typing import NamedTuple
 
-from layerpool.planner.interface import Decision
+from layerpool.planner.interface import Decision, Routes
 from layerpool.planner.pipeline import PipelinePlanner
 from layerpool.protocol.plans import Holding, create_stages, get_owners
 from layerpool.protocol.routes import Route
@@ -113,7 +113,12 @@ class ScatteringPlanner:
 
 
 def scatter_layers(monkeypatch, generator, layer_count):
-    planners = {}
+    planners, get_timings = {}, PipelinePlanner.get_timings
+
+    def get_decode_timing(planner, routes):
+        """Without a timing, the prompt route is not paced."""
+        timings = get_timings(planner, Routes(routes.decode))
+        return timings and [*timings, None]
 
     def compute_decision(planner, now_s, view):
         if planner not in planners:
@@ -121,4 +126,4 @@ def scatter_layers(monkeypatch, generator, layer_count):
         return planners[planner].compute_decision(view)
 
     monkeypatch.setattr(PipelinePlanner, "compute_decision", compute_decision)
-    monkeypatch.setattr(PipelinePlanner, "get_timings", lambda *arguments: [])
+    monkeypatch.setattr(PipelinePlanner, "get_timings", get_decode_timing)
