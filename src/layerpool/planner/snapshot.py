@@ -106,7 +106,7 @@ class Snapshot:
                 [Holding(int(i), decodes[i]) for i in np.flatnonzero(decodes | prompts)],
             )
             for node, decodes, prompts in zip(self.nodes, is_decode, is_prompt, strict=True)
-            if (decodes | prompts).any()
+            if decodes.any()
         )
 
     # Replicas.
