@@ -215,6 +215,20 @@ async def test_cache_only_holdings_are_evicted_above_the_memory_limit(pool, monk
     await wait_until(lambda: cache.layers.keys() == {1})
 
 
+async def test_prepared_pages_leave_the_memory_that_weights_wait_for(pool):
+    worker, standby = pool.peers[0], Holding(1, has_weights=False)
+    worker.set_limits(memory_layer_count=1, disk_layer_count=0)
+    worker.assign_holdings(standby)
+    cache, guard = worker.runtime.node.cache, worker.runtime._memory
+    guard.limit_bytes += 100 * pool.layer_bytes
+    with mock.patch.object(cache, "prepare_free_blocks", return_value=[(0, 1)]):
+        assert guard.prepare_pages()
+        guard._layer_sizes[0] = 100 * pool.layer_bytes
+        worker.assign_holdings(Holding(0), standby)
+        assert guard.has_memory_for(0)
+        assert not guard.prepare_pages()
+
+
 async def test_a_stopped_pipeline_evicts_later_holdings_for_urgent_weights(pool, monkeypatch):
     monkeypatch.setattr("layerpool.worker.memory.STANDBY_EVICTION_DELAY_S", 0)
     worker, standbys = pool.peers[0], [Holding(layer, has_weights=False) for layer in (1, 2, 3)]

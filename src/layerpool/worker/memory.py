@@ -61,9 +61,10 @@ class MemoryGuard:
         """Return the pages that each layer will write next, if there is memory to spare.
 
         All layers reach a new huge page at once, which stalled the event loop for 0.2 s.
+        Memory that a holding still needs is not spare: these pages would block its weights.
         """
         cache = self._node.cache
-        if cache.is_trimming or self._get_free_bytes() < 2 * LOW_MEMORY_RATIO * self.limit_bytes:
+        if cache.is_trimming or self._get_spare_bytes() < 2 * LOW_MEMORY_RATIO * self.limit_bytes:
             return []
         # Half of the free blocks that `enforce_limit` leaves resident.
         max_count = max(cache.used_block_count // 4, MIN_TRIMMED_BLOCK_COUNT) // 2
@@ -77,7 +78,7 @@ class MemoryGuard:
         for cache in node.caches:
             slack = 0 if is_memory_low else cache.used_block_count // 4
             cache.trim_memory(max(slack, MIN_TRIMMED_BLOCK_COUNT), TRIM_STEP_BYTES)
-        if sum(map(self._get_missing_bytes, node.holdings)) > self._get_free_bytes():
+        if self._get_spare_bytes() < 0:
             for cache in node.caches:
                 cache.trim_memory(0, TRIM_STEP_BYTES)
         if self._get_free_bytes() >= 0:
@@ -128,6 +129,10 @@ class MemoryGuard:
         lacks_cache = node.holdings[layer].has_cache and layer not in cache.layers
         weight_bytes = self._layer_sizes[layer] * lacks_weights
         return weight_bytes + cache.resident_bytes_per_layer * lacks_cache
+
+    def _get_spare_bytes(self) -> int:
+        """Return the memory that stays free once all holdings are complete."""
+        return self._get_free_bytes() - sum(map(self._get_missing_bytes, self._node.holdings))
 
     def _get_free_bytes(self) -> int:
         return self.limit_bytes - RUNTIME_ALLOWANCE_BYTES - self._get_used_bytes()
