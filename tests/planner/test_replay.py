@@ -83,3 +83,11 @@ def test_replays_of_preempted_streams_do_not_stop_the_rebalancing(pool):
     pool.replay_token_count = 100_000
     pool.add_node("joiner", 1, 40)
     assert "joiner" in pool.run(100).routes.get_layers()
+
+
+def test_an_idle_pool_stores_every_layer_beyond_the_nodes_that_cache_it_or_its_neighbours():
+    pool = Pool([(speed, 64) for speed, _ in NODES], LAYER_COUNT, 0).run(60)
+    for first_layer in range(LAYER_COUNT - 4):
+        layers = set(range(first_layer, first_layer + 5))
+        survivors = [node for node in pool.nodes.values() if not layers & node.cached]
+        assert layers <= set().union(*(node.disk for node in survivors))

@@ -136,11 +136,13 @@ class CostModel:
 
         # Activations cross the link at both ends of a stage. A cache entry goes to the standbys,
         # and from its prompt owner to its decode owner.
-        hop_s = stage_counts * (stage_counts.sum(axis=1, keepdims=True) > 1)
+        token_shares = self.layer_factors / self.layer_factors[0]  # below 1 past a replay's end
+        hop_s = sums.sum_values(is_first * token_shares)
+        hop_s *= stage_counts.sum(axis=1, keepdims=True) > 1
         hop_s *= manifest.activation_bytes / link_rates
         entry_s = manifest.cache_bytes_per_token / link_rates
-        remote_s = sums.sum_values((plans[:, 0] != plans[:, 1])[:, None]) * entry_s
-        outgoing_s = hop_s + sums.sum_values(np.ones(1)) * entry_s * self.standby_count
+        remote_s = sums.sum_values((plans[:, :1] != plans[:, 1:]) * token_shares[1]) * entry_s
+        outgoing_s = hop_s + sums.sum_values(token_shares) * entry_s * self.standby_count
         link_s = np.array(
             [
                 outgoing_s[0] * decode_counts + (outgoing_s[1] + remote_s[1]) * prompt_counts,

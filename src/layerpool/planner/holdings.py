@@ -14,6 +14,8 @@ from layerpool.planner.replicas import Standbys, create_standby_masks
 from layerpool.planner.snapshot import Snapshot
 from layerpool.protocol.plans import Holding
 
+LOST_RANGE_DISTANCE = 4  # between layers that are expected to lose their caches together
+
 
 @dataclass(frozen=True)
 class Claim:
@@ -93,12 +95,24 @@ def claim_replicas(
         if is_moving:
             yield Claim(nothing, snapshot.is_cached & snapshot.is_usable[:, None])
     if snapshot.standby_mode != "off":
+        if not (snapshot.view.running_count or snapshot.view.needs_recovery):
+            yield _claim_distant_weights(snapshot, np.any([target.has_cache, *masks], axis=0))
         is_near = target.has_weights & snapshot.is_usable[:, None]
         for _ in range(snapshot.model.parameters.spare_weight_distance):
             is_near = is_near | np.pad(is_near[:, 1:], ((0, 0), (0, 1)))
             is_near = is_near | np.pad(is_near[:, :-1], ((0, 0), (1, 0)))
             yield Claim(is_near & (snapshot.is_stored | (not snapshot.view.running_count)), nothing)
         yield Claim(snapshot.is_loaded & snapshot.is_usable[:, None], nothing)
+
+
+def _claim_distant_weights(snapshot: Snapshot, has_cache: BoolArray) -> Claim:
+    """Download each layer to a node that survives the loss of all nearby caches, for a replay."""
+    nodes, layers = np.arange(len(has_cache))[:, None], np.arange(has_cache.shape[1])
+    is_near = abs(layers - layers[:, None]) <= LOST_RANGE_DISTANCE
+    is_distant = ~((has_cache | snapshot.is_cached) @ is_near) & snapshot.is_usable[:, None]
+    is_distant &= ~(is_distant & snapshot.is_stored).any(axis=0)
+    ranks = is_distant * (1 + (nodes + layers) % len(nodes))
+    return Claim(is_distant & (ranks == ranks.max(axis=0)), np.zeros_like(has_cache))
 
 
 def fit_claims(snapshot: Snapshot, claims: Iterable[Claim]) -> Holdings:

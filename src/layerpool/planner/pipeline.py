@@ -25,7 +25,7 @@ from layerpool.settings import StandbyMode
 EVALUATION_INTERVAL_S = 0.5
 MAX_SEARCH_INTERVAL_S = 30.0  # reached long after the last change
 MAX_PROBE_BIAS = 2.0  # of a throttled node's probed speed over its speed under traffic
-REPLAY_PROMPT_RATIO = 6.0  # replayed tokens for each generated one
+REPLAY_PROMPT_RATIO = 12.0  # replayed tokens for each generated one
 MIN_REPLAY_RATIO = 0.05  # of the cache; the usual plans return while the rest is replayed
 
 

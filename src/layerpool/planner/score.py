@@ -47,6 +47,7 @@ class PlanScorer:
         is_cache_source = is_running[0] & snapshot.is_cached
         is_needed = np.arange(snapshot.plan.shape[1]) >= snapshot.lost_end_layer
         is_copied = is_cache_source.any(axis=0) & is_needed
+        is_awaited = is_copied & (not snapshot.lost_end_layer)  # a replay starts without copies
         self._cache_bytes = snapshot.missing_cache_bytes * is_copied
         self._link_s = (snapshot.missing_weight_bytes + self._cache_bytes * is_decode) / rates
         is_read = snapshot.is_stored & ~snapshot.is_loaded
@@ -63,7 +64,7 @@ class PlanScorer:
             parameters.move_price * ~is_running
             + parameters.copy_price_per_s * self._link_s * bool(view.running_count)
             + leaving_prices[:, None] * np.where(is_running | view.needs_recovery, 1, 100)
-            + is_decode * REPLAY_PRICE * losses * (is_needed & ~is_copied)
+            + is_decode * REPLAY_PRICE * losses * (is_needed & ~is_awaited)
         )
         if not horizon_s:
             is_ready = snapshot.is_loaded & (snapshot.is_cached | ~is_decode)
