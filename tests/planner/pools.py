@@ -129,8 +129,10 @@ class Pool:
         self.needs_recovery |= any(name in r.get_layers() for r in (self.routes, *self._unsettled))
 
     def predict_rate(self):
-        snapshot = self.planner._snapshot
-        return self.stream_count / snapshot.model.predict_routes(self.routes).cycle_s
+        model = self.planner._snapshot.model
+        return (self.stream_count or model.load.stream_count) / model.predict_routes(
+            self.routes
+        ).cycle_s
 
     def run(self, duration_s, transfer_factor=1):
         self.transfer_factor = transfer_factor if self.now_s else 1e6

@@ -12,6 +12,8 @@ from layerpool.planner.memory import can_hold_model, count_cache_capacity
 from tests.planner.pools import COPY_LINK_SHARE, TICK_S, WEIGHT_BYTES, Pool
 
 QUICK_SEED_COUNT = 12
+REGRESSION_SEEDS = (48,)
+TRANSFER_FACTOR = 5  # on the rates of all transfers
 MAX_IDLE_RECOVERY_S = 15.0  # without a completed or advancing transfer
 MAX_IDLE_DRAIN_S = 45.0
 FAULTS = (
@@ -140,23 +142,22 @@ def run_until(pool, is_done, max_idle_s, description):
     node, manifest = next(iter(pool.nodes.values())), pool.manifest
     cache_bytes = pool.token_count * manifest.cache_bytes_per_token * manifest.layer_count
     copy_s = (manifest.weight_bytes + cache_bytes) / node.link_bytes_per_s / COPY_LINK_SHARE
-    deadline_s = pool.now_s + 2 * (copy_s + manifest.weight_bytes / node.disk_bytes_per_s) / FACTOR
+    deadline_s = (
+        pool.now_s + 2 * (copy_s + manifest.weight_bytes / node.disk_bytes_per_s) / TRANSFER_FACTOR
+    )
     pool.idle_s = 0.0
     while not is_done():
         assert pool.idle_s < max_idle_s, f"{description} has no transfer: {pool.describe_state()}"
         assert pool.now_s < deadline_s + 90, f"{description} does not end: {pool.describe_state()}"
-        pool.run(TICK_S, FACTOR)
+        pool.run(TICK_S, TRANSFER_FACTOR)
 
 
-FACTOR = 5
-
-
-@pytest.mark.parametrize("seed", range(QUICK_SEED_COUNT))
+@pytest.mark.parametrize("seed", [*range(QUICK_SEED_COUNT), *REGRESSION_SEEDS])
 def test_recoveries_and_drains_end(seed):
     pool = RandomPool(seed).run(5)
     for _ in range(pool.generator.randint(1, 8)):
         pool.inject_fault()
-        pool.run(pool.generator.choice([0.1, 0.5, 3, 10, 30]), FACTOR)
+        pool.run(pool.generator.choice([0.1, 0.5, 3, 10, 30]), TRANSFER_FACTOR)
     staying = [node for node in pool.nodes.values() if not node.is_leaving]
     if pool.decision.fits:
         run_until(

@@ -10,8 +10,8 @@ from hypothesis import strategies as st
 from layerpool.errors import LayerpoolError
 from layerpool.planner import cutover
 from layerpool.planner.memory import get_holding_bytes
-from layerpool.protocol.plans import Holding
-from tests.planner.pools import Pool, get_owned_holdings
+from layerpool.protocol.plans import Holding, get_owners
+from tests.planner.pools import SETTLING_S, Pool, get_owned_holdings
 
 EIGHT_NODES = [(1, 32), (0.9, 32), (0.8, 32), (0.6, 24), (0.5, 24), (0.4, 16), (0.3, 16), (0.3, 16)]
 
@@ -218,3 +218,32 @@ def test_every_layer_has_a_second_copy_if_memory_has_room(memory_gb):
     pool = Pool([(speed, memory_gb) for speed, _ in EIGHT_NODES], 24, 160).run(30).run(120)
     for layer in range(24):
         assert sum(layer in node.cached for node in pool.nodes.values()) >= 2
+
+
+def test_a_former_prompt_owner_keeps_its_layers_until_the_cutover_has_settled():
+    """The new owner pulls the prompts in progress from it. `Pool` checks each decision."""
+    pool = Pool([(speed, 48) for speed, _ in EIGHT_NODES], 24, 128).run(20)
+    former_owners = get_owners(pool.routes.prompt)
+    for node in pool.nodes.values():
+        node.loaded |= set(range(24))
+    pool.throttle_node(max(pool.routes.prompt, key=lambda stage: len(stage.layers)).node, 0.25)
+    while get_owners(pool.run(0.1).routes.prompt) == former_owners:
+        assert pool.now_s < 30
+    for _ in range(round(SETTLING_S / 0.1)):
+        assert all(layer in pool.nodes[name].loaded for layer, name in former_owners.items())
+        pool.run(0.1)
+
+
+def test_nodes_that_enroll_before_the_first_plan_download_few_layers_in_vain():
+    pool = Pool(EIGHT_NODES[:2], 24, 128)
+    pool.now_s = 0.1  # the transfers take time from the start
+    for index, node in enumerate(EIGHT_NODES[2:]):
+        pool.run(15).add_node(f"joiner-{index}", *node)
+    stored_layers = {name: set(node.disk) for name, node in pool.nodes.items()}
+    while not pool.run(1).routes.decode:
+        assert pool.now_s < 400
+    unused_count = sum(
+        len(layers - {holding.layer for holding in pool.decision.holdings[name]})
+        for name, layers in stored_layers.items()
+    )
+    assert unused_count <= 2

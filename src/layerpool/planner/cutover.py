@@ -33,6 +33,7 @@ from layerpool.planner.starts import apply_ready_moves, create_balanced_plans, r
 URGENT_STEP_FACTOR = 10  # on the steps of a tick, while streams wait for the search
 FIRST_PLAN_STEP_FACTOR = 4  # on the steps of a search
 COPY_TIMEOUT_RATIO = 4.5  # on a drain's timeout, for the second copies that the node holds
+ENROLLMENT_INTERVAL_S = 30.0  # after a revision of the first plan, its standbys wait this long
 IDLE_HORIZON_S = 3600.0  # while no request waits for the transfers
 
 StepRunner = Callable[[Callable[[], None]], bool]
@@ -72,6 +73,7 @@ class CutoverPolicy:
         self._progress_at_s = 0.0  # when that last fell
         self._may_evict = False  # the target takes memory from second copies
         self._abandoned_at_s = -math.inf  # when a target last made no progress
+        self._revised_at_s = -math.inf  # when one target last replaced another
 
     @property
     def is_searching(self) -> bool:
@@ -204,6 +206,8 @@ class CutoverPolicy:
             is_only_copy = snapshot.is_cached & (snapshot.is_cached.sum(axis=0) == 1)
             only_copies = Claim(np.zeros_like(is_only_copy), is_only_copy, is_urgent=True)
             claims += [only_copies, kept] if is_waiting else [target, only_copies, kept]
+        if not view.stages and self._now_s - self._revised_at_s < ENROLLMENT_INTERVAL_S:
+            return fit_claims(snapshot, claims)  # the next node would move the standbys again
         is_moving = self.is_searching or self.target != view.routes
         is_held = ~self._find_overdue_nodes(COPY_TIMEOUT_RATIO)
         is_held &= [not node.is_paused for node in snapshot.nodes]
@@ -359,7 +363,7 @@ class CutoverPolicy:
 
         # An incumbent stays unless it is clearly worse, so that its transfers are not in vain.
         scorer, target = self._create_target_scorer(), self.target
-        min_gain = 0.0 if self.mode is Mode.RECOVERING else self._min_gain
+        min_gain = 0.0 if self.mode is Mode.RECOVERING and running.decode else self._min_gain
         running_score = scorer.score_routes(running)
         candidates = [
             (scorer.score_routes(target) + min_gain / 2, target),
@@ -372,6 +376,7 @@ class CutoverPolicy:
         self.target = routes if score > -math.inf else Routes()
         if self.target not in (target, running):
             logger.info("preparing the plan %s", self.target.describe())
+            self._revised_at_s = self._now_s if target.decode else -math.inf
         yield
 
     def _search_routes(

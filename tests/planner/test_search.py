@@ -1,0 +1,125 @@
+"""The search's moves, its results, and the slices in which it runs."""
+
+from dataclasses import replace
+from itertools import permutations, product
+
+import numpy as np
+import pytest
+
+from layerpool.planner import cutover
+from layerpool.planner.cost_model import NodeSums
+from layerpool.planner.parameters import PlannerParameters
+from layerpool.planner.score import PlanScorer
+from layerpool.planner.search import _draw_neighbours
+from layerpool.planner.starts import repair_plan
+from tests.planner.pools import Pool
+
+
+def create_scorer(snapshot, horizon_s=0.0):
+    return PlanScorer(snapshot, horizon_s, [], np.zeros(len(snapshot.nodes)))
+
+
+def replace_nodes(snapshot, names, **changes):
+    nodes = {name: replace(snapshot.view.nodes[name], **changes) for name in names}
+    return replace(snapshot, view=replace(snapshot.view, nodes=snapshot.view.nodes | nodes))
+
+
+def create_loaded_snapshot(speeds, layer_count):
+    """Every node has the weights and the cache of every layer, and no plan runs."""
+    snapshot = Pool([(speed, 64) for speed in speeds], layer_count, 64).run(20).planner._snapshot
+    view = replace(snapshot.view, stages=(), prompt_stages=(), needs_recovery=True)
+    layers = frozenset(range(layer_count))
+    backlogs = dict.fromkeys(layers, 0)
+    snapshot = replace(snapshot, view=view)
+    return replace_nodes(snapshot, view.nodes, loaded_layers=layers, cache_backlogs=backlogs)
+
+
+@pytest.mark.parametrize("speeds", [(1, 0.6, 0.3), (1, 1, 0.25), (0.9, 0.5, 0.45)])
+def test_the_plan_is_within_five_percent_of_an_exhaustive_search_of_contiguous_plans(speeds):
+    snapshot = create_loaded_snapshot(speeds, 9)
+    model = snapshot.model
+    lengths = [counts for counts in product(range(10), repeat=3) if sum(counts) == 9]
+    routes = {tuple(np.repeat(o, c)) for o in permutations(range(3)) for c in lengths}
+    best_cycle_s = min(
+        model.predict_plans(plans, NodeSums(plans, 3), has_prompt_route).cycle_s.min()
+        for plans, has_prompt_route in (
+            (np.array(list(product(routes, repeat=2))), True),
+            (np.array([(route, route) for route in routes]), False),
+        )
+    )
+    policy = cutover.CutoverPolicy(PlannerParameters())
+    policy.set_snapshot(0.0, snapshot, min_gain=0.0, has_event=True)
+    while policy.is_searching:
+        policy.advance_search(cutover.run_step_without_limit)
+    assert best_cycle_s / model.predict_routes(policy.select_cutover()).cycle_s > 0.95
+
+
+@pytest.mark.parametrize("route_count", [1, 2])
+def test_every_neighbour_has_an_owner_for_each_layer(route_count):
+    scorer, generator = create_scorer(create_loaded_snapshot([1] * 4, 10)), np.random.default_rng(0)
+    plan = np.array([[0] * 3 + [1] * 7, [2] * 9 + [1]])
+    receivers = np.ones((2, 10, 4)).cumsum(axis=2)
+    plans = np.concatenate(
+        [_draw_neighbours(scorer, plan, route_count, receivers, generator) for _ in range(12)]
+    )
+    assert len(np.unique(plans, axis=0)) > 50
+    assert np.isin(plans, range(4)).all()
+    assert (plans[:, route_count:] == plan[route_count:]).all()
+
+
+def test_a_repair_replaces_only_the_absent_owners():
+    plan = np.array([[-1, 0, 0, -1, 1, 1], [1, 1, -1, -1, 0, 0]])
+    repaired = repair_plan(create_scorer(create_loaded_snapshot([1, 1], 6)), plan)
+    assert (repaired >= 0).all()
+    assert (repaired == plan)[plan >= 0].all()
+
+
+def test_only_the_decode_route_waits_for_the_cache():
+    snapshot = Pool([(1, 64), (0.1, 64)], 4, 8).run(20).planner._snapshot
+    snapshot = replace_nodes(snapshot, ["node-01"], loaded_layers=range(4), cache_backlogs={})
+    assert (snapshot.plan[0] == 0).all()
+    decode_s, prompt_s = create_scorer(snapshot).ready_s[:, 1]
+    assert (decode_s > 0).all()
+    assert (prompt_s == 0).all()
+
+
+def test_a_plan_whose_layers_have_no_room_for_a_second_copy_has_a_lower_score():
+    snapshot = create_loaded_snapshot([1, 1], 8)
+    memory_bytes = int(4 * snapshot.weight_bytes[0] + 8.5 * snapshot.cache_bytes)
+    plans = np.array([[[0] * 4 + [1] * 4] * 2])
+    roomy_score, exposed_score = (
+        create_scorer(
+            replace_nodes(snapshot, snapshot.view.nodes, memory_bytes=size_bytes)
+        ).score_plans(plans, False)[0, 0]
+        for size_bytes in (memory_bytes, int(memory_bytes - snapshot.cache_bytes))
+    )
+    assert roomy_score - exposed_score > PlannerParameters().exposure_price
+
+
+@pytest.mark.parametrize(
+    ("step_duration_s", "needs_recovery", "expected_step_count"),
+    [(0.001, False, 2), (0.001, True, 20), (0.02, True, 2), (0.2, True, 1), (0.2, False, 1)],
+)
+def test_slice_ends_at_its_step_count_or_its_deadline(
+    step_duration_s, needs_recovery, expected_step_count
+):
+    step_count = 0
+
+    def run_search():
+        nonlocal step_count
+        while True:
+            step_count += 1
+            yield
+
+    def try_run_step(run_step):
+        has_time = step_count * step_duration_s <= 0.03
+        return has_time and cutover.run_step_without_limit(run_step)
+
+    policy = cutover.CutoverPolicy(PlannerParameters(search_steps_per_tick=2))
+    policy.mode = cutover.Mode.RECOVERING if needs_recovery else cutover.Mode.BALANCING
+    policy._search = run_search()
+
+    policy.advance_search(try_run_step)
+
+    assert step_count == expected_step_count
+    assert policy.is_searching
