@@ -5,6 +5,7 @@ import urllib.request
 
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
 from tests.dashboard.actions import click_button, expect, get_node_row, send_message, sign_in
+from tests.desktop.pool_helpers import BackgroundLoad, list_owners
 from tests.pool.test_outages import run_admin_command
 
 
@@ -17,6 +18,27 @@ def read_metric(pool, name):
 async def check_plain_words(page):
     text = await page.locator("#diagnoses").inner_text()
     assert not re.search(r"`|\d{5}|layerpool (status|drain|remove|token)", text), text
+
+
+async def test_throttled_owner_of_only_prompt_layers_is_slow(start_pool, page, tiny_model_path):
+    pool, names = start_pool(workers=4), []
+
+    def find_prompt_only_owners():
+        status = pool.get_status()
+        prompt_owners = {stage.node for stage in status.pipelines[0].prompt_stages}
+        healthy_names = {node.name for node in status.nodes if not node.is_degraded}
+        names[:] = sorted(healthy_names & prompt_owners.difference(list_owners(status)))
+        return names
+
+    await sign_in(page, pool.urls[0], pool.admin_key)
+    with BackgroundLoad(pool.urls, pool.api_key, tiny_model_path, 8, prompt_length=2000) as load:
+        for _ in range(2):  # a slowdown is measured against the node's earlier samples
+            load.wait_for_new_request()
+        pool.wait_until(find_prompt_only_owners, "an owner of only prompt layers")
+        name = names[0]
+        pool.throttle_host(name, 0.3)
+        await expect(get_node_row(page, name).locator(".state .warning")).to_contain_text(", slow")
+        assert re.search(rf"{name} +\w+, slow", run_admin_command(pool, "status"))
 
 
 async def test_single_copies_and_a_blocked_drain(start_pool, page):

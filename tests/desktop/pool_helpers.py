@@ -18,12 +18,15 @@ class BackgroundLoad:
     A failed or lost request raises its error. So does a refused one, unless `retry_refusals`.
     """
 
-    def __init__(self, urls, api_key, model_path, stream_count=3, retry_refusals=False):
+    def __init__(
+        self, urls, api_key, model_path, stream_count=3, retry_refusals=False, prompt_length=3
+    ):
         self.token_count = 0
         self._retry_refusals = retry_refusals
         self._client_arguments = (urls, api_key)
         self._model_path = model_path
         self._stream_count = stream_count
+        self._prompt_length = prompt_length
         self._streams = []
         self._seeds = itertools.count()
         self._stopping = threading.Event()
@@ -74,7 +77,7 @@ class BackgroundLoad:
 
     async def _run_request(self, client, seed):
         request = {
-            "prompt": [10 + seed % 100, 20, 30],
+            "prompt": [10 + seed % 100, 20] + [30] * (self._prompt_length - 2),
             "seed": seed,
             "max_tokens": MAX_TOKENS,
             "temperature": 1.0,
