@@ -53,6 +53,7 @@ def claim_replicas(
     is_held: BoolArray,
     is_moving: bool,
     may_evict: bool,
+    is_repair_urgent: bool = True,
 ) -> Iterator[Claim]:
     """Yield `target` and the replicas around it, in the order in which they get memory.
 
@@ -83,7 +84,7 @@ def claim_replicas(
         is_apart = snapshot.domains[:, None] != snapshot.domains[snapshot.plan[0]]
         is_protected = (existing & is_apart & snapshot.is_usable[:, None]).any(axis=0)
         is_protected |= (target.has_cache & is_apart).any(axis=0)
-        yield Claim(nothing, second & ~is_protected, is_urgent=True)
+        yield Claim(nothing, second & ~is_protected, is_urgent=is_repair_urgent)
         for mask in masks:
             yield Claim(nothing, mask)
             yield Claim(mask & snapshot.is_loaded, nothing)
@@ -109,8 +110,11 @@ def fit_claims(snapshot: Snapshot, claims: Iterable[Claim]) -> Holdings:
     free_bytes = snapshot.memory_bytes.tolist()
     used_count = snapshot.view.cache_token_count * (1 + snapshot.model.parameters.cache_headroom)
     headroom_bytes = max(token_count - used_count, 0) * manifest.cache_bytes_per_token
+    held_masks = np.zeros((3, *snapshot.is_loaded.shape), np.bool_)  # weights, cache, urgency
     for claim in claims:
-        cells = np.argwhere(claim.has_weights | claim.has_cache)
+        is_new = (claim.has_weights > held_masks[0]) | (claim.has_cache > held_masks[1])
+        is_new |= (claim.has_weights | claim.has_cache) & (claim.is_urgent > held_masks[2])
+        cells = np.argwhere(is_new)
         if claim.ranks is not None:
             cells = cells[claim.ranks[*cells.T].argsort(kind="stable")]
         for node, layer in cells.tolist():
@@ -139,6 +143,7 @@ def fit_claims(snapshot: Snapshot, claims: Iterable[Claim]) -> Holdings:
                 if adds_weights:
                     del holdings[node][layer]
                 holdings[node][layer] = holding
+                held_masks[:, node, layer] = holding.has_weights, holding.has_cache, holding.is_urgent
     return {
         name: tuple(held.values())
         for name, held in zip(snapshot.model.nodes, holdings, strict=True)

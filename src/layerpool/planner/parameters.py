@@ -13,7 +13,7 @@ class PlannerParameters:
     hop_overhead_s: float = 0.002  # latency that a decode stage adds besides its bytes
     hop_round_trip_ratio: float = 1.5  # and so many round trips, since jitter grows with them
     throttle_stall_s: float = 0.08  # for which a throttled stage waits for its next quota period
-    throttle_margin: float = 1.3  # on a throttled node's time, since traffic uses its quota too
+    throttle_margin: float = 1.1  # on a throttled node's time, since traffic uses its quota too
     contention_ratio: float = 0.3  # weight of the nodes that are nearly as busy as the busiest
     prompt_chunk_tokens: float = 150  # of a typical microbatch on the prompt route
     queued_prompt_count: float = 3  # streams that wait for a saturated prompt route
@@ -21,8 +21,8 @@ class PlannerParameters:
     link_share: float = 0.7  # of a link's measured rate that traffic can use
 
     # The cost of reaching a plan.
-    horizon_s: float = 800.0  # for which a plan is expected to stay the best
-    slowdown_horizon_s: float = 60.0  # the same while an owner is throttled, or during a replay
+    horizon_s: float = 200.0  # for which a plan is expected to stay the best
+    slowdown_horizon_s: float = 100.0  # the same while an owner is throttled, or during a replay
     recovery_horizon_s: float = 3.0  # the same while all streams wait
     copy_price_per_s: float = 4e-5  # of one second of one node's link
     move_price: float = 1e-4  # of a new owner for one layer
@@ -54,6 +54,16 @@ class PlannerParameters:
     standby_copy_cost_per_s: float = 0.015  # of the transfers that create the standby
     standby_change_cost: float = 0.1  # of another node than the one that was selected before
     spare_weight_distance: int = 2  # spare memory holds the weights this near to a stage
+
+    x_routes: int = 2
+    x_noevict: int = 0
+    x_concave: float = 1e9
+    x_linkslots: float = 9.0
+    x_queue: float = 0.0
+    x_room: float = 0.0
+    x_thr: float = 0.0
+    x_calm: int = 0
+    x_spare: float = 0.1
 
     # The load.
     nominal_streams_per_node: int = 16  # assumed until the load is measured

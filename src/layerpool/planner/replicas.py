@@ -79,6 +79,8 @@ class _Placer:
         spare_bytes = self._free_bytes @ snapshot.is_usable - snapshot.cache_bytes * len(plan[0])
         self._unloaded_ratio = np.clip(1 - spare_bytes / snapshot.weight_bytes.sum(), 0.3, 1)
 
+        self._copy_s = missing_bytes / snapshot.copy_rates[:, None] * bool(snapshot.view.running_count)
+        self._queue_s = (self._copy_s * is_decode).sum(axis=1)
         self._copy_costs = missing_bytes / snapshot.copy_rates[:, None]
         self._copy_costs *= model.parameters.standby_copy_cost_per_s
         was_planned = np.any(create_standby_masks(snapshot, previous), axis=0)
@@ -103,6 +105,7 @@ class _Placer:
         self._writers = plan
         self._group_sizes = np.zeros((len(model.nodes),) * 2)  # by `[owner, standby]`
         self._read_s = np.zeros_like(self._group_sizes)
+        self._unloaded_counts = np.zeros_like(self._group_sizes)
 
     def start_rank(self, rank: int) -> None:
         self._read_s[:] = 0.0
@@ -141,9 +144,18 @@ class _Placer:
         # Memory that is nearly full cannot take the weights in a failover, nor a moved layer.
         size = self._copy_bytes[:, layer]
         costs += size / (np.maximum(free_bytes, 0) + size + snapshot.weight_bytes[layer]) / 2
+        P = model.parameters
+        costs += P.x_queue * self._queue_s * (self._copy_s[:, layer] > 0)
+        if not rank:
+            costs += P.x_thr * model.is_degraded
+            counts = self._unloaded_counts.copy()
+            counts[owner] += ~self._has_weights[:, layer]
+            costs += P.x_room * np.clip(counts.max(axis=0) - free_bytes // snapshot.weight_bytes[layer], 0, 3)
         node = int(np.where(is_allowed, costs, np.inf).argmin())
 
         self._is_copy[node, layer] = True
+        self._queue_s[node] += self._copy_s[node, layer]
+        self._unloaded_counts[owner, node] += not self._has_weights[node, layer]
         self._free_bytes[node] -= self._copy_bytes[node, layer]
         self._group_sizes[owner, node] += 1
         self._read_s[owner, node] += snapshot.read_s[node, layer] * ~self._has_weights[node, layer]

@@ -138,10 +138,13 @@ class PlanScorer:
         prices += parameters.shortage_price * np.linalg.norm(np.minimum(shortages, 1), 3, axis=0)
         violation_counts = np.ceil(-free_bytes / self._layer_bytes) * (shortages > tolerance)
         prices += VIOLATION_PRICE * violation_counts.sum(axis=0)
+        entry_s = model.load.stream_count * (1 + model.load.prompt_ratio) * model.manifest.cache_bytes_per_token / model.link_rates[:, None]
+        link_counts = (parameters.x_linkslots * prediction.cycle_s - prediction.link_s[1]) / entry_s
         prices += self._price_exposure(free_bytes, decode_counts, layer_count)
+        prices += self._price_exposure(np.minimum(free_bytes, link_counts * snapshot.cache_bytes), decode_counts, layer_count) / 10
         # A standby that takes over needs room for the weights, or it evicts other second copies.
         spare_bytes = free_bytes - parameters.failover_layer_count * snapshot.weight_bytes.mean()
-        prices += self._price_exposure(spare_bytes, decode_counts, layer_count) / 10
+        prices += self._price_exposure(spare_bytes, decode_counts, layer_count) * parameters.x_spare
         for index, (sizes, unreserved_bytes, price) in enumerate(self._reservations):
             added_bytes = sum_table(sizes)
             left_bytes = unreserved_bytes[:, None] - added_bytes
@@ -164,5 +167,7 @@ class PlanScorer:
         slot_counts = np.floor(free_bytes / snapshot.cache_bytes)
         slot_counts = np.clip(slot_counts, 0, snapshot.plan.shape[1] - decode_counts)
         missing_counts = np.maximum(copy_counts - slot_counts[snapshot.is_usable].sum(axis=0), 0)
+        k = snapshot.model.parameters.x_concave
+        missing_counts = k * np.log1p(missing_counts / k)
         prices: FloatArray = snapshot.model.parameters.exposure_price * missing_counts
         return prices
