@@ -4,15 +4,14 @@ import random
 
 import numpy as np
 import pytest
-from hypothesis import Phase, given, settings
+from hypothesis import Phase, example, given, settings
 from hypothesis import strategies as st
 
 from layerpool.errors import LayerpoolError
 from layerpool.planner import cutover
 from layerpool.planner.memory import get_holding_bytes
-from layerpool.planner.pipeline import PipelinePlanner
-from layerpool.protocol.plans import Holding
-from tests.planner.pools import COST, Pool, ProbeResult, get_owned_holdings, scale_cost
+from layerpool.protocol.plans import Holding, get_owners
+from tests.planner.pools import SETTLING_S, Pool, get_owned_holdings
 
 EIGHT_NODES = [(1, 32), (0.9, 32), (0.8, 32), (0.6, 24), (0.5, 24), (0.4, 16), (0.3, 16), (0.3, 16)]
 
@@ -132,6 +131,7 @@ def test_a_joiner_gets_layers_unless_its_link_is_slow(link_bytes_per_s, is_used)
     faults=st.lists(st.sampled_from(["kill", "throttle", "drain", "join"]), max_size=4),
     standby_mode=st.sampled_from(["warm", "weights", "off"]),
 )
+@example(seed=799, faults=["kill", "kill", "kill", "drain"], standby_mode="off")
 def test_service_returns_after_random_faults(seed, faults, standby_mode):
     generator = random.Random(seed)
     nodes = [(generator.uniform(0.25, 1), generator.uniform(3, 24)) for _ in range(6)]
@@ -146,8 +146,8 @@ def test_service_returns_after_random_faults(seed, faults, standby_mode):
             pool.nodes[name].is_leaving = True
         else:
             pool.add_node(f"joiner-{index}", 1, 16)
-        pool.run(generator.choice([0.2, 3, 10]))
-    pool.run(90)
+        pool.run(generator.choice([0.2, 3, 10]), transfer_factor=5)
+    pool.run(90, transfer_factor=5)  # 5 s for each download
     staying = [node for node in pool.nodes.values() if not node.is_leaving]
     if sum(node.memory_bytes // 1_850_000_000 for node in staying) >= 10:
         assert pool.decision.fits
@@ -157,15 +157,9 @@ def test_service_returns_after_random_faults(seed, faults, standby_mode):
 @pytest.mark.parametrize("has_state", [True, False])
 def test_a_new_leader_adopts_the_routes_and_the_replicas(has_state):
     pool = Pool(EIGHT_NODES, 24, 128).run(60)
-    routes, state = pool.routes, pool.planner.export_state()
+    routes = pool.routes
     cached = {name: set(node.cached) for name, node in pool.nodes.items()}
-    pool.planner = PipelinePlanner(pool.manifest, "warm")
-    if has_state:
-        pool.planner.import_state(pool.now_s, state)
-    for name, node in pool.nodes.items():
-        probe = ProbeResult(1, scale_cost(COST, 1 / node.speed), 1)
-        pool.planner.record_probe(pool.now_s, name, probe)
-    pool.needs_recovery = True
+    pool.replace_planner(has_state)
     pool.run(30)
     assert (pool.routes, pool.needs_recovery) == (routes, False)
     assert sum(len(cached[name] - node.cached) for name, node in pool.nodes.items()) <= 2
@@ -224,3 +218,32 @@ def test_every_layer_has_a_second_copy_if_memory_has_room(memory_gb):
     pool = Pool([(speed, memory_gb) for speed, _ in EIGHT_NODES], 24, 160).run(30).run(120)
     for layer in range(24):
         assert sum(layer in node.cached for node in pool.nodes.values()) >= 2
+
+
+def test_a_former_prompt_owner_keeps_its_layers_until_the_cutover_has_settled():
+    """The new owner pulls the prompts in progress from it. `Pool` checks each decision."""
+    pool = Pool([(speed, 48) for speed, _ in EIGHT_NODES], 24, 128).run(20)
+    former_owners = get_owners(pool.routes.prompt)
+    for node in pool.nodes.values():
+        node.loaded |= set(range(24))
+    pool.throttle_node(max(pool.routes.prompt, key=lambda stage: len(stage.layers)).node, 0.25)
+    while get_owners(pool.run(0.1).routes.prompt) == former_owners:
+        assert pool.now_s < 30
+    for _ in range(round(SETTLING_S / 0.1)):
+        assert all(layer in pool.nodes[name].loaded for layer, name in former_owners.items())
+        pool.run(0.1)
+
+
+def test_nodes_that_enroll_before_the_first_plan_download_few_layers_in_vain():
+    pool = Pool(EIGHT_NODES[:2], 24, 128)
+    pool.now_s = 0.1  # the transfers take time from the start
+    for index, node in enumerate(EIGHT_NODES[2:]):
+        pool.run(15).add_node(f"joiner-{index}", *node)
+    stored_layers = {name: set(node.disk) for name, node in pool.nodes.items()}
+    while not pool.run(1).routes.decode:
+        assert pool.now_s < 400
+    unused_count = sum(
+        len(layers - {holding.layer for holding in pool.decision.holdings[name]})
+        for name, layers in stored_layers.items()
+    )
+    assert unused_count <= 2
