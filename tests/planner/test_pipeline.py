@@ -90,6 +90,12 @@ def test_a_constant_load_moves_no_layer():
     assert len(pool.run(300).cutovers) == cutover_count
 
 
+def test_searches_become_rare_while_nothing_changes():
+    pool = Pool(EIGHT_NODES[:3], 8, 16).run(90)
+    search_count = pool.planner._policy._search_count
+    assert pool.run(60).planner._policy._search_count - search_count <= 3
+
+
 @pytest.mark.parametrize("standby_mode", ["warm", "weights", "off"])
 def test_a_drain_passes_through_nodes_with_full_memory(standby_mode):
     pool = Pool([(1, 10.5)] * 6, 24, 75, standby_mode).run(20)

@@ -240,10 +240,11 @@ class PipelinePlanner:
         if self.is_moving():
             self._moved_at_s = now_s
         age_s = now_s - max(self._moved_at_s, self._event_at_s)
+        is_due = now_s - self._searched_at_s > min(1 + age_s / 2, MAX_SEARCH_INTERVAL_S)
+        if is_due and not policy.is_searching:
+            policy.start_search()
         if policy.is_searching:
             self._searched_at_s = now_s
-        elif now_s - self._searched_at_s > min(1 + age_s / 2, MAX_SEARCH_INTERVAL_S):
-            policy.start_search()
 
     def _decide_cutover(self, now_s: float) -> Decision:
         snapshot, cutover = self._policy.snapshot, self._policy.select_cutover()
