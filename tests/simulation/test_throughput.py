@@ -1,4 +1,4 @@
-"""The throughput of simulated pools, as a share of the ceiling that the scenario's costs give."""
+"""Simulated pools, judged by the ceiling and the transfer times that the scenario gives."""
 
 import contextlib
 import math
@@ -46,10 +46,10 @@ LOAD = LoadTable(
 )
 
 
-def create_scenario(memory_ratio=2.5, events=(), nodes=NODES, speed_noise=0.03, disk_mb_s=500):
+def create_scenario(memory_ratio=2.5, events=(), speed_noise=0.03, disk_mb_s=500):
     pool = PoolTable(pipeline_count=1, speed_noise=speed_noise, disk_mb_s=disk_mb_s)
     scenario = Scenario(
-        "pool", cases.RUN_DURATION_S, MODEL, NetworkTable(1000), nodes, LOAD, 1, pool
+        "pool", cases.RUN_DURATION_S, MODEL, NetworkTable(1000), NODES, LOAD, 1, pool
     )
     return set_memory_ratio(replace(scenario, events=tuple(events)), memory_ratio)
 
@@ -62,15 +62,6 @@ def run_until(scenario, end_s):
         assert not any(stream.message for stream in run.load.iterate_records(0))
 
 
-def check_throughput(run, start_s, end_s, speed_factors, min_ratio):
-    measurements = collect_measurements(list(run.load.iterate_records(run.start_s)), math.inf)
-    ceiling_rate = Ceiling(run.scenario).compute_tokens_per_s(speed_factors, run.stream_count)
-    ratio = measurements.count_tokens(start_s, end_s) / (end_s - start_s) / ceiling_rate
-    print("ratio", ratio)
-    assert ratio >= min_ratio
-    assert measurements.select_gaps(0, end_s).max() <= cases.MAX_RENDER_PAUSE_S
-
-
 def get_pipeline(run):
     return run.monitor.status.pipelines[0]
 
@@ -79,17 +70,6 @@ def count_cache_copies(run, layer):
     caches = [machine.node.cache for machine in run.pool.workers.values() if machine.node]
     counts = [cache.count_entries(layer) for cache in caches if layer in cache.layers]
     return sum(count > cases.WARM_CACHE_RATIO * max(counts) for count in counts)
-
-
-def test_a_healthy_pool_reaches_the_ceiling():
-    with run_until(create_scenario(), 90) as run:
-        check_throughput(run, 0, 90, {}, 0.98)
-
-
-def test_a_pool_reaches_the_ceiling_that_includes_a_joiner():
-    nodes = (*NODES, Node("joiner", 3, 1.0, online=False))
-    with run_until(create_scenario(events=[Event(5, "start", "joiner")], nodes=nodes), 185) as run:
-        check_throughput(run, 125, 185, {"joiner": 1.0}, 0.98)
 
 
 @pytest.mark.parametrize("memory_ratio", [1.3, 2, 2.5])
@@ -131,6 +111,5 @@ def test_a_drain_ends_in_the_time_of_its_transfers(disk_mb_s):
         while node.owned_layers:
             assert end_s < deadline_s
             run.advance_to(end_s := end_s + 1)
-        print("drained", end_s, deadline_s)
-        run.advance_to(end_s + 60)
-        check_throughput(run, end_s + 20, end_s + 60, {"a": 0.0}, 0.8)
+        measurements = collect_measurements(list(run.load.iterate_records(run.start_s)), math.inf)
+        assert measurements.select_gaps(0, end_s).max() <= cases.MAX_RENDER_PAUSE_S

@@ -13,6 +13,7 @@ from layerpool.planner.snapshot import WARM_BACKLOG_PER_SEQUENCE, Snapshot
 
 VIOLATION_PRICE = 1e3  # of a layer that breaks a constraint; finite, so that a search can mend it
 OVERDUE_PRICE = 100.0  # of a layer on a node past its drain timeout; above any loss of throughput
+RECOVERY_OVERDUE_PRICE = 1.0  # the same while all streams wait, which is worse than a late drain
 MAX_LEAVING_DELAY_PRICE = 0.2
 REPLAY_PRICE = 3.0  # of a layer whose cache a recovery loses, although a copy exists
 
