@@ -125,14 +125,7 @@ class CutoverPolicy:
             self._may_evict = False
         elif (
             view.needs_recovery
-            or (
-                self._get_gain() > self._parameters.eviction_gain
-                and not (
-                    self._parameters.x_noevict
-                    and self._standbys
-                    and len(self._standbys[0]) == snapshot.plan.shape[1]
-                )
-            )
+            or (self._get_gain() > self._parameters.eviction_gain and not (self._parameters.x_noevict and self._standbys and len(self._standbys[0]) == snapshot.plan.shape[1]))
             or self._find_overdue_nodes()[snapshot.plan].any()
         ):
             self._may_evict = True
@@ -219,13 +212,7 @@ class CutoverPolicy:
         is_held = ~self._find_overdue_nodes(COPY_TIMEOUT_RATIO)
         is_held &= [not node.is_paused for node in snapshot.nodes]
         claims += claim_replicas(
-            snapshot,
-            target,
-            self._standbys,
-            is_held,
-            is_moving,
-            self._may_evict,
-            not (self._parameters.x_calm and self._get_gain() > 0.3),
+            snapshot, target, self._standbys, is_held, is_moving, self._may_evict, not (self._parameters.x_calm and self._get_gain() > 0.3)
         )
         return fit_claims(snapshot, claims)
 
@@ -400,9 +387,7 @@ class CutoverPolicy:
         step_count = step_factor * self._parameters.search_steps_per_node * len(snapshot.nodes)
         is_preferred = bool(snapshot.view.prompt_stages) or not snapshot.view.stages
         candidates = []
-        for has_prompt_route in (False, True)[
-            : min(1 + (snapshot.standby_mode == "warm"), self._parameters.x_routes)
-        ]:
+        for has_prompt_route in (False, True)[: min(1 + (snapshot.standby_mode == "warm"), self._parameters.x_routes)]:
             count = int(step_count if has_prompt_route or not is_preferred else step_count / 6) + 2
             search = search_plan(scorer, starts, has_prompt_route, count, self._generator)
             candidates.append((yield from search))
