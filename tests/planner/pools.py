@@ -1,7 +1,7 @@
 """A pipeline without microbatches, whose transfers have constant rates, to test decisions."""
 
 from dataclasses import dataclass, field
-from itertools import pairwise
+from itertools import pairwise, starmap
 
 from layerpool.models.interface import LayerFile, ModelManifest
 from layerpool.planner.estimation.layer_costs import scale_cost
@@ -204,11 +204,13 @@ class Pool:
             for layer, has_cache in owned.get(name, {}).items():
                 assert by_layer[layer].has_weights
                 assert by_layer[layer].has_cache >= has_cache
-            held = {holding.layer: holding.has_cache for holding in holdings}
-            if held != owned.get(name, {}) and not decision.stages:
-                token_count = self._get_required_token_count()
-                sizes = [get_holding_bytes(self.manifest, h, token_count) for h in holdings]
-                assert sum(sizes) <= self.nodes[name].memory_bytes
+            owned_bytes = self._count_bytes(starmap(Holding, owned.get(name, {}).items()))
+            max_bytes = max(self.nodes[name].memory_bytes, owned_bytes)
+            assert decision.stages or self._count_bytes(holdings) <= max_bytes
+
+    def _count_bytes(self, holdings):
+        token_count = self._get_required_token_count()
+        return sum(get_holding_bytes(self.manifest, holding, token_count) for holding in holdings)
 
     def _get_required_token_count(self):
         """Return the entries per layer that must fit on a node that holds more than it owns."""

@@ -48,7 +48,7 @@ def test_the_loss_of_any_node_needs_no_replay_and_no_transfer(index):
     pool.run(0.1)
     assert not pool.needs_recovery
     assert pool.replay_count == 0
-    assert pool.predict_rate() > 0.5 * rate
+    assert pool.predict_rate() > 0.55 * rate
 
 
 def test_a_slow_node_is_relieved_at_once():

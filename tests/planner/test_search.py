@@ -35,7 +35,7 @@ def create_loaded_snapshot(speeds, layer_count):
 
 
 @pytest.mark.parametrize("speeds", [(1, 0.6, 0.3), (1, 1, 0.25), (0.9, 0.5, 0.45)])
-def test_the_plan_is_within_five_percent_of_an_exhaustive_search_of_contiguous_plans(speeds):
+def test_the_plan_is_within_two_percent_of_an_exhaustive_search_of_contiguous_plans(speeds):
     snapshot = create_loaded_snapshot(speeds, 9)
     model = snapshot.model
     lengths = [counts for counts in product(range(10), repeat=3) if sum(counts) == 9]
@@ -51,7 +51,7 @@ def test_the_plan_is_within_five_percent_of_an_exhaustive_search_of_contiguous_p
     policy.set_snapshot(0.0, snapshot, min_gain=0.0, has_event=True)
     while policy.is_searching:
         policy.advance_search(cutover.run_step_without_limit)
-    assert best_cycle_s / model.predict_routes(policy.select_cutover()).cycle_s > 0.95
+    assert best_cycle_s / model.predict_routes(policy.select_cutover()).cycle_s > 0.98
 
 
 @pytest.mark.parametrize("route_count", [1, 2])

@@ -126,7 +126,7 @@ class CutoverPolicy:
         elif (
             view.needs_recovery
             or (self._get_gain() > self._parameters.eviction_gain and not (self._parameters.x_noevict and self._standbys and len(self._standbys[0]) == snapshot.plan.shape[1]))
-            or self._find_overdue_nodes()[snapshot.plan].any()
+            or self.has_overdue_owner()
         ):
             self._may_evict = True
         elif self._now_s - self._progress_at_s > 3 * self._parameters.return_timeout_s:
@@ -252,6 +252,12 @@ class CutoverPolicy:
             return self._get_gain() > self._parameters.overlap_gain
         return self._get_gain() > self._parameters.urgent_gain
 
+    def has_overdue_owner(self) -> bool:
+        """Whether a node that should have left owns layers, although the others can hold them."""
+        snapshot = self.snapshot
+        is_overdue = self._find_overdue_nodes() & ~snapshot.is_usable
+        return self.mode is Mode.VACATING and bool(is_overdue[snapshot.plan].any())
+
     def _find_overdue_nodes(self, ratio: float = 1.0) -> BoolArray:
         parameters = self._parameters
         return np.array(
@@ -279,6 +285,8 @@ class CutoverPolicy:
             has_cache = target.has_cache | snapshot.select_second_copies(0.5 * target.has_cache)
             is_stalled = self._now_s - self._progress_at_s > parameters.return_timeout_s
             price = parameters.leaving_price if is_stalled else parameters.relocation_price
+            if is_stalled and self.has_overdue_owner():
+                price, has_cache = OVERDUE_PRICE / 10, target.has_cache
             sizes = snapshot.get_replica_bytes(target.has_weights, has_cache)
             reservations.append(Reservation(sizes, max(price, self._get_gain() / 10)))
         return PlanScorer(
@@ -302,10 +310,12 @@ class CutoverPolicy:
             relocation_price = (
                 parameters.leaving_price if is_blocked else parameters.copy_relocation_price
             )
+            # An overdue drain may need a chain of moves, each into the memory that the last freed.
+            chain_price = OVERDUE_PRICE / 10 if self.has_overdue_owner() else VIOLATION_PRICE
             reservations = [
                 Reservation(snapshot.get_replica_bytes(has_weights, has_cache), price)
                 for has_weights, has_cache, price in (
-                    (is_decode, is_decode, VIOLATION_PRICE),
+                    (is_decode, is_decode, chain_price),
                     (is_decode, has_copy, relocation_price),
                     (is_decode | is_prompt, has_copy, parameters.relocation_price),
                 )

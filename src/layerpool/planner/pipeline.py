@@ -237,7 +237,7 @@ class PipelinePlanner:
         self._snapshot = snapshot
 
         # The search is random, so it is repeated most often right after a change.
-        if self.is_moving():
+        if self.is_moving() or policy.has_overdue_owner():
             self._moved_at_s = now_s
         age_s = now_s - max(self._moved_at_s, self._event_at_s)
         is_due = now_s - self._searched_at_s > min(1 + age_s / 2, MAX_SEARCH_INTERVAL_S)

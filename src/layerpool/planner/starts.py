@@ -8,21 +8,27 @@ import numpy as np
 
 from layerpool.planner.cost_model import FloatArray, IntArray
 from layerpool.planner.memory import sort_by_memory
-from layerpool.planner.score import PlanScorer
+from layerpool.planner.score import VIOLATION_PRICE, PlanScorer
 from layerpool.planner.snapshot import Snapshot
 
 DECODE_NODE_SHARES = np.linspace(0.1, 1.0, 10)
 
 
 def repair_plan(scorer: PlanScorer, plan: IntArray) -> IntArray:
-    """Give each layer of an absent or leaving node to the node that can take it soonest."""
+    """Give each layer of an absent or leaving node to the node with room that is ready first."""
     snapshot, plan = scorer.snapshot, plan.copy()
     is_vacated = (plan < 0) | ~snapshot.is_usable[plan]
     counts = np.zeros(len(snapshot.nodes))
-    for layer in np.flatnonzero(is_vacated[0]):
+    sizes = snapshot.weight_bytes + snapshot.cache_bytes
+    free_bytes = snapshot.memory_bytes - snapshot.get_owner_masks(plan)[0] @ (
+        sizes * ~is_vacated[0]
+    )
+    for layer in sorted(np.flatnonzero(is_vacated[0]), key=lambda layer: -sizes[layer]):
         times_s = (scorer.ready_s[0, :, layer] + 0.01) * (1 + counts)
-        plan[0, layer] = node = (times_s + 100 * scorer.prices[0, :, layer]).argmin()
+        prices = scorer.prices[0, :, layer] + VIOLATION_PRICE * (free_bytes < sizes[layer])
+        plan[0, layer] = node = (times_s + 100 * prices).argmin()
         counts[node] += 1
+        free_bytes[node] -= sizes[layer]
     plan[1] = np.where(is_vacated[1], plan[0], plan[1])
     return plan
 
