@@ -12,7 +12,7 @@ from layerpool.planner.memory import can_hold_model, count_cache_capacity
 from tests.planner.pools import COPY_LINK_SHARE, TICK_S, WEIGHT_BYTES, Pool
 
 QUICK_SEED_COUNT = 12
-REGRESSION_SEEDS = (48, 150, 210, 336)
+REGRESSION_SEEDS = (48, 150, 210, 336, 452)
 TRANSFER_FACTOR = 5  # on the rates of all transfers
 MAX_IDLE_RECOVERY_S = 15.0  # without a completed or advancing transfer
 MAX_IDLE_DRAIN_S = 45.0

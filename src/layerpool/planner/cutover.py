@@ -285,7 +285,7 @@ class CutoverPolicy:
             has_cache = target.has_cache | snapshot.select_second_copies(0.5 * target.has_cache)
             is_stalled = self._now_s - self._progress_at_s > parameters.return_timeout_s
             price = parameters.leaving_price if is_stalled else parameters.relocation_price
-            if is_stalled and self.has_overdue_owner():
+            if self.has_overdue_owner():
                 price, has_cache = OVERDUE_PRICE / 10, target.has_cache
             sizes = snapshot.get_replica_bytes(target.has_weights, has_cache)
             reservations.append(Reservation(sizes, max(price, self._get_gain() / 10)))
