@@ -33,7 +33,7 @@ from layerpool.planner.starts import apply_ready_moves, create_balanced_plans, r
 URGENT_STEP_FACTOR = 10  # on the steps of a tick, while streams wait for the search
 FIRST_PLAN_STEP_FACTOR = 4  # on the steps of a search
 COPY_TIMEOUT_RATIO = 4.5  # on a drain's timeout, for the second copies that the node holds
-ENROLLMENT_INTERVAL_S = 30.0  # after a revision of the first plan, its standbys wait this long
+ENROLLMENT_INTERVAL_S = 5.0  # after a revision of the first plan, its standbys wait this long
 IDLE_HORIZON_S = 3600.0  # while no request waits for the transfers
 
 StepRunner = Callable[[Callable[[], None]], bool]

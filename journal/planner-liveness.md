@@ -1,0 +1,49 @@
+# Recoveries and drains that did not end
+
+## Problem
+
+The planner of any-layer-planner.md left a recovery in `loading` without a transfer, and two of four drains unfinished. Neither was traced.
+
+## The recovery
+
+Seed 9205 of the promises' check passed, with one recovery of 31 s. With `--kinds shrink` its third fault never recovered.
+The target lacked one layer, which was on its owner's disk, and the holdings left 0.8 MB of 153.6 MB free.
+
+| Guess | Result |
+| --- | --- |
+| The target exceeds a node's memory | No: it fitted. |
+| The worker's cache is larger than the leader assumes | Not seen. A worker now evicts later holdings after 2 s in that case; this never triggered. |
+| The leader hides a loaded layer as evicted | No. |
+| **Prepared cache pages** | Each maintenance pass trimmed them for the missing weights, and then prepared them again, up to 2% of the limit. The loader only saw the memory in between passes. |
+
+The former planner rarely filled a node that far. Memory that a holding still needs is no longer spare, and 14 of 14 such faults recovered, in 2 to 16 s.
+
+Seed 799 of `test_service_returns_after_random_faults` was no stall. One node had to download nine layers, at 25 s each since the test pool
+got transfer rates, and the test allowed 90 s. Its downloads take 5 s again.
+
+## The drains
+
+`tests/planner/test_liveness.py` runs random pools with up to eight faults, disks down to 20 MB/s and unequal end layers. It fails if no transfer
+advances for 15 s of a recovery or 45 s of a drain. In 700 seeds no recovery stalled, and five drains did. None of the causes was the disk's rate.
+
+| Seed | Cause | Change |
+| --- | --- | --- |
+| 48 | The only free slot was on a throttled node, which cost more than an overdue layer's price of 1. | The price is 100, and a violation's 1,000. |
+| 150, 336 | The search started from a repair that ignored memory, and did not mend it. It then ran only every 30 s. | The repair counts memory, and an overdue drain is searched every second. |
+| 210 | The layer fitted only where another had to leave first, which no target could propose. | An overdue drain's target may. |
+| 452 | The step that frees the target's memory waited for a stall, which was never detected. | It does not wait once the drain is overdue. |
+
+Full nodes still cannot exchange layers, so a drain that needs a cycle of moves does not end. No seed produced one.
+A simulated drain of the fastest of four nodes takes 55 s with disks of 500 MB/s, and 60 s with 20 MB/s.
+
+## Found on the way
+
+- **Searches never paused in small pools.** A search that began and ended between two evaluations did not restart the interval. An idle coordinator
+  used 18% of a core, a layer was always pending, and the warm-up waited for its timeout of 120 s.
+- **A replay was limited by links that it does not use.** The model sent the replayed tokens through the later layers' stages too. The busiest node's
+  time for the replayed layers fell from 5.0 to 4.0 without that, and to 3.0 with twelve replayed tokens for each generated one instead of six.
+  The twelve alone changed nothing.
+- **Enrollment.** With eight nodes enrolling into four, 273 to 302 holdings were assigned for a final 149 to 184, but at most four downloads were in vain.
+  A first plan is now revised only for a gain, which changed little, and its standbys wait 5 s after a revision. With a node every 0.3 s, 194 holdings
+  are assigned instead of 275 to 292, and the first plan runs 2% later. With one every 20 s the count hardly falls, and the plan is 5 to 8% later: early
+  standbys are often a later target's layers. A wait of 30 s assigned 225 to 233 there, and was 6 to 14% later.
