@@ -128,14 +128,15 @@ class CutoverPolicy:
             or (self._get_gain() > self._parameters.eviction_gain and not (self._parameters.x_noevict and self._standbys and len(self._standbys[0]) == snapshot.plan.shape[1]))
             or self._find_overdue_nodes()[snapshot.plan].any()
         ):
-            self._may_evict = True
+            is_hard = view.needs_recovery or self._find_overdue_nodes()[snapshot.plan].any() or self._now_s - self._progress_at_s > 12
+            self._may_evict = 2 if self._parameters.x_dev and not is_hard and self._may_evict != 1 else 1
         elif self._now_s - self._progress_at_s > 3 * self._parameters.return_timeout_s:
             self._progress_at_s = self._now_s
             self._may_evict = self._is_target_urgent()
             if not self._may_evict:
                 self.target, self._abandoned_at_s = view.routes, self._now_s
         else:
-            self._may_evict &= self._is_target_urgent()
+            self._may_evict *= self._is_target_urgent()
 
     def start_search(self) -> None:
         self._search = self._run_searches()
@@ -209,7 +210,7 @@ class CutoverPolicy:
         if not view.stages and self._now_s - self._revised_at_s < ENROLLMENT_INTERVAL_S:
             return fit_claims(snapshot, claims)  # the next node would move the standbys again
         is_moving = self.is_searching or self.target != view.routes
-        is_held = ~self._find_overdue_nodes(COPY_TIMEOUT_RATIO)
+        is_held = ~self._find_overdue_nodes(100 / self._parameters.drain_timeout_s)
         is_held &= [not node.is_paused for node in snapshot.nodes]
         claims += claim_replicas(
             snapshot, target, self._standbys, is_held, is_moving, self._may_evict, not (self._parameters.x_calm and self._get_gain() > 0.3)
@@ -253,15 +254,12 @@ class CutoverPolicy:
         return self._get_gain() > self._parameters.urgent_gain
 
     def _find_overdue_nodes(self, ratio: float = 1.0) -> BoolArray:
+        return np.array([self._get_leaving_ratio(node) > ratio for node in self.snapshot.nodes])
+
+    def _get_leaving_ratio(self, node) -> float:
         parameters = self._parameters
-        return np.array(
-            [
-                self._now_s - self._leaving_since_s.get(node.name, math.inf)
-                > ratio
-                * (parameters.pause_timeout_s if node.is_paused else parameters.drain_timeout_s)
-                for node in self.snapshot.nodes
-            ]
-        )
+        timeout_s = parameters.pause_timeout_s if node.is_paused else parameters.drain_timeout_s
+        return (self._now_s - self._leaving_since_s.get(node.name, self._now_s)) / timeout_s
 
     # Scorers.
 
@@ -281,9 +279,10 @@ class CutoverPolicy:
             price = parameters.leaving_price if is_stalled else parameters.relocation_price
             sizes = snapshot.get_replica_bytes(target.has_weights, has_cache)
             reservations.append(Reservation(sizes, max(price, self._get_gain() / 10)))
-        return PlanScorer(
-            snapshot, 0.0, reservations, self._get_leaving_prices(parameters.min_gain)
-        )
+        price = parameters.min_gain
+        if parameters.x_ramp:
+            price = np.array([parameters.min_gain * min(self._get_leaving_ratio(node), 1) ** 3 for node in snapshot.nodes])
+        return PlanScorer(snapshot, 0.0, reservations, self._get_leaving_prices(price))
 
     def _create_target_scorer(self) -> PlanScorer:
         snapshot, view, parameters = self.snapshot, self.snapshot.view, self._parameters

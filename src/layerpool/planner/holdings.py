@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -77,7 +77,9 @@ def claim_replicas(
     else:
         preference = 0.5 * target.has_cache + 0.25 * second + 0.1 * sum(masks, nothing)
         existing = snapshot.select_second_copies(preference) & is_held[:, None]
-        if may_evict:
+        if may_evict == 2:
+            yield replace(target, has_weights=target.has_cache)
+        elif may_evict:
             yield target
         yield Claim(nothing, existing, is_urgent=True)
         # When the cache reserve grows, a copy stays until its replacement is warm.

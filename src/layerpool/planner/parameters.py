@@ -17,7 +17,7 @@ class PlannerParameters:
     contention_ratio: float = 0.3  # weight of the nodes that are nearly as busy as the busiest
     prompt_chunk_tokens: float = 150  # of a typical microbatch on the prompt route
     queued_prompt_count: float = 3  # streams that wait for a saturated prompt route
-    stage_price: float = 0.004  # since each stage costs CPU time, and delays first tokens
+    stage_price: float = 0.003  # since each stage costs CPU time, and delays first tokens
     link_share: float = 0.7  # of a link's measured rate that traffic can use
 
     # The cost of reaching a plan.
@@ -28,21 +28,21 @@ class PlannerParameters:
     move_price: float = 1e-4  # of a new owner for one layer
     lag_price_per_s: float = 0.1  # of a transfer that all streams wait for
     exposure_price: float = 0.04  # of a layer whose second copy has no memory
-    failover_layer_count: float = 2.0  # whose weights each node should have free memory for
+    failover_layer_count: float = 3.0  # whose weights each node should have free memory for
     relocation_price: float = 0.003  # of a layer's worth of memory that must be freed first
     copy_relocation_price: float = 0.01  # the same if second copies use that memory
     leaving_price: float = 0.05  # of a layer on a leaving node
     shortage_price: float = 2.0  # of the cache's share that memory has no room for
 
     # Cutovers.
-    min_gain: float = 0.012  # below which the plan stays
+    min_gain: float = 0.008  # below which the plan stays
     noise_gain_ratio: float = 0.9  # added to `min_gain` per unit of speed noise, once settled
     settling_s: float = 150.0  # after a change of nodes or load, noise does not raise `min_gain`
     overlap_gain: float = 0.04  # above which a cutover does not wait for the last one to settle
-    urgent_gain: float = 0.15  # above which copies take most of each link
+    urgent_gain: float = 0.08  # above which copies take most of each link
     eviction_gain: float = 0.4  # above which a target takes the memory of second copies at once
     pause_timeout_s: float = 8.0  # a paused node waits this long for a balanced plan
-    drain_timeout_s: float = 20.0  # the same for a drained one
+    drain_timeout_s: float = 70.0  # the same for a drained one
     return_timeout_s: float = 4.0  # a recovery waits this long for an owner or a stalled copy
 
     # Replicas. Their costs are cubes of a standby's busy share after its owner's loss.
@@ -51,19 +51,26 @@ class PlannerParameters:
     standby_hop_cost: float = 0.4  # of a further stage after the failover
     standby_latency_cost: float = 10.0  # of a layer's time there, per time of the whole route
     standby_read_cost_per_s: float = 0.05  # of the failover's disk reads
-    standby_copy_cost_per_s: float = 0.015  # of the transfers that create the standby
-    standby_change_cost: float = 0.1  # of another node than the one that was selected before
+    standby_copy_cost_per_s: float = 0.04  # of the transfers that create the standby
+    standby_change_cost: float = 0.4  # of another node than the one that was selected before
     spare_weight_distance: int = 2  # spare memory holds the weights this near to a stage
 
     x_routes: int = 2
     x_noevict: int = 0
-    x_concave: float = 1e9
-    x_linkslots: float = 9.0
-    x_queue: float = 0.0
-    x_room: float = 0.0
+    x_concave: float = 3
+    x_remote: float = 0.0002
+    x_pcache: float = 0.0
+    x_conc: float = 0.0
+    x_keep: int = 1
+    x_dev: int = 0
+    x_ramp: int = 1
+    x_tdec: float = 0.0
+    x_linkslots: float = 0.55
+    x_queue: float = 0.005
+    x_room: float = 0.4
     x_thr: float = 0.0
-    x_calm: int = 0
-    x_spare: float = 0.1
+    x_calm: int = 1
+    x_spare: float = 0.3
 
     # The load.
     nominal_streams_per_node: int = 16  # assumed until the load is measured

@@ -14,7 +14,7 @@ from layerpool.planner.snapshot import WARM_BACKLOG_PER_SEQUENCE, Snapshot
 VIOLATION_PRICE = 1e3  # of a layer that breaks a constraint; finite, so that a search can mend it
 OVERDUE_PRICE = 100.0  # of a layer on a node past its drain timeout; above any loss of throughput
 MAX_LEAVING_DELAY_PRICE = 0.2
-REPLAY_PRICE = 3.0  # of a layer whose cache a recovery loses, although a copy exists
+REPLAY_PRICE = 30.0  # of a layer whose cache a recovery loses, although a copy exists
 
 
 class Reservation(NamedTuple):
@@ -63,7 +63,9 @@ class PlanScorer:
         self.prices: FloatArray = (  # only a recovery gives a leaving node further layers
             parameters.move_price * ~is_running
             + parameters.copy_price_per_s * self._link_s * bool(view.running_count)
-            + leaving_prices[:, None] * np.where(is_running | view.needs_recovery, 1, 100)
+            + parameters.x_remote * ~is_decode
+            + parameters.x_tdec * is_decode * model.is_degraded[:, None]
+            + leaving_prices[:, None] + OVERDUE_PRICE * ~(is_running | view.needs_recovery | snapshot.is_usable[:, None])
             + is_decode * REPLAY_PRICE * losses * (is_needed & ~is_awaited)
         )
         if not horizon_s:
@@ -144,6 +146,10 @@ class PlanScorer:
         link_counts = (parameters.x_linkslots * prediction.cycle_s - prediction.link_s[1]) / entry_s
         prices += self._price_exposure(free_bytes, decode_counts, layer_count)
         prices += self._price_exposure(np.minimum(free_bytes, link_counts * snapshot.cache_bytes), decode_counts, layer_count) / 10
+        if has_prompt_route and parameters.x_pcache:
+            prompt_counts = sums.sum_values(is_replica)[1]
+            prices += parameters.x_pcache * np.clip(prompt_counts - free_bytes / snapshot.cache_bytes, 0, prompt_counts).sum(axis=0)
+        prices += parameters.x_conc * ((decode_counts / layer_count) ** 2).sum(axis=0)
         # A standby that takes over needs room for the weights, or it evicts other second copies.
         spare_bytes = free_bytes - parameters.failover_layer_count * snapshot.weight_bytes.mean()
         prices += self._price_exposure(spare_bytes, decode_counts, layer_count) * parameters.x_spare
@@ -169,7 +175,6 @@ class PlanScorer:
         slot_counts = np.floor(free_bytes / snapshot.cache_bytes)
         slot_counts = np.clip(slot_counts, 0, snapshot.plan.shape[1] - decode_counts)
         missing_counts = np.maximum(copy_counts - slot_counts[snapshot.is_usable].sum(axis=0), 0)
-        k = snapshot.model.parameters.x_concave
-        missing_counts = k * np.log1p(missing_counts / k)
+        missing_counts = np.minimum(missing_counts, snapshot.model.parameters.x_concave + missing_counts / 20)
         prices: FloatArray = snapshot.model.parameters.exposure_price * missing_counts
         return prices
