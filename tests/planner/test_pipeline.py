@@ -48,7 +48,7 @@ def test_the_loss_of_any_node_needs_no_replay_and_no_transfer(index):
     pool.run(0.1)
     assert not pool.needs_recovery
     assert pool.replay_count == 0
-    assert pool.predict_rate() > 0.5 * rate
+    assert pool.predict_rate() > 0.55 * rate
 
 
 def test_a_slow_node_is_relieved_at_once():
@@ -88,6 +88,12 @@ def test_a_constant_load_moves_no_layer():
     pool = Pool(EIGHT_NODES, 24, 128).run(60)
     cutover_count = len(pool.cutovers)
     assert len(pool.run(300).cutovers) == cutover_count
+
+
+def test_searches_become_rare_while_nothing_changes():
+    pool = Pool(EIGHT_NODES[:3], 8, 16).run(90)
+    search_count = pool.planner._policy._search_count
+    assert pool.run(60).planner._policy._search_count - search_count <= 3
 
 
 @pytest.mark.parametrize("standby_mode", ["warm", "weights", "off"])
