@@ -1,6 +1,8 @@
 """The samplers' threads and their process."""
 
 import asyncio
+import contextlib
+import math
 import threading
 
 import msgspec
@@ -28,9 +30,13 @@ def create_next_job(request_id, token_index):
     return SamplerJob(SamplerId(0, request_id), token_index, [1])
 
 
-def find_processes():
-    children = psutil.Process().children()
-    return [child for child in children if "layerpool.coordinator.samplers" in child.cmdline()]
+def find_sampler_processes(parent=None):
+    processes = []
+    for child in (parent or psutil.Process()).children():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if "layerpool.coordinator.samplers" in child.cmdline():
+                processes.append(child)
+    return processes
 
 
 async def test_slow_sampler_delays_no_fast_one_of_any_key(monkeypatch):
@@ -82,12 +88,12 @@ async def samplers(tmp_path):
             pass
         return batch[0]
 
-    samplers.model, samplers.run_job = model, run_job
+    samplers.model, samplers.run_job, samplers.results = model, run_job, results
     supervisor = asyncio.create_task(tasks.supervise_tasks())
     yield samplers
     supervisor.cancel()
     await asyncio.wait([supervisor])
-    assert not find_processes()
+    assert not find_sampler_processes()
 
 
 async def test_process_gives_the_same_parameters_after_its_loss(samplers):
@@ -99,7 +105,7 @@ async def test_process_gives_the_same_parameters_after_its_loss(samplers):
     assert (await samplers.run_job(next_job)).parameters == expected
 
     await samplers.run_job(create_job("a"))
-    [child] = find_processes()
+    [child] = find_sampler_processes()
     child.kill()
     result = await samplers.run_job(next_job)
     assert (result.parameters, result.error) == (None, "")
@@ -108,12 +114,34 @@ async def test_process_gives_the_same_parameters_after_its_loss(samplers):
 
 async def test_process_that_stops_answering_is_replaced(samplers, monkeypatch):
     await samplers.run_job(create_job("a"))
-    [child] = find_processes()
+    [child] = find_sampler_processes()
     child.suspend()
     with monkeypatch.context() as patch:
-        patch.setattr(process, "MAX_SILENT_SECOND_COUNT", 1)
+        patch.setattr(process, "MAX_SILENCE_S", math.inf)  # its lack of CPU time must suffice
         assert (await samplers.run_job(create_job("a"))).parameters is None
     assert (await samplers.run_job(create_job("a"))).parameters is not None
+
+
+async def test_request_that_ends_the_process_fails_no_other(samplers, monkeypatch):
+    write_commands = process.encode_frame
+
+    def encode_frame(commands):
+        if any(command.sampler_id.request_id == "fatal" for command in commands):
+            return process.LENGTH_PREFIX.pack(1) + b"\xc1"  # invalid, so the process exits
+        return write_commands(commands)
+
+    monkeypatch.setattr(process, "encode_frame", encode_frame)
+    jobs = {request_id: create_job(request_id) for request_id in ("fatal", "a", "b")}
+    errors = {}
+    samplers.submit_commands(jobs.values())
+    while len(errors) < len(jobs):
+        for result in await samplers.results.get():
+            request_id = result.sampler_id.request_id
+            if result.error or result.parameters is not None:
+                errors[request_id] = result.error
+            else:
+                samplers.submit_commands([jobs[request_id]])
+    assert [request_id for request_id, error in errors.items() if error] == ["fatal"]
 
 
 async def test_request_fails_if_the_process_keeps_ending(samplers):

@@ -3,10 +3,12 @@
 from typing import Annotated, Literal
 
 import openai
+import psutil
 import pydantic
 import pytest
 
 from layerpool.models.reference import generate_results
+from tests.coordinator.test_samplers import find_sampler_processes
 from tests.pool.structured_load import StructuredLoad, check_answers, run_faults
 
 QUESTION = "Add a red chair to the catalogue."
@@ -100,4 +102,19 @@ def test_answers_stay_exact_when_the_leader_dies(start_pool, tiny_model_path):
         pool.kill_host(pool.get_status().pipelines[0].leader)
         load.wait_for_answers(len(load.answers) + 30)
     assert load.resume_count > 0
+    check_answers(tiny_model_path, load.answers)
+
+
+def test_answers_stay_exact_when_the_sampler_process_ends_or_stops(local_pool, tiny_model_path):
+    coordinator = psutil.Process(local_pool.get_pid("coordinator-0"))
+    with StructuredLoad(local_pool, stream_count=10) as load:
+        # Four losses in a row, each before the new process has answered, fail no request.
+        for faults in (["kill"], ["suspend"], ["kill", "suspend", "kill", "kill"]):
+            load.wait_for_answers(len(load.answers) + 10)
+            for fault in faults:
+                load.wait_until(lambda: find_sampler_processes(coordinator))
+                [child] = find_sampler_processes(coordinator)
+                getattr(child, fault)()
+                load.wait_until(lambda child=child: not child.is_running())
+        load.wait_for_answers(len(load.answers) + 10)
     check_answers(tiny_model_path, load.answers)

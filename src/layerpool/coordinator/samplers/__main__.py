@@ -15,13 +15,12 @@ from pathlib import Path
 
 import msgspec
 
-from layerpool.coordinator.samplers.frames import LENGTH_PREFIX, encode_frame
+from layerpool.coordinator.samplers.frames import HEARTBEAT_INTERVAL_S, LENGTH_PREFIX, encode_frame
 from layerpool.coordinator.samplers.threads import SamplerThreads
 from layerpool.models.directory import open_model
 from layerpool.protocol.sampler_jobs import SamplerCommand, SamplerResult
 
 GIL_SWITCH_INTERVAL_S = 0.0002  # a fast sampler takes the GIL several times for each mask
-HEARTBEAT_INTERVAL_S = 0.5
 
 
 def read_commands(handle_commands: Callable[[list[SamplerCommand]], object]) -> None:
@@ -34,7 +33,8 @@ def read_commands(handle_commands: Callable[[list[SamplerCommand]], object]) -> 
 
 
 async def serve_samplers(model_directory: Path, tokenizer_digest: str) -> None:
-    output = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
+    # The pipe stays open until the exit, so that the coordinator reads the true exit code.
+    output = os.fdopen(os.dup(sys.stdout.fileno()), "wb", closefd=False)
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # a library's output must not corrupt a frame
     model = open_model(model_directory)
     if model.tokenizer_digest != tokenizer_digest:

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 import msgspec
 
 LENGTH_PREFIX = struct.Struct("<I")
+HEARTBEAT_INTERVAL_S = 0.2  # a heartbeat is an empty array of results
 
 
 def encode_frame(items: Sequence[msgspec.Struct]) -> bytes:
