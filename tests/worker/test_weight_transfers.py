@@ -9,6 +9,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from layerpool.environment import get_time_s
 from layerpool.errors import LayerpoolError
 from layerpool.models.directory import open_model
 from layerpool.protocol.epochs import Stamp
@@ -21,6 +22,8 @@ from layerpool.transport.tasks import TaskSet
 from layerpool.worker.host import Directory, Host
 from layerpool.worker.runtime import WorkerRuntime
 from layerpool.worker.weights import disk as weight_disk
+from layerpool.worker.weights import download, loader
+from layerpool.worker.weights import server as weight_server
 from layerpool.worker.weights.server import WeightServer
 from tests.transport.test_endpoint import create_credentials
 from tests.worker.test_replication import wait_until
@@ -144,6 +147,26 @@ async def test_weights_come_from_the_disks_of_several_peers_and_not_from_the_ori
     assert all(sent_bytes) and sum(sent_bytes) == pool.layer_bytes
     assert pool.origin.server.sent_bytes == 0
     await wait_until(worker.get_path(3).exists)
+
+
+async def test_connections_to_busy_sources_are_limited_after_a_burst(pool, monkeypatch):
+    worker, source, _ = pool.peers
+    source.store_layers([3])
+    connect, connection_times_s = worker.endpoint.connect, []
+
+    def record_connection(*arguments):
+        connection_times_s.append(get_time_s())
+        return connect(*arguments)
+
+    monkeypatch.setattr(worker.endpoint, "connect", record_connection)
+    monkeypatch.setattr(download, "MAX_REFUSAL_BURST_COUNT", 2)
+    monkeypatch.setattr(loader, "RETRY_DELAY_S", 0)
+    with monkeypatch.context() as patch:
+        patch.setattr(weight_server, "MAX_PEER_UPLOAD_COUNT", 0)
+        worker.assign_holdings(Holding(3, is_urgent=True))
+        await wait_until(lambda: len(connection_times_s) >= 6)
+    assert connection_times_s[5] - connection_times_s[0] > 2.5 * download.REFUSAL_INTERVAL_S
+    await worker.wait_for_layer(3)
 
 
 async def test_a_download_leaves_a_source_that_becomes_throttled(pool):

@@ -29,6 +29,9 @@ from layerpool.worker.host import DigestVerifier
 SOURCE_COUNTS = {TrafficClass.URGENT: 3, TrafficClass.REPAIR: 2, TrafficClass.PREFETCH: 1}
 MAX_PENDING_WRITE_COUNT = 8
 BUSY_SOURCE_TIMEOUT_S = 1.0
+REFUSAL_INTERVAL_S, MAX_REFUSAL_BURST_COUNT = 0.5, 20
+"""Limits the connections that a busy source refuses. Each costs both ends a TLS handshake, so
+without a limit the waiting workers of a large pool keep their sources busy."""
 CORRUPT_SOURCE_DELAY_S = 60.0
 UNREACHABLE_SOURCE_DELAY_S = 60.0
 
@@ -134,6 +137,7 @@ class WeightClient:
         self._corrupt_until_s: dict[tuple[str, int], float] = {}
         self._unreachable_until_s: dict[str, float] = {}
         self._single_source_layers: set[int] = set()
+        self._next_connection_s = -math.inf  # see `REFUSAL_INTERVAL_S`
 
     def get_corrupt_sources(self, layer: int) -> list[str]:
         return [name for name, key in self._corrupt_until_s if key == layer]
@@ -225,6 +229,8 @@ class WeightClient:
                 else:
                     outcome = Outcome.BUSY if chunk.status == "busy" else Outcome.FAILED
 
+        if (delay_s := self._next_connection_s - get_time_s()) > 0:
+            await asyncio.sleep(delay_s)
         try:
             async with self._endpoint.connect(address, "weights") as connection:
                 client = ChunkClient(connection)
@@ -233,4 +239,7 @@ class WeightClient:
             logger.info("transfer of layer %d from %r failed: %r", layer, name, error)
             self._unreachable_until_s[name] = get_time_s() + UNREACHABLE_SOURCE_DELAY_S
             return Outcome.FAILED
+        if outcome is Outcome.BUSY and busy_until_s == -math.inf:
+            earliest_s = get_time_s() - MAX_REFUSAL_BURST_COUNT * REFUSAL_INTERVAL_S
+            self._next_connection_s = max(self._next_connection_s, earliest_s) + REFUSAL_INTERVAL_S
         return outcome
