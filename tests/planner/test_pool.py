@@ -90,6 +90,14 @@ def test_a_brief_absence_keeps_the_membership():
     assert get_memberships(converge_layout(layout, nodes)).keys() == nodes.keys()
 
 
+def test_a_pipeline_outlasts_a_brief_absence_of_its_members():
+    layout = converge_layout(PoolLayout(), NODES)
+    absent_names = layout.pipelines[0].nodes[1:]
+    nodes = {name: view for name, view in NODES.items() if name not in absent_names}
+    assert converge_layout(layout, nodes, absent_s=3.0) is layout
+    assert 0 not in converge_layout(layout, nodes, absent_s=30.0).pipelines
+
+
 def test_nodes_that_join_one_by_one_form_new_pipelines():
     layout, nodes = PoolLayout(), {}
     for name, view in select_nodes(4 * PIPELINE_NODE_COUNT).items():

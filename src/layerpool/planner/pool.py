@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from bisect import bisect_left
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
@@ -26,7 +27,7 @@ COPY_COUNT = 2.75  # of each layer with its cache: the owner's and the standbys'
 CACHE_TOKENS_PER_NODE = 22_000  # at peak load, with headroom
 MIN_RELATIVE_RATE = 0.25  # a node with less of the median speed or link rate adds no capacity
 ABSENCE_TIMEOUT_S = 120.0
-RESTART_TIMEOUT_S = 10.0  # wait for absent members before merging pipelines of which none can run
+RESTART_TIMEOUT_S = 10.0  # wait for absent members before removing a pipeline that cannot run
 MAX_SIZE_RATIO = 2.5  # pipelines this much too large are split even if the weights must be fetched
 IMBALANCE_RATIO = 1.6  # of total speeds, above which a node changes pipeline
 
@@ -155,7 +156,9 @@ class _PoolPlanner:
                 max(failed_ids, key=lambda i: len(self.nodes.keys() & self.pipelines[i].nodes))
             )
         for pipeline_id in failed_ids:
-            del self.pipelines[pipeline_id]
+            members = self.pipelines[pipeline_id].nodes
+            if all(absent_durations_s.get(n, math.inf) >= RESTART_TIMEOUT_S for n in members):
+                del self.pipelines[pipeline_id]
 
     def distribute_nodes(self, names: list[str], pipelines: list[_Pipeline]) -> None:
         """Give each node, fastest first, to a pipeline with little speed that lacks its layers."""
