@@ -1,8 +1,8 @@
 """Loads real coordinators with many cheap workers and streams on one machine.
 
 The model, the mix of desktops and the API keys are those of company.toml. Prompts are short, links
-are unlimited, and layers sleep instead of computing, so only the coordinators' figures count.
-With several coordinators, the first pipeline's leader is killed after the measurement.
+are unlimited, memory is ample, and layers sleep instead of computing, so only the coordinators'
+figures count. With several coordinators, the first pipeline's leader is then killed.
 """
 
 from __future__ import annotations
@@ -39,6 +39,7 @@ from layerpool.testbed.scenario import LengthDistribution, read_scenario
 
 SCENARIO = read_scenario(Path(__file__).parent / "scenarios" / "company.toml")
 SCALE = 512
+WEIGHT_SCALE = 16  # divides the weights further, since one machine copies them for all workers
 PROMPT_TOKENS = LengthDistribution(median=4, sigma=0.5, max=16)
 START_TIMEOUT_S = 600.0
 SETTLING_S = 15.0
@@ -56,12 +57,12 @@ class ShortPromptWorkload(Workload):
 
 
 def create_model(layer_count: int) -> Path:
-    """Keep the model's total size and cost. A worker's CPU time grows with `layer_count`."""
+    """Keep the model's total cache size and cost. A worker's CPU time grows with `layer_count`."""
     model, ratio = SCENARIO.model, SCENARIO.model.layer_count / layer_count
     table = msgspec.structs.replace(
         model,
         layer_count=layer_count,
-        layer_weight_bytes=round(model.layer_weight_bytes * ratio),
+        layer_weight_bytes=round(model.layer_weight_bytes * ratio / WEIGHT_SCALE),
         cache_bytes_per_token=round(model.cache_bytes_per_token * ratio),
         batch_cost_ms=model.batch_cost_ms * ratio,
         token_cost_ms=model.token_cost_ms * ratio,
