@@ -63,6 +63,8 @@ class PlanTransitions:
                 return
             term.enter_phase(now_s, Phase.RECOVERING)
             self._failure_reason = failure.reason
+        if term.phase is Phase.FENCING:  # an owner may load a layer after its fence report
+            self._complete_fence(now_s)
         if term.phase is Phase.RUNNING:
             term.epochs.settle_plans(now_s, term.scheduler, healthy, self._assignments.serial)
         if term.phase is not Phase.FENCING and not self._follow_planner(now_s, healthy):
@@ -99,11 +101,14 @@ class PlanTransitions:
         self.update_plans(now_s)
 
     def record_fence_report(self, now_s: float, report: FenceReport) -> None:
-        """Resume the sequences once every owner has reported."""
+        plan = self._term.epochs.live_plans[-1]
+        if plan.incarnations.get(report.stamp.node) == report.stamp.incarnation:
+            self._fence_reports[report.stamp.node] = report
+            self._complete_fence(now_s)
+
+    def _complete_fence(self, now_s: float) -> None:
+        """Resume the sequences if every owner has reported, and can run its stages."""
         term, plan = self._term, self._term.epochs.live_plans[-1]
-        if plan.incarnations.get(report.stamp.node) != report.stamp.incarnation:
-            return
-        self._fence_reports[report.stamp.node] = report
         healthy = term.members.update_healthy_members(now_s)
         is_complete = self._fence_reports.keys() >= plan.incarnations.keys()
         if not is_complete or any(term.epochs.find_failed_owner(healthy, r) for r in Route):
