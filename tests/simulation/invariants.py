@@ -367,15 +367,15 @@ class InvariantChecker:
                     owners[layer].append(self._pool.machines[name].node)
         return {} if self.is_revoked(plans[-1]) else owners
 
-    def _check_layer(self, layer, nodes, lengths):
+    def _check_layer(self, layer, nodes, lengths, owners_name="the owners"):
         """One of `nodes` must have the weights, and one each of `lengths`, by sequence id."""
         if not any(layer in node.layers for node in nodes):
-            self._fail("make-before-break", f"no owner of layer {layer} has its weights")
+            self._fail("make-before-break", f"{owners_name} of layer {layer} lack its weights")
         sequence_ids = list(lengths)
         present_lengths = [node.caches.get_lengths(layer, sequence_ids) for node in nodes]
         for sequence_id, *present in zip(sequence_ids, *present_lengths, strict=True):
             if max(present) < lengths[sequence_id]:
-                description = f"layer {layer} lacks cache of sequence {sequence_id}"
+                description = f"{owners_name} of layer {layer} lack cache of sequence {sequence_id}"
                 self._fail("make-before-break", description)
 
     def _check_ownership(self, controller):
@@ -411,4 +411,4 @@ class InvariantChecker:
         for (end_term, layer, sequence_id), end in self._prompt_route_ends.items():
             if owners and end_term == term:
                 self._pool.counts["prompt_owner_check"] += 1
-                self._check_layer(layer, owners[layer], {sequence_id: end})
+                self._check_layer(layer, owners[layer], {sequence_id: end}, "the prompt owners")
