@@ -98,6 +98,10 @@ class InvariantChecker:
         if not key.endswith("/plan"):
             return
         plan = msgspec.json.decode(value, type=Plan)
+        all_layers = list(range(self._pool.model.manifest.layer_count))
+        for stages in filter(None, (plan.stages, plan.prompt_stages)):
+            if [layer for stage in stages for layer in stage.layers] != all_layers:
+                self._fail("provenance", f"epoch {plan.epoch} has the incomplete route {stages}")
         if plan not in self._stored_plans[-20:]:
             self._stored_plans.append(plan)
             self._count_plan(plan)

@@ -113,7 +113,7 @@ def test_prompt_owner_that_does_not_catch_up_is_detected(
     monkeypatch, lagging_prompt_owners, plant_bug
 ):
     plant_bug(monkeypatch)
-    with pytest.raises(InvariantError, match=r"^make-before-break: the prompt owners .* lack cache"):
+    with pytest.raises(InvariantError, match=r"^make-before-break: the prompt owners of layer"):
         list(run_pools(monkeypatch, BusyPool, MAX_DETECTION_POOL_COUNT))
 
 

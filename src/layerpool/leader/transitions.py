@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from itertools import starmap
+from collections.abc import Callable
 
 from layerpool.leader.assignments import AssignmentSender
 from layerpool.leader.epochs import MAX_LIVE_PLAN_COUNT
@@ -14,7 +14,7 @@ from layerpool.leader.sequence_state import SequenceStateSender
 from layerpool.leader.term import Phase, Term
 from layerpool.planner.interface import Decision
 from layerpool.protocol.messages import FenceReport, ProbeRequest, Revocation
-from layerpool.protocol.plans import Plan, create_stages, get_owners
+from layerpool.protocol.plans import Plan, Stage, create_stages, get_owners
 from layerpool.protocol.routes import Route
 from layerpool.settings import CutoverMode
 
@@ -23,6 +23,29 @@ COLD_FAILOVER_DELAY_S = 3.0
 STOPPED_OWNER_DELAY_S = 60.0
 """Instead, if the owner has only stopped computing: the time in which its cache is copied."""
 BARRIER_MICROBATCH_OFFSET = 10_000
+
+
+def repair_prompt_route(
+    decode_stages: tuple[Stage, ...],
+    prompt_stages: tuple[Stage, ...],
+    holds_layer: Callable[[str, int], bool],
+) -> tuple[Stage, ...]:
+    """Give each layer that its prompt owner no longer holds to its decode owner.
+
+    The result is empty if it equals `decode_stages`, or if only the repair gives a node two stages:
+    a planner with one stage for each node would omit the other's layers from its next route.
+    """
+
+    def has_repeated_node(stages: tuple[Stage, ...]) -> bool:
+        return len({stage.node for stage in stages}) < len(stages)
+
+    decode_owners = get_owners(decode_stages)
+    stages = create_stages(
+        name if holds_layer(name, layer) else decode_owners[layer]
+        for layer, name in get_owners(prompt_stages).items()
+    )
+    is_supported = has_repeated_node(prompt_stages) or not has_repeated_node(stages)
+    return stages if is_supported and stages != decode_stages else ()
 
 
 class PlanTransitions:
@@ -131,14 +154,12 @@ class PlanTransitions:
         if not term.port.is_lease_valid():
             return
 
-        def select_owner(layer: int, name: str) -> str:
+        def holds_layer(name: str, layer: int) -> bool:
             member = healthy.get(name)
             is_same = member is not None and member.incarnation == plan.incarnations[name]
-            return name if is_same and healthy[name].holds_layers([layer]) else decode_owners[layer]
+            return is_same and healthy[name].holds_layers([layer])
 
-        decode_owners = get_owners(plan.stages)
-        stages = create_stages(starmap(select_owner, get_owners(plan.prompt_stages).items()))
-        stages = () if stages == plan.stages else stages
+        stages = repair_prompt_route(plan.stages, plan.prompt_stages, holds_layer)
         term.scheduler.revoke_prompt_route(now_s)
         new_plan = term.epochs.propose_plan(
             plan.stages,
