@@ -54,7 +54,26 @@ followed by a bare object would teach it a form that is not a call.
 The openai SDKs' helpers take a choice's first chunk as its state. An empty first chunk is sent only with `logprobs` or `n` > 1,
 where they need it. Sending it always, as OpenAI does, would break each program that relies on one chunk for each token.
 
-## Not done
+## Python's syntax
 
-Llama 3.2's Python-style calls and Llama's built-in tools (`name.call(...)`) need a second grammar for schemas. The
-templates ask for neither when a request passes `tools`.
+Llama's model cards give `[f(a=1)]` and `<|python_tag|>f.call(a=1)`. Three designs were considered:
+
+| Design | Why not |
+| --- | --- |
+| No grammar; the parser takes a whole answer that is a valid list of calls | `required` and response formats would still mask the model's own answer. |
+| One grammar of Python literals, and validation at the end | `a="5"` for an integer would end in an error where the JSON form is corrected. |
+| The schema's rules a second time, with both kinds of quotes and Python's constants | Chosen. |
+
+The second translation doubles the compile time: 0.06 to 0.14 s for 30 tools of 5 parameters, and 0.37 to 0.79 s for 128 of 7
+(one run each), against a limit of 1 s. So the forms are on only up to half of the limit on the schemas' size.
+
+Any answer that starts with `[` now passes through a lazy lexeme. That showed an older loss: after such a prefix, as after
+`{"name": "`, the text could not be followed by `<|python_tag|>`.
+
+## Published templates
+
+The tests use small templates. 26 published ones, as the trl package ships them (Llama 3 to 3.2, Mistral 7B to Nemo, Qwen2 to Qwen3,
+DeepSeek R1's distillations, SmolLM and others), rendered five histories with and without tools, and each text had to occur once.
+Two faults appeared. A system message without any other was dropped by Mistral 7B v0.1's template and refused by Llama's with tools.
+Qwen3-Coder's `<function=name>` with XML parameters passed for Llama's form; it now gets the instructions of any other template.
+No weights of these families were available.

@@ -12,7 +12,9 @@ import pytest
 from layerpool.gateway.answer_parser import AnswerParser
 from layerpool.gateway.text import OutputDecoder
 from layerpool.models.answer_syntax import create_answer_syntax
+from layerpool.models.grammar import GrammarError
 from layerpool.models.interface import SamplingParameters
+from layerpool.models.output_grammar import MAX_PYTHON_SCHEMA_BYTES
 from layerpool.models.sampling import sample_tokens
 from layerpool.models.sampling_fields import SamplingFields
 from layerpool.models.sequence_sampler import SequenceSampler
@@ -88,6 +90,11 @@ CALLS = [
     ),
     ("llama", f'{LLAMA_CALL}; {{"name":"add_all","parameters":{{}}}}', [ADD, ADD_ALL]),
     ("llama", f"<function=add>{A}</function>\n<function=add_all>{{}}</function>", [ADD, ADD_ALL]),
+    ("llama", """[add(a='}"')]""", [ADD]),
+    ("llama", '[ add_all(), add(a = "}\\"")\n]', [ADD_ALL, ADD]),
+    ("llama", """<|python_tag|>[add(a='}"'),add_all()]""", [ADD, ADD_ALL]),
+    ("llama", '<|python_tag|>add.call(a="}\\"")', [ADD]),
+    ("llama", "<|python_tag|>add_all.call(); add_all.call()", [ADD_ALL, ADD_ALL]),
 ]
 
 
@@ -203,10 +210,11 @@ def test_each_form_is_a_call_in_each_mode(tmp_path, marker_kind, tool_format, te
         ("mistral", f'[TOOL_CALLS][{{"name": "add", "arguments": {A}}}]'),
         ("mistral-args", f"[TOOL_CALLS]add[ARGS]{A}"),
         ("llama", f"<|python_tag|>{LLAMA_CALL}"),
+        ("llama", """<|python_tag|>add.call(a='}"')"""),
     ],
 )
-def test_call_follows_text(tmp_path, marker_kind, tool_format, text):
-    content = 'a <tool {"name": "ana"} [ 青'
+@pytest.mark.parametrize("content", ['a <tool {"name": "ana"} [ 青', "[a](b) ", '{"name": "a"}'])
+def test_call_follows_text(tmp_path, marker_kind, tool_format, text, content):
     model = ScriptedModel(tmp_path, tool_format, marker_kind)
     assert model.answer_with(content + text, TOOLS) == ("", content, [ADD])
 
@@ -220,6 +228,11 @@ def test_call_follows_text(tmp_path, marker_kind, tool_format, text):
         ("llama", f'{{"step": {LLAMA_CALL}}}'),
         ("llama", '{"name": "ana", "parameters": {"b": 1}}'),
         ("llama", '{"name": "add", "age": 3}'),
+        ("llama", "[address(a=1)]"),
+        ("llama", "[add](https://example.com)"),
+        ("llama", "Write [add_all()] or add_all.call()."),
+        ("llama", "add_all.call()"),
+        ("hermes", "[add_all()]"),
         ("hermes", f'{{"name": "add", "arguments": {A}}}'),
         ("hermes", "Calls start with <tool_call> and end with </tool_call>."),
         ("hermes", "Reasoning starts with <think> and ends with </think>."),
@@ -253,6 +266,72 @@ def test_json_answer_is_not_a_call(tmp_path, tool_format, value):
     )
     for response_format in (JSON_OBJECT, exact_format):
         assert model.answer_with(text, TOOLS | response_format) == ("", text, [])
+
+
+def create_tool(schema):
+    return {"tools": [{"type": "function", "name": "f", "parameters": schema}]}
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        {"a": 1, "b": -2.5e-07, "c": 2**70},
+        {"a": True, "b": None, "None": [False, [], {}]},
+        {"text": 'it\'s "x=1"), True \\ \n \x00 é 青 😀', "other": "it's", "empty": ""},
+        {"a": {"b=": {"True": ["c", 1]}}, "user-id": 7},
+        {},
+    ],
+)
+def test_python_arguments_become_json(tmp_path, arguments):
+    model = ScriptedModel(tmp_path, "llama")
+    types = {int: "integer", float: "number", str: "string", bool: "boolean"}
+    typed = {k: {"type": types[type(v)]} if type(v) in types else {} for k, v in arguments.items()}
+    exact = {key: {"const": value} for key, value in arguments.items()}
+    for schema in ({"type": "object"}, create_object_schema(**typed), {"properties": exact}):
+        for format_value in (repr, json.dumps):
+            keywords = ", ".join(f"{k}={format_value(v)}" for k, v in reversed(arguments.items()))
+            _, content, calls = model.answer_with(f"[f({keywords})]", create_tool(schema))
+            assert (content, [json.loads(text) for _, text in calls]) == ("", [arguments])
+
+
+@pytest.mark.parametrize(
+    ("keywords", "forbidden"),
+    [
+        ("", ")"),
+        ("a='1'", "'1')"),
+        ("a=1, a=1", "a=1)"),
+        ("a=1, c=1", "c=1)"),
+        ("a=1, b='AB1'", "1')"),
+        ("1", "1)"),
+    ],
+)
+def test_python_arguments_follow_the_schema(tmp_path, keywords, forbidden):
+    model = ScriptedModel(tmp_path, "llama")
+    schema = create_object_schema(a={"type": "integer"}, b={"pattern": "^[A-Z]+$"})
+    model.start_request(create_tool(schema | {"required": ["a"]}))
+    suffix = model.find_forbidden_suffix(model.encode_answer(f"[f({keywords})]"))
+    assert suffix.replace("▁", " ").lstrip() == f"{forbidden}]</s>"
+
+
+def test_python_call_is_text_beside_large_schemas(tmp_path):
+    fields = create_tool({"description": "a" * MAX_PYTHON_SCHEMA_BYTES})
+    assert ScriptedModel(tmp_path, "llama").answer_with("[f(a=1)]", fields) == ("", "[f(a=1)]", [])
+
+
+def test_python_arguments_are_validated(tmp_path):
+    model = ScriptedModel(tmp_path, "llama")
+    with pytest.raises(GrammarError, match="function 'f': invalid answer"):
+        model.answer_with(
+            "[f(a=[1, 1])]", create_tool({"properties": {"a": {"uniqueItems": True}}})
+        )
+
+
+@pytest.mark.parametrize("text", ["[true, false]", '[\n  "add(a=1)"\n]', "[]"])
+def test_json_array_is_not_a_python_call(tmp_path, text):
+    model = ScriptedModel(tmp_path, "llama")
+    fields = create_tool({"type": "object"}) | create_format({"type": "array"})
+    assert model.answer_with(text, fields) == ("", text, [])
+    assert model.answer_with("[f(a=1)]", fields) == ("", "", [("f", '{"a": 1}')])
 
 
 def test_instance_of_a_schema_with_the_members_of_a_call_is_an_answer(tmp_path):

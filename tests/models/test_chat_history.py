@@ -155,3 +155,21 @@ def test_history_that_the_template_accepts_is_unchanged():
     messages = [{"role": "assistant", "content": "Hello."}, USER, USER, SYSTEM]
     expected = "".join(f"<|im_start|>{m['role']}\n{m['content']}<|im_end|>\n" for m in messages)
     assert render_prompt("hermes", messages, []) == expected + "<|im_start|>assistant"
+
+
+@pytest.mark.parametrize(
+    "ending",
+    ["", '{{ raise_exception("no user") if not messages[1:] and messages[0].role == "system" }}'],
+)
+def test_system_message_without_another_reaches_the_prompt(ending):
+    template = ChatTemplate(*[MISTRAL.replace("and loop.last", "and loop.first") + ending] * 2, {})
+    assert template.render_prompt([SYSTEM], TOOLS, {}).endswith("[INST]rule[/INST]")
+
+
+def test_call_with_xml_parameters_is_not_a_llama_call():
+    source = (
+        "{{ tools }}{% for m in messages %}{{ m.content }}{% for call in m.tool_calls %}"
+        "<tool_call><function={{ call.function.name }}></function></tool_call>"
+        "{% endfor %}{% endfor %}"
+    )
+    assert ChatTemplate(source, source, {}).tool_traits.tool_format is None

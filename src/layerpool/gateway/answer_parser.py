@@ -13,6 +13,7 @@ from layerpool.gateway.text import remove_markers
 from layerpool.models.answer_syntax import AnswerSyntax
 from layerpool.models.interface import JsonObject
 from layerpool.models.schemas.documents import normalize_schema
+from layerpool.models.schemas.python_syntax import convert_keywords
 from layerpool.models.schemas.validation import create_validator, find_violation
 
 CALL_ID_LENGTH = 9  # Mistral's templates reject any other length
@@ -58,9 +59,9 @@ class AnswerParser:
         self._is_last = False
         self._delta = AnswerDelta()
         self._strips_newlines = self.has_reasoning  # at the start of reasoning and of its answer
-        self._scanner = _ObjectScanner()
+        self._scanner = _BracketScanner()
         self._is_first_delta = False
-        self._unnamed_arguments = ""
+        self._buffered_arguments = ""
 
     @property
     def ends_with_call(self) -> bool:
@@ -129,10 +130,21 @@ class AnswerParser:
         return True
 
     def _parse_arguments(self) -> bool:
-        call = self.calls[-1]
-        if not call.arguments:
+        if not self.calls[-1].arguments:
             self._text = self._text.lstrip()
-        arguments = self._take_text(self._scanner.find_end(self._text))
+        return self._add_arguments(self._take_text(self._scanner.find_end(self._text)))
+
+    def _parse_keywords(self) -> bool:
+        """Python's keyword arguments are converted to JSON at their end."""
+        self._buffered_arguments += self._take_text(self._scanner.find_end(self._text))
+        if not self._scanner.is_complete and not self._is_last:
+            return self._add_arguments("")
+        text, self._buffered_arguments = self._buffered_arguments, ""
+        return self._add_arguments(convert_keywords(text))
+
+    def _add_arguments(self, arguments: str) -> bool:
+        """Return whether the call is complete."""
+        call = self.calls[-1]
         call.arguments += arguments
         if arguments or self._is_first_delta:
             self._delta.calls.append(
@@ -146,12 +158,12 @@ class AnswerParser:
     def _parse_unnamed_call(self) -> bool:
         """A stream names a call in its first delta, so arguments wait for a name after them."""
         if not self._scanner.is_complete:
-            self._unnamed_arguments += self._take_text(self._scanner.find_end(self._text))
+            self._buffered_arguments += self._take_text(self._scanner.find_end(self._text))
         match = self._find(self._syntax.name_after_arguments, is_anchored=True)
         if not self._scanner.is_complete or match is None or match.partial:
             return False
         self._start_call(match)
-        self._text, self._unnamed_arguments = self._unnamed_arguments + self._text, ""
+        self._text, self._buffered_arguments = self._buffered_arguments + self._text, ""
         return True
 
     def _parse_separator(self) -> bool:
@@ -165,13 +177,16 @@ class AnswerParser:
     def _start_call(self, head: regex.Match[str]) -> None:
         """`_text` starts with `head`."""
         self._take_text(len(head[0]))
-        self._scanner = _ObjectScanner()
+        self._scanner = _BracketScanner()
         if not (name := _get_name(head)):
             self._state = self._parse_unnamed_call
             return
         digest = blake3(f"{self._request_id}/{len(self.calls)}".encode()).hexdigest()
         self.calls.append(ToolCall(digest[:CALL_ID_LENGTH], name))
         self._is_first_delta, self._state = True, self._parse_arguments
+        if head[0].endswith("("):
+            self._scanner, self._state = _BracketScanner("()"), self._parse_keywords
+            self._scanner.find_end("(")
 
     def _find(self, expression: str, is_anchored: bool = False) -> regex.Match[str] | None:
         """Return the first match in `_text`, or a partial one that later text may complete."""
@@ -194,25 +209,28 @@ class AnswerParser:
         return text
 
 
-class _ObjectScanner:
-    """Finds the end of a JSON object that arrives in parts."""
+class _BracketScanner:
+    """Finds the end of a JSON object, or of Python's arguments, in a text that arrives in parts."""
 
-    def __init__(self) -> None:
+    def __init__(self, brackets: str = "{}") -> None:
         self.is_complete = False
-        self._open_brace_count = 0
-        self._is_in_string = self._is_escaped = False
+        self._brackets = brackets
+        self._depth = 0
+        self._quote = ""  # of the open string
+        self._is_escaped = False
 
     def find_end(self, text: str) -> int:
-        """Return the length of the prefix of `text` that belongs to the object."""
+        """Return the length of the prefix of `text` that is within the brackets."""
         for offset, character in enumerate(text):
-            if self._is_in_string:
-                self._is_in_string = self._is_escaped or character != '"'
+            if self._quote:
+                if character == self._quote and not self._is_escaped:
+                    self._quote = ""
                 self._is_escaped = not self._is_escaped and character == "\\"
-            elif character == '"':
-                self._is_in_string = True
-            elif character in "{}":
-                self._open_brace_count += 1 if character == "{" else -1
-                if self._open_brace_count == 0:
+            elif character in "\"'":
+                self._quote = character
+            elif character in self._brackets:
+                self._depth += 1 if character == self._brackets[0] else -1
+                if self._depth == 0:
                     self.is_complete = True
                     return offset + 1
         return len(text)
@@ -225,7 +243,7 @@ def _get_name(head: regex.Match[str]) -> str:
 
 def _is_call(text: str, head: regex.Match[str], syntax: AnswerSyntax) -> bool:
     """`text` starts with `head`, and the grammar has admitted it as an answer or as calls."""
-    end = head.end() + _ObjectScanner().find_end(text[head.end() :])
+    end = head.end() + _BracketScanner().find_end(text[head.end() :])
     ending = "".join(text[end:].split())
     if ending != "}":
         return ending.startswith("};")  # only a call has a separator

@@ -14,7 +14,6 @@ from layerpool.models.tool_formats import (
     CALL_ID_REGEX,
     NAME,
     SPACE,
-    TOOL_CALL_FORMATS,
     WHITESPACE_REGEX,
     CallForm,
     split_call,
@@ -56,7 +55,7 @@ def create_answer_syntax(tokenizer: Tokenizer, rules: AnswerRules) -> AnswerSynt
         fields["reasoning_start"] = builder.format_lexemes([SPACE, reasoning.start_tag])
         fields["reasoning_end"] = r"\n{0,2}" + builder.format_lexemes([reasoning.end_tag])
     if tools := rules.tools:
-        forms = TOOL_CALL_FORMATS[tokenizer.tool_format]
+        forms = tools.select_forms(tokenizer.tool_format)
         calls = [(form, call) for form in forms for call in form.calls]
         fields["tool_names"] = list(tools.schemas)
         fields["initial_head"] = builder.format_lexemes([SPACE]) + builder.format_heads(forms)

@@ -126,6 +126,8 @@ def _adapt_roles(messages: Messages, traits: TemplateTraits) -> Messages:
     accepts_systems = traits.writes_every_system and traits.writes_system_after_answer
     if [message["role"] for message in messages[:2]] == ["system"] * 2:
         accepts_systems &= traits.accepts_assistant_first  # or the second would become the user's
+    if not traits.writes_system_alone and {message["role"] for message in messages} == {"system"}:
+        return chat_history.move_system_to_user(chat_history.merge_system_messages(messages), 0)
     if not accepts_systems:
         messages = chat_history.merge_system_messages(messages)
     if not traits.accepts_assistant_first:

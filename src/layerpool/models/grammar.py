@@ -18,6 +18,7 @@ from layerpool.models.json_grammar import (
     name_tool,
     split_grammar,
 )
+from layerpool.models.schemas.python_syntax import convert_keywords
 from layerpool.models.schemas.validation import InvalidSchemaError, find_violation
 
 CACHED_GRAMMAR_COUNT = 32
@@ -91,8 +92,9 @@ class GrammarMatcher:
     def _find_violation(self, captures: list[tuple[str, bytes]]) -> str | None:
         for name, text in captures:
             if name in self._validators:
-                tool_name, validator = self._validators[name]
-                if violation := find_violation(validator, text):
+                tool_name, validator, is_keywords = self._validators[name]
+                value = convert_keywords(text.decode()).encode() if is_keywords else text
+                if violation := find_violation(validator, value):
                     return name_tool(tool_name, f"invalid answer: {violation}"[:MAX_ERROR_LENGTH])
         return None
 

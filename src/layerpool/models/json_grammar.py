@@ -26,6 +26,7 @@ MAX_SCHEMA_BYTES = 65_536  # of all schemas in one request, without their annota
 _GRAMMAR_OPTIONS = '%llguidance {"no_forcing": true}'
 # Rules that allow other tokens need a new version, as stored requests must keep theirs.
 _SCHEMA_DIRECTIVE = ": %schema_v1 "
+_KEYWORDS_DIRECTIVE = ": %keywords_v1 "  # followed by the name of a schema's rule
 # An object's keys, in any order, take one item each.
 _PARSER_LIMITS = llguidance.LLParserLimits(max_items_in_row=10_000, verbose_errors=False)
 
@@ -42,6 +43,7 @@ class GrammarBuilder:
     def __init__(self) -> None:
         self._lines: list[str] = []
         self._rule_names: dict[str | None, str] = {}
+        self._keyword_lines: dict[str, str] = {}  # by rule name
 
     def add_schema(self, schema: OutputSchema) -> str:
         """Return the name of a rule for one JSON value. Raises `SchemaError`.
@@ -58,6 +60,13 @@ class GrammarBuilder:
             self._lines.append(name + _SCHEMA_DIRECTIVE + text)
         return name
 
+    def add_keywords(self, schema: OutputSchema) -> str:
+        """Return the name of a rule for a Python call's keyword arguments and its parenthesis."""
+        schema_name = self.add_schema(schema)
+        name = f"{schema_name}_keywords"
+        self._keyword_lines[name] = name + _KEYWORDS_DIRECTIVE + schema_name
+        return name
+
     def format_grammar(self, rules: dict[str, str]) -> str:
         """`rules` maps a name to its expression, and includes `start`."""
         if (size_bytes := sum(len(line.encode()) for line in self._lines)) > MAX_SCHEMA_BYTES:
@@ -65,12 +74,13 @@ class GrammarBuilder:
                 f"the schemas have {size_bytes} bytes; the limit is {MAX_SCHEMA_BYTES}"
             )
         lines = [f"{name}: {expression}" for name, expression in rules.items()]
-        return "\n".join([_GRAMMAR_OPTIONS, *lines, *self._lines])
+        return "\n".join([_GRAMMAR_OPTIONS, *lines, *self._lines, *self._keyword_lines.values()])
 
 
 class ValueValidator(NamedTuple):
     tool_name: str | None
     validator: JsonTextValidator
+    is_keywords: bool = False  # the text needs `convert_keywords`
 
 
 class ExpandedGrammar(NamedTuple):
@@ -80,14 +90,25 @@ class ExpandedGrammar(NamedTuple):
 
 def expand_grammar(grammar: str) -> ExpandedGrammar:
     """Raises `InvalidSchemaError`."""
-    definitions, validators = Definitions(), {}
+    definitions = Definitions()
+    validators: dict[str, ValueValidator] = {}
+    python_definitions = Definitions(is_python=True)
+    schemas: dict[str, Schema] = {}  # by rule name
     lines = []
     for line in grammar.split("\n"):
+        name, directive, schema_name = line.partition(_KEYWORDS_DIRECTIVE)
+        if directive and name.isidentifier():
+            validators[name] = validators[f"{schema_name}_value"]._replace(is_keywords=True)
+            expression = SchemaTranslator(
+                python_definitions, schemas[schema_name]
+            ).add_keyword_rules()
+            lines.append(f"{name}[capture]: {expression}")
+            continue
         if (embedded := _parse_schema_line(line)) is None:
             lines.append(line)
             continue
         name, schema = embedded
-        capture_name = f"{name}_value"
+        schemas[name], capture_name = schema.schema, f"{name}_value"
         try:
             validator = create_validator(schema.schema)
             expression = SchemaTranslator(definitions, schema.schema).add_rules()
@@ -98,7 +119,7 @@ def expand_grammar(grammar: str) -> ExpandedGrammar:
         lines.append(f"{name}: {padding} {capture_name} {padding}")
         lines.append(f"{capture_name}[capture]: {expression}")
     if validators:
-        lines += PUNCTUATION + definitions.lines
+        lines += PUNCTUATION + definitions.lines + python_definitions.lines
     return ExpandedGrammar("\n".join(lines), validators)
 
 

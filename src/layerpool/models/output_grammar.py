@@ -6,13 +6,16 @@ import json
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+import msgspec
+
 from layerpool.models.interface import Tokenizer
-from layerpool.models.json_grammar import GrammarBuilder, OutputSchema
+from layerpool.models.json_grammar import MAX_SCHEMA_BYTES, GrammarBuilder, OutputSchema
 from layerpool.models.reasoning import Reasoning
 from layerpool.models.tool_formats import (
     ARGUMENTS,
     CALL_ID,
     CALL_ID_REGEX,
+    KEYWORDS,
     NAME,
     SPACE,
     TOOL_CALL_FORMATS,
@@ -22,9 +25,12 @@ from layerpool.models.tool_formats import (
     split_pattern,
 )
 
+MAX_PYTHON_SCHEMA_BYTES = MAX_SCHEMA_BYTES // 2  # rules for Python's syntax double the compile time
+
 _JSON_PUNCTUATION = {
     "{": "JSON_OBJECT_START",
     "}": "JSON_OBJECT_END",
+    "[": "JSON_ARRAY_START",
     ":": "JSON_COLON",
     ",": "JSON_COMMA",
 }
@@ -36,6 +42,14 @@ class ToolRules:
     schemas: dict[str, OutputSchema]  # of the arguments, by the name of each callable tool
     is_required: bool
     allows_parallel_calls: bool
+
+    def select_forms(self, tool_format: str) -> list[CallForm]:
+        size_bytes = sum(len(msgspec.json.encode(item.schema)) for item in self.schemas.values())
+        return [
+            form
+            for form in TOOL_CALL_FORMATS[tool_format]
+            if KEYWORDS not in form.calls[0] or size_bytes <= MAX_PYTHON_SCHEMA_BYTES
+        ]
 
 
 @dataclass(frozen=True)
@@ -70,7 +84,7 @@ class _AnswerGrammar:
     def __init__(self, tokenizer: Tokenizer, rules: AnswerRules) -> None:
         self._rules = rules
         self._special_token_ids = tokenizer.special_token_ids
-        self._forms = TOOL_CALL_FORMATS[tokenizer.tool_format] if rules.tools else ()
+        self._forms = rules.tools.select_forms(tokenizer.tool_format) if rules.tools else []
         self._schemas = rules.tools.schemas if rules.tools else {}
         # A call that is also the start of a JSON answer must split into the same lexemes as that.
         self._punctuation = _JSON_PUNCTUATION if rules.has_ambiguous_calls(self._forms) else {}
@@ -115,14 +129,24 @@ class _AnswerGrammar:
             lexemes = [SPACE, *opening, SPACE] if opening else [SPACE]
             return f"{self._format_lexemes(lexemes)} {call} {ending}"
         if form.is_reserved:
-            return f"{self._format_after_text('TEXT', opening)} SPACE? {call} {ending}"
+            return f"{self._format_reserved_opening(opening)} SPACE? {call} {ending}"
         return self._format_unreserved_calls(form, ending)
+
+    def _format_reserved_opening(self, opening: list[str]) -> str:
+        """The shortest opening that starts this one ends the text first, so they share a lexeme."""
+        openings = (split_pattern(form.opening) for form in self._forms if form.is_reserved)
+        length = min(len(other) for other in openings if other == opening[: len(other)])
+        start = self._format_after_text("TEXT", opening[:length])
+        return f"{start} {self._format_lexemes(opening[length:])}".rstrip()
 
     def _format_call(self, pattern: str) -> str:
         """Only the part between the name and the arguments is repeated for each tool."""
         lexemes = split_pattern(pattern)
-        start, end = (i for i, item in enumerate(lexemes) if NAME in item or item == ARGUMENTS)
-        middle = self._add_rule([self._format_lexemes(lexemes[start + 1 : end])])
+        start, end = (
+            i for i, item in enumerate(lexemes) if NAME in item or item in (ARGUMENTS, KEYWORDS)
+        )
+        middle = self._format_lexemes(lexemes[start + 1 : end])
+        middle = middle and self._add_rule([middle])
         tools = self._add_rule(
             f"{self._format_lexeme(lexemes[start], name)} {middle} "
             f"{self._format_lexeme(lexemes[end], name)}"
@@ -142,13 +166,22 @@ class _AnswerGrammar:
             head, suffix = split_call(form.opening, pattern)
             index = next(index for index, lexeme in enumerate(head) if NAME in lexeme)
             before_name, _, after_name = head[index].partition(NAME)
-            prefixes.append(self._format_lexemes([SPACE, *head[:index], before_name]))
+            # A lazy lexeme cannot end with optional whitespace.
+            prefix_lexemes = [*head[:index], before_name] if before_name else head[: index - 1]
+            prefixes.append(self._format_lexemes([SPACE, *prefix_lexemes]))
+        space = [] if before_name else [SPACE]
+        argument_lexemes = [KEYWORDS] if KEYWORDS in pattern else [SPACE, ARGUMENTS]
         for name in self._schemas:
-            remainder = self._format_lexemes([name + after_name, *head[index + 1 :]])
-            arguments = self._format_lexemes([SPACE, ARGUMENTS, *suffix], name)
+            remainder = self._format_lexemes([*space, name + after_name, *head[index + 1 :]])
+            arguments = self._format_lexemes([*argument_lexemes, *suffix], name)
             first_calls.append(f"{self._add_rule([remainder], is_lazy=True)} {arguments}")
         prefix = self._add_rule(prefixes, is_lazy=True)
-        return f"{prefix} (TEXT | {self._add_rule(first_calls)} {ending})"
+        return f"{prefix} ({self._add_text_answers()} | {self._add_rule(first_calls)} {ending})"
+
+    def _add_text_answers(self) -> str:
+        """Match text, and the calls that may follow it."""
+        reserved_forms = (form for form in self._forms if form.is_reserved)
+        return self._add_rule(["TEXT", *map(self._format_calls, reserved_forms)])
 
     def _format_start(self, lexemes: list[str]) -> str:
         if self._rules.allows_text:
@@ -172,6 +205,8 @@ class _AnswerGrammar:
             return self._punctuation[lexeme]
         if lexeme == ARGUMENTS:
             return self._builder.add_schema(self._schemas[tool_name])
+        if lexeme == KEYWORDS:
+            return self._builder.add_keywords(self._schemas[tool_name])
         if (token_id := self._special_token_ids.get(lexeme)) is not None:
             return f"<[{token_id}]>"  # it has no bytes
         if CALL_ID in lexeme:

@@ -31,6 +31,7 @@ class TemplateTraits:
     writes_system: bool
     writes_system_after_answer: bool  # also if the last message is not a user's
     writes_every_system: bool
+    writes_system_alone: bool  # with the tools, in a conversation without another message
     accepts_repeated_roles: bool
     accepts_assistant_first: bool
     accepts_any_call_id: bool
@@ -61,6 +62,7 @@ def probe_template(
     endings: list[Messages] = [[_ANSWER]]
     endings += [[_create_calls("name"), result]] if tool_format else []
     other_system = _SYSTEM | {"content": _OTHER_TEXT}
+    system_text = probe(_SYSTEM)
     writes_names = _TEXT in probe(_QUESTION | {"name": _TEXT})
     named_result_text = probe(_QUESTION, _create_calls("name"), result | {"name": _TEXT})
     assistant_first_text = probe(_ANSWER, _QUESTION)
@@ -75,6 +77,7 @@ def probe_template(
         writes_system_after_answer=all(_TEXT in probe(_SYSTEM, _QUESTION, *e) for e in endings),
         writes_every_system=writes_texts(_SYSTEM, other_system, _QUESTION)
         and writes_texts(_SYSTEM, _QUESTION, _ANSWER, other_system, _QUESTION),
+        writes_system_alone=_TEXT in system_text and (not tools or _TOOL_NAME in system_text),
         accepts_repeated_roles=bool(user_first_text and probe(_QUESTION, _ANSWER, _ANSWER)),
         accepts_assistant_first=bool(assistant_first_text)
         and not (writes_roles and assistant_first_text == user_first_text),
@@ -102,6 +105,8 @@ def _find_tool_format(text: str) -> str | None:
     for name, forms in TOOL_CALL_FORMATS.items():
         for head in regex.finditer(create_head_regex(forms), compact_text):
             has_later_name = head["name"] is None and _TEXT in compact_text[head.end() :][:32]
-            if head["name"] == _TEXT or has_later_name:
+            # Qwen3-Coder's `<function=name>` is followed by XML elements instead.
+            has_arguments = compact_text.startswith(("{", ")"), head.end())
+            if has_arguments and (head["name"] == _TEXT or has_later_name):
                 return name
     return None

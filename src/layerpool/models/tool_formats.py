@@ -2,6 +2,7 @@
 
 A pattern is literal text, in which a space stands for optional whitespace. `$name` is a tool's
 name, `$arguments` is its JSON object, and `$id` is a call id, which is discarded.
+`($keywords)` stands for the arguments in Python's syntax.
 """
 
 from __future__ import annotations
@@ -10,12 +11,13 @@ import re
 from dataclasses import dataclass
 
 NAME, ARGUMENTS, CALL_ID, SPACE = "$name", "$arguments", "$id", " "
+KEYWORDS = "$keywords)"  # only the parenthesis shows where the arguments end
 
 # llguidance and Python read these alike. Unbounded whitespace could last until `max_tokens`.
 WHITESPACE_REGEX = r"(?:[ ]{1,2}|[ ]?(?:\r?\n){1,3}(?:[ ]{0,16}|\t{0,4}))"
 CALL_ID_REGEX = r"[A-Za-z0-9_-]{1,64}"
 
-_LEXEME_PATTERN = re.compile(r'"[^"]*"|<[^>]*>|\[[A-Z_/]+\]|\$[a-z]+|.')
+_LEXEME_PATTERN = re.compile(r'"[^"]*"|<[^>]*>|\[[A-Z_/]+\]|\$name\S*\(|\$keywords\)|\$[a-z]+|.')
 
 
 @dataclass(frozen=True)
@@ -37,6 +39,7 @@ _MISTRAL_CALLS = (_NAME_FIRST, f'{_NAME_FIRST}, "id": "$id"', f'"id": "$id", {_N
 _LLAMA_CALL = '"name": "$name", "parameters": $arguments'
 _LLAMA_CALLS = (_LLAMA_CALL, f'"type": "function", {_LLAMA_CALL}')
 _LLAMA_TAG_CALLS = ("<function=$name> $arguments </function>",)
+_PYTHON_CALLS = ("$name($keywords)",)
 
 DEFAULT_TOOL_FORMAT = "hermes"
 TOOL_CALL_FORMATS = {
@@ -64,6 +67,9 @@ TOOL_CALL_FORMATS = {
         CallForm("{", _LLAMA_CALLS, (" }; {",), " }", is_reserved=False),
         CallForm("<|python_tag|> {", _LLAMA_CALLS, (" }; {", " }; <|python_tag|> {"), " }"),
         CallForm("", _LLAMA_TAG_CALLS, ("",), "", is_reserved=False),
+        CallForm("[", _PYTHON_CALLS, (",",), " ]", is_reserved=False),
+        CallForm("<|python_tag|> [", _PYTHON_CALLS, (",",), " ]"),
+        CallForm("<|python_tag|>", ("$name.call($keywords)",), (";", " <|python_tag|>"), ""),
     ),
 }
 
@@ -76,5 +82,5 @@ def split_pattern(*patterns: str) -> list[str]:
 def split_call(*patterns: str) -> tuple[list[str], list[str]]:
     """Return the lexemes before and after the arguments, without the whitespace before them."""
     lexemes = split_pattern(*patterns)
-    index = lexemes.index(ARGUMENTS)
+    index = lexemes.index(KEYWORDS if KEYWORDS in lexemes else ARGUMENTS)
     return lexemes[: index - (lexemes[index - 1] == SPACE)], lexemes[index + 1 :]

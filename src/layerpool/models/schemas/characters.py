@@ -12,25 +12,30 @@ ALL_CODE_POINTS: CodePointRanges = ((0, sys.maxunicode),)
 
 NOTHING = "/[a&&b]/"  # matches no text
 
-_UNESCAPED = ((0x20, 0x21), (0x23, 0x5B), (0x5D, 0xD7FF), (0xE000, sys.maxunicode))
 _BASIC_PLANE = ((0, 0xD7FF), (0xE000, 0xFFFF))
 _SUPPLEMENTARY_PLANES = ((0x10000, sys.maxunicode),)
 _SHORT_ESCAPES = dict(zip('"\\/\b\f\n\r\t', ['"', r"\\", r"\/", *"bfnrt"], strict=True))
 
 
 @lru_cache(4096)
-def format_character_regex(ranges: CodePointRanges) -> str:
-    """Match one character of `ranges`, unescaped or escaped, but no unpaired surrogate."""
+def format_character_regex(ranges: CodePointRanges, quote: str, is_python: bool) -> str:
+    """Match one character of `ranges`, unescaped or escaped, but no unpaired surrogate.
+
+    `quote` delimits the string. `is_python` adds Python's escapes of `'` and of two hex digits.
+    """
     forms = []
-    if unescaped := list(_intersect_ranges(ranges, _UNESCAPED)):
+    literal = ((0x20, ord(quote) - 1), (ord(quote) + 1, 0x5B), (0x5D, 0xD7FF))
+    if unescaped := list(_intersect_ranges(ranges, (*literal, (0xE000, sys.maxunicode)))):
         forms.append(
             "[" + "".join(rf"\x{{{low:x}}}-\x{{{high:x}}}" for low, high in unescaped) + "]"
         )
     escapes = [
         escape
-        for character, escape in _SHORT_ESCAPES.items()
+        for character, escape in (_SHORT_ESCAPES | ({"'": "'"} if is_python else {})).items()
         if any(low <= ord(character) <= high for low, high in ranges)
     ]
+    for low, high in _intersect_ranges(ranges, ((0, 0xFF),)) if is_python else ():
+        escapes.append(f"x{_format_hex_range(low, high, 2)}")
     units = [_format_hex_range(low, high) for low, high in _intersect_ranges(ranges, _BASIC_PLANE)]
     for low, high in _intersect_ranges(ranges, _SUPPLEMENTARY_PLANES):
         for (first, last), (start, end) in _split_range(low - 0x10000, high - 0x10000, 0x400):

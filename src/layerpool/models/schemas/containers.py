@@ -14,7 +14,9 @@ from layerpool.models.schemas.terminals import Definitions, format_repeat
 MAX_UNDECLARED_KEY_COUNT = 4
 """While a required key is absent. A model that never writes it could otherwise never end."""
 
-_EMPTY_ENDS = {"OBJECT": '"}"', "ARRAY": '"]"'}  # the start includes the whitespace
+# A start includes the whitespace. The parenthesis before KEYWORDS belongs to the call's head.
+_STARTS = {"OBJECT": "JSON_OBJECT_START", "ARRAY": "JSON_ARRAY_START", "KEYWORDS": "JSON_INDENT?"}
+_EMPTY_ENDS = {"OBJECT": '"}"', "ARRAY": '"]"', "KEYWORDS": '")"'}
 _STATE_BIT_COUNT = 64
 _MAX_COUNT = 2**16 - 1  # a higher bound on the members is left to the validator
 
@@ -29,6 +31,9 @@ PUNCTUATION = [
     rf"JSON_OBJECT_END: /{_INDENTATION}\}}/",
     rf"JSON_ARRAY_START: /\[{_INDENTATION}/",
     rf"JSON_ARRAY_END: /{_INDENTATION}\]/",
+    r"JSON_INDENT: /[ \t]{1,20}|\r?\n[ \t]{0,96}/",
+    r"JSON_EQUALS: /[ ]{0,2}=[ ]{0,2}/",
+    rf"JSON_KEYWORDS_END: /{_INDENTATION}\)/",
 ]
 
 
@@ -44,7 +49,7 @@ class Members:
 
 
 def add_sequence(definitions: Definitions, kind: str, prefix: list[str], members: Members) -> str:
-    """Match `prefix` in order and then `members.repeatable`. `kind` is OBJECT or ARRAY."""
+    """Match `prefix` in order and then `members.repeatable`. `kind` is a key of `_STARTS`."""
     min_count, max_count = members.min_count, members.max_count
     item = f"({' | '.join(members.repeatable)})"
     prefix = (prefix or [item] * bool(members.repeatable))[:max_count]
@@ -59,7 +64,7 @@ def add_sequence(definitions: Definitions, kind: str, prefix: list[str], members
         if index >= max(min_count, 1):  # llguidance limits the nesting of parentheses
             body = definitions.add_rule(body) + "?"
     forms = [f"{body} JSON_{kind}_END"] * bool(body) + [_EMPTY_ENDS[kind]] * (min_count == 0)
-    return f"JSON_{kind}_START ({' | '.join(forms) or NOTHING})"
+    return f"{_STARTS[kind]} ({' | '.join(forms) or NOTHING})"
 
 
 def add_unordered_members(definitions: Definitions, kind: str, members: Members) -> str:
@@ -132,4 +137,4 @@ def add_unordered_members(definitions: Definitions, kind: str, members: Members)
         # alternatives and follows another symbol.
         forms = [f"{NOTHING}? {name}::incr({extra_counter})", f"{NOTHING} {name}::_"]
         definitions.lines.append(f"{extra_name}::_ : {' | '.join(forms)}")
-    return f"JSON_{kind}_START {name}_first::0"
+    return f"{_STARTS[kind]} {name}_first::0"

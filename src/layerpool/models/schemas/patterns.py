@@ -11,11 +11,7 @@ from functools import cache, lru_cache
 
 import regex
 
-from layerpool.models.schemas.characters import (
-    ALL_CODE_POINTS,
-    CodePointRanges,
-    format_character_regex,
-)
+from layerpool.models.schemas.characters import ALL_CODE_POINTS, CodePointRanges
 
 _ESCAPE = r"\\(?:[pPux]\{[^}]*\}|k<[^>]*>|[pPc].|u[0-9a-fA-F]{4}|x[0-9a-fA-F]{2}|[1-9]\d*|.)"
 _SURROGATE_PAIR = r"\\u[dD][89abAB]\w\w\\u[dD][c-fC-F]\w\w"
@@ -50,11 +46,17 @@ class PatternTranslator:
     Without `is_exact` it matches more: lookarounds, word boundaries and backreferences are relaxed.
     """
 
-    def __init__(self, pattern: str, add_terminal: Callable[[str], str]) -> None:
-        """`pattern` must be valid. `add_terminal` returns a name for an expression."""
+    def __init__(
+        self,
+        pattern: str,
+        add_terminal: Callable[[str], str],
+        add_characters: Callable[[CodePointRanges], str],
+    ) -> None:
+        """`pattern` must be valid. The functions return a terminal's name."""
         self.is_exact = True
         self._add_terminal = add_terminal
-        self._any_text = add_terminal(format_character_regex(ALL_CODE_POINTS)) + "*"
+        self._add_characters = add_characters
+        self._any_text = add_characters(ALL_CODE_POINTS) + "*"
         self._tokens = _TOKEN.finditer(pattern)
         try:
             self.expression = self._format_group(self._parse_group(""), True, True)
@@ -91,8 +93,7 @@ class PatternTranslator:
             elif text in ("^", "$"):
                 items.append(_Item(text))
             else:
-                characters = format_character_regex(_list_code_points(text, flags))
-                items.append(_Item(self._add_terminal(characters)))
+                items.append(_Item(self._add_characters(_list_code_points(text, flags))))
         return alternatives
 
     def _format_group(self, alternatives: list[list[_Item]], is_first: bool, is_last: bool) -> str:

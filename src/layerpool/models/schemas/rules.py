@@ -7,6 +7,7 @@ and the validator decides.
 from __future__ import annotations
 
 import json
+import re
 from typing import Any
 
 from jsonschema_rs import CanonicalSchema, canonical
@@ -19,11 +20,13 @@ from layerpool.models.schemas.numbers import (
     format_number_literal,
     format_number_range,
 )
+from layerpool.models.schemas.python_syntax import KEYWORD_REGEX
 from layerpool.models.schemas.terminals import Definitions
 from layerpool.models.schemas.validation import canonicalize_schema, create_validator
 
 _ALL_TYPES = ["null", "boolean", "number", "string", "array", "object"]
 _STRING_VIEWS = (canonical.StringView, canonical.ConstView, canonical.EnumView)
+_KEY_SEPARATORS = {"OBJECT": "JSON_COLON", "KEYWORDS": "JSON_EQUALS"}
 
 
 class SchemaTranslator:
@@ -44,11 +47,29 @@ class SchemaTranslator:
     def add_rules(self) -> str:
         """Return the expression of the whole schema."""
         root_name = self._get_rule(self._root)
+        self._add_pending_rules()
+        return root_name or NOTHING
+
+    def add_keyword_rules(self) -> str:
+        """Return the expression of an object as a call's keyword arguments, and the parenthesis."""
+        forms = []
+        for branch in self._list_branches(self._root):
+            if isinstance(view := branch.view(), canonical.ObjectView):
+                forms += self._format_object(view, "KEYWORDS")
+            elif (values := self._list_values(branch)) is not None:
+                forms += [
+                    self._format_members(v, "KEYWORDS") for v in values if isinstance(v, dict)
+                ]
+            else:
+                forms.append(self._format_any_object("KEYWORDS"))
+        self._add_pending_rules()
+        return " | ".join(forms) or NOTHING
+
+    def _add_pending_rules(self) -> None:
         while self._pending:
             name, branches = self._pending.pop()
             forms = [form for branch in branches for form in self._format_branch(branch.view())]
             self._definitions.lines.append(f"{name}: {' | '.join(forms) or NOTHING}")
-        return root_name or NOTHING
 
     def _get_rule(self, schema: CanonicalSchema | None) -> str | None:
         """Return None if `schema` has no instance. An absent `schema` accepts any value."""
@@ -109,7 +130,7 @@ class SchemaTranslator:
             case canonical.ArrayView():
                 return [self._format_array(view)]
             case canonical.ObjectView():
-                return self._format_object(view)
+                return self._format_object(view, "OBJECT")
             case canonical.MultiTypeView(types):
                 return list(map(self._format_type, types))
         return list(map(self._format_type, _ALL_TYPES))
@@ -118,9 +139,9 @@ class SchemaTranslator:
         definitions = self._definitions
         match type_name:
             case "null":
-                return '"null"'
+                return definitions.format_constant(None)
             case "boolean":
-                return '"true" | "false"'
+                return " | ".join(map(definitions.format_constant, (True, False)))
             case "integer" | "number":
                 numbers = format_number_range(None, None, type_name == "integer", [])
                 return definitions.add_terminal(numbers)
@@ -130,8 +151,24 @@ class SchemaTranslator:
                 return add_sequence(
                     self._definitions, "ARRAY", [], Members(repeatable=[f"{self._get_rule(None)}"])
                 )
-        member = f"{definitions.add_any_string()} JSON_COLON {self._get_rule(None)}"
-        return add_sequence(self._definitions, "OBJECT", [], Members(repeatable=[member]))
+        return self._format_any_object("OBJECT")
+
+    def _format_any_object(self, kind: str) -> str:
+        key = f"/{KEYWORD_REGEX}/" if kind == "KEYWORDS" else self._definitions.add_any_string()
+        member = f"{key} {_KEY_SEPARATORS[kind]} {self._get_rule(None)}"
+        return add_sequence(self._definitions, kind, [], Members(repeatable=[member]))
+
+    def _format_key(self, key: str, kind: str) -> str:
+        """Include the separator before the value."""
+        if kind == "KEYWORDS" and re.fullmatch(KEYWORD_REGEX, key):
+            return f"{json.dumps(key)} JSON_EQUALS"
+        return f"{self._definitions.add_literals([key])} {_KEY_SEPARATORS[kind]}"
+
+    def _format_members(self, value: dict[str, Any], kind: str) -> str:
+        required = [
+            f"{self._format_key(k, kind)} {self._format_value(v)}" for k, v in value.items()
+        ]
+        return add_unordered_members(self._definitions, kind, Members(required))
 
     def _format_values(self, values: list[Any]) -> list[str]:
         """The scalars form one terminal, which is cheaper than a parser item for each."""
@@ -141,18 +178,14 @@ class SchemaTranslator:
             scalars.append(definitions.add_literals(texts))
         for value in values:
             if isinstance(value, dict):
-                required = [
-                    f"{definitions.add_literals([key])} JSON_COLON {self._format_value(item)}"
-                    for key, item in value.items()
-                ]
-                forms.append(add_unordered_members(definitions, "OBJECT", Members(required)))
+                forms.append(self._format_members(value, "OBJECT"))
             elif isinstance(value, list):
                 items = list(map(self._format_value, value))
                 forms.append(
                     add_sequence(self._definitions, "ARRAY", items, Members(min_count=len(items)))
                 )
             elif value is None or isinstance(value, bool):
-                scalars.append(f'"{json.dumps(value)}"')
+                scalars.append(definitions.format_constant(value))
             elif not isinstance(value, str):
                 scalars.append(format_number_literal(value))
         return [*forms, definitions.add_terminal(" | ".join(scalars))] if scalars else forms
@@ -188,7 +221,7 @@ class SchemaTranslator:
             members.repeatable += filter(None, [self._get_rule(view.items)])
         return add_sequence(self._definitions, "ARRAY", prefix, members)
 
-    def _format_object(self, view: canonical.ObjectView) -> list[str]:
+    def _format_object(self, view: canonical.ObjectView, kind: str) -> list[str]:
         members = Members(min_count=view.min_properties or 0, max_count=view.max_properties)
         required, properties = set(view.required), view.properties
         allowed_keys = self._list_values(view.property_names)
@@ -211,13 +244,24 @@ class SchemaTranslator:
             ]
             schema = properties.get(key, schemas[0] if schemas else view.additional_properties)
             if name_validator.is_valid(text) and (rule := self._get_rule(schema)):
-                member = f"{self._definitions.add_literals([key])} JSON_COLON {rule}"
+                member = f"{self._format_key(key, kind)} {rule}"
                 (members.required if key in required else members.optional).append(member)
             elif key in required:
                 return []
         if allowed_keys is None:
-            members.repeatable = self._format_undeclared_members(view, list(keys))
-        return [add_unordered_members(self._definitions, "OBJECT", members)]
+            is_object = kind == "OBJECT"
+            format_members = (
+                self._format_undeclared_members if is_object else self._format_undeclared_keywords
+            )
+            members.repeatable = format_members(view, list(keys))
+        return [add_unordered_members(self._definitions, kind, members)]
+
+    def _format_undeclared_keywords(self, view: canonical.ObjectView, keys: list[str]) -> list[str]:
+        """Only the validator applies patterns to these names."""
+        exclusions = [f"~{json.dumps(key)}" for key in keys if re.fullmatch(KEYWORD_REGEX, key)]
+        name = self._definitions.add_terminal(" & ".join([f"/{KEYWORD_REGEX}/", *exclusions]))
+        rules = map(self._get_rule, [*view.pattern_properties.values(), view.additional_properties])
+        return [f"{name} JSON_EQUALS {rule}" for rule in dict.fromkeys(rules) if rule]
 
     def _format_undeclared_members(self, view: canonical.ObjectView, keys: list[str]) -> list[str]:
         definitions = self._definitions

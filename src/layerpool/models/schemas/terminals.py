@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+import json
+from collections.abc import Callable, Iterable
+from functools import partial
 
 from jsonschema_rs import canonical
 
@@ -13,10 +15,11 @@ from layerpool.models.schemas.characters import (
 )
 from layerpool.models.schemas.formats import FORMAT_PATTERNS
 from layerpool.models.schemas.patterns import PatternTranslator
+from layerpool.models.schemas.python_syntax import PYTHON_CONSTANTS
 
 MAX_REPEAT_COUNT = 2**31 - 1  # llguidance's limit, and far above any context length
 
-_QUOTE = r'"\""'
+_CharacterAdder = Callable[[CodePointRanges], str]  # returns the terminal for one character
 
 
 def format_repeat(min_count: int, max_count: int | None) -> str:
@@ -25,16 +28,18 @@ def format_repeat(min_count: int, max_count: int | None) -> str:
 
 
 class Definitions:
-    """Equal terminals share a name."""
+    """Equal terminals share a name. With `is_python`, Python's literals match too."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_python: bool = False) -> None:
         self.lines: list[str] = []
+        self._is_python = is_python
+        self._prefix = "python" if is_python else "json"
         self._rule_count = 0
         self._terminal_names: dict[str, str] = {}
 
     def create_rule_name(self) -> str:
         self._rule_count += 1
-        return f"json_rule_{self._rule_count}"
+        return f"{self._prefix}_rule_{self._rule_count}"
 
     def add_rule(self, expression: str) -> str:
         name = self.create_rule_name()
@@ -43,31 +48,49 @@ class Definitions:
 
     def add_terminal(self, expression: str) -> str:
         if (name := self._terminal_names.get(expression)) is None:
-            name = self._terminal_names[expression] = f"JSON_T{len(self._terminal_names)}"
+            name = f"{self._prefix.upper()}_T{len(self._terminal_names)}"
+            self._terminal_names[expression] = name
             self.lines.append(f"{name}: {expression}")
         return name
 
-    def add_characters(self, ranges: CodePointRanges) -> str:
-        return self.add_terminal(format_character_regex(ranges))
+    def format_constant(self, value: bool | None) -> str:
+        name = json.dumps(value)
+        return f'"{name}" | "{PYTHON_CONSTANTS[name]}"' if self._is_python else f'"{name}"'
 
     def add_literals(self, texts: Iterable[str]) -> str:
         """Match each spelling of each of `texts`, which must not be empty."""
-        forms = (
-            " ".join([_QUOTE, *(self.add_characters(((ord(c), ord(c)),)) for c in text), _QUOTE])
-            for text in texts
+        texts = list(texts)
+        return self._add_quoted(
+            lambda add: (" ".join(add(((ord(c), ord(c)),)) for c in text) for text in texts)
         )
-        return self.add_terminal(" | ".join(forms))
 
     def add_any_string(self, min_length: int = 0, max_length: int | None = None) -> str:
         if max_length == 0:
             return self.add_literals([""])
-        characters = self.add_characters(ALL_CODE_POINTS) + format_repeat(min_length, max_length)
-        return self.add_terminal(f"{_QUOTE} {characters} {_QUOTE}")
+        repeat = format_repeat(min_length, max_length)
+        return self._add_quoted(lambda add: [add(ALL_CODE_POINTS) + repeat])
 
     def add_pattern(self, pattern: str) -> tuple[str, bool]:
         """Return the terminal, and whether it matches only the strings that `pattern` does."""
-        translator = PatternTranslator(pattern, self.add_terminal)
-        return self.add_terminal(f"{_QUOTE} {translator.expression} {_QUOTE}"), translator.is_exact
+        translators = []
+
+        def translate_pattern(add_characters: _CharacterAdder) -> list[str]:
+            translators.append(PatternTranslator(pattern, self.add_terminal, add_characters))
+            return [translators[-1].expression]
+
+        return self._add_quoted(translate_pattern), translators[0].is_exact
+
+    def _add_quoted(self, format_contents: Callable[[_CharacterAdder], Iterable[str]]) -> str:
+        """Match each of the contents between each kind of quotes."""
+        forms = (
+            f"{json.dumps(quote)} {content} {json.dumps(quote)}"
+            for quote in ("\"'" if self._is_python else '"')
+            for content in format_contents(partial(self._add_characters, quote))
+        )
+        return self.add_terminal(" | ".join(forms))
+
+    def _add_characters(self, quote: str, ranges: CodePointRanges) -> str:
+        return self.add_terminal(format_character_regex(ranges, quote, self._is_python))
 
     def format_pattern_exclusions(self, patterns: Iterable[str]) -> list[str]:
         """The complement of a relaxed pattern would exclude valid strings."""
