@@ -126,7 +126,7 @@ def run_machine(scenario: Scenario, pool: LocalPool, events_path: Path) -> NoRet
             return unix_time_s - get_unix_time_s() + get_time_s()
 
         with contextlib.closing(LocalPreloader(pool, use_cache=False)) as preloader:
-            while preloader.has_remaining_hosts:
+            while preloader.has_remaining_hosts or preloader.is_writing:
                 status = _poll_pool(pool, pool.get_status, interval_s)
                 preloader.observe_status(status)
                 if not status.is_rebalancing_enabled:
