@@ -9,7 +9,7 @@ import pytest
 from layerpool.coordinator import model_source
 from layerpool.coordinator.model_source import SOURCE_STAMP_FILE_NAME, open_or_import_model
 from layerpool.models.files import ModelError
-from layerpool.models.llama import import_checkpoint, importer
+from layerpool.models.llama import import_checkpoint, importer, tokenizer_files
 from tests.coordinator.command_pool import CommandPool
 from tests.models.llama.checkpoints import (
     DEFAULT_SETTINGS,
@@ -71,6 +71,22 @@ def test_changed_checkpoint_is_imported_again(
     assert get_identity(open_checkpoint(checkpoint_path)) == expected != old_identity
     assert f"--model {model.path} " in caplog.text
     assert get_identity(open_checkpoint(model.path)) == old_identity
+
+
+@pytest.mark.parametrize("is_imported_by_0_2_0", [True, False])
+def test_tool_template_changes_the_import_only_if_it_is_new(
+    checkpoint_path, monkeypatch, is_imported_by_0_2_0
+):
+    template_path = checkpoint_path / tokenizer_files.TOOL_TEMPLATE_FILE_NAME
+    template_path.parent.mkdir()
+    if is_imported_by_0_2_0:
+        template_path.write_text("a")
+    with monkeypatch.context() as patch:
+        patch.setattr(tokenizer_files, "TOOL_TEMPLATE_FILE_NAME", "absent.jinja")
+        old_identity = get_identity(open_checkpoint(checkpoint_path))
+    assert get_identity(open_checkpoint(checkpoint_path)) == old_identity
+    template_path.write_text("b")
+    assert get_identity(open_checkpoint(checkpoint_path)) != old_identity
 
 
 def test_restored_checkpoint_reuses_its_import(checkpoint_path):

@@ -118,6 +118,14 @@ def _update_imports(source: Path, first_directory: Path, imports: list[Path]) ->
         stamp_path = directory / SOURCE_STAMP_FILE_NAME
         if stamp_path.exists() and stamp_path.read_bytes() == stamp:
             return directory
+    if imports and _omits_tool_template(source, imports[0] / SOURCE_STAMP_FILE_NAME):
+        logger.warning(
+            "serving the import %s, which lacks the tool_use template of %s; to use that, run "
+            "`layerpool model import`, and `layerpool change-model` with its directory",
+            imports[0],
+            source,
+        )
+        return imports[0]
     for directory in imports:
         logger.info("comparing checkpoint %s with its import %s", source, directory)
         if is_import_current(str(source), directory):
@@ -147,12 +155,27 @@ def _get_last_use_ns(directory: Path) -> int:
     )
 
 
-def _compute_source_stamp(path: Path) -> bytes:
-    """A copy can preserve a file's size and modification time, but not its change time."""
+def _omits_tool_template(source: Path, stamp_path: Path) -> bool:
+    """Whether release 0.2.0, which ignored that template, imported the unchanged `source`."""
+    template_path = _get_tool_template_path(source)
+    return (
+        stamp_path.exists()
+        and template_path.exists()
+        and template_path.stat().st_ctime_ns < stamp_path.stat().st_mtime_ns
+        and stamp_path.read_bytes() == _compute_source_stamp(source, has_tool_template=False)
+    )
+
+
+def _get_tool_template_path(source: Path) -> Path:
     from layerpool.models.llama.tokenizer_files import TOOL_TEMPLATE_FILE_NAME
 
-    directory = path if path.is_dir() else path.parent
-    paths = [*sorted(directory.iterdir()), directory / TOOL_TEMPLATE_FILE_NAME]
+    return (source if source.is_dir() else source.parent) / TOOL_TEMPLATE_FILE_NAME
+
+
+def _compute_source_stamp(path: Path, has_tool_template: bool = True) -> bytes:
+    """A copy can preserve a file's size and modification time, but not its change time."""
+    paths = sorted((path if path.is_dir() else path.parent).iterdir())
+    paths += [_get_tool_template_path(path)] * has_tool_template
     states = [
         (str(file).encode(errors="replace"), status.st_size, status.st_mtime_ns, status.st_ctime_ns)
         for file in paths
