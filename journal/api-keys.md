@@ -56,7 +56,11 @@ read and written again at every save.
 | Also end running streams at the limit | No false refusal, but breaks the promise that an admitted request finishes. |
 | Also reserve each running request's `max_tokens` | Chosen. A key whose remainder is a few contexts gets a retryable 429 for parallel requests without `max_tokens`. |
 
-Reservations are not in the store, which would cost a write for each request, so each gateway has its own.
+At first each gateway had its own reservations, to save a write for each request, and three coordinators gave a key three
+times its remainder. Now each publishes its reserved and unsaved tokens as it does its concurrent requests. Only keys with
+a limit pay for it: two reads and one write for each request. Simultaneous requests near the limit can refuse each other.
+A sequential client was refused by the reservation of its previous request, so a request that another gateway's count would
+limit now waits 0.5 s and reads again.
 
 ## Unique names
 

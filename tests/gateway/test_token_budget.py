@@ -64,3 +64,28 @@ async def test_usage_restarts_at_midnight(send_prompt, gateway, admin_session, c
     assert await get_counts() == (0, 97)
     await read_json(send_prompt(max_tokens=7))
     assert await get_counts() == (10, 104)
+
+
+async def test_gateways_share_the_limit(start_gateway, store, clock):
+    gateways = [await start_gateway() for _ in range(3)]
+    for gateway in gateways:
+        gateway.backend.token_limit = 0
+    secret = await ApiKeys(store).create_key("ana", max_tokens_per_day=100)
+    async with create_session(secret) as session:
+
+        def send_prompt(gateway, **fields):
+            body = {"prompt": "abc", "max_tokens": 40} | fields
+            return session.post(f"{gateway.url}/v1/completions", json=body)
+
+        responses = await asyncio.gather(*(send_prompt(x, stream=True) for x in gateways * 2))
+        streams = [stream for gateway in gateways for stream in gateway.backend.streams]
+        assert sum(3 + stream.request.max_tokens for stream in streams) <= 100
+        for response in responses:
+            response.close()
+        await wait_until(lambda: all(stream.is_closed for stream in streams))
+        token_counts = [3 * len(streams)]
+        for gateway in gateways[:2]:  # the first one has not saved its usage yet
+            gateway.backend.token_limit = 1000
+            answer = await read_json(send_prompt(gateway, max_tokens=60))
+            token_counts.append(answer["usage"]["total_tokens"])
+    assert token_counts[1:] == [63, 37 - token_counts[0]]

@@ -76,7 +76,7 @@ def _create_not_found_error(key_id: str) -> ApiError:
 
 class ApiKeys:
     def __init__(self, store: Store) -> None:
-        self._store = store
+        self.store = store
         self._keys: dict[str, ApiKey] = {}
         self._refresh_lock = asyncio.Lock()
         self._next_refresh: asyncio.Task[bool] | None = None
@@ -143,7 +143,7 @@ class ApiKeys:
                 expected_revisions[KEY_PREFIX + others[0]] = revisions[others[0]]
             revoked = msgspec.structs.replace(keys[key_id], is_revoked=True)
             puts = {KEY_PREFIX + key_id: msgspec.json.encode(revoked)}
-            if await self._store.commit(puts, expected_revisions=expected_revisions):
+            if await self.store.commit(puts, expected_revisions=expected_revisions):
                 self._keys[key_id] = revoked
                 await self._refresh_keys()
                 return
@@ -220,15 +220,15 @@ class ApiKeys:
         if has_new_name:  # gateways that give one name to two keys write the same claim
             name = _normalize_name(key.name)
             claim_key = NAME_CLAIM_PREFIX + sha256(name.encode()).hexdigest()[:2]
-            claim = await self._store.get(claim_key)
+            claim = await self.store.get(claim_key)
             if name in _list_names((await self._read_keys())[0].values()):
                 return False
             puts[claim_key], expected_revisions[claim_key] = b"1", claim.revision if claim else 0
-        return bool(await self._store.commit(puts, expected_revisions=expected_revisions))
+        return bool(await self.store.commit(puts, expected_revisions=expected_revisions))
 
     async def _read_keys(self) -> tuple[dict[str, ApiKey], dict[str, int]]:
         keys, revisions = {}, {}
-        for entry in (await self._store.get_prefix(KEY_PREFIX)).values():
+        for entry in (await self.store.get_prefix(KEY_PREFIX)).values():
             key = msgspec.json.decode(entry.value, type=ApiKey)
             keys[key.id], revisions[key.id] = key, entry.revision
         return keys, revisions

@@ -17,10 +17,10 @@ from zlib import crc32
 import msgspec
 
 from layerpool.environment import get_random
+from layerpool.gateway.shared_document import SharedDocument
 from layerpool.store.interface import Store, StoreUnavailableError
 
 CONCURRENCY_PREFIX = "concurrency/"
-LEASE_TTL_S = 10
 RENEWAL_INTERVAL_S = 2.0
 # Exceeds the time in which another gateway publishes a request's end, and separates two admissions
 # that have refused each other.
@@ -44,16 +44,14 @@ class ConcurrencyCounter:
     """Uses the store only while a key for which `get_limit` is not None has requests here."""
 
     def __init__(self, store: Store, get_limit: Callable[[str], int | None]) -> None:
-        self._store = store
         self._get_limit = get_limit
-        self._store_key = CONCURRENCY_PREFIX + get_random().randbytes(8).hex()
+        self._document = SharedDocument(
+            store, CONCURRENCY_PREFIX, _StoredRequests(), self._create_document
+        )
         # By key id and request hash: a reservation and a computation each hold one reference.
         self._reference_counts: defaultdict[str, Counter[int]] = defaultdict(Counter)
         self._waiting_counts: Counter[str] = Counter()  # of resumes, by key id
         self._resume_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
-        self._published: _StoredRequests | None = _StoredRequests()  # None after a failed write
-        self._lease_id = 0
-        self._lock = asyncio.Lock()
         self._has_changed = asyncio.Event()
 
     def is_limited(self, key_id: str) -> bool:
@@ -102,7 +100,7 @@ class ConcurrencyCounter:
                     await self._has_changed.wait()
             self._has_changed.clear()
             with contextlib.suppress(StoreUnavailableError):
-                await self._publish_requests()
+                await self._document.publish_document()
 
     def _schedule_publication(self, key_id: str) -> None:
         if self.is_limited(key_id):
@@ -131,12 +129,8 @@ class ConcurrencyCounter:
             return True
         hashes, is_allowed = set(self._reference_counts[key_id]), False
         try:
-            await self._publish_requests()
-            others = [
-                msgspec.json.decode(entry.value, type=_StoredRequests)
-                for store_key, entry in (await self._store.get_prefix(CONCURRENCY_PREFIX)).items()
-                if store_key != self._store_key
-            ]
+            await self._document.publish_document()
+            others = (await self._document.read_other_documents()).values()
             hashes.update(*(other.request_hashes.get(key_id, ()) for other in others))
             must_yield = is_new and any(key_id in other.waiting_key_ids for other in others)
             is_allowed = len(hashes) <= limit and not must_yield
@@ -145,23 +139,12 @@ class ConcurrencyCounter:
                 self.remove_requests(key_id, request_ids)
         return is_allowed
 
-    async def _publish_requests(self) -> None:
-        async with self._lock:
-            requests = _StoredRequests(
-                request_hashes={
-                    key_id: list(counts)
-                    for key_id, counts in self._reference_counts.items()
-                    if counts and self.is_limited(key_id)
-                },
-                waiting_key_ids=list(+self._waiting_counts),
-            )
-            if requests == self._published == _StoredRequests():
-                return
-            if not (self._lease_id and await self._store.renew_lease(self._lease_id)):
-                self._published = None
-                self._lease_id = await self._store.grant_lease(LEASE_TTL_S)
-            if requests != self._published:
-                self._published = None
-                value = msgspec.json.encode(requests)
-                await self._store.commit({self._store_key: value}, lease_id=self._lease_id)
-                self._published = requests
+    def _create_document(self) -> _StoredRequests:
+        return _StoredRequests(
+            request_hashes={
+                key_id: list(counts)
+                for key_id, counts in self._reference_counts.items()
+                if counts and self.is_limited(key_id)
+            },
+            waiting_key_ids=list(+self._waiting_counts),
+        )

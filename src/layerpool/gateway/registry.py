@@ -83,7 +83,7 @@ class GenerationRegistry:
         self._active: dict[str, Generation] = {}
         self._idle: OrderedDict[str, tuple[Generation, float, int]] = OrderedDict()
         self._idle_value_count = 0
-        self._token_budgets = TokenBudgets(api_keys.usage, self._active.get)
+        self.token_budgets = TokenBudgets(api_keys.store, api_keys.usage, self._active.get)
         self._model_change_error: ApiError | None = None
         self._admission_threads = FairExecutor(
             ADMISSION_THREAD_COUNT, "admission", KEY_ADMISSION_THREAD_COUNT
@@ -116,13 +116,13 @@ class GenerationRegistry:
             echoed_fields=echoed_fields or {},
         )
         choice_ids = [get_choice_id(admission.request_id, i) for i in range(body.count_choices())]
-        await self._token_budgets.check_limit(key)
+        await self.token_budgets.check_limit(key)
         async with contextlib.AsyncExitStack() as reservations:
             await reservations.enter_async_context(self._api_keys.reserve_request(key, choice_ids))
             try:
                 records = await self._create_records(admission)
                 records = await reservations.enter_async_context(
-                    self._token_budgets.reserve_tokens(key, records)
+                    self.token_budgets.reserve_tokens(key, records)
                 )
                 self._check_model()
                 records = await self._reserve_and_save(records, key)
@@ -240,6 +240,7 @@ class GenerationRegistry:
     async def supervise_forever(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._requests.recent_tokens.save_forever(self._collect_recent_runs))
+            tasks.create_task(self.token_budgets.publish_forever())
             while True:
                 await asyncio.sleep(SUPERVISION_INTERVAL_S)
                 value_counts: Counter[str] = Counter()

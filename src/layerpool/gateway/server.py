@@ -115,7 +115,9 @@ async def serve_gateway(
         await runner.cleanup()
         registry.close()
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(api_keys.usage.save_usage(), FINAL_USAGE_TIMEOUT_S)
+            async with asyncio.timeout(FINAL_USAGE_TIMEOUT_S):
+                await api_keys.usage.save_usage()
+                await registry.token_budgets.publish_reservations()
 
 
 def _get_model_routes(manifest: ModelManifest) -> list[web.RouteDef]:

@@ -2,17 +2,29 @@
 
 from __future__ import annotations
 
+import asyncio
 import contextlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Callable
 
+import msgspec
 from msgspec.structs import replace
 
 from layerpool.gateway.api_keys import ApiKey
 from layerpool.gateway.generation import Generation
 from layerpool.gateway.http import ApiError
 from layerpool.gateway.request_store import RequestRecord
+from layerpool.gateway.shared_document import SharedDocument
 from layerpool.gateway.usage import UsageCounters, count_tokens, get_day_index, get_day_remainder_s
+from layerpool.store.interface import Store, StoreUnavailableError
+
+RESERVATION_PREFIX = "token-reservations/"
+PUBLICATION_INTERVAL_S = 0.25
+
+
+class _StoredReservations(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: int = 1
+    token_counts: dict[str, int] = {}  # by key id: reserved, or used and not yet saved
 
 
 def _describe_usage(key: ApiKey, used_count: int) -> str:
@@ -25,13 +37,35 @@ def _create_limit_error(cause: str) -> ApiError:
     return error
 
 
+def _limit_records(
+    records: list[RequestRecord], free_count: int, usage: str
+) -> list[RequestRecord]:
+    """Return `records` with at most `free_count` output tokens in all, or raise a 429."""
+    if (max_tokens := free_count // len(records)) < 1:
+        message = (
+            f"{usage}, and its running requests may generate the rest; retry when one has "
+            "ended, or send requests with a lower max_tokens"
+        )
+        raise ApiError(429, "daily_tokens_reserved", message)
+    return [
+        replace(x, request=replace(x.request, max_tokens=min(x.request.max_tokens, max_tokens)))
+        for x in records
+    ]
+
+
 class TokenBudgets:
     """A running request is never cut, so all that it may still generate is reserved for it."""
 
     def __init__(
-        self, usage: UsageCounters, get_active_generation: Callable[[str], Generation | None]
+        self,
+        store: Store,
+        usage: UsageCounters,
+        get_active_generation: Callable[[str], Generation | None],
     ) -> None:
         self._usage = usage
+        self._document = SharedDocument(
+            store, RESERVATION_PREFIX, _StoredReservations(), self._create_document
+        )
         self._get_active_generation = get_active_generation
         self._unstarted_counts: defaultdict[str, int] = defaultdict(int)  # by key id
         self._request_ids: defaultdict[str, set[str]] = defaultdict(set)  # by key id
@@ -54,30 +88,52 @@ class TokenBudgets:
         if key.max_tokens_per_day is None:
             yield records
             return
-        used_count = await self._read_used_count(key)
         prompt_count = sum(len(x.request.prompt_token_ids) for x in records if x.is_first_of_prompt)
+        requested_count = prompt_count + sum(record.request.max_tokens for record in records)
+        remote_counts, used_count = await self._read_counts(key)
+        is_limited = used_count + remote_counts.total() + requested_count > key.max_tokens_per_day
+        if is_limited and remote_counts.total():  # a request may just have ended on another gateway
+            await asyncio.sleep(2 * PUBLICATION_INTERVAL_S)
+            remote_counts, used_count = await self._read_counts(key)
         free_count = key.max_tokens_per_day - used_count - prompt_count
         usage = _describe_usage(key, used_count)
         if free_count < len(records):
             raise _create_limit_error(f"{usage}, and the prompt has {prompt_count}")
-        max_tokens = (free_count - self._count_reserved_tokens(key.id)) // len(records)
-        if max_tokens < 1:
-            message = (
-                f"{usage}, and its running requests may generate the rest; retry when one has "
-                "ended, or send requests with a lower max_tokens"
-            )
-            raise ApiError(429, "daily_tokens_reserved", message)
-        records = [
-            replace(x, request=replace(x.request, max_tokens=min(x.request.max_tokens, max_tokens)))
-            for x in records
-        ]
+        free_count -= self._count_reserved_tokens(key.id)
+        records = _limit_records(records, free_count - remote_counts.total(), usage)
         token_count = prompt_count + sum(record.request.max_tokens for record in records)
         self._unstarted_counts[key.id] += token_count
         try:
-            yield records
+            await self._document.publish_document()
+            remote_counts |= await self._read_remote_counts(key.id)  # of simultaneous admissions
+            yield _limit_records(records, free_count - remote_counts.total(), usage)
         finally:
             self._unstarted_counts[key.id] -= token_count
             self._request_ids[key.id].update(record.request.request_id for record in records)
+
+    async def publish_forever(self) -> None:
+        while True:
+            await asyncio.sleep(PUBLICATION_INTERVAL_S)
+            await self.publish_reservations()
+
+    async def publish_reservations(self) -> None:
+        with contextlib.suppress(StoreUnavailableError):
+            await self._document.publish_document()
+
+    async def _read_counts(self, key: ApiKey) -> tuple[Counter[str], int]:
+        """A gateway saves its usage before it lowers its count, so this order misses no token."""
+        return await self._read_remote_counts(key.id), await self._read_used_count(key)
+
+    async def _read_remote_counts(self, key_id: str) -> Counter[str]:
+        documents = await self._document.read_other_documents()
+        return Counter({name: x.token_counts.get(key_id, 0) for name, x in documents.items()})
+
+    def _create_document(self) -> _StoredReservations:
+        counts = {
+            key_id: self._count_reserved_tokens(key_id) + self._usage.count_unsaved_tokens(key_id)
+            for key_id in list(self._unstarted_counts)
+        }
+        return _StoredReservations(token_counts={k: count for k, count in counts.items() if count})
 
     async def _read_used_count(self, key: ApiKey) -> int:
         return count_tokens(await self._usage.read_key_usage(key.id, get_day_index()))

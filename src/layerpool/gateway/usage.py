@@ -73,6 +73,10 @@ class UsageCounters:
     def add_usage(self, key_id: str, counter: str, amount: int) -> None:
         self._unsaved[get_day_index(), key_id][counter] += amount
 
+    def count_unsaved_tokens(self, key_id: str) -> int:
+        """Return today's tokens that other gateways cannot read from the store yet."""
+        return count_tokens(self._unsaved.get((get_day_index(), key_id), Counter()))
+
     async def read_key_usage(self, key_id: str, day_index: int) -> Counter[str]:
         async with self._lock:
             entry = await self._store.get(_get_daily_prefix(day_index) + key_id)
