@@ -113,3 +113,16 @@ def test_random_pool_has_the_requested_memory_and_survives_a_file(tmp_path, seed
     cache_bytes = scenario.load.concurrency * Ceiling(scenario).mean_cached_tokens * 4096
     copy_gb = scenario.model.layer_count * (scenario.model.layer_weight_bytes + cache_bytes) / 1e9
     assert sum(node.memory_gb for node in scenario.nodes) / copy_gb == pytest.approx(2.5, abs=0.01)
+
+
+def test_slowdown_is_shown_while_rebalancing_is_off(tmp_path):
+    event = '{ at_s = 15, action = "throttle", target = "a", factor = 0.3, duration_s = 15 }'
+    path = tmp_path / "scenario.toml"
+    path.write_text(f"events = [{event}]" + POOL.replace("duration_s = 100", "duration_s = 40"))
+    run_command("simulate", path, "--no-rebalancing", "--output-directory", tmp_path / "run")
+    for status in read_lines(tmp_path / "run" / "status.jsonl"):
+        slow_names = [name for name, node in status["nodes"].items() if node.get("is_degraded")]
+        if 20 < status["time_s"] < 30:
+            assert slow_names == ["a"]
+        elif 0 < status["time_s"] < 15 or status["time_s"] > 34:
+            assert slow_names == []

@@ -8,6 +8,7 @@ from collections.abc import Collection
 
 from layerpool.leader.epochs import EpochManager
 from layerpool.leader.members import Member
+from layerpool.leader.slowdowns import SlowdownMonitor
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.interface import Decision, NodeView, PipelineView
 from layerpool.planner.memory import count_cache_capacity
@@ -40,6 +41,7 @@ class PlannerAdapter:
     ) -> None:
         self.planner = PipelinePlanner(manifest, settings.standby_mode)
         self.is_rebalancing_enabled = True
+        self.slowdowns = SlowdownMonitor(self.planner)
         self.leaving_nodes: Collection[str] = ()
         self._manifest = manifest
         self._scheduler = scheduler
@@ -157,8 +159,7 @@ class PlannerAdapter:
         speeds = self.planner.get_speeds()
         return {
             member.name: MemberStatus(
-                speeds.get(member.name),
-                self.planner.is_degraded(member.name),
+                *self.slowdowns.describe_speed(member.name, speeds.get(member.name)),
                 member.name in self._views,
                 sorted(self._get_warm_layers(member) - member.report.owned_layers),
                 sorted(holding.layer for holding in member.holdings or ()),

@@ -28,5 +28,11 @@ def record_measurements(now_s: float, term: Term, member: Member, probe: ProbeRe
         if is_measuring or not member.probe_index:
             planner.record_probe(now_s, member.name, probe)
         member.probe_index = probe.probe_index
-    if member.report.samples and is_measuring and not member.has_frozen_recently:
+    if is_measuring:
+        term.placement.slowdowns.remove_samples(member.name)
+    if not member.report.samples or member.has_frozen_recently:
+        return
+    if is_measuring:
         planner.record_samples(now_s, member.name, member.report.samples)
+    else:
+        term.placement.slowdowns.record_samples(member.name, member.report.samples)
