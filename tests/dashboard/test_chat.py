@@ -54,7 +54,7 @@ async def test_next_person_sees_no_text(chat, backend, store, api_key, admin_key
     await chat.get_by_label("Message").fill("secret draft")
     if is_revoked:
         keys = ApiKeys(store)
-        await keys.revoke_key((await keys.authenticate(api_key)).id)
+        await keys.revoke_key((await keys.authenticate_key(api_key)).id)
     else:
         await click_button(chat, "Sign out")
     await expect(chat.locator("#sign-in")).to_be_visible()

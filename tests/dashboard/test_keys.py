@@ -20,7 +20,7 @@ async def test_edit_keeps_another_administrators_change(keys_page, store, api_ke
     await keys_page.get_by_label("Name", exact=True).fill("ana")
     await click_button(keys_page, "Save")
     await expect(keys_page.get_by_role("button", name="Edit ana")).to_be_focused()
-    key = await ApiKeys(store).authenticate(api_key)
+    key = await ApiKeys(store).authenticate_key(api_key)
     assert (key.name, key.max_tokens_per_day) == ("ana", 500)
 
 

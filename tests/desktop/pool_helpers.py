@@ -39,8 +39,8 @@ class BackgroundLoad:
         self._executor.shutdown(wait=False)
         if exception_type is None:
             self._future.result(timeout=120)
-            wrong_indexes = verify_streams(self._model_path, self._streams, 1)
-            assert wrong_indexes == [None] * len(self._streams)
+            mismatch_indexes = verify_streams(self._model_path, self._streams, 1)
+            assert mismatch_indexes == [None] * len(self._streams)
 
     def wait_for_tokens(self):
         expected_count = self.token_count + 10 * self._stream_count

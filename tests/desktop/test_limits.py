@@ -87,9 +87,9 @@ def simulate_ceilings(lendable_samples):
     """Return the ceiling after each sample; samples are one second apart."""
     state = None
     ceilings = []
-    for time_s, lendable_bytes in enumerate(lendable_samples):
-        state = update_ceiling(state, int(lendable_bytes), time_s)
-        assert state.ceiling_bytes <= max(lendable_bytes, RUNTIME_ALLOWANCE_BYTES)
+    for time_s, allocatable_bytes in enumerate(lendable_samples):
+        state = update_ceiling(state, int(allocatable_bytes), time_s)
+        assert state.ceiling_bytes <= max(allocatable_bytes, RUNTIME_ALLOWANCE_BYTES)
         ceilings.append(state.ceiling_bytes)
     return ceilings
 
@@ -129,7 +129,7 @@ def test_ceiling_never_falls_below_the_runtime_allowance():
 
 def test_sampler_follows_memory_pressure(tmp_path, monkeypatch):
     samples = iter([20 * GB, 5 * GB])
-    monkeypatch.setattr(limits_module, "measure_lendable_bytes", lambda *_: next(samples))
+    monkeypatch.setattr(limits_module, "measure_allocatable_bytes", lambda *_: next(samples))
     sampler = LimitSampler(WorkerConfig(data_directory=str(tmp_path), memory_gb=10))
     assert sampler.sample_limits().memory_bytes == 10 * GB
     assert sampler.sample_limits().memory_bytes == 4.5 * GB

@@ -98,7 +98,7 @@ async def test_record_of_version_1_keeps_its_tokens_and_text(
     gateway = await start_scripted("a<|im_end|>b")
     request_id = "cmpl-" + "0" * 32
     request = {"request_id": request_id, "prompt_token_ids": [9], "max_tokens": 4}
-    request |= {"api_key_id": (await ApiKeys(store).authenticate(api_key)).id}
+    request |= {"api_key_id": (await ApiKeys(store).authenticate_key(api_key)).id}
     record = {
         "format_version": 1,
         "api": "completion",

@@ -29,7 +29,7 @@ async def test_key_and_usage_of_release_0_1_open(store):
     }
     await store.commit({name: json.dumps(value).encode() for name, value in documents.items()})
     api_keys = ApiKeys(store)
-    key = await api_keys.authenticate(secret)
+    key = await api_keys.authenticate_key(secret)
     assert (key.priority, key.cache_scope, key.max_tokens_per_day) == ("interactive", key_id, None)
     api_keys.add_usage(key_id, "prompt_token_count", 5)
     await api_keys.usage.save_usage()
@@ -49,7 +49,7 @@ async def test_update_changes_only_the_given_settings(gateway, admin_session, st
         error = (await read_json(admin_session.patch(url, json=changes), 400))["error"]
         assert error["param"] in changes
     await read_json(admin_session.patch(f"{url}0", json={}), 404)
-    key = await ApiKeys(store).authenticate(created["key"])
+    key = await ApiKeys(store).authenticate_key(created["key"])
     assert (key.name, key.priority, key.is_admin) == ("ana", "batch", False)
     assert (key.cache_scope, key.max_tokens_per_day) == ("group:sales", None)
 

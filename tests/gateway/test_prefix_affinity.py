@@ -56,8 +56,8 @@ def test_next_turn_follows_its_prefix_unless_that_pipeline_is_overloaded(
 def test_long_prompt_goes_to_a_pipeline_that_holds_it():
     router = Router(MANIFEST, 100)
     report_loads(router, (0, 50))
-    for route, token_count in zip(router.routes.values(), (128, 256), strict=True):
-        route.load = msgspec.structs.replace(route.load, max_prompt_token_count=token_count)
+    for leader, token_count in zip(router.leaders.values(), (128, 256), strict=True):
+        leader.load = msgspec.structs.replace(leader.load, max_prompt_token_count=token_count)
     first = create_request("first", prompt_length=128, cache_group="group")
     assert router.open_stream(first, [], router.select_pipeline("key", (), 128)).pipeline_id == 0
     second = msgspec.structs.replace(first, request_id="second", prompt_token_ids=list(range(129)))

@@ -47,7 +47,9 @@ async def test_etcd_with_default_limits(etcd_store, start_gateway):
 
     requests = RequestStore(etcd_store)
     writer = asyncio.create_task(requests.write_forever())
-    assert all(await asyncio.gather(*(requests.save(f"cmpl-{index}") for index in range(300))))
+    assert all(
+        await asyncio.gather(*(requests.save_request(f"cmpl-{index}") for index in range(300)))
+    )
     writer.cancel()
 
 
@@ -59,7 +61,7 @@ async def test_sqlite_at_its_size_limit(store, api_key, start_gateway, monkeypat
     requests = RequestStore(store)
     writer = asyncio.create_task(requests.write_forever())
     checkpoint = Checkpoint(token_ids=[1] * 700_000, pipeline_id=0)
-    assert await requests.save("cmpl-00", checkpoint=checkpoint)
+    assert await requests.save_request("cmpl-00", checkpoint=checkpoint)
     assert (await requests.load_checkpoint("cmpl-00")).token_ids == []
     assert await store.get(get_write_index_key("cmpl-00"))
     writer.cancel()

@@ -13,16 +13,16 @@ def create_sequence(sequence_id, length, prefix=(), needs_handover=False):
 
 
 def test_one_sequence_fits_whatever_its_length():
-    assert PromptCacheLedger(64).has_room_for(create_sequence(0, 1000))
+    assert PromptCacheLedger(64).has_capacity_for(create_sequence(0, 1000))
 
 
 def test_shared_prefix_counts_once_at_its_longest():
     ledger = PromptCacheLedger(640)
     reader = create_sequence(2, 384, ((1, 320),), needs_handover=True)
     assert ledger.update_lengths(0, [reader, create_sequence(3, 50)], []) == {1: 320, 2: 64}
-    assert ledger.has_room_for(create_sequence(0, 576, ((1, 512),)))
-    assert not ledger.has_room_for(create_sequence(0, 577, ((1, 512),)))
-    assert not ledger.has_room_for(create_sequence(0, 300))
+    assert ledger.has_capacity_for(create_sequence(0, 576, ((1, 512),)))
+    assert not ledger.has_capacity_for(create_sequence(0, 577, ((1, 512),)))
+    assert not ledger.has_capacity_for(create_sequence(0, 300))
 
 
 def test_entries_count_until_the_workers_have_freed_them():
@@ -30,9 +30,9 @@ def test_entries_count_until_the_workers_have_freed_them():
     ledger.record_sequence(0, create_sequence(1, 400))
     assert ledger.update_lengths(RETENTION_S / 2, [], []) == {1: 400}
     assert ledger.update_lengths(RETENTION_S + RELEASE_TRANSIT_S / 2, [], []) == {}
-    assert not ledger.has_room_for(waiting)
+    assert not ledger.has_capacity_for(waiting)
     ledger.update_lengths(RETENTION_S + 2 * RELEASE_TRANSIT_S, [], [])
-    assert ledger.has_room_for(waiting)
+    assert ledger.has_capacity_for(waiting)
 
 
 def test_rows_in_flight_keep_the_entries_of_a_released_sequence():

@@ -114,7 +114,8 @@ class CoordinatorMachine(machines.CoordinatorMachine):
             add_usage=recorder.add_usage,
             concurrency=recorder,
             loop_shares=LoopShares(),
-            usage=None,  # no key has a daily limit
+            store=None,  # no key has a daily limit
+            usage=None,
             is_revoked=lambda key_id: False,
             reserve_request=lambda *_: contextlib.nullcontext(),
         )

@@ -66,7 +66,7 @@ def _read_message() -> str | None:
 
 
 async def _print_answer(pool: PoolAccess, body: dict[str, Any], max_tokens: int) -> str:
-    """Applies `max_tokens` here: the pool would refuse it once the context has less room."""
+    """Applies `max_tokens` here: the pool would refuse it once fewer context tokens are free."""
     from layerpool.client import AsyncClient
 
     texts = []

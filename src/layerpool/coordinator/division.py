@@ -92,8 +92,8 @@ class LayoutManager:
         }
         idle_ids = frozenset(
             key
-            for key, route in self._router.routes.items()
-            if route.load.running_count + route.load.waiting_count == 0
+            for key, leader in self._router.leaders.items()
+            if leader.load.running_count + leader.load.waiting_count == 0
         )
         new_layout = await asyncio.to_thread(
             plan_pool,
@@ -133,7 +133,7 @@ class LayoutManager:
 
     def _may_split(self, now_s: float, node_count: int) -> bool:
         """The nodes of a new pipeline serve nothing until all have vacated and loaded layers."""
-        loads = [route.load for route in self._router.routes.values()]
+        loads = [leader.load for leader in self._router.leaders.values()]
         stream_count = sum(load.running_count + load.waiting_count for load in loads)
         is_change_allowed = (
             len(loads) >= MIN_BUSY_SPLIT_PIPELINE_COUNT

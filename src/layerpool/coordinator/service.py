@@ -391,7 +391,7 @@ class Coordinator:
     async def _send_reports(self) -> None:
         while True:
             self._broadcast_report()
-            self._router.update_routes(self._state.layout)
+            self._router.update_routing(self._state.layout)
             self._apply_revoked_certificates()
             await asyncio.sleep(REPORT_INTERVAL_S)
 

@@ -14,7 +14,11 @@ from layerpool.desktop.config import (
     get_configured_caps,
     get_reserved_memory_bytes,
 )
-from layerpool.desktop.memory_pressure import MemoryCeiling, measure_lendable_bytes, update_ceiling
+from layerpool.desktop.memory_pressure import (
+    MemoryCeiling,
+    measure_allocatable_bytes,
+    update_ceiling,
+)
 from layerpool.desktop.overrides import Overrides, read_overrides
 from layerpool.desktop.schedule import ScheduleWindow
 from layerpool.errors import LayerpoolError
@@ -83,8 +87,8 @@ class LimitSampler:
 
     def sample_limits(self) -> WorkerLimits:
         self._refresh_overrides()
-        lendable_bytes = measure_lendable_bytes(self._process, self._reserved_bytes)
-        self._ceiling = update_ceiling(self._ceiling, lendable_bytes, time.monotonic())
+        allocatable_bytes = measure_allocatable_bytes(self._process, self._reserved_bytes)
+        self._ceiling = update_ceiling(self._ceiling, allocatable_bytes, time.monotonic())
         return compute_limits(
             self._caps,
             self._config.schedule,

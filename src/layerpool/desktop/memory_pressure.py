@@ -7,7 +7,7 @@ import psutil
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
 
 MARGIN_SHARE = 0.1
-"""Share of the lendable memory left out of each new ceiling, so that noise does not cross it."""
+"""Share of the allocatable memory left out of each new ceiling, so that noise does not cross it."""
 MIN_RECOVERY_S = 60.0
 MAX_RECOVERY_S = 1920.0
 
@@ -22,16 +22,18 @@ class MemoryCeiling(NamedTuple):
     min_surplus_target_bytes: int = 0  # the lowest target since surplus_since_s
 
 
-def _get_target_bytes(lendable_bytes: int) -> int:
-    return max(RUNTIME_ALLOWANCE_BYTES, int(lendable_bytes * (1 - MARGIN_SHARE)))
+def _get_target_bytes(allocatable_bytes: int) -> int:
+    return max(RUNTIME_ALLOWANCE_BYTES, int(allocatable_bytes * (1 - MARGIN_SHARE)))
 
 
-def update_ceiling(state: MemoryCeiling | None, lendable_bytes: int, now_s: float) -> MemoryCeiling:
-    """Return the state after the sample `lendable_bytes`, taken at monotonic time `now_s`."""
-    target_bytes = _get_target_bytes(lendable_bytes)
+def update_ceiling(
+    state: MemoryCeiling | None, allocatable_bytes: int, now_s: float
+) -> MemoryCeiling:
+    """Return the state after the sample `allocatable_bytes`, taken at monotonic time `now_s`."""
+    target_bytes = _get_target_bytes(allocatable_bytes)
     if state is None:
         return MemoryCeiling(target_bytes)
-    if lendable_bytes < state.ceiling_bytes:
+    if allocatable_bytes < state.ceiling_bytes:
         if state.raised_at_s is None:
             recovery_s = state.recovery_s
         elif now_s - state.raised_at_s < MAX_RECOVERY_S:
@@ -50,7 +52,7 @@ def update_ceiling(state: MemoryCeiling | None, lendable_bytes: int, now_s: floa
     return MemoryCeiling(target_bytes, state.recovery_s, raised_at_s=now_s)
 
 
-def measure_lendable_bytes(process: psutil.Process, reserved_bytes: int) -> int:
+def measure_allocatable_bytes(process: psutil.Process, reserved_bytes: int) -> int:
     """Return the memory that `process` could hold while `reserved_bytes` stay available.
 
     The result does not depend on how much the process holds, so releasing memory cannot feed back

@@ -76,7 +76,7 @@ class AnswerParser:
         return self._delta
 
     def _parse_start(self) -> bool:
-        match = self._find(self._syntax.reasoning_start, is_anchored=True)
+        match = self._find_match(self._syntax.reasoning_start, is_anchored=True)
         if match is None:
             self._state = self._parse_answer_start
         elif match.partial:
@@ -89,7 +89,7 @@ class AnswerParser:
 
     def _parse_reasoning(self) -> bool:
         self.reasoning_token_count += 1
-        match = self._find(self._syntax.reasoning_end)
+        match = self._find_match(self._syntax.reasoning_end)
         self._delta.reasoning = self._take_output(match.start() if match else len(self._text))
         if match is None or match.partial:
             return False
@@ -98,7 +98,7 @@ class AnswerParser:
         return True
 
     def _parse_answer_start(self) -> bool:
-        match = self._find(self._syntax.initial_head, is_anchored=True)
+        match = self._find_match(self._syntax.initial_head, is_anchored=True)
         if match is not None and match.partial:
             return False
         if match is None or _get_name(match) not in ("", *self._syntax.tool_names):
@@ -113,7 +113,7 @@ class AnswerParser:
         """Only the whole text shows whether it is an instance of the response format or a call."""
         if not self._is_last:
             return False
-        match = self._find(self._syntax.initial_head, is_anchored=True)
+        match = self._find_match(self._syntax.initial_head, is_anchored=True)
         assert match is not None
         if _is_call(self._text, match, self._syntax):
             self._start_call(match)
@@ -122,7 +122,7 @@ class AnswerParser:
         return True
 
     def _parse_content(self) -> bool:
-        match = self._find(self._syntax.head_after_text)
+        match = self._find_match(self._syntax.head_after_text)
         self._delta.content = self._take_output(match.start() if match else len(self._text))
         if match is None or match.partial:
             return False
@@ -159,7 +159,7 @@ class AnswerParser:
         """A stream names a call in its first delta, so arguments wait for a name after them."""
         if not self._scanner.is_complete:
             self._buffered_arguments += self._take_text(self._scanner.find_end(self._text))
-        match = self._find(self._syntax.name_after_arguments, is_anchored=True)
+        match = self._find_match(self._syntax.name_after_arguments, is_anchored=True)
         if not self._scanner.is_complete or match is None or match.partial:
             return False
         self._start_call(match)
@@ -167,7 +167,7 @@ class AnswerParser:
         return True
 
     def _parse_separator(self) -> bool:
-        match = self._find(self._syntax.head_after_call)
+        match = self._find_match(self._syntax.head_after_call)
         if match is None or match.partial:
             return False
         self._take_text(match.start())
@@ -188,7 +188,7 @@ class AnswerParser:
             self._scanner, self._state = _BracketScanner("()"), self._parse_keywords
             self._scanner.find_end("(")
 
-    def _find(self, expression: str, is_anchored: bool = False) -> regex.Match[str] | None:
+    def _find_match(self, expression: str, is_anchored: bool = False) -> regex.Match[str] | None:
         """Return the first match in `_text`, or a partial one that later text may complete."""
         if not expression:
             return None

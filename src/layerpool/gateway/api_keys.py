@@ -170,7 +170,7 @@ class ApiKeys:
             raise StoreUnavailableError("the API key cannot be verified: the store is unavailable")
         return self._keys.get(key_id)
 
-    async def authenticate(self, secret: str) -> ApiKey | None:
+    async def authenticate_key(self, secret: str) -> ApiKey | None:
         """Return None for an unknown or revoked key."""
         key = await self.find_key(get_key_id(secret))
         if key is None or key.is_revoked:

@@ -24,7 +24,7 @@ def create_authentication(
         scheme, _, secret = request.headers.get("Authorization", "").partition(" ")
         if scheme.lower() != "bearer" or not secret:
             raise ApiError(401, "missing_api_key", "send the header `Authorization: Bearer KEY`")
-        key = await api_keys.authenticate(secret.strip())
+        key = await api_keys.authenticate_key(secret.strip())
         if key is None:
             raise ApiError(401, "invalid_api_key", "the API key is unknown or revoked")
         connections.mark_authenticated(request)

@@ -153,7 +153,7 @@ class Generation:
         """Call this before work of `cost` for a reader, in the units of `loop_share`."""
         await self._api_keys.loop_shares.wait_for_time(self.record.request.api_key_id, cost)
 
-    def restore(self, checkpoint: Checkpoint) -> None:
+    def restore_checkpoint(self, checkpoint: Checkpoint) -> None:
         """Adopt a stored checkpoint if it is ahead and no computation is running."""
         if self._stream is not None:
             return
@@ -215,7 +215,7 @@ class Generation:
         if outcome.is_cancelled:
             self.fail(ApiError(400, "cancelled", f"{self.request_id} was cancelled"))
 
-    def poll(self) -> None:
+    def poll_stream(self) -> None:
         """Account for new tokens, and release the stream if it has ended."""
         stream = self._stream
         if stream is None:
@@ -254,7 +254,7 @@ class Generation:
             start = decoder.token_count
             if is_waiting and (stream := self._stream) and len(stream.token_ids) <= start:
                 await stream.wait_for_tokens(start)
-                self.poll()
+                self.poll_stream()
             token_ids = self.token_ids[start : start + MAX_BATCH_VALUE_COUNT // token_cost]
             if not token_ids:
                 if not is_waiting:

@@ -80,11 +80,11 @@ class RecentTokens:
             entries = await self._store.get_prefix(RECENT_TOKENS_PREFIX)
             cache_time_s = READ_CACHE_TIME_S
         finally:
-            asyncio.get_running_loop().call_later(cache_time_s, self._forget_read)
+            asyncio.get_running_loop().call_later(cache_time_s, self._clear_read_cache)
         return [
             msgspec.msgpack.decode(entry.value, type=dict[str, msgspec.Raw])
             for entry in entries.values()
         ]
 
-    def _forget_read(self) -> None:
+    def _clear_read_cache(self) -> None:
         self._read = None

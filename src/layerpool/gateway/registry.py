@@ -170,7 +170,7 @@ class GenerationRegistry:
             generation.apply_outcome(outcome)
         if generation.outcome is None:
             if checkpoint is not None:
-                generation.restore(checkpoint)
+                generation.restore_checkpoint(checkpoint)
             if generation.reader_count == 0:
                 generation.error = None  # a failed request may be tried again
         return generation
@@ -240,7 +240,6 @@ class GenerationRegistry:
     async def supervise_forever(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._requests.recent_tokens.save_forever(self._collect_recent_runs))
-            tasks.create_task(self.token_budgets.publish_forever())
             while True:
                 await asyncio.sleep(SUPERVISION_INTERVAL_S)
                 value_counts: Counter[str] = Counter()
@@ -374,7 +373,9 @@ class GenerationRegistry:
         }
 
     async def _save_now(self, record: RequestRecord) -> None:
-        if not await self._requests.save(record.request.request_id, record=record, is_urgent=True):
+        if not await self._requests.save_request(
+            record.request.request_id, record=record, is_urgent=True
+        ):
             raise StoreUnavailableError(f"the request cannot be saved: {self._requests.last_error}")
 
     def _get_cached_generation(self, request_id: str) -> Generation | None:
@@ -395,7 +396,7 @@ class GenerationRegistry:
         return generation
 
     def _supervise_generation(self, generation: Generation) -> None:
-        generation.poll()
+        generation.poll_stream()
         now_s = get_time_s()
         if generation.is_running:
             if now_s - generation.progress_s > self._stall_timeout_s:
@@ -431,7 +432,7 @@ class GenerationRegistry:
         generation.is_saving = True
         # Without new tokens only the retention time restarts: another gateway may be ahead.
         has_changed = token_count > generation.saved_token_count or generation.has_moved
-        self._requests.save(
+        self._requests.save_request(
             generation.request_id, checkpoint=checkpoint if has_changed else None
         ).add_done_callback(finish_write)
 

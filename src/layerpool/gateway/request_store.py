@@ -55,7 +55,7 @@ class RequestNotFoundError(ApiError):
         super().__init__(404, "request_not_found", message)
 
 
-class ModelChangedError(ApiError):
+class OutdatedRequestError(ApiError):
     def __init__(self, record: RequestRecord) -> None:
         message = (
             f"{record.request.request_id} needs the weights and the tokenizer of model "
@@ -183,7 +183,7 @@ class RequestStore:
         self._has_writes = asyncio.Event()
         self._outcome_semaphore = asyncio.Semaphore(MAX_CONCURRENT_OUTCOME_COUNT)
 
-    def save(
+    def save_request(
         self,
         request_id: str,
         *,
@@ -229,13 +229,13 @@ class RequestStore:
         return msgspec.structs.replace(record, answer_syntax=convert_call_heads(record.call_heads))
 
     async def check_model(self, record: RequestRecord, model: Model) -> None:
-        """Raise `ModelChangedError` unless `model` gives the tokens and the text of `record`."""
+        """Raise `OutdatedRequestError` unless `model` gives the tokens and the text of `record`."""
         if record.tokenizer_digest:
             has_same_tokenizer = record.tokenizer_digest == model.tokenizer_digest
         else:  # such a record is older than the key
             has_same_tokenizer = await self._store.get(MODEL_CHANGE_KEY) is None
         if record.model_digest != model.manifest.digest or not has_same_tokenizer:
-            raise ModelChangedError(record)
+            raise OutdatedRequestError(record)
 
     async def load_outcome(self, request_id: str) -> Outcome | None:
         return await self._load_value(OUTCOME_PREFIX, request_id, Outcome, FORMAT_VERSION)

@@ -110,13 +110,13 @@ class RoutedStream:
 
 class Router:
     def __init__(self, manifest: ModelManifest, max_waiting_count: int) -> None:
-        self.routes: dict[int, LeaderSession] = {}
+        self.leaders: dict[int, LeaderSession] = {}
         self._manifest = manifest
         self._max_waiting_count = max_waiting_count
         self._layout = PoolLayout()
         self._layout_s = 0.0  # when its version arrived
         self._streams: dict[str, list[RoutedStream]] = {}
-        self._submitted_routes: dict[str, LeaderSession] = {}
+        self._submitted_leaders: dict[str, LeaderSession] = {}
         self._waiting_counts: Counter[str] = Counter()  # streams without a token, by API key
         # The pipelines of recent prompts, by the hash of their last whole block.
         self._affinities: OrderedDict[bytes, int] = OrderedDict()
@@ -124,23 +124,23 @@ class Router:
 
     @property
     def is_ready(self) -> bool:
-        return any(route.load.state == "serving" for route in self._get_available_routes())
+        return any(leader.load.state == "serving" for leader in self._get_available_leaders())
 
     @property
     def is_admitting(self) -> bool:
-        return bool(self._get_available_routes())
+        return bool(self._get_available_leaders())
 
     @property
     def has_unreachable_leader(self) -> bool:
         oldest_s = get_time_s() - UNREACHABLE_LEADER_TIMEOUT_S
-        routes = map(self.routes.get, self._layout.pipelines)
-        return any((r.reported_s if r else self._layout_s) < oldest_s for r in routes)
+        leaders = map(self.leaders.get, self._layout.pipelines)
+        return any((r.reported_s if r else self._layout_s) < oldest_s for r in leaders)
 
     def get_pipeline_state(self, pipeline_id: int) -> PipelineState | None:
         """Return None unless its leader has reported recently."""
-        route = self.routes.get(pipeline_id)
-        is_current = route and get_time_s() - route.reported_s < UNREACHABLE_LEADER_TIMEOUT_S
-        return route.load.state if route and is_current else None
+        leader = self.leaders.get(pipeline_id)
+        is_current = leader and get_time_s() - leader.reported_s < UNREACHABLE_LEADER_TIMEOUT_S
+        return leader.load.state if leader and is_current else None
 
     def list_silent_pipelines(self) -> set[int]:
         """Return those whose leader has missed several reports, so that a failover may follow."""
@@ -148,23 +148,23 @@ class Router:
         return {
             key
             for key in self._layout.pipelines
-            if key not in self.routes or self.routes[key].reported_s < oldest_s
+            if key not in self.leaders or self.leaders[key].reported_s < oldest_s
         }
 
     def select_pipeline(
         self, api_key_id: str, unsaved_key_ids: Sequence[str] = (), prompt_token_count: int = 0
     ) -> int:
-        routes = self._get_available_routes()
-        if not routes:
+        leaders = self._get_available_leaders()
+        if not leaders:
             raise PoolUnavailableError("no pipeline can take a request")
-        if not any(route.can_hold_tokens(prompt_token_count) for route in routes):
-            max_count = max(route.load.max_prompt_token_count or 0 for route in routes)
+        if not any(leader.can_hold_tokens(prompt_token_count) for leader in leaders):
+            max_count = max(leader.load.max_prompt_token_count or 0 for leader in leaders)
             raise PromptTooLargeError(
                 f"the prompt has {prompt_token_count} tokens, "
                 f"but the pool's memory holds the cache of {max_count}"
             )
         self.check_queue(api_key_id, unsaved_key_ids)
-        return self._select_route(routes, prompt_token_count).pipeline_id
+        return self._select_leader(leaders, prompt_token_count).pipeline_id
 
     def check_queue(self, api_key_id: str, unsaved_key_ids: Sequence[str] = ()) -> None:
         """Raise `PoolOverloadedError` if the queue, or the key's half of it, is full.
@@ -172,14 +172,14 @@ class Router:
         A key can exceed its half through resumes, preemptions, or simultaneous requests to several
         gateways. That excess does not count against the other keys.
         """
-        if not (routes := self._get_available_routes()):
+        if not (leaders := self._get_available_leaders()):
             return
-        limit = self._max_waiting_count * len(routes)
+        limit = self._max_waiting_count * len(leaders)
         key_limit = max(limit // 2, 1)
         reported_counts: Counter[str] = Counter()
-        for route in routes:
-            reported_counts.update(route.key_waiting_counts)
-        reported_count = sum(route.load.waiting_count + route.opened_count for route in routes)
+        for leader in leaders:
+            reported_counts.update(leader.key_waiting_counts)
+        reported_count = sum(leader.load.waiting_count + leader.opened_count for leader in leaders)
         # A report omits the requests that were in transit; `_waiting_counts` omits other gateways.
         views = (
             (reported_count, reported_counts),
@@ -206,7 +206,7 @@ class Router:
         if siblings:
             known_token_ids = max(siblings[0].token_ids, known_token_ids, key=len)
             pipeline_id = siblings[0].pipeline_id
-        elif len(self.routes) > 1 and is_new and not (known_token_ids or request.is_resumed):
+        elif len(self.leaders) > 1 and is_new and not (known_token_ids or request.is_resumed):
             pipeline_id = self._follow_prefix(request, pipeline_id)
         stream = RoutedStream(self, request, list(known_token_ids), pipeline_id)
         if not is_new:
@@ -216,9 +216,9 @@ class Router:
             self._streams[request.request_id] = [*siblings, stream]
             self._waiting_counts[request.api_key_id] += not stream.token_ids
             self._route_request(request.request_id)
-            if not stream.token_ids and not siblings and stream.pipeline_id in self.routes:
-                self.routes[stream.pipeline_id].opened_count += 1
-                self.routes[stream.pipeline_id].key_waiting_counts[request.api_key_id] += 1
+            if not stream.token_ids and not siblings and stream.pipeline_id in self.leaders:
+                self.leaders[stream.pipeline_id].opened_count += 1
+                self.leaders[stream.pipeline_id].key_waiting_counts[request.api_key_id] += 1
         return stream
 
     def remove_stream(self, stream: RoutedStream) -> None:
@@ -255,59 +255,59 @@ class Router:
     def handle_coordinator_report(self, link: LeaderLink, report: CoordinatorReport) -> None:
         now_s = get_time_s()
         led_ids = {led.pipeline_id for led in report.pipelines}
-        for previous in self.routes.values():
+        for previous in self.leaders.values():
             if previous.link == link and previous.pipeline_id not in led_ids:
                 previous.revision = 0  # a restored store may give the next term a lower revision
         for led in report.pipelines:
-            route = self.routes.get(led.pipeline_id)
-            if route and route.link and led.leadership_revision < route.revision:
+            leader = self.leaders.get(led.pipeline_id)
+            if leader and leader.link and led.leadership_revision < leader.revision:
                 continue
-            if not route or (route.revision, route.link) != (led.leadership_revision, link):
-                route = LeaderSession(
+            if not leader or (leader.revision, leader.link) != (led.leadership_revision, link):
+                leader = LeaderSession(
                     led.pipeline_id, led.leadership_revision, link, led.load, now_s, now_s
                 )
-                self.routes[led.pipeline_id], self._needs_routing = route, True
-            route.load, route.reported_s = led.load, now_s
-            route.selected_count = route.opened_count = 0
-            route.key_waiting_counts = Counter(led.key_waiting_counts)
+                self.leaders[led.pipeline_id], self._needs_routing = leader, True
+            leader.load, leader.reported_s = led.load, now_s
+            leader.selected_count = leader.opened_count = 0
+            leader.key_waiting_counts = Counter(led.key_waiting_counts)
             if led.load.state != "insufficient_memory":
-                route.available_s = now_s
+                leader.available_s = now_s
         if self._needs_routing:
-            self.update_routes(self._layout)
+            self.update_routing(self._layout)
 
     def remove_link(self, link: LeaderLink) -> None:
-        for route in self.routes.values():
-            if route.link == link:
-                route.link = None
+        for leader in self.leaders.values():
+            if leader.link == link:
+                leader.link = None
 
-    def update_routes(self, layout: PoolLayout) -> None:
+    def update_routing(self, layout: PoolLayout) -> None:
         """Resubmit each request whose leader has changed, or whose pipeline cannot continue."""
         if layout.version != self._layout.version:
             self._layout_s = get_time_s()
-            self.routes = {key: r for key, r in self.routes.items() if key in layout.pipelines}
+            self.leaders = {key: r for key, r in self.leaders.items() if key in layout.pipelines}
         self._layout, self._needs_routing = layout, False
-        usable_routes = {route for route in self.routes.values() if self._can_continue(route)}
+        usable_leaders = {leader for leader in self.leaders.values() if self._can_continue(leader)}
         for request_id in list(self._streams):
-            if self._submitted_routes.get(request_id) not in usable_routes:
+            if self._submitted_leaders.get(request_id) not in usable_leaders:
                 self._route_request(request_id)
         self._relocate_waiting_request()
 
     def _relocate_waiting_request(self) -> None:
         """Move the newest request without a token off a pipeline that is far behind the others."""
-        routes = self._get_available_routes()
-        serving_routes = [r for r in routes if r.load.state == "serving" and r.link]
-        if len(routes) < 2 or not serving_routes:
+        leaders = self._get_available_leaders()
+        serving_leaders = [r for r in leaders if r.load.state == "serving" and r.link]
+        if len(leaders) < 2 or not serving_leaders:
             return
-        min_count = min(r.load.waiting_count + r.selected_count for r in serving_routes)
-        congested_routes = {
-            route
-            for route in routes
-            if route.load.waiting_count > CONGESTION_RATIO * (min_count + 2)
-            or (route.load.waiting_count and route.load.state != "serving")
+        min_count = min(r.load.waiting_count + r.selected_count for r in serving_leaders)
+        congested_leaders = {
+            leader
+            for leader in leaders
+            if leader.load.waiting_count > CONGESTION_RATIO * (min_count + 2)
+            or (leader.load.waiting_count and leader.load.state != "serving")
         }
-        for request_id, streams in reversed(self._streams.items()) if congested_routes else ():
+        for request_id, streams in reversed(self._streams.items()) if congested_leaders else ():
             if (
-                self._submitted_routes.get(request_id) in congested_routes
+                self._submitted_leaders.get(request_id) in congested_leaders
                 and not streams[0].token_ids
                 and streams[0].relocatable_s <= get_time_s()
             ):
@@ -315,42 +315,42 @@ class Router:
                 self._route_request(request_id)
                 return
 
-    def _can_continue(self, route: LeaderSession) -> bool:
+    def _can_continue(self, leader: LeaderSession) -> bool:
         timeout_s = LEADERLESS_TIMEOUT_S
-        if route.load.state == "insufficient_memory":
+        if leader.load.state == "insufficient_memory":
             timeout_s = RELOCATION_DELAY_S
-        return get_time_s() - route.available_s < timeout_s
+        return get_time_s() - leader.available_s < timeout_s
 
-    def _get_available_routes(self) -> list[LeaderSession]:
+    def _get_available_leaders(self) -> list[LeaderSession]:
         return [
-            route
-            for route in self.routes.values()
-            if route.load.state != "insufficient_memory" and self._can_continue(route)
+            leader
+            for leader in self.leaders.values()
+            if leader.load.state != "insufficient_memory" and self._can_continue(leader)
         ]
 
-    def _select_route(self, routes: list[LeaderSession], token_count: int) -> LeaderSession:
+    def _select_leader(self, leaders: list[LeaderSession], token_count: int) -> LeaderSession:
         """Return the least loaded pipeline; prefer those that hold `token_count` and are ready."""
-        route = min(routes, key=lambda r: (not r.can_hold_tokens(token_count), self._get_rank(r)))
-        route.selected_count += 1
-        return route
+        leader = min(leaders, key=lambda r: (not r.can_hold_tokens(token_count), self._get_rank(r)))
+        leader.selected_count += 1
+        return leader
 
-    def _get_rank(self, route: LeaderSession, extra_count: int = 1) -> tuple[bool, bool, float]:
-        load, members = route.load, self._layout.pipelines.get(route.pipeline_id)
-        is_outdated = get_time_s() - route.reported_s > OUTDATED_REPORT_S
-        is_delayed = load.state != "serving" or not route.link or is_outdated
-        count = load.running_count + WAITING_WEIGHT * load.waiting_count + route.selected_count
+    def _get_rank(self, leader: LeaderSession, extra_count: int = 1) -> tuple[bool, bool, float]:
+        load, members = leader.load, self._layout.pipelines.get(leader.pipeline_id)
+        is_outdated = get_time_s() - leader.reported_s > OUTDATED_REPORT_S
+        is_delayed = load.state != "serving" or not leader.link or is_outdated
+        count = load.running_count + WAITING_WEIGHT * load.waiting_count + leader.selected_count
         relative_load = (count + extra_count) / max(load.capacity_tokens_per_s, 1e-9)
         return bool(members and members.is_dissolving), is_delayed, relative_load
 
     def _follow_prefix(self, request: GenerationRequest, pipeline_id: int | None) -> int | None:
         """Prefer the pipeline of the longest earlier prompt that `request` continues."""
-        selected = None if pipeline_id is None else self.routes.get(pipeline_id)
+        selected = None if pipeline_id is None else self.leaders.get(pipeline_id)
         if selected is None or not request.cache_group:
             return pipeline_id
         hashes: list[bytes] = []
         extend_block_hashes(hashes, request.cache_group, request.prompt_token_ids)
         known_ids = (self._affinities[key] for key in reversed(hashes) if key in self._affinities)
-        preferred = self.routes.get(next(known_ids, selected.pipeline_id), selected)
+        preferred = self.leaders.get(next(known_ids, selected.pipeline_id), selected)
         is_dissolving, is_delayed, load = self._get_rank(selected, AFFINITY_LOAD_MARGIN)
         max_rank = (is_dissolving, is_delayed, AFFINITY_LOAD_RATIO * load)
         has_memory = preferred.can_hold_tokens(len(request.prompt_token_ids))
@@ -368,22 +368,26 @@ class Router:
     def _route_request(self, request_id: str) -> None:
         streams = self._streams[request_id]
         pipeline_id = streams[0].pipeline_id
-        route = None if pipeline_id is None else self.routes.get(pipeline_id)
-        if (route is None or not self._can_continue(route)) and (
-            routes := self._get_available_routes()
+        leader = None if pipeline_id is None else self.leaders.get(pipeline_id)
+        if (leader is None or not self._can_continue(leader)) and (
+            leaders := self._get_available_leaders()
         ):
             token_count = len(streams[0].request.prompt_token_ids) + len(streams[0].token_ids)
-            route = self._select_route(routes, token_count)
+            leader = self._select_leader(leaders, token_count)
         for stream in streams:
-            stream.pipeline_id = route.pipeline_id if route else pipeline_id
-        if route is None or route.link is None or route is self._submitted_routes.get(request_id):
+            stream.pipeline_id = leader.pipeline_id if leader else pipeline_id
+        if (
+            leader is None
+            or leader.link is None
+            or leader is self._submitted_leaders.get(request_id)
+        ):
             return
         self._detach_request(request_id)
-        self._submitted_routes[request_id] = route
+        self._submitted_leaders[request_id] = leader
         known_token_ids = min((stream.token_ids for stream in streams), key=len)
-        route.link(Submit(route.pipeline_id, streams[0].request, list(known_token_ids)))
+        leader.link(Submit(leader.pipeline_id, streams[0].request, list(known_token_ids)))
 
     def _detach_request(self, request_id: str) -> None:
-        route = self._submitted_routes.pop(request_id, None)
-        if route and route.link:
-            route.link(Detach(route.pipeline_id, request_id))
+        leader = self._submitted_leaders.pop(request_id, None)
+        if leader and leader.link:
+            leader.link(Detach(leader.pipeline_id, request_id))

@@ -107,6 +107,7 @@ async def serve_gateway(
                 tasks.create_task(registry.supervise_forever())
                 tasks.create_task(registry.follow_model_change(model_changed or asyncio.Event()))
                 tasks.create_task(registry.follow_cancellations_forever())
+                tasks.create_task(registry.token_budgets.publish_forever())
                 tasks.create_task(event_streams.keep_alive_forever())
                 tasks.create_task(api_keys.synchronize_forever())
                 tasks.create_task(metrics.sample_forever(backend.is_ready))

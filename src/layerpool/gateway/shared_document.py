@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 from collections.abc import Callable
+from functools import cached_property
 from typing import Generic, TypeVar
 
 import msgspec
@@ -26,10 +27,13 @@ class SharedDocument(Generic[Document]):
         self._prefix = prefix
         self._empty = empty
         self._create_document = create_document
-        self._store_key = prefix + get_random().randbytes(8).hex()
         self._published: Document | None = empty  # None after a failed write
         self._lease_id = 0
         self._lock = asyncio.Lock()
+
+    @cached_property
+    def _store_key(self) -> str:
+        return self._prefix + get_random().randbytes(8).hex()
 
     async def publish_document(self) -> None:
         """Renew the lease, and write the document if it has changed. An empty one may expire."""

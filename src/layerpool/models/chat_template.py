@@ -32,12 +32,12 @@ class ChatTemplate:
 
     @cached_property
     def traits(self) -> TemplateTraits:
-        return probe_template(partial(self._render, variables={}), has_tools=False)
+        return probe_template(partial(self._render_template, variables={}), has_tools=False)
 
     @cached_property
     def tool_traits(self) -> TemplateTraits:
         """The traits in requests with tools."""
-        return probe_template(partial(self._render, variables={}), has_tools=True)
+        return probe_template(partial(self._render_template, variables={}), has_tools=True)
 
     def mentions_text(self, text: str) -> bool:
         return any(text in source for source in self._sources.values())
@@ -52,8 +52,8 @@ class ChatTemplate:
         messages = chat_history.order_tool_results(messages, traits.writes_result_names)
         if traits.tool_format is None or (tools and not has_native_tools):
             messages = _adapt_roles(chat_history.describe_tools_as_text(messages, tools), traits)
-            return self._render(messages, [], variables)
-        if not traits.accepts_bare_tools:
+            return self._render_template(messages, [], variables)
+        if not traits.accepts_name_only_tools:
             tools = [tool | {"function": TOOL_DEFAULTS | tool["function"]} for tool in tools]
         if not traits.accepts_any_call_id:
             messages = chat_history.shorten_call_ids(messages)
@@ -61,10 +61,12 @@ class ChatTemplate:
             messages = chat_history.split_parallel_calls(messages)
         messages = _adapt_roles(messages, traits)
         if traits.writes_text_with_calls:
-            return self._render(messages, tools, variables)
+            return self._render_template(messages, tools, variables)
         form = TOOL_CALL_FORMATS[traits.tool_format][0]
         if not form.is_reserved and traits.accepts_repeated_roles:
-            return self._render(chat_history.split_text_from_calls(messages), tools, variables)
+            return self._render_template(
+                chat_history.split_text_from_calls(messages), tools, variables
+            )
         return self._render_text_before_calls(
             messages, tools, variables, split_pattern(form.opening)[0]
         )
@@ -81,13 +83,13 @@ class ChatTemplate:
                 contents.append(message["content"])
                 message = message | {"tool_calls": [first | {"function": function}, *others]}
             marked_messages.append(message)
-        parts = self._render(marked_messages, tools, variables).split(secret)
+        parts = self._render_template(marked_messages, tools, variables).split(secret)
         for index, content in enumerate(contents[: len(parts) - 1]):
             before, match, after = parts[index].rpartition(opening)
             parts[index] = before + content + match + after if match else after
         return "".join(parts)
 
-    def _render(
+    def _render_template(
         self, messages: list[JsonObject], tools: list[JsonObject], variables: JsonObject
     ) -> str:
         inputs = {"messages": messages, "tools": tools or None, "add_generation_prompt": True}

@@ -85,8 +85,8 @@ def verify_streams(
 def _choose_process_count(model: ModelDirectory, token_count: int, max_count: int) -> int:
     if not model.is_synthetic:
         return 1  # its kernels use threads
-    useful_count = token_count * model.manifest.layer_count // _TOKEN_LAYERS_PER_PROCESS
-    return max(1, min(max_count, useful_count))
+    work_limited_count = token_count * model.manifest.layer_count // _TOKEN_LAYERS_PER_PROCESS
+    return max(1, min(max_count, work_limited_count))
 
 
 def _group_indexes(

@@ -35,7 +35,7 @@ class TemplateTraits:
     accepts_repeated_roles: bool
     accepts_assistant_first: bool
     accepts_any_call_id: bool
-    accepts_bare_tools: bool  # without a description and parameters
+    accepts_name_only_tools: bool  # without a description and parameters
     writes_parallel_calls: bool
     writes_text_with_calls: bool
     writes_result_names: bool
@@ -46,43 +46,49 @@ def probe_template(
 ) -> TemplateTraits:
     tools = [_TOOL] if has_tools else []
 
-    def probe(*messages: JsonObject, tools: list[JsonObject] = tools) -> str:
+    def try_render(*messages: JsonObject, tools: list[JsonObject] = tools) -> str:
         try:
             return render(list(messages), tools)
         except TokenizationError:
             return ""
 
     def writes_texts(*messages: JsonObject) -> bool:
-        text = probe(*messages)
+        text = try_render(*messages)
         return _TEXT in text and _OTHER_TEXT in text
 
-    call_text = probe(_QUESTION, _create_calls(_TEXT))
+    call_text = try_render(_QUESTION, _create_calls(_TEXT))
     tool_format = _find_tool_format(call_text) if not tools or _TOOL_NAME in call_text else None
     result = {"role": "tool", "content": "result", "tool_call_id": _CALL_ID, "name": "name"}
     endings: list[Messages] = [[_ANSWER]]
     endings += [[_create_calls("name"), result]] if tool_format else []
     other_system = _SYSTEM | {"content": _OTHER_TEXT}
-    system_text = probe(_SYSTEM)
-    writes_names = _TEXT in probe(_QUESTION | {"name": _TEXT})
-    named_result_text = probe(_QUESTION, _create_calls("name"), result | {"name": _TEXT})
-    assistant_first_text = probe(_ANSWER, _QUESTION)
+    system_text = try_render(_SYSTEM)
+    writes_names = _TEXT in try_render(_QUESTION | {"name": _TEXT})
+    named_result_text = try_render(_QUESTION, _create_calls("name"), result | {"name": _TEXT})
+    assistant_first_text = try_render(_ANSWER, _QUESTION)
     user_answer = _ANSWER | {"role": "user"}
-    user_first_text = probe(user_answer, _QUESTION)
-    writes_roles = probe(_QUESTION, _ANSWER) != probe(_QUESTION, user_answer)
+    user_first_text = try_render(user_answer, _QUESTION)
+    writes_roles = try_render(_QUESTION, _ANSWER) != try_render(_QUESTION, user_answer)
     return TemplateTraits(
-        turn_ending=probe(_QUESTION, _ANSWER | {"content": _TEXT}, _QUESTION).partition(_TEXT)[2],
+        turn_ending=try_render(_QUESTION, _ANSWER | {"content": _TEXT}, _QUESTION).partition(_TEXT)[
+            2
+        ],
         tool_format=tool_format,
         writes_names=writes_names,
-        writes_system=_TEXT in probe(_SYSTEM, _QUESTION),
-        writes_system_after_answer=all(_TEXT in probe(_SYSTEM, _QUESTION, *e) for e in endings),
+        writes_system=_TEXT in try_render(_SYSTEM, _QUESTION),
+        writes_system_after_answer=all(
+            _TEXT in try_render(_SYSTEM, _QUESTION, *e) for e in endings
+        ),
         writes_every_system=writes_texts(_SYSTEM, other_system, _QUESTION)
         and writes_texts(_SYSTEM, _QUESTION, _ANSWER, other_system, _QUESTION),
         writes_system_alone=_TEXT in system_text and (not tools or _TOOL_NAME in system_text),
-        accepts_repeated_roles=bool(user_first_text and probe(_QUESTION, _ANSWER, _ANSWER)),
+        accepts_repeated_roles=bool(user_first_text and try_render(_QUESTION, _ANSWER, _ANSWER)),
         accepts_assistant_first=bool(assistant_first_text)
         and not (writes_roles and assistant_first_text == user_first_text),
-        accepts_any_call_id=bool(probe(_QUESTION, _create_calls(_TEXT, call_id="call_" * 6))),
-        accepts_bare_tools=bool(probe(_QUESTION, tools=[_TOOL | {"function": {"name": "a"}}])),
+        accepts_any_call_id=bool(try_render(_QUESTION, _create_calls(_TEXT, call_id="call_" * 6))),
+        accepts_name_only_tools=bool(
+            try_render(_QUESTION, tools=[_TOOL | {"function": {"name": "a"}}])
+        ),
         writes_parallel_calls=writes_texts(_QUESTION, _create_calls(_TEXT, _OTHER_TEXT)),
         writes_text_with_calls=writes_texts(
             _QUESTION, _create_calls(_TEXT) | {"content": _OTHER_TEXT}

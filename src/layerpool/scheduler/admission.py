@@ -91,7 +91,7 @@ class AdmissionControl:
         self.reserved_token_count += sequence.reserved_token_count
         sequence.first_overtaker_id = 0
 
-    def promote_light_keys(self, now_s: float, capacity: int) -> None:
+    def promote_low_usage_keys(self, now_s: float, capacity: int) -> None:
         """Let other keys pass a dominant key whose replays or cache block the queue.
 
         New requests need no such rule among themselves: the keys take turns.
@@ -103,18 +103,18 @@ class AdmissionControl:
             shares = self._count_shares()
             if excess_count := (+self._count_excess_tokens(shares, capacity)).total():
                 free_count = excess_count + capacity - self.reserved_token_count
-                self._waiting.promote_light_keys(now_s, shares, free_count)
+                self._waiting.promote_low_usage_keys(now_s, shares, free_count)
         elif head.is_replay and (shares := self._count_shares()).dominant_key_ids:
-            self._waiting.promote_light_keys(now_s, shares, math.inf)
+            self._waiting.promote_low_usage_keys(now_s, shares, math.inf)
 
     def iterate_victims(self) -> Iterator[Sequence]:
         """Yield the admitted sequences in the order in which preemption takes their cache."""
         dominant_key_ids = self._count_shares().dominant_key_ids
 
         def get_rank(s: Sequence) -> tuple[bool, bool, bool, bool, int]:
-            is_kept = s.has_started or s.priority.service_class is ServiceClass.LIGHT_KEY
+            is_protected = s.has_started or s.priority.service_class is ServiceClass.LOW_USAGE_KEY
             is_dominant = s.api_key_id in dominant_key_ids
-            return not s.is_detached, not s.is_batch, is_kept, not is_dominant, -s.sequence_id
+            return not s.is_detached, not s.is_batch, is_protected, not is_dominant, -s.sequence_id
 
         yield from sorted(self._admitted.values(), key=get_rank)
 
@@ -122,20 +122,20 @@ class AdmissionControl:
         """Return sequences of lower rank whose cache the queue's head needs; all or none.
 
         An interactive request displaces batch requests. An interrupted stream also displaces
-        sequences that no client reads, and those without a token. A light key's sequence instead
-        displaces what a dominant key holds beyond its share.
+        sequences that no client reads, and those without a token. A low-usage key's sequence
+        instead displaces what a dominant key holds beyond its share.
         """
         head = self._waiting.peek_sequence()
         if head is None or head.is_batch:
             return []
         missing_count = self.reserved_token_count + head.reserved_token_count - capacity
-        is_light = head.priority.service_class is ServiceClass.LIGHT_KEY
-        if is_light and self._is_sequence_count_full():
+        has_low_usage = head.priority.service_class is ServiceClass.LOW_USAGE_KEY
+        if has_low_usage and self._is_sequence_count_full():
             missing_count = max(missing_count, 1)
         if missing_count <= 0:
             return []
         excess_counts: Counter[str] = Counter()
-        if is_light:
+        if has_low_usage:
             excess_counts = self._count_excess_tokens(self._count_shares(), capacity)
         victims = []
         for sequence in self.iterate_victims():
@@ -143,11 +143,11 @@ class AdmissionControl:
             is_new = (
                 sequence.request is not None
                 and not sequence.has_started
-                and sequence.priority.service_class is not ServiceClass.LIGHT_KEY
+                and sequence.priority.service_class is not ServiceClass.LOW_USAGE_KEY
             )
             if (
                 sequence.is_batch
-                or (is_cancelled and (head.is_replay or is_light))
+                or (is_cancelled and (head.is_replay or has_low_usage))
                 or (is_new and head.is_replay)
                 or excess_counts[sequence.api_key_id] >= max(sequence.reserved_token_count, 1)
             ):

@@ -11,13 +11,13 @@ from layerpool.planner.interface import PipelineTiming
 from layerpool.scheduler.sequences import Sequence
 
 NORMAL_GAP_LIMIT_S = 1.3
-"""Leaves room below a 3 s pause for detecting a failure and repeating one cycle."""
+"""Leaves a margin below a 3 s pause for detecting a failure and repeating one cycle."""
 STAGE_WORK_LIMIT_S = 0.78
 """Per cycle. A stage that drops to 30% speed then still pauses no stream for 3 s."""
 MAX_GAP_LIMIT_S = 1.8
 """Applies to pools whose decode alone is slow."""
 REPLAY_GAP_LIMIT_S = 1.6
-GAP_RISE_PER_S = 0.1
+GAP_INCREASE_PER_S = 0.1
 """Above `NORMAL_GAP_LIMIT_S`, so that the measured gap can correct the predicted one in time."""
 
 RUNNING_STREAM_COUNTS, RUNNING_STREAM_WEIGHTS = (30, 400), (0.3, 0.8)
@@ -182,7 +182,7 @@ class BudgetPolicy:
                 max(
                     NORMAL_GAP_LIMIT_S, 1.5 * single_gap_s, decode_gap_s + max(self._prefill_s, 0.0)
                 )
-                + GAP_RISE_PER_S * min(elapsed_s, 1.0),
+                + GAP_INCREASE_PER_S * min(elapsed_s, 1.0),
             )
             self._prefill_s = max(
                 self._prefill_s * math.exp(-elapsed_s / decode_gap_s / PREFILL_DECAY_CYCLE_COUNT),
@@ -225,16 +225,16 @@ class BudgetPolicy:
     ) -> float:
         """Return how many of `max_count` further tokens at `position` fit in a gap of `gap_s`."""
 
-        def is_affordable(count: float) -> bool:
+        def fits_in_gap(count: float) -> bool:
             attended_count = base_attended_count + count * position
             return self._predict_gap_s(timing, base_count + count, attended_count) <= gap_s
 
         low, high = 0.0, float(max_count)
-        if is_affordable(high):
+        if fits_in_gap(high):
             return high
         while high - low > max(0.25, 0.01 * high):
             middle = (low + high) / 2
-            low, high = (middle, high) if is_affordable(middle) else (low, middle)
+            low, high = (middle, high) if fits_in_gap(middle) else (low, middle)
         return low
 
     def _minimize_gap_s(

@@ -13,7 +13,7 @@ DOMINANT_SHARE = 0.45
 MIN_DOMINANT_SEQUENCE_COUNT = 8
 """A few streams are never interrupted for another key, whatever their size."""
 
-LIGHT_KEY_RATIO = 0.5
+LOW_USAGE_RATIO = 0.5
 """Of the largest key's share. The gap to 1 keeps two keys from displacing each other in turn."""
 
 
@@ -39,10 +39,10 @@ class KeyShares:
     def add_sequence(self, sequence: Sequence) -> None:
         self._token_counts[sequence.api_key_id] += sequence.reserved_token_count
 
-    def is_light(self, sequence: Sequence) -> bool:
+    def has_low_usage(self, sequence: Sequence) -> bool:
         """Whether the key of the waiting `sequence` stays far below a dominant key with it."""
         token_count = self._token_counts[sequence.api_key_id]
         if not sequence.has_started:
             token_count += sequence.reserved_token_count
         max_count = max((self._token_counts[key] for key in self.dominant_key_ids), default=0)
-        return token_count <= LIGHT_KEY_RATIO * max_count
+        return token_count <= LOW_USAGE_RATIO * max_count

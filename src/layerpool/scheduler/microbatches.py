@@ -146,7 +146,7 @@ class MicrobatchBuilder:
                 return
             sequence, is_overtaking = self._select_prefill(batch, is_accepted)
             is_prompt_route = batch.route is Route.PROMPT
-            if sequence and is_prompt_route and not self.prompt_cache.has_room_for(sequence):
+            if sequence and is_prompt_route and not self.prompt_cache.has_capacity_for(sequence):
                 # No other sequence starts meanwhile, so that short ones cannot starve a long one.
                 sequence, is_overtaking = self._select_prefill(
                     batch, lambda s: s.needs_handover and is_accepted(s)
@@ -160,8 +160,8 @@ class MicrobatchBuilder:
                 end = sequence.prompt_route_end
             elif sequence.unissued_count > MAX_DECODE_ROW_TOKENS:
                 token_s /= self.all_layers_ratio
-            affordable_count = max(round(min(free_s / token_s, free_count)), int(not batch.rows))
-            token_count = min(end - sequence.issued_length, affordable_count)
+            max_row_count = max(round(min(free_s / token_s, free_count)), int(not batch.rows))
+            token_count = min(end - sequence.issued_length, max_row_count)
             if token_count == 0:
                 return
             if not sequence.sequence_id:

@@ -189,10 +189,10 @@ class PrefixCache:
     def truncate_lost_blocks(self, get_length: Callable[[int], int]) -> None:
         """Forget what the decode route lacks after a fence, and the extents that continue it."""
         for extent in self.extents.values():  # a parent precedes its children
-            length = get_length(extent.sequence_id) if self.is_intact(extent.prefix) else 0
+            length = get_length(extent.sequence_id) if self.is_prefix_complete(extent.prefix) else 0
             self._set_length(extent, min(extent.length, length - length % BLOCK_TOKEN_COUNT))
 
-    def is_intact(self, prefix: Prefix) -> bool:
+    def is_prefix_complete(self, prefix: Prefix) -> bool:
         return all(self.extents[key].length >= length for key, length in prefix)
 
     def expire_revoked_extents(self, is_key_revoked: Callable[[str], bool]) -> None:

@@ -30,7 +30,7 @@ class PromptCacheLedger:
         self._max_token_count = max_token_count
         self._needed_s: dict[tuple[int, int], float] = {}  # the last time, by extent and length
 
-    def has_room_for(self, sequence: Sequence) -> bool:
+    def has_capacity_for(self, sequence: Sequence) -> bool:
         """Whether the prompt route may compute a chunk of `sequence`. One sequence always fits."""
         if sequence.needs_handover or not self._needed_s:
             return True

@@ -178,11 +178,11 @@ class Scheduler:
         return Counter(s.api_key_id for s in sequences if not (s.sequence_id or s.is_detached))
 
     def get_live_sequence_ids(self) -> set[int]:
-        return {*self.prefixes.extents, *self._get_abandoned_ids()}
+        return {*self.prefixes.extents, *self._get_orphaned_ids()}
 
     def get_max_lengths(self) -> dict[int, int]:
         """Return the lengths to which the workers may truncate the finished extents."""
-        busy_ids = self._get_abandoned_ids()
+        busy_ids = self._get_orphaned_ids()
         return {k: e.length for k, e in self.prefixes.finished.items() if k not in busy_ids}
 
     def update_prompt_lengths(self, now_s: float) -> dict[int, int]:
@@ -206,10 +206,10 @@ class Scheduler:
             now_s,
             max(max_count, 0),
             MAX_ADMITTED_COUNT - len(self.admitted),
-            self._get_abandoned_ids(),
+            self._get_orphaned_ids(),
         )
 
-    def _get_abandoned_ids(self) -> set[int]:
+    def _get_orphaned_ids(self) -> set[int]:
         """Return the extents that rows in flight access for sequences that are not admitted."""
         sequence_ids: set[int] = set()
         for batch in self.in_flight.values():
@@ -271,7 +271,7 @@ class Scheduler:
         # The stream that has waited longest goes first, which shortens the longest pause.
         for sequence in sorted(self.admitted.values(), key=lambda s: s.last_microbatch_id):
             sequence_id = sequence.sequence_id
-            if not self.prefixes.is_intact(sequence.prefix):
+            if not self.prefixes.is_prefix_complete(sequence.prefix):
                 self._readmit_sequence(now_s, sequence)
                 continue
             self._queues.dequeue_sequence(sequence)
@@ -443,7 +443,7 @@ class Scheduler:
         while self.timing and self.cache_token_count > self.preemption_capacity:
             self._preempt_sequence(now_s, next(victims))
         admission.count_reservations(capacity, self.cache_token_count, self.next_sequence_id)
-        admission.promote_light_keys(now_s, capacity)
+        admission.promote_low_usage_keys(now_s, capacity)
         if self.timing and (displaced := admission.find_displaced_sequences(capacity)):
             for sequence in displaced:
                 self._preempt_sequence(now_s, sequence)

@@ -19,7 +19,9 @@ GROWTH_RESERVE_TOKENS = 48
 class ServiceClass(IntEnum):
     """Each class is prefilled before the next. A replay has, or may have, sent a token."""
 
-    LIGHT_KEY = -1  # an interactive sequence that a dominant API key's streams have kept waiting
+    LOW_USAGE_KEY = (
+        -1
+    )  # an interactive sequence that a dominant API key's streams have kept waiting
     REPLAY = 0
     INTERACTIVE = 1
     BATCH_REPLAY = 2
@@ -172,8 +174,8 @@ class Sequence:
 
     def get_exit_layer(self, end: int, layer_count: int) -> int:
         """Return the end of the layers that lack an entry before the position `end`."""
-        lacking = (end_layer for end_layer, length in self.retained_lengths if length < end)
-        return max(lacking, default=layer_count)
+        incomplete_ends = (end_layer for end_layer, length in self.retained_lengths if length < end)
+        return max(incomplete_ends, default=layer_count)
 
     def issue_row(self, token_count: int, layer_count: int, token_ids: list[int]) -> Row:
         """Advance by `token_count` tokens, and append their ids to `token_ids`."""
@@ -223,5 +225,7 @@ class Sequence:
         if self.needs_handover:
             self.committed_length = min(limit, prompt_route_length)
         self.issued_length = self.committed_length
-        is_uneven = max(n for _, n in steps) > self.committed_length + MAX_DECODE_ROW_TOKENS
-        self.retained_lengths = tuple(steps) if is_uneven else ()
+        has_unequal_lengths = (
+            max(n for _, n in steps) > self.committed_length + MAX_DECODE_ROW_TOKENS
+        )
+        self.retained_lengths = tuple(steps) if has_unequal_lengths else ()

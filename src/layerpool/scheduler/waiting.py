@@ -12,10 +12,10 @@ from layerpool.scheduler.sequences import Priority, Sequence, ServiceClass
 AGING_TOKENS_PER_S = 600.0
 REQUEST_OVERHEAD_TOKENS = 200
 OVERDUE_S = 15.0
-OTHER_KEY_DEBT_DIVISOR = 4
+OTHER_KEY_DEFICIT_DIVISOR = 4
 PROMOTED_TAG = -1.0
-LIGHT_KEY_DELAY_S = 1.0
-MAX_LIGHT_KEY_CREDIT_TOKENS = 8192
+LOW_USAGE_KEY_DELAY_S = 1.0
+MAX_LOW_USAGE_CREDIT_TOKENS = 8192
 
 
 class FairClock:
@@ -55,9 +55,9 @@ class WaitingQueue:
         self._entries: list[tuple[Priority, int, Sequence]] = []
         self._sort_keys: dict[Sequence, tuple[Priority, int]] = {}
         self._tiebreakers = count()
-        self._promotion_debt = 0  # tokens that the fair order admits before the next promotion
+        self._promotion_deficit = 0  # tokens that the fair order admits before the next promotion
         self._promoted_key_id = ""
-        self._light_key_credit = MAX_LIGHT_KEY_CREDIT_TOKENS  # tokens that may pass replays
+        self._low_usage_credit = MAX_LOW_USAGE_CREDIT_TOKENS  # tokens that may pass replays
         self._clocks = {ServiceClass.INTERACTIVE: FairClock(), ServiceClass.BATCH: FairClock()}
 
     def assign_priority(self, now_s: float, sequence: Sequence, api_key_id: str) -> None:
@@ -76,38 +76,42 @@ class WaitingQueue:
         of the admitted tokens, so that its burst does not displace the other keys.
         """
         head = self.peek_sequence()
-        if self._promotion_debt or head is None or head.priority.service_class not in self._clocks:
+        if (
+            self._promotion_deficit
+            or head is None
+            or head.priority.service_class not in self._clocks
+        ):
             return
         service_class = head.priority.service_class
         oldest = next(s for s in self._sort_keys if s.priority.service_class is service_class)
         if oldest is not head and now_s - oldest.arrival_s > OVERDUE_S:
             assert oldest.request is not None
-            self._promotion_debt = oldest.unissued_count + REQUEST_OVERHEAD_TOKENS
+            self._promotion_deficit = oldest.unissued_count + REQUEST_OVERHEAD_TOKENS
             if oldest.request.api_key_id != self._promoted_key_id:
-                self._promotion_debt //= OTHER_KEY_DEBT_DIVISOR
+                self._promotion_deficit //= OTHER_KEY_DEFICIT_DIVISOR
             self._promoted_key_id = oldest.request.api_key_id
             oldest.priority = Priority(service_class, PROMOTED_TAG)
             self.add_sequence(oldest)
 
-    def promote_light_keys(self, now_s: float, shares: KeyShares, free_count: float) -> None:
+    def promote_low_usage_keys(self, now_s: float, shares: KeyShares, free_count: float) -> None:
         """Put first the interactive sequences of keys that are far below a dominant key.
 
         Together they reserve at most `free_count` cache entries. If that is infinite, they instead
         get at most half of the admitted tokens.
         """
         for sequence in self.get_sequences():
-            if sequence.is_batch or (free_count == math.inf and self._light_key_credit <= 0):
+            if sequence.is_batch or (free_count == math.inf and self._low_usage_credit <= 0):
                 return
-            if sequence.priority.service_class is not ServiceClass.LIGHT_KEY:
+            if sequence.priority.service_class is not ServiceClass.LOW_USAGE_KEY:
                 if (
-                    now_s - sequence.arrival_s < LIGHT_KEY_DELAY_S
+                    now_s - sequence.arrival_s < LOW_USAGE_KEY_DELAY_S
                     or sequence.reserved_token_count > free_count
-                    or not shares.is_light(sequence)
+                    or not shares.has_low_usage(sequence)
                 ):
                     continue
                 if free_count == math.inf:
-                    self._light_key_credit -= sequence.unissued_count + REQUEST_OVERHEAD_TOKENS
-                sequence.priority = Priority(ServiceClass.LIGHT_KEY, sequence.unissued_count)
+                    self._low_usage_credit -= sequence.unissued_count + REQUEST_OVERHEAD_TOKENS
+                sequence.priority = Priority(ServiceClass.LOW_USAGE_KEY, sequence.unissued_count)
                 self.add_sequence(sequence)
             shares.add_sequence(sequence)
             free_count -= sequence.reserved_token_count
@@ -119,14 +123,14 @@ class WaitingQueue:
 
     def remove_sequence(self, sequence: Sequence) -> None:
         service_class, tag = sequence.priority
-        if service_class is not ServiceClass.LIGHT_KEY and sequence in self._sort_keys:
-            credit = self._light_key_credit + sequence.unissued_count + REQUEST_OVERHEAD_TOKENS
-            self._light_key_credit = min(credit, MAX_LIGHT_KEY_CREDIT_TOKENS)
+        if service_class is not ServiceClass.LOW_USAGE_KEY and sequence in self._sort_keys:
+            credit = self._low_usage_credit + sequence.unissued_count + REQUEST_OVERHEAD_TOKENS
+            self._low_usage_credit = min(credit, MAX_LOW_USAGE_CREDIT_TOKENS)
         if service_class in self._clocks and sequence is self._find_class_head(service_class):
             self._clocks[service_class].record_admission(tag, sequence.unissued_count)
             if tag != PROMOTED_TAG:
                 cost = sequence.unissued_count + REQUEST_OVERHEAD_TOKENS
-                self._promotion_debt = max(self._promotion_debt - cost, 0)
+                self._promotion_deficit = max(self._promotion_deficit - cost, 0)
         self._discard_entry(sequence)
 
     def get_sequences(self, max_count: int | None = None) -> list[Sequence]:

@@ -1,4 +1,4 @@
-"""Command line choices for a pool. Every process imports this module: keep it light."""
+"""Command line choices for a pool. Every process imports this module: it must import little."""
 
 from dataclasses import dataclass
 from enum import StrEnum

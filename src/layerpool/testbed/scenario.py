@@ -198,7 +198,9 @@ class Scenario(Table, frozen=True):
             self.load.turn_count
             and self.load.shared_prefix_tokens > self.model.max_context_tokens - 2
         ):
-            raise ValueError("`load.shared_prefix_tokens` leaves no room in `max_context_tokens`")
+            raise ValueError(
+                "`load.shared_prefix_tokens` leaves no free token in `max_context_tokens`"
+            )
         nodes = self.expand_nodes()
         for name, count in Counter(node.name for node in nodes).items():
             if count > 1:

@@ -145,9 +145,9 @@ export class NodesView {
   async #putBackNode(node) {
     await this.#api.fetchJson("POST", "admin/drain", { node: node.name, drained: false });
     const otherReasons = node.drain_reasons.filter((reason) => reason !== "administrator");
-    const obstacle = isDown(node) ? "off" : formatDrainReasons(otherReasons);
-    return obstacle
-      ? `${node.name} is put back, but takes no layers while it is ${obstacle}.`
+    const otherState = isDown(node) ? "off" : formatDrainReasons(otherReasons);
+    return otherState
+      ? `${node.name} is put back, but takes no layers while it is ${otherState}.`
       : `${node.name} may take layers again.`;
   }
 

@@ -98,7 +98,9 @@ def add_unordered_members(definitions: Definitions, kind: str, members: Members)
     name = definitions.create_rule_name()
     extra_name = f"{name}_extra" if min_extra_count or max_extra_count is not None else name
     has_required = f"is_ones([0:{len(required)}])" if required else "true"
-    has_room = "true" if max_extra_count is None else f"lt({extra_counter}, {max_extra_count})"
+    is_below_max_count = (
+        "true" if max_extra_count is None else f"lt({extra_counter}, {max_extra_count})"
+    )
     may_be_undeclared = f"lt({undeclared_counter}, {MAX_UNDECLARED_KEY_COUNT})"
     if ordered:
         has_required = f"and({has_required}, eq({ordered_counter}, {len(ordered)}))"
@@ -112,16 +114,17 @@ def add_unordered_members(definitions: Definitions, kind: str, members: Members)
         for index, member in enumerate(ordered)
     ]
     transitions += [
-        (f"{member} {extra_name}::set_bit({bit})", f"and(bit_clear({bit}), {has_room})")
+        (f"{member} {extra_name}::set_bit({bit})", f"and(bit_clear({bit}), {is_below_max_count})")
         for bit, member in enumerate(optional, len(required))
     ]
     transitions += [
-        (f"{member} {extra_name}::_", has_room) for member in members.optional[len(optional) :]
+        (f"{member} {extra_name}::_", is_below_max_count)
+        for member in members.optional[len(optional) :]
     ]
     transitions += [
         (
             f"{member} {extra_name}::incr({undeclared_counter})",
-            f"and({has_room}, or({has_required}, {may_be_undeclared}))",
+            f"and({is_below_max_count}, or({has_required}, {may_be_undeclared}))",
         )
         for member in members.repeatable
     ]

@@ -45,10 +45,13 @@ def format_number_range(
     restrictions = [_INTEGER] * is_integer
     restrictions += filter(None, map(_format_multiples, divisors))
     forms = []
-    for sign, low, high in (("", minimum, maximum), ('"-" ', _negate(maximum), _negate(minimum))):
+    for sign, low, high in (
+        ("", minimum, maximum),
+        ('"-" ', _negate_bound(maximum), _negate_bound(minimum)),
+    ):
         if high is None or high.value > 0:
             forms.append(f"{sign}({' & '.join([_format_magnitudes(low, high), *restrictions])})")
-    if _admits_zero(minimum) and _admits_zero(_negate(maximum)):
+    if _admits_zero(minimum) and _admits_zero(_negate_bound(maximum)):
         forms.append(_ZERO)
     return " | ".join(forms)
 
@@ -66,7 +69,7 @@ def format_number_literal(number: Number) -> str:
     return f"/{sign}({_pad_zeros(decimal)}|{scientific})/"
 
 
-def _negate(bound: Bound | None) -> Bound | None:
+def _negate_bound(bound: Bound | None) -> Bound | None:
     return bound and Bound(bound.value.copy_negate(), bound.is_exclusive)
 
 

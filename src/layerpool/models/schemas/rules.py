@@ -103,7 +103,9 @@ class SchemaTranslator:
                         item
                         for left in branches
                         for right in part_branches
-                        for item in self._list_branches(_intersect(left, right), visited_uris)
+                        for item in self._list_branches(
+                            _intersect_schemas(left, right), visited_uris
+                        )
                     ]
                 return list(dict.fromkeys(branches))
             case canonical.NotView() | canonical.RawView():
@@ -286,7 +288,7 @@ class SchemaTranslator:
         ]
 
 
-def _intersect(left: CanonicalSchema, right: CanonicalSchema) -> CanonicalSchema:
+def _intersect_schemas(left: CanonicalSchema, right: CanonicalSchema) -> CanonicalSchema:
     """Return `left`, which covers the intersection, if that has no simpler form than `allOf`."""
     try:
         result = left.intersect(right)

@@ -101,7 +101,7 @@ class Throttle:
                 (cgroup / "cgroup.procs").write_text(str(pid))
 
     def _start_busy_processes(self, factor: float) -> None:
-        """Pin the target to one core with competitors of `1 / factor - 1` times its weight."""
+        """Pin the target to one core with busy processes of `1 / factor - 1` times its weight."""
         process = psutil.Process(self._target.pid)
         cores = set(process.cpu_affinity())
         core = sorted(cores)[self._target.pid % len(cores)]
@@ -111,12 +111,12 @@ class Throttle:
         weight = 1 / factor - 1
         while weight > 0.02:
             increment = round(-math.log(min(weight, 1.0), NICE_WEIGHT_RATIO))
-            competitor = psutil.Process(self._start_script("-c", "while True: pass").pid)
-            competitor.cpu_affinity([core])
-            competitor.nice(min(19, niceness + increment))
+            busy_process = psutil.Process(self._start_script("-c", "while True: pass").pid)
+            busy_process.cpu_affinity([core])
+            busy_process.nice(min(19, niceness + increment))
             # With autogrouping, the scheduler weighs sessions instead of processes.
             with contextlib.suppress(OSError):
-                Path(f"/proc/{competitor.pid}/autogroup").write_text(str(increment))
+                Path(f"/proc/{busy_process.pid}/autogroup").write_text(str(increment))
             weight -= 1
 
     def _set_affinity(self, cores: set[int]) -> None:

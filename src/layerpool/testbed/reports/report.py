@@ -163,14 +163,14 @@ def verify_run(directory: Path, model_path: Path | None, process_count: int | No
     report = read_report(directory)
     streams = read_lines(directory / "streams.jsonl", StreamRecord)
     numbered = [(number, stream) for number, stream in enumerate(streams, 1) if stream.token_ids]
-    wrong_indexes = verify_streams(
+    mismatch_indexes = verify_streams(
         model_path or Path(report["model_path"]),
         [stream.create_reference_request() for _, stream in numbered],
         process_count,
     )
     wrong_streams = [
         {"line_number": number, "token_index": index}
-        for (number, _), index in zip(numbered, wrong_indexes, strict=True)
+        for (number, _), index in zip(numbered, mismatch_indexes, strict=True)
         if index is not None
     ]
     report["malformed_stream_count"] = sum(stream.is_malformed for stream in streams)
