@@ -65,7 +65,7 @@ Llama's model cards give `[f(a=1)]` and `<|python_tag|>f.call(a=1)`. Three desig
 | The schema's rules a second time, with both kinds of quotes and Python's constants | Chosen. |
 
 The second translation doubles the compile time: 0.06 to 0.14 s for 30 tools of 5 parameters, and 0.37 to 0.79 s for 128 of 7
-(one run each), against a limit of 1 s. So the forms are on only up to half of the limit on the schemas' size.
+(one run each), against a limit of 1 s. So the forms are on only up to a quarter of the limit on the schemas' size.
 
 Any answer that starts with `[` now passes through a lazy lexeme. That showed an older loss: after such a prefix, as after
 `{"name": "`, the text could not be followed by `<|python_tag|>`.

@@ -81,7 +81,16 @@ CALLS = [
         f"[TOOL_CALLS]add_all[ARGS]{{}}[TOOL_CALLS]add[CALL_ID]a1B2c3D4e[ARGS]{A}",
         [ADD_ALL, ADD],
     ),
+    (
+        "mistral",
+        f'[TOOL_CALLS][{{"arguments": {A}, "name": "add"}}]'
+        '[TOOL_CALLS][{"name": "add_all", "arguments": {}}]',
+        [ADD, ADD_ALL],
+    ),
     ("llama", LLAMA_CALL, [ADD]),
+    ("llama", f"{LLAMA_CALL}\n{LLAMA_CALL}", [ADD, ADD]),
+    ("llama", f'<|python_tag|>{{"name": "add", "arguments": {A}}}', [ADD]),
+    ("llama", f"<|python_tag|><function=add>{A}</function>", [ADD]),
     ("llama", f'\n\n{{"type": "function", "name": "add", "parameters": {A}}}', [ADD]),
     (
         "llama",

@@ -62,7 +62,9 @@ def _find_key_id(pool: PoolAccess, name_or_id: str) -> str:
         return name_or_id
     key_ids: list[str] = [x["id"] for x in rows if x["name"] == name_or_id and not x["is_revoked"]]
     if not key_ids:
-        raise LayerpoolError(f"no API key has the id {name_or_id!r}, and no valid one that name")
+        raise LayerpoolError(
+            f"no API key has the id {name_or_id!r}, and no unrevoked key has that name"
+        )
     if len(key_ids) > 1:
         raise LayerpoolError(f"{name_or_id!r} names {' and '.join(key_ids)}; pass one of these ids")
     return key_ids[0]

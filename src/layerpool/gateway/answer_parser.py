@@ -246,7 +246,7 @@ def _is_call(text: str, head: regex.Match[str], syntax: AnswerSyntax) -> bool:
     end = head.end() + _BracketScanner().find_end(text[head.end() :])
     ending = "".join(text[end:].split())
     if ending != "}":
-        return ending.startswith("};")  # only a call has a separator
+        return ending.startswith(("};", "}{"))  # only a call has a separator
     answer_schema = syntax.preferred_answer_schema
     if answer_schema is not None and _is_instance(text, answer_schema):
         return False

@@ -25,7 +25,7 @@ from layerpool.models.tool_formats import (
     split_pattern,
 )
 
-MAX_PYTHON_SCHEMA_BYTES = MAX_SCHEMA_BYTES // 2  # rules for Python's syntax double the compile time
+MAX_PYTHON_SCHEMA_BYTES = MAX_SCHEMA_BYTES // 4  # rules for Python's syntax double the compile time
 
 _JSON_PUNCTUATION = {
     "{": "JSON_OBJECT_START",

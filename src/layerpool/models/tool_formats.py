@@ -34,10 +34,17 @@ class CallForm:
 
 
 _NAME_FIRST = '"name": "$name", "arguments": $arguments'
-_HERMES_CALLS = (_NAME_FIRST, '"arguments": $arguments, "name": "$name"')
-_MISTRAL_CALLS = (_NAME_FIRST, f'{_NAME_FIRST}, "id": "$id"', f'"id": "$id", {_NAME_FIRST}')
+_NAME_LAST = '"arguments": $arguments, "name": "$name"'
+_HERMES_CALLS = (_NAME_FIRST, _NAME_LAST)
+_MISTRAL_CALLS = (
+    _NAME_FIRST,
+    f'{_NAME_FIRST}, "id": "$id"',
+    f'"id": "$id", {_NAME_FIRST}',
+    _NAME_LAST,
+)
 _LLAMA_CALL = '"name": "$name", "parameters": $arguments'
 _LLAMA_CALLS = (_LLAMA_CALL, f'"type": "function", {_LLAMA_CALL}')
+_LLAMA_SEPARATORS = (" }; {", " } {")
 _LLAMA_TAG_CALLS = ("<function=$name> $arguments </function>",)
 _PYTHON_CALLS = ("$name($keywords)",)
 
@@ -54,7 +61,9 @@ TOOL_CALL_FORMATS = {
             " } ] </tool_call>",
         ),
     ),
-    "mistral": (CallForm("[TOOL_CALLS] [ {", _MISTRAL_CALLS, (" }, {",), " } ]"),),
+    "mistral": (
+        CallForm("[TOOL_CALLS] [ {", _MISTRAL_CALLS, (" }, {", " } ] [TOOL_CALLS] [ {"), " } ]"),
+    ),
     "mistral-args": (
         CallForm(
             "[TOOL_CALLS]",
@@ -64,9 +73,15 @@ TOOL_CALL_FORMATS = {
         ),
     ),
     "llama": (
-        CallForm("{", _LLAMA_CALLS, (" }; {",), " }", is_reserved=False),
-        CallForm("<|python_tag|> {", _LLAMA_CALLS, (" }; {", " }; <|python_tag|> {"), " }"),
+        CallForm("{", _LLAMA_CALLS, _LLAMA_SEPARATORS, " }", is_reserved=False),
+        CallForm(
+            "<|python_tag|> {",
+            (*_LLAMA_CALLS, _NAME_FIRST),
+            (*_LLAMA_SEPARATORS, " }; <|python_tag|> {"),
+            " }",
+        ),
         CallForm("", _LLAMA_TAG_CALLS, ("",), "", is_reserved=False),
+        CallForm("<|python_tag|>", _LLAMA_TAG_CALLS, ("",), ""),
         CallForm("[", _PYTHON_CALLS, (",",), " ]", is_reserved=False),
         CallForm("<|python_tag|> [", _PYTHON_CALLS, (",",), " ]"),
         CallForm("<|python_tag|>", ("$name.call($keywords)",), (";", " <|python_tag|>"), ""),
