@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import logging
 from collections.abc import Collection
+from statistics import median
 
 import msgspec
 
@@ -30,9 +31,32 @@ MAX_REMOVED_PIPELINE_COUNT = 40  # three keys each; etcd allows 128 operations p
 SETTLE_DURATION_S = 120.0
 """New members get this long to take layers, and a new pipeline to fill, before the next split."""
 MIN_BUSY_SPLIT_PIPELINE_COUNT = 15  # a split then takes at most 1/16 of the nodes
+SLOW_LINK_RATIO = 0.5  # of the median rate
+SLOW_LINK_DELAY_S = 60.0
+"""A link counts as typical until it has been slow for this long. Workers probe at different times,
+so a change of the whole network would otherwise dissolve pipelines."""
 LIGHT_LOAD_STREAMS_PER_NODE = 4  # a quarter of the peak, which half of the nodes can serve
 
 logger = logging.getLogger(__name__)
+
+
+class LinkRateFilter:
+    def __init__(self) -> None:
+        self._slow_since_s: dict[str, float] = {}
+
+    def filter_rates(self, now_s: float, rates: dict[str, float]) -> dict[str, float]:
+        """Return `rates`, with the median for the links that have only just become slow."""
+        median_rate = median([rate for rate in rates.values() if rate] or [0.0])
+        self._slow_since_s = {
+            name: self._slow_since_s.get(name, now_s)
+            for name, rate in rates.items()
+            if 0 < rate < SLOW_LINK_RATIO * median_rate
+        }
+        return rates | {
+            name: median_rate
+            for name, since_s in self._slow_since_s.items()
+            if now_s - since_s < SLOW_LINK_DELAY_S
+        }
 
 
 class LayoutManager:
@@ -52,6 +76,7 @@ class LayoutManager:
         self._workers = workers
         self._router = router
         self._absent_since_s: dict[str, float] = {}
+        self._link_filter = LinkRateFilter()
         self._layout_version = 0
         self._changed_s = get_time_s()
 
@@ -73,8 +98,11 @@ class LayoutManager:
             for name in draining_names
             if reports[name].is_stopped or not reports[name].owned_layers
         }.union(isolated_names)
+        link_rates = self._link_filter.filter_rates(
+            now_s, {name: report.link_bytes_per_s for name, report in reports.items()}
+        )
         nodes = {
-            name: _create_view(name, report, name in unusable_names)
+            name: _create_view(name, report, link_rates[name], name in unusable_names)
             for name, report in reports.items()
         }
         if (
@@ -142,13 +170,15 @@ class LayoutManager:
         return is_change_allowed and now_s - self._changed_s >= SETTLE_DURATION_S
 
 
-def _create_view(name: str, report: WorkerReport, is_unusable: bool) -> PoolNodeView:
+def _create_view(
+    name: str, report: WorkerReport, link_rate: float, is_unusable: bool
+) -> PoolNodeView:
     assert report.probe is not None
     return PoolNodeView(
         name=name,
         cost=scale_cost(report.probe.cost, 1 / report.probe.sustained_ratio),
         memory_bytes=0 if is_unusable else report.usable_memory_bytes,
-        link_bytes_per_s=report.link_bytes_per_s,
+        link_bytes_per_s=link_rate,
         disk_layers=report.disk_layers,
         owns_layers=bool(report.owned_layers),
     )
