@@ -26,6 +26,7 @@ from layerpool.worker.probes import link as link_probe
 from layerpool.worker.service import Worker
 
 DISK_BYTES = 10**9
+LINK_SAMPLE = link_probe.LinkSample(125e6, 0.001, 10**6, 0.008)
 
 
 class SleepingBudget(CpuBudget):
@@ -55,6 +56,10 @@ class SharedProcessHost(Host):
         return 0
 
 
+async def get_constant_link_sample(*_: object) -> link_probe.LinkSample:
+    return LINK_SAMPLE
+
+
 def run_workers(
     specs: Sequence[WorkerSpec], directory: Path, join_token: str, addresses: tuple[Address, ...]
 ) -> None:
@@ -73,8 +78,8 @@ def run_workers(
     directory.mkdir(parents=True)
     logging.basicConfig(filename=directory / "workers.log", format="%(asctime)s %(message)s")
     gc.disable()  # a collection would stall the heartbeats of all workers at once
-    # On loopback, the downloads of the link probes would grow to megabytes.
-    link_probe.MAX_PROBE_BYTES = 2 * link_probe.MIN_PROBE_BYTES
+    # A probe would measure the load of the shared cores, and add a TLS handshake to it.
+    link_probe.measure_link = get_constant_link_sample
     # The speed probes must count the sleeps as computation.
     SYSTEM_ENVIRONMENT.get_thread_time_s = time.perf_counter  # type: ignore[method-assign]
     run_event_loop(serve_workers())

@@ -56,7 +56,7 @@ class ShortPromptWorkload(Workload):
         return self.draw_lengths(generator)[0], super().draw_steady_state_lengths(generator)[1]
 
 
-def create_model(layer_count: int) -> Path:
+def create_model(layer_count: int, token_cost_ratio: float) -> Path:
     """Keep the model's total cache size and cost. A worker's CPU time grows with `layer_count`."""
     model, ratio = SCENARIO.model, SCENARIO.model.layer_count / layer_count
     table = msgspec.structs.replace(
@@ -65,8 +65,8 @@ def create_model(layer_count: int) -> Path:
         layer_weight_bytes=round(model.layer_weight_bytes * ratio / WEIGHT_SCALE),
         cache_bytes_per_token=round(model.cache_bytes_per_token * ratio),
         batch_cost_ms=model.batch_cost_ms * ratio,
-        token_cost_ms=model.token_cost_ms * ratio,
-        context_cost_ms=model.context_cost_ms * ratio,
+        token_cost_ms=model.token_cost_ms * ratio * token_cost_ratio,
+        context_cost_ms=model.context_cost_ms * ratio * token_cost_ratio,
     )
     return get_cached_model(table, SCALE)
 
@@ -183,6 +183,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--process-count", type=int, default=10, help="For all workers together.")
     parser.add_argument("--layer-count", type=int, default=80, help="Fewer layers are larger.")
     parser.add_argument("--cost-factor", type=float, default=2.0, help="On each layer's time.")
+    parser.add_argument(
+        "--token-cost-ratio", type=float, default=1.0, help="A lower one starts the streams sooner."
+    )
     parser.add_argument("--duration-s", type=float, default=40.0, help="Of each phase.")
     return parser.parse_args()
 
@@ -192,7 +195,7 @@ def run_benchmark(options: argparse.Namespace) -> None:
     gc.disable()  # a collection would appear as a pause of every stream
     options.output_directory.mkdir(parents=True)
     spec = PoolSpec(
-        create_model(options.layer_count),
+        create_model(options.layer_count, options.token_cost_ratio),
         workers=(),
         coordinator_count=options.coordinator_count,
         coordinator_arguments=("--min-worker-count", str(options.worker_count)),
