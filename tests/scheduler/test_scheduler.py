@@ -1,11 +1,14 @@
 import pytest
 
+from layerpool.leader.sequence_log import SequenceLogWriter
 from layerpool.models.interface import (
     BLOCK_TOKEN_COUNT,
 )
-from layerpool.protocol.messages import LogEntry, TrustedCache
+from layerpool.protocol.epochs import Stamp
+from layerpool.protocol.messages import LogEntry, Revocation, TrustedCache
 from layerpool.scheduler.admission import OVERSIZED_TIMEOUT_S
 from layerpool.scheduler.scheduler import DETACHED_GRACE_S
+from layerpool.worker.sequence_log import SequenceLogReplica
 from tests.scheduler.pipeline import LAYER_COUNT, MANIFEST, Pipeline, create_request, start_streams
 
 
@@ -176,6 +179,33 @@ def test_adopted_sequence_continues_from_the_client_cursor():
     [row] = batch.rows
     assert (row.sequence_id, row.start_position, row.token_index) == (7, 11, 3)
     assert batch.token_ids == [101, 102]
+
+
+def test_next_leader_reissues_the_stream_with_the_oldest_token_first():
+    previous, member, replica = Pipeline(), object(), SequenceLogReplica()
+    writer, stamp = SequenceLogWriter(previous.scheduler), Stamp("pool", 0, 1, "leader", 1)
+
+    def update_log():
+        for _, update in writer.create_updates(stamp, Revocation(1, 1), [member], True):
+            replica.apply_update(update)
+
+    sequences = [previous.submit_request(str(index), max_tokens=50) for index in range(20)]
+    previous.run_until(lambda: all(sequence.output_token_ids for sequence in sequences))
+    update_log()
+    first, second, *_ = previous.issue_microbatches()
+    previous.return_result(first)
+    previous.scheduler.commit_results(previous.now_s)
+    update_log()
+
+    following = Pipeline()
+    following.scheduler.adopt_sequences(0.0, replica.export_log(stamp).entries)
+    for sequence in sequences:
+        following.scheduler.attach_request(0.0, sequence.request, sequence.output_token_ids)
+    lengths = {sequence.sequence_id: sequence.committed_length for sequence in sequences}
+    following.scheduler.resume_sequences(0.0, [(LAYER_COUNT, lengths)], [])
+    reissued_ids = [row.sequence_id for b in following.issue_microbatches() for row in b.rows]
+    assert reissued_ids[0] in {row.sequence_id for row in second.rows}
+    assert set(reissued_ids[-len(first.rows) :]) == {row.sequence_id for row in first.rows}
 
 
 def test_stream_with_the_oldest_token_is_reissued_first():

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from operator import attrgetter
+
 from layerpool.leader.members import Member
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.messages import LogEntry, Revocation, SequenceLog
@@ -26,7 +28,6 @@ class SequenceLogWriter:
         """A new copy starts with the whole log, which would delay a pipeline that is refilling."""
         admitted = self._scheduler.admitted
         changed = [s for s in self._scheduler.changed_sequences if admitted.get(s.sequence_id) is s]
-        changed.sort(key=lambda sequence: sequence.sequence_id)
         self._scheduler.changed_sequences.clear()
         self._serial += 1
         is_new_base, self._base = base != self._base, base
@@ -42,7 +43,8 @@ class SequenceLogWriter:
                 counts = {key: count for key, count in counts.items() if key in admitted}
             self._sent_counts[member] = counts
             entries = []
-            for sequence in admitted.values() if is_new_copy or is_new_base else changed:
+            sequences = admitted.values() if is_new_copy or is_new_base else changed
+            for sequence in sorted(sequences, key=attrgetter("last_microbatch_id", "sequence_id")):
                 index, output = counts.get(sequence.sequence_id, 0), sequence.output_token_ids
                 counts[sequence.sequence_id] = len(output)
                 cache, request_id = sequence.trusted_cache, sequence.request_id

@@ -123,8 +123,12 @@ class Scheduler:
             self._remove_sequence(now_s, sequence)
 
     def adopt_sequences(self, now_s: float, entries: list[LogEntry]) -> None:
-        """Take over a previous leader's sequences. Call this before any other method."""
-        for entry in sorted(entries, key=lambda entry: entry.cache.sequence_id):
+        """Take over a previous leader's sequences. Call this before any other method.
+
+        `entries` are in the order of their newest tokens, and continue in that order.
+        """
+        ranked_entries = enumerate(entries, -len(entries))
+        for rank, entry in sorted(ranked_entries, key=lambda item: item[1].cache.sequence_id):
             if previous := self.sequences.get(entry.request_id):
                 self._remove_sequence(now_s, previous)
             sequence = Sequence(
@@ -132,6 +136,7 @@ class Scheduler:
                 None,
                 list(entry.token_ids),
                 sequence_id=entry.cache.sequence_id,
+                last_microbatch_id=rank,
                 expiry_s=now_s + ADOPTED_GRACE_S,
             )
             sequence.set_prefix(entry.prefix)

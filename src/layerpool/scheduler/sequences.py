@@ -46,7 +46,7 @@ class Sequence:
     sequence_id: int = 0  # 0 until admitted; new after each preemption
     committed_length: int = 0  # cache entries that an owner of every layer has
     issued_length: int = 0  # including microbatches in flight
-    last_microbatch_id: int = 0  # of its newest token
+    last_microbatch_id: int = 0  # of its newest token; negative if a previous leader committed it
     retained_lengths: RetainedLengths = ()
     priority: Priority = Priority()  # noqa: RUF009
     needs_handover: bool = False  # only the prompt route is known to have the issued prefix

@@ -29,6 +29,7 @@ class SequenceLogReplica:
             token_ids = previous.token_ids if previous else []
             if entry.first_token_index <= len(token_ids):
                 token_ids[entry.first_token_index :] = entry.token_ids
+                self._entries.pop(sequence_id, None)  # the last updated entry is exported last
                 self._entries[sequence_id] = msgspec.structs.replace(
                     entry, first_token_index=0, token_ids=token_ids
                 )
