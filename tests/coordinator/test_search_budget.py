@@ -21,30 +21,35 @@ def measure_shares(monkeypatch):
         clock.now_s += duration_s
         clock.thread_s += duration_s
 
-    def run_ticks(recovering_flags, step_s, utilization, tick_delay_s=0.0):
+    def run_ticks(recovering_flags, step_s, utilization, tick_delay_s=0.0, duration_s=DURATION_S):
         """Return each pipeline's share of the time. Other work takes `utilization` of it."""
         budget = SearchBudget()
         accounts = [SearchAccount(budget) for _ in recovering_flags]
         totals_s = [0.0] * len(accounts)
-        while (start_s := clock.now_s) < DURATION_S:
+        while (start_s := clock.now_s) < duration_s:
             for index, account in enumerate(accounts):
                 account.add_credit(tick_delay_s, True, recovering_flags[index])
                 while account.try_run_step(lambda: spend_time(step_s)):
                     totals_s[index] += step_s
             clock.now_s += TICK_INTERVAL_S
             clock.thread_s += utilization * (clock.now_s - start_s)
-        return [total_s / DURATION_S for total_s in totals_s]
+        return [total_s / duration_s for total_s in totals_s]
 
     return run_ticks
 
 
 @pytest.mark.parametrize("step_s", [0.002, 0.02, 0.08])
-@pytest.mark.parametrize(("utilization", "expected_share"), [(0.3, 0.4), (0.55, 0.15), (0.9, 0.1)])
+@pytest.mark.parametrize(("utilization", "expected_share"), [(0.15, 0.4), (0.35, 0.2), (0.9, 0.1)])
 def test_pipelines_share_what_other_work_leaves(
     measure_shares, step_s, utilization, expected_share
 ):
     shares = measure_shares([False] * 8, step_s, utilization)
     assert shares == pytest.approx([expected_share / 8] * 8, rel=0.15)
+
+
+def test_first_searches_get_the_share_of_a_burst(measure_shares):
+    shares = measure_shares([False] * 4, 0.002, utilization=0.4, duration_s=12.0)
+    assert sum(shares) == pytest.approx(search_budget.BURST_LOOP_UTILIZATION - 0.4, rel=0.1)
 
 
 def test_late_ticks_leave_only_the_minimum_share(measure_shares):

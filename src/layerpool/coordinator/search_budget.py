@@ -1,7 +1,8 @@
 """Limits the time that all planners of a coordinator search on its event loop.
 
 That loop also renews the lease, commits tokens and serves the clients. The searches get what those
-leave of `MAX_LOOP_UTILIZATION`. See journal/coordinator-load.md.
+leave of `MAX_LOOP_UTILIZATION`, or of `BURST_LOOP_UTILIZATION` after a quieter time, so that the
+first searches after a fault are fast. See journal/coordinator-load.md.
 """
 
 from __future__ import annotations
@@ -11,7 +12,9 @@ from collections.abc import Callable
 
 from layerpool.environment import get_thread_time_s, get_time_s
 
-MAX_LOOP_UTILIZATION = 0.7
+MAX_LOOP_UTILIZATION = 0.55
+BURST_LOOP_UTILIZATION = 0.75
+MAX_BURST_S = 3.0  # of the loop's time above `MAX_LOOP_UTILIZATION`
 MIN_SEARCH_SHARE = 0.1  # a saturated coordinator's pipelines must still recover and rebalance
 MAX_SLICE_S = 0.03  # of one tick; a step's excess is subtracted from later ticks' credit
 MAX_TICK_DELAY_S = 0.05  # beyond it, the loop is saturated or its process is short of CPU time
@@ -24,6 +27,7 @@ class SearchBudget:
         self.weights: dict[SearchAccount, float] = {}  # 0 for a pipeline that does not search
         self.search_s = 0.0  # since the last measurement
         self._share = MIN_SEARCH_SHARE
+        self._burst_s = MAX_BURST_S  # what is left of it; negative after an excess
         self._measured_s = get_time_s()
         self._thread_s = get_thread_time_s()
 
@@ -31,8 +35,12 @@ class SearchBudget:
         """Return the share of the time that `account` may search."""
         if (elapsed_s := get_time_s() - self._measured_s) >= MEASUREMENT_INTERVAL_S:
             thread_s = get_thread_time_s()
-            utilization = max(thread_s - self._thread_s - self.search_s, 0.0) / elapsed_s
-            self._share = max(MAX_LOOP_UTILIZATION - utilization, MIN_SEARCH_SHARE)
+            busy_s = thread_s - self._thread_s
+            burst_s = self._burst_s + MAX_LOOP_UTILIZATION * elapsed_s - busy_s
+            self._burst_s = min(max(burst_s, -MEASUREMENT_INTERVAL_S), MAX_BURST_S)
+            limit = min(MAX_LOOP_UTILIZATION + self._burst_s / elapsed_s, BURST_LOOP_UTILIZATION)
+            utilization = max(busy_s - self.search_s, 0.0) / elapsed_s
+            self._share = max(limit - utilization, MIN_SEARCH_SHARE)
             self._measured_s += elapsed_s
             self._thread_s, self.search_s = thread_s, 0.0
         weight = self.weights.get(account, 0.0)

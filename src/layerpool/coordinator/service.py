@@ -134,6 +134,7 @@ class Coordinator:
         self._started_s = self._eligible_s = self._layout_changed_s = get_time_s()
         self._leaders_changed_s = self._refusal_expiry_s = self._started_s
         self._refusal_description: tuple[list[NodeStatus], Diagnosis | None] = [], None
+        self._last_report = self._create_report()  # as last broadcast
 
     async def run(self) -> None:
         origin_model = self._model if self._had_weights else None
@@ -293,7 +294,7 @@ class Coordinator:
     def _handle_worker_message(self, session: WorkerSession, message: Message) -> None:
         leader, now_s = self._get_leader(session.name), get_time_s()
         if isinstance(message, LocateWeights):
-            reports = self._list_reports()
+            reports = [*self._peers.get_reports().values(), self._last_report]
             degraded_nodes = {name for report in reports for name in report.degraded_nodes}
             degraded_nodes |= {
                 name
@@ -358,7 +359,7 @@ class Coordinator:
         leaders = [leader for leader in self._leaders.values() if leader.is_lease_valid()]
         return CoordinatorReport(
             [leader.describe_load() for leader in leaders],
-            sum(session.is_responsive for session in self._workers.sessions.values()),
+            self._workers.count_responsive_sessions(),
             frozenset(
                 name
                 for leader in leaders
@@ -383,7 +384,7 @@ class Coordinator:
         return reply
 
     def _broadcast_report(self) -> None:
-        report = self._create_report()
+        self._last_report = report = self._create_report()
         self._router.handle_coordinator_report(self._send_to_local_leader, report)
         for gateway in self._gateways:
             gateway(report)
@@ -399,13 +400,10 @@ class Coordinator:
 
     def _get_eligible_coordinators(self) -> list[str]:
         """Leave out coordinators that reach the store but few of the workers."""
-        reports = {**self._peers.get_reports(), self._settings.name: self._create_report()}
-        max_count = max(report.worker_count for report in reports.values())
-        return [
-            name
-            for name in self._state.coordinators
-            if name not in reports or 2 * reports[name].worker_count >= max_count
-        ]
+        counts = {name: report.worker_count for name, report in self._peers.get_reports().items()}
+        counts[self._settings.name] = self._workers.count_responsive_sessions()
+        max_count = max(counts.values())
+        return [n for n in self._state.coordinators if 2 * counts.get(n, max_count) >= max_count]
 
     async def _follow_control_state(self) -> None:
         while True:

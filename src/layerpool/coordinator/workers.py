@@ -47,10 +47,14 @@ class WorkerSession:
     expected_s: float = 0.0  # of the first report after a change of the interval
 
     @property
-    def is_responsive(self) -> bool:
+    def deadline_s(self) -> float:
         """With a long interval, the connection's own timeout removes a silent worker first."""
         expected_s = max(self.last_report_s + self.report_interval_s, self.expected_s)
-        return get_time_s() < expected_s + MAX_REPORT_DELAY_S
+        return expected_s + MAX_REPORT_DELAY_S
+
+    @property
+    def is_responsive(self) -> bool:
+        return get_time_s() < self.deadline_s
 
     @property
     def has_recent_report(self) -> bool:
@@ -79,6 +83,10 @@ class WorkerRegistry:
         self._on_incompatibility = on_incompatibility
         self._coordinator_list = CoordinatorList([])
 
+    def count_responsive_sessions(self) -> int:
+        now_s = get_time_s()
+        return sum(now_s < session.deadline_s for session in self.sessions.values())
+
     def announce_coordinators(self, addresses: Collection[Address]) -> None:
         if not set(addresses) <= set(self._coordinator_list.addresses):
             self._broadcast_list(replace(self._coordinator_list, addresses=sorted(addresses)))
@@ -102,12 +110,12 @@ class WorkerRegistry:
     def locate_weights(self, layer: int, degraded_nodes: Collection[str]) -> WeightSources:
         peers, origins = [], []
         for name, session in self.sessions.items():
-            if session.is_responsive and session.registration.is_origin:
+            if session.registration.is_origin and session.is_responsive:
                 origins.append((name, session.registration.address))
             elif (
-                session.is_responsive
-                and (report := session.report)
+                (report := session.report)
                 and (layer in report.loaded_layers or layer in report.disk_layers)
+                and session.is_responsive
             ):
                 peers.append((name, session.registration.address))
         get_random().shuffle(peers)
