@@ -162,6 +162,15 @@ async def test_etcd_is_private_restarted_and_ends_with_its_coordinator(cluster, 
     await wait_until(lambda: not etcd.is_running() or etcd.status() == psutil.STATUS_ZOMBIE)
 
 
+async def test_suspended_etcd_is_replaced_although_the_quorum_needs_it(cluster):
+    await cluster.create_pool(2)
+    async with RecordingWriter(cluster.store) as writer:
+        etcd = cluster.get_process_tree(1)[1]
+        etcd.suspend()
+        await wait_until(lambda: not etcd.is_running(), cluster.format_logs)
+        await writer.check_writes()
+
+
 async def test_member_with_empty_disk_does_not_found_a_second_pool(cluster):
     await cluster.create_pool(2)
     cluster.kill_nodes(0)

@@ -105,6 +105,20 @@ def test_answers_stay_exact_when_the_leader_dies(start_pool, tiny_model_path):
     check_answers(tiny_model_path, load.answers)
 
 
+def test_answers_stay_exact_when_an_etcd_process_ends_or_stops(start_pool, tiny_model_path):
+    pool = start_pool(coordinator_count=3)
+    coordinator = psutil.Process(pool.get_pid(pool.get_status().pipelines[0].leader))
+    with StructuredLoad(pool, stream_count=5) as load:
+        for fault in ("suspend", "kill"):
+            pool.wait_until_ready()
+            load.wait_for_answers(len(load.answers) + 5)
+            [etcd] = (child for child in coordinator.children() if child.name() == "etcd")
+            getattr(etcd, fault)()
+            load.wait_until(lambda etcd=etcd: not etcd.is_running())
+        load.wait_for_answers(len(load.answers) + 5)
+    check_answers(tiny_model_path, load.answers)
+
+
 def test_answers_stay_exact_when_the_sampler_process_ends_or_stops(local_pool, tiny_model_path):
     coordinator = psutil.Process(local_pool.get_pid("coordinator-0"))
     with StructuredLoad(local_pool, stream_count=10) as load:

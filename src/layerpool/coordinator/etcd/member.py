@@ -331,10 +331,16 @@ class EtcdMember:
     # Running
 
     async def _monitor_member(self) -> None:
-        """Return when etcd has exited, or must stop for a recovery."""
-        quorum_time_s = time.monotonic()
+        """Return when etcd has exited, stays suspended, or must stop for a recovery."""
+        quorum_time_s, was_suspended = time.monotonic(), False
         learner_times_s: dict[str, float] = {}
         while self.process.pid is not None:
+            # One observation is not enough: both processes may be resuming from a common pause.
+            is_suspended = self.process.is_suspended
+            if is_suspended and was_suspended:
+                logger.warning("etcd is suspended; replacing its process")
+                return
+            was_suspended = is_suspended
             if await self._admin.check_quorum(self._local_url):
                 self._has_quorum.set()
                 self._warning_times_s.clear()

@@ -15,6 +15,8 @@ import subprocess
 from collections.abc import Mapping
 from pathlib import Path
 
+import psutil
+
 from layerpool.desktop.disk import find_remedy
 from layerpool.desktop.operating_system import create_parent_death_hook
 from layerpool.errors import LayerpoolError
@@ -168,6 +170,12 @@ class EtcdProcess:
         """None unless the process is running."""
         process = self._process
         return process.pid if process is not None and process.returncode is None else None
+
+    @property
+    def is_suspended(self) -> bool:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return (pid := self.pid) is not None and psutil.Process(pid).status() == "stopped"
+        return False
 
     def describe_exit(self, default_remedy: str = "") -> str:
         """Return why the stopped process has exited, and what to do."""
