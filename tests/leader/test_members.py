@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from layerpool.leader.exclusions import ExclusionPolicy
-from layerpool.leader.members import Member, MemberTable
+from layerpool.leader.members import Liveness, Member, MemberTable
 from layerpool.protocol.messages import PeerTestResult
 from layerpool.protocol.plans import Holding
 from layerpool.settings import Address
@@ -54,7 +54,7 @@ class ScriptedPipeline:
             for name, member in self.table.connected.items():
                 if name not in self.frozen_names:
                     self.table.record_report(self.now_s, member, self._create_report(name))
-                    member.has_timed_out = False
+                    member.liveness = Liveness.RESPONSIVE
             self._answer_requests()
             self._policy.update_tests(self.now_s, self.table.update_healthy_members(self.now_s))
             healthy = self.table.update_healthy_members(self.now_s)

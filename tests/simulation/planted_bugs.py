@@ -72,6 +72,10 @@ def keep_uncommitted_cache(monkeypatch):
     monkeypatch.setattr(PagedCache, "truncate_sequences", lambda self, trusted: None)
 
 
+def skip_missed_fences(monkeypatch):
+    replace_source(monkeypatch, WorkerNode, "_select_pending_fences", "[indexes[-1] :]", "[-1:]")
+
+
 def ignore_lease(monkeypatch):
     monkeypatch.setattr(PipelineLeader, "is_lease_valid", lambda self: True)
 

@@ -98,6 +98,11 @@ class SimulatedPool:
             or any(not m.service or m.process.is_frozen for m in self.coordinators)
         )
 
+    def change_settings(self, **values):
+        """The coordinators refer to the same frozen object."""
+        for name, value in values.items():
+            object.__setattr__(self.settings, name, value)
+
     def record_event(self, description):
         self.events.append(f"{self.clock.now_s:8.3f} {description}")
 
@@ -154,7 +159,7 @@ class SimulatedPool:
         if not (layout and msgspec.json.decode(layout.value, type=PoolLayout).pipelines):
             usable_count = sum(not (m.is_removed or m.is_always_paused) for m in self.workers)
             min_worker_count = min(self.settings.min_worker_count, usable_count)
-            object.__setattr__(self.settings, "min_worker_count", min_worker_count)
+            self.change_settings(min_worker_count=min_worker_count)
 
     def _check_recovery(self):
         self.clients.append(Client(self, random.Random(self._random.random()), 3))

@@ -12,7 +12,7 @@ from tests.simulation.pool import SimulatedPool
 class StoppedOwnerPool(SimulatedPool):
     def __init__(self, seed):
         super().__init__(seed)
-        self.settings = dataclasses.replace(self.settings, pipeline_count=1, standby_mode="off")
+        self.change_settings(pipeline_count=1, standby_mode="off")
         for machine in self.workers:
             memory_bytes = 2 * self.model.manifest.layer_count * FULL_LAYER_BYTES
             machine.memory_bytes = machine.base_memory_bytes = memory_bytes

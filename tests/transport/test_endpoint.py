@@ -121,6 +121,12 @@ async def test_pacing_options_reach_the_socket_and_are_ignored_once_it_is_closed
     connection.set_pacing_rate(1)
 
 
+async def test_peer_host_is_responsive_only_while_the_connection_is_open(server):
+    async with server.client.connect(server.address, "control") as connection:
+        assert connection.is_peer_host_responsive
+    assert not connection.is_peer_host_responsive
+
+
 @pytest.mark.parametrize("kind", ["plain text", "no certificate", "other authority"])
 async def test_peer_without_pool_credentials_is_refused(server, tmp_path, kind):
     context = None if kind == "plain text" else create_tls_context(None)

@@ -66,3 +66,24 @@ def test_owner_releases_weights_only_while_its_pipeline_is_stopped(is_stopped, e
     holdings = (Holding(0, has_weights=False),)
     node.handle_leader_message(replace(assignment, holdings=holdings, is_stopped=is_stopped))
     assert (list(node.layers), list(node.cache.layers)) == (expected_layers, [0])
+
+
+@pytest.mark.parametrize(
+    ("known_epoch", "expected_entry_count"),
+    [(1, 0), (2, 2), (3, 3), (4, 5)],
+    ids=["older than all fences", "two missed", "one missed", "none missed"],
+)
+def test_worker_applies_every_fence_that_it_has_missed(known_epoch, expected_entry_count):
+    cache = PagedCache(8, 64, 2**20)
+    node = WorkerNode("pool", "worker", 1, mock.Mock(), cache, mock.Mock())
+    node.handle_leader_message(create_assignment(known_epoch, 100, Revocation(0, 0)))
+    node.add_layer(0, mock.Mock())
+    cache.layers[0].lengths[cache.get_indexes([SEQUENCE_ID])] = 9
+    assignment = create_assignment(5, 100, Revocation(4, 100))
+    predecessors = tuple(
+        Fence(Revocation(epoch, 100), [TrustedCache(SEQUENCE_ID, length, ())])
+        for epoch, length in [(2, 2), (3, 3)]
+    )
+    fence = replace(assignment.fence, predecessors=predecessors)
+    node.handle_leader_message(replace(assignment, fence=fence))
+    assert cache.count_entries(0) == expected_entry_count

@@ -167,6 +167,13 @@ class PipelineLeader:
         if session := self._workers.sessions.get(node):
             session.connection.send(message)
 
+    def retain_connection(self, node: str) -> bool:
+        session = self._workers.sessions.get(node)
+        if not (session and session.connection.is_peer_host_responsive):
+            return False
+        session.connection.restart_timeout()
+        return True
+
     def write_plan(self, plan: Plan) -> None:
         self._plans_to_write.put_nowait(plan)
 

@@ -12,7 +12,7 @@ from layerpool.protocol.routes import get_all_stages
 
 
 class AssignmentSender:
-    def __init__(self, term: Term, create_fence: Callable[[], Fence]) -> None:
+    def __init__(self, term: Term, create_fence: Callable[[Member], Fence]) -> None:
         self.layout_version = 0
         self.serial = 0  # of the last assignment to any worker
         self._term = term
@@ -37,7 +37,7 @@ class AssignmentSender:
         state = (plans, holdings, addresses, pacing, incarnations, is_catching_up)
         if (self.layout_version, state) == member.sent_state:
             return
-        fence = self._create_fence() if needs_fence else None
+        fence = self._create_fence(member) if needs_fence else None
         self.serial += 1
         member.sent_state, member.sent_serial = (self.layout_version, state), self.serial
         member.record_sent_holdings(holdings)

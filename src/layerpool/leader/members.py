@@ -25,9 +25,22 @@ EXCLUSION_DURATIONS_S = (0.0, 10.0, 20.0, 40.0, 80.0, 120.0)
 FAILURE_RETENTION_S = 60.0
 """A node's failures are forgotten once it has been in service for this long."""
 
+MAX_SUSPECT_DURATION_S = 90.0
+"""A worker that stays silent for this long is unreachable, whatever its host does."""
+
 FROZEN_JOB_DURATION_S = 0.6  # the rest of a prompt chunk that a freeze has interrupted
 
 logger = logging.getLogger(__name__)
+
+
+class Liveness(Enum):
+    """Only a responsive member may own layers. The others keep their holdings."""
+
+    RESPONSIVE = "responsive"
+    # Its heartbeats have timed out, but its host acknowledges packets: the process exists, and is
+    # stopped, swapping or starved. Its connection stays open, and a replay waits longer for it.
+    SUSPECT = "suspect"
+    UNREACHABLE = "unreachable"  # its heartbeats have timed out, and it is not suspect
 
 
 @dataclass(eq=False)
@@ -42,8 +55,9 @@ class Member:
     last_silence_s: float = -math.inf  # when a heartbeat was last overdue
     has_frozen: bool = False  # by its own clock, since the last update of the table
     is_following: bool = False  # it has accepted an assignment of this leader
-    has_timed_out: bool = False
+    liveness: Liveness = Liveness.RESPONSIVE
     has_valid_cache: bool = False
+    catch_up_deadline_s: float = -math.inf  # after a return, it keeps its holdings until then
     required_freed_count: int = 0
     holdings: tuple[Holding, ...] | None = None  # None until this leader has decided them
     sent_state: object = None
@@ -71,6 +85,10 @@ class Member:
         report = self.report
         cached_layers = report.prompt_cache_layers.union(report.cached_token_counts)
         return (cached_layers & report.loaded_layers).issuperset(layers)
+
+    @property
+    def has_timed_out(self) -> bool:
+        return self.liveness is not Liveness.RESPONSIVE
 
     @property
     def evicted_layers(self) -> set[int]:
@@ -155,6 +173,22 @@ class MemberTable:
                 self._record_freeze(now_s, member)
         return {member.name: member for member in members if self.is_healthy(member)}
 
+    def update_suspects(self, now_s: float, retain_connection: Callable[[str], bool]) -> None:
+        """Call this on each tick. `retain_connection` is that of `PipelinePort`."""
+        for member in self.connected.values():
+            if member.has_timed_out:
+                is_recent = now_s - member.last_report_s < MAX_SUSPECT_DURATION_S
+                is_suspect = is_recent and retain_connection(member.name)
+                member.liveness = Liveness.SUSPECT if is_suspect else Liveness.UNREACHABLE
+
+    def has_suspect_owner(self) -> bool:
+        """An owner that has resumed its heartbeats counts until its cache is validated."""
+        return any(
+            self._get_pinned_layers(member) and not member.has_valid_cache
+            for member in self.connected.values()
+            if member.liveness is not Liveness.UNREACHABLE
+        )
+
     def _get_timeout_s(self, member: Member) -> float:
         return max(self._failure_timeout_s, UNASSIGNED_TIMEOUT_S * (not member.is_following))
 
@@ -168,7 +202,7 @@ class MemberTable:
             spare_s = MAX_PAUSE_S - 2 * self.token_gap_s
             timeout_s = max(timeout_s, min(spare_s, MAX_FREEZE_TIMEOUT_S))
         if now_s - member.last_report_s > timeout_s:
-            member.has_timed_out, member.has_valid_cache = True, False
+            member.liveness, member.has_valid_cache = Liveness.UNREACHABLE, False
             self._record_interruption(now_s, member, "stopped sending heartbeats")
 
     def _record_freeze(self, now_s: float, member: Member) -> None:
@@ -287,6 +321,8 @@ class MemberTable:
             explanation += f" ({failure_count} failures in a row)"
         elif record.exclusion is Exclusion.INTERRUPTED:  # it returns after one round trip
             is_excluded, explanation = False, ""
+        if member.liveness is Liveness.SUSPECT:
+            explanation = f"{member.name} sends no heartbeats, but its host acknowledges packets"
         return MemberHealth(
             has_timed_out=member.has_timed_out,
             is_drained=self.is_drained(member),

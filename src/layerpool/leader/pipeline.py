@@ -185,7 +185,7 @@ class PipelineController:
                 name, incarnation, address, report, now_s
             )
         self.members.record_report(now_s, member, report)
-        update_member_state(self.term, member, self._sequence_state.freed_count)
+        update_member_state(now_s, self.term, member, self._sequence_state.freed_count)
         record_measurements(now_s, self.term, member, report.probe)
 
     def handle_disconnect(self, now_s: float, name: str) -> None:
@@ -242,8 +242,11 @@ class PipelineController:
         if self.phase is not Phase.RUNNING:
             self.scheduler.refresh_budget(now_s)
         else:
-            self.members.token_gap_s = self.get_load().predicted_gap_s
+            load = self.get_load()
+            self.members.token_gap_s = load.predicted_gap_s
+            self._transitions.replay_tokens_per_s = load.capacity_tokens_per_s
         healthy = self.members.update_healthy_members(now_s)
+        self.members.update_suspects(now_s, self.term.port.retain_connection)
         self._failures.exclusions.update_tests(now_s, healthy)
         self._enforce_context_limit(now_s, healthy)
         self._transitions.update_plans(now_s)

@@ -117,6 +117,29 @@ class PlannerAdapter:
             *(holding for holding in holdings if holding.layer not in missing_layers),
         )
 
+    def retain_returned_holdings(self, now_s: float, healthy: dict[str, Member]) -> None:
+        """Override the last decision for each member whose caches catch up after its return.
+
+        The planner would evict them as cold, although they lack only a few seconds of transfers.
+        """
+        for name, member in healthy.items():
+            if now_s >= member.catch_up_deadline_s:
+                continue
+            planned_holdings, member.holdings = member.holdings, None
+            holdings, view = self.get_holdings(member, is_pinned=True), self._views[name]
+            capacity = count_cache_capacity(self._manifest, view.memory_bytes, holdings)
+            is_warm = self._get_warm_layers(member).issuperset(view.cache_backlogs)
+            if is_warm or view.is_leaving or capacity < self._scheduler.cache_token_count:
+                member.holdings, member.catch_up_deadline_s = planned_holdings, now_s
+
+    def count_lost_entries(self) -> int:
+        """Return the most entries that the best copy of a layer lacked at the last decision."""
+        backlogs = [self._scheduler.cache_token_count] * self._manifest.layer_count
+        for view in self._views.values():
+            for layer, backlog in view.cache_backlogs.items():
+                backlogs[layer] = min(backlogs[layer], backlog)
+        return max(backlogs)
+
     def get_link_rate(self, member: Member) -> float:
         return view.link_bytes_per_s if (view := self._views.get(member.name)) else 0.0
 

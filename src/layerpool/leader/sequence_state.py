@@ -2,11 +2,16 @@
 
 from __future__ import annotations
 
+from collections import deque
+
+from layerpool.leader.members import Member
 from layerpool.leader.sequence_log import SequenceLogWriter
 from layerpool.leader.term import Phase, Term
-from layerpool.protocol.messages import Fence, LiveSequences
+from layerpool.protocol.messages import Fence, LiveSequences, Revocation
 
 NEW_LOG_COPY_DELAY_S = 1.0
+MAX_PAST_FENCE_COUNT = 8
+"""A worker that has missed more revocations discards its cache."""
 
 
 class SequenceStateSender:
@@ -16,10 +21,20 @@ class SequenceStateSender:
         self.needs_update = True  # `LiveSequences` is sent even if it has not changed
         self._term = term
         self._sent_state: object = None
+        self._past_fences: deque[Fence] = deque(maxlen=MAX_PAST_FENCE_COUNT)
 
-    def create_fence(self) -> Fence:
+    def create_fence(self, member: Member) -> Fence:
         self.needs_update = True  # a worker forgets the live sequences at its fence
-        return Fence(self._term.base, self._term.scheduler.get_trusted_caches())
+        term = self._term
+        has_missed_base = 0 < member.report.revocation_epoch < term.base.epoch
+        predecessors = tuple(self._past_fences) if has_missed_base else ()
+        return Fence(term.base, term.scheduler.get_trusted_caches(), predecessors)
+
+    def replace_base(self, base: Revocation) -> None:
+        """Call this before any sequence resumes under `base`."""
+        term = self._term
+        self._past_fences.append(Fence(term.base, term.scheduler.get_trusted_caches()))
+        term.base, self.needs_update = base, True
 
     def send_updates(self, now_s: float) -> None:
         term = self._term

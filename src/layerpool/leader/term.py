@@ -30,6 +30,9 @@ class PipelinePort(Protocol):
 
     def send_to_worker(self, node: str, message: Message) -> None: ...
 
+    def retain_connection(self, node: str) -> bool:
+        """Return whether the host of `node` acknowledges packets; if so, keep it connected."""
+
     def write_plan(self, plan: Plan) -> None:
         """Store the plan on condition of leadership, then call `handle_plan_written`."""
 

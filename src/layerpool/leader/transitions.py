@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Callable
 
 from layerpool.leader.assignments import AssignmentSender
@@ -22,6 +23,8 @@ COLD_FAILOVER_DELAY_S = 3.0
 """An owner gets this long to return before a failover that needs minutes of replay."""
 STOPPED_OWNER_DELAY_S = 60.0
 """Instead, if the owner has only stopped computing: the time in which its cache is copied."""
+SUSPECT_OWNER_DELAY_RATIO = 0.5
+"""A suspect owner gets this share of the time that a replay of the lost entries would take."""
 BARRIER_MICROBATCH_OFFSET = 10_000
 
 
@@ -58,6 +61,7 @@ class PlanTransitions:
         sequence_state: SequenceStateSender,
     ) -> None:
         self.has_enough_memory = True  # False while a recovery finds that the model does not fit
+        self.replay_tokens_per_s = 0.0  # of the last plan that ran
         self._term = term
         self._cutover_mode = cutover_mode
         self._failures = failures
@@ -137,8 +141,7 @@ class PlanTransitions:
         if not is_complete or any(term.epochs.find_failed_owner(healthy, r) for r in Route):
             return
         term.enter_phase(now_s, Phase.RUNNING)
-        term.base = Revocation(plan.epoch, plan.leader_incarnation)
-        self._sequence_state.needs_update = True
+        self._sequence_state.replace_base(Revocation(plan.epoch, plan.leader_incarnation))
         self._failures.reset_stall_deadlines(now_s)
         term.placement.update_scheduler(now_s, healthy)
         reports = self._fence_reports.values()
@@ -175,12 +178,20 @@ class PlanTransitions:
     def _follow_planner(self, now_s: float, healthy: dict[str, Member]) -> bool:
         """Return False if the decision is void, because excluded nodes have been admitted."""
         term, is_recovering = self._term, self._term.phase is Phase.RECOVERING
+        previous_holdings = {member: member.holdings for member in healthy.values()}
         decision = term.placement.decide_placement(now_s, healthy, is_recovering)
         self.has_enough_memory = decision.fits or not is_recovering
         is_costly = is_recovering and (decision.loses_cache or not decision.fits)
         if is_costly and term.members.end_avoidable_exclusions(now_s):
             self.has_enough_memory = True
             return False
+        if is_recovering and decision.loses_cache and self._awaits_suspect_owner(now_s):
+            # The preparation of a replay may evict cache that the owner's return would need.
+            for member, holdings in previous_holdings.items():
+                member.holdings = holdings
+            return True
+        if not is_recovering:
+            term.placement.retain_returned_holdings(now_s, healthy)
         self._release_drained_members(keeps_stopped_owners=is_recovering and decision.fits)
         self._apply_decision(now_s, decision, healthy)
         if term.phase is Phase.RECOVERING and now_s - term.phase_start_s > PREEMPTION_DELAY_S:
@@ -189,6 +200,13 @@ class PlanTransitions:
             if decision.fits:
                 term.placement.update_scheduler(now_s, healthy, is_pinned=False)
         return True
+
+    def _awaits_suspect_owner(self, now_s: float) -> bool:
+        term = self._term
+        replay_s = term.placement.count_lost_entries() / (self.replay_tokens_per_s or math.inf)
+        delay_s = SUSPECT_OWNER_DELAY_RATIO * replay_s
+        is_longer = delay_s > COLD_FAILOVER_DELAY_S and now_s - term.phase_start_s < delay_s
+        return is_longer and term.members.has_suspect_owner()
 
     def _release_drained_members(self, keeps_stopped_owners: bool) -> None:
         for member in self._term.members.connected.values():

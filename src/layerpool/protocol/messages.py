@@ -129,8 +129,11 @@ class Revocation(Record, frozen=True):
 class Fence(Record, frozen=True):
     """Truncates a worker's cache when it first learns of a revocation."""
 
-    base: Revocation  # a worker that missed this revocation discards all cache
+    base: Revocation  # the last under which microbatches were issued
     sequences: list[TrustedCache]
+    # The fences that ended the preceding bases, oldest first. A worker applies them from the last
+    # base that it knows, and discards all cache if it knows none.
+    predecessors: tuple[Fence, ...] = ()
 
 
 class Assignment(Message, frozen=True):

@@ -15,6 +15,7 @@ from layerpool.simulation.clock import Clock
 from layerpool.simulation.hardware import Hardware
 from layerpool.simulation.links import Flow, Link
 from layerpool.simulation.process import Process
+from layerpool.transport.connection import MAX_UNANSWERED_SEGMENT_COUNT, TCP_INFO_PREFIX
 from layerpool.transport.frames import Buffer
 
 SO_MAX_PACING_RATE = 47
@@ -165,6 +166,7 @@ class Transport(asyncio.Transport):
         super().__init__({"ssl_object": self, "socket": self, "sockname": (process.name, 0)})
         self.process = process
         self.pipe = Pipe(network, process, peer_process, self._resume_writing)
+        self._network = network
         self._hardware = network.hardware
         self._has_payload_bytes = network.has_payload_bytes
         self._protocol: Any = None
@@ -182,6 +184,13 @@ class Transport(asyncio.Transport):
             self.pipe.flow.set_pacing_rate(max(value, 1))
         elif (level, option) == (socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT):
             self._socket_buffer_bytes = value
+
+    def getsockopt(self, level: int, option: int, size_bytes: int) -> bytes:
+        """Return the start of `TCP_INFO`. The host of a frozen process acknowledges packets."""
+        blocked_pairs = self._network.blocked_pairs
+        is_blocked = self.pipe.pair in blocked_pairs or self.peer.pipe.pair in blocked_pairs
+        is_silent = is_blocked or self.peer.is_closing()
+        return TCP_INFO_PREFIX.pack(is_silent * (MAX_UNANSWERED_SEGMENT_COUNT + 1), 0)
 
     def start_protocol(self, protocol: Any) -> None:
         self._protocol = protocol

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import socket
+import struct
 import sys
 from collections.abc import Sequence
 from typing import TypeVar
@@ -21,6 +22,9 @@ MAX_SILENT_INTERVAL_COUNT = 6
 MAX_SEND_BUFFER_BYTES = 128 * 2**20
 SO_MAX_PACING_RATE = 47  # a Linux socket option that the socket module lacks
 MAX_PACING_BYTES_PER_S = 2**31 - 1
+TCP_INFO = 11  # the socket module has it only on Linux
+TCP_INFO_PREFIX = struct.Struct("2xBB")  # the consecutive retransmissions, and the window probes
+MAX_UNANSWERED_SEGMENT_COUNT = 1  # its acknowledgement may be in transit
 
 MessageType = TypeVar("MessageType", bound=Message)
 
@@ -59,6 +63,20 @@ class Connection:
     def unsent_bytes(self) -> int:
         return 0 if self.is_closed else self._transport.get_write_buffer_size()
 
+    @property
+    def is_peer_host_responsive(self) -> bool:
+        """Whether the peer's kernel acknowledges what is sent. Only Linux tells; else False."""
+        if tcp_socket := self._get_linux_socket():
+            with contextlib.suppress(OSError):
+                info = tcp_socket.getsockopt(socket.IPPROTO_TCP, TCP_INFO, TCP_INFO_PREFIX.size)
+                unanswered_counts: tuple[int, int] = TCP_INFO_PREFIX.unpack(info)
+                return max(unanswered_counts) <= MAX_UNANSWERED_SEGMENT_COUNT
+        return False
+
+    def restart_timeout(self) -> None:
+        """Count the peer's silence from now on."""
+        self._silent_interval_count = 0
+
     def send(self, message: Message, payloads: Sequence[Buffer] = ()) -> None:
         """Queue a frame. Frames for a closed connection are dropped; `receive` reports that."""
         if self.unsent_bytes > MAX_SEND_BUFFER_BYTES:
@@ -83,9 +101,12 @@ class Connection:
         if sys.platform == "linux":
             self._set_linux_option(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
 
+    def _get_linux_socket(self) -> socket.socket | None:
+        is_available = sys.platform == "linux" and not self.is_closed
+        return self._transport.get_extra_info("socket") if is_available else None
+
     def _set_linux_option(self, level: int, option: int, value: int | bytes) -> None:
-        tcp_socket = None if self.is_closed else self._transport.get_extra_info("socket")
-        if sys.platform == "linux" and tcp_socket is not None:
+        if tcp_socket := self._get_linux_socket():
             with contextlib.suppress(OSError):  # these options affect only latency
                 tcp_socket.setsockopt(level, option, value)
 

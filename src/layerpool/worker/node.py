@@ -16,6 +16,7 @@ from layerpool.protocol.measurements import StageSample
 from layerpool.protocol.messages import (
     Assignment,
     CacheUpdate,
+    Fence,
     FenceReport,
     LiveSequences,
     Message,
@@ -218,8 +219,9 @@ class WorkerNode:
         if previous is None:
             self._revocations.clear()
             self.sequence_log = SequenceLogReplica()
-        if fence and fence.base in self._revocations:
-            self.caches.truncate_sequences(fence.sequences)
+        if pending_fences := self._select_pending_fences(fence):
+            for pending_fence in pending_fences:
+                self.caches.truncate_sequences(pending_fence.sequences)
         else:
             self.caches.truncate_sequences([])
             self._revocations.clear()
@@ -228,6 +230,12 @@ class WorkerNode:
         self._revocations.append(Revocation(plan.revocation_epoch, plan.leader_incarnation))
         self._live_sequence_ids, self._next_sequence_id, self._live_sequences = set(), 0, None
         self._forwarded_ids = {route: {} for route in Route}
+
+    def _select_pending_fences(self, fence: Fence | None) -> list[Fence]:
+        """Return the fences from the last base that this worker knows; none if it knows no base."""
+        fences = [*fence.predecessors, fence] if fence else []
+        indexes = [index for index, entry in enumerate(fences) if entry.base in self._revocations]
+        return fences[indexes[-1] :] if indexes else []
 
     def _get_stage_lengths(self, route: Route) -> StageLengths:
         """Report by layer: the leader compares each standby with its own layer's entry count."""
