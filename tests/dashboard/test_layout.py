@@ -212,3 +212,12 @@ async def test_long_names_leave_every_button_on_screen(
             assert 0 <= box["x"] < box["x"] + box["width"] <= width
             assert box["height"] >= min_button_height
     await expect(dashboard.locator("#chat-send")).to_be_in_viewport(ratio=1)
+
+
+async def test_page_whose_script_fails_to_load_is_not_blank(page, gateway):  # noqa: F811
+    await page.route("**/session.js", lambda route: route.abort(), times=1)
+    await page.goto(gateway.url)
+    await expect(page.get_by_text("reload the page")).to_be_visible()
+    await page.reload()
+    await expect(page.get_by_label("Key", exact=True)).to_be_visible()
+    await expect(page.get_by_text("reload the page")).to_have_count(0)

@@ -51,6 +51,7 @@ getElement("sign-in").onsubmit = (event) => {
 };
 getElement("sign-out").onclick = () => showSignIn("");
 
+getElement("loading").remove();
 const storedCredentials = JSON.parse(sessionStorage.getItem(STORAGE_NAME));
 if (storedCredentials) openSession(storedCredentials);
 else showSignIn("");
