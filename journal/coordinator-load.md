@@ -88,3 +88,10 @@ cases have not run.
 The coordinator's load is the same at both rates, probably because searches fill the loop to `MAX_LOOP_UTILIZATION`. In the second
 run, ticks were 50% of the profile's samples, and searches 25%. The failed runs probably lacked CPU time for the workers; that
 was not measured. No run reached the kill of a coordinator, so the resume fix of ee0c897 has only unit tests.
+
+### The `KeyError`
+
+A revocation of the prompt route gives the lost layers to their decode owners, so a node could get two prompt stages. The planner's
+arrays hold one stage for each node and route, and lost the other one's layers. If that shorter route was the annealing's best start,
+it became a plan. Random pools of the planner's tests, each with such a repair, gave one route that ended at layer 16 of 20 in about
+50 cases; the run's own plans were not examined. The leader now drops a prompt route that only the repair would scatter.
