@@ -107,6 +107,7 @@ async def serve_gateway(
                 tasks.create_task(registry.supervise_forever())
                 tasks.create_task(registry.follow_model_change(model_changed or asyncio.Event()))
                 tasks.create_task(registry.follow_cancellations_forever())
+                tasks.create_task(registry.token_budgets.publish_forever())
                 tasks.create_task(event_streams.keep_alive_forever())
                 tasks.create_task(api_keys.synchronize_forever())
                 tasks.create_task(metrics.sample_forever(backend.is_ready))
@@ -115,7 +116,9 @@ async def serve_gateway(
         await runner.cleanup()
         registry.close()
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(api_keys.usage.save_usage(), FINAL_USAGE_TIMEOUT_S)
+            async with asyncio.timeout(FINAL_USAGE_TIMEOUT_S):
+                await api_keys.usage.save_usage()
+                await registry.token_budgets.publish_reservations()
 
 
 def _get_model_routes(manifest: ModelManifest) -> list[web.RouteDef]:
