@@ -6,7 +6,6 @@ import math
 
 from layerpool.planner.pipeline import PipelinePlanner
 from layerpool.protocol.measurements import StageSample
-from layerpool.protocol.plans import Stage
 
 WINDOW_S = 1.0  # of compute time
 MIN_SPEED_RATIO = 2.0  # a smaller change may be an error of the prediction
@@ -24,18 +23,11 @@ class SlowdownMonitor:
 
     def record_samples(self, node: str, samples: list[StageSample]) -> None:
         measured_s, predicted_s = self._durations_s.get(node, (0.0, 0.0))
-        stages = [
-            Stage(node, s.start_layer, s.start_layer + len(s.layer_durations_s)) for s in samples
-        ]
-        timing = self._planner.get_timing(tuple(stages))
-        for sample, (_, factor) in zip(samples, timing.stage_factors, strict=True):
+        for sample in samples:
             duration_s = sum(sample.layer_durations_s)
-            layer_s = timing.cost.predict_duration_s(
-                sample.token_count, sample.attended_token_count
-            )
             decay = math.exp(-duration_s / WINDOW_S)
             measured_s = measured_s * decay + duration_s
-            predicted_s = predicted_s * decay + layer_s * factor
+            predicted_s = predicted_s * decay + self._planner.predict_duration_s(node, sample)
         self._durations_s[node] = measured_s, predicted_s
 
     def describe_speed(self, node: str, speed: float | None) -> tuple[float | None, bool]:

@@ -35,20 +35,14 @@ def repair_prompt_route(
 ) -> tuple[Stage, ...]:
     """Give each layer that its prompt owner no longer holds to its decode owner.
 
-    The result is empty if it equals `decode_stages`, or if only the repair gives a node two stages:
-    a planner with one stage for each node would omit the other's layers from its next route.
+    The result is empty if it equals `decode_stages`.
     """
-
-    def has_repeated_node(stages: tuple[Stage, ...]) -> bool:
-        return len({stage.node for stage in stages}) < len(stages)
-
     decode_owners = get_owners(decode_stages)
     stages = create_stages(
         name if holds_layer(name, layer) else decode_owners[layer]
         for layer, name in get_owners(prompt_stages).items()
     )
-    is_supported = has_repeated_node(prompt_stages) or not has_repeated_node(stages)
-    return stages if is_supported and stages != decode_stages else ()
+    return stages if stages != decode_stages else ()
 
 
 class PlanTransitions:

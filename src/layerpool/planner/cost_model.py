@@ -84,6 +84,11 @@ class CostModel:
         return self.token_s + self.cost.batch_s / self.parameters.prompt_chunk_tokens
 
     @cached_property
+    def entry_s(self) -> FloatArray:
+        """By node: the time of its link for one layer's generated cache entries of one cycle."""
+        return self.load.stream_count * self.manifest.cache_bytes_per_token / self.link_rates
+
+    @cached_property
     def hop_overheads_s(self) -> FloatArray:
         """By node: the latency that each of its decode stages adds, whatever the size."""
         parameters = self.parameters

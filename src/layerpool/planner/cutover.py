@@ -32,7 +32,6 @@ from layerpool.planner.starts import apply_ready_moves, create_balanced_plans, r
 
 URGENT_STEP_FACTOR = 10  # on the steps of a tick, while streams wait for the search
 FIRST_PLAN_STEP_FACTOR = 4  # on the steps of a search
-COPY_TIMEOUT_RATIO = 4.5  # on a drain's timeout, for the second copies that the node holds
 ENROLLMENT_INTERVAL_S = 30.0  # after a revision of the first plan, its standbys wait this long
 IDLE_HORIZON_S = 3600.0  # while no request waits for the transfers
 
@@ -123,20 +122,17 @@ class CutoverPolicy:
             self._missing_bytes = missing_bytes
         if self.target == view.routes:
             self._may_evict = False
-        elif (
-            view.needs_recovery
-            or (self._get_gain() > self._parameters.eviction_gain and not (self._parameters.x_noevict and self._standbys and len(self._standbys[0]) == snapshot.plan.shape[1]))
-            or self.has_overdue_owner()
-        ):
-            is_hard = view.needs_recovery or self._find_overdue_nodes()[snapshot.plan].any() or self._now_s - self._progress_at_s > 12
-            self._may_evict = 2 if self._parameters.x_dev and not is_hard and self._may_evict != 1 else 1
+        elif view.needs_recovery or self.has_overdue_owner():
+            self._may_evict = True
         elif self._now_s - self._progress_at_s > 3 * self._parameters.return_timeout_s:
             self._progress_at_s = self._now_s
-            self._may_evict = self._is_target_urgent()
+            is_futile = self._may_evict and self.mode is Mode.BALANCING
+            self._may_evict = self._is_target_urgent() and not is_futile
             if not self._may_evict:
                 self.target, self._abandoned_at_s = view.routes, self._now_s
         else:
-            self._may_evict *= self._is_target_urgent()
+            self._may_evict &= self._is_target_urgent()
+            self._may_evict |= self._is_target_critical()
 
     def start_search(self) -> None:
         self._search = self._run_searches()
@@ -210,10 +206,20 @@ class CutoverPolicy:
         if not view.stages and self._now_s - self._revised_at_s < ENROLLMENT_INTERVAL_S:
             return fit_claims(snapshot, claims)  # the next node would move the standbys again
         is_moving = self.is_searching or self.target != view.routes
-        is_held = ~self._find_overdue_nodes(100 / self._parameters.drain_timeout_s)
+        is_held = ~self._find_overdue_nodes(
+            self._parameters.drain_copy_timeout_s / self._parameters.drain_timeout_s
+        )
         is_held &= [not node.is_paused for node in snapshot.nodes]
+        # A prompt layer can stay on its decode owner, which costs less than a missing second copy.
+        is_evicting = target.has_cache if self.mode is Mode.BALANCING else target.has_weights
         claims += claim_replicas(
-            snapshot, target, self._standbys, is_held, is_moving, self._may_evict, not (self._parameters.x_calm and self._get_gain() > 0.3)
+            snapshot,
+            target,
+            self._standbys,
+            is_held,
+            is_moving,
+            is_evicting & self._may_evict,
+            is_repair_urgent=not self._is_target_critical(),
         )
         return fit_claims(snapshot, claims)
 
@@ -245,6 +251,10 @@ class CutoverPolicy:
         cycle_s = snapshot.model.predict_routes(self.target).cycle_s
         return math.log(snapshot.prediction.cycle_s / cycle_s)
 
+    def _is_target_critical(self) -> bool:
+        """Such a target goes before second copies, in memory and on the links."""
+        return self._get_gain() > self._parameters.critical_gain
+
     def _is_target_urgent(self) -> bool:
         """Decode layers may leave a throttled node in several small steps, each of them urgent."""
         if self.mode is Mode.VACATING:
@@ -260,16 +270,22 @@ class CutoverPolicy:
         return self.mode is Mode.VACATING and bool(is_overdue[snapshot.plan].any())
 
     def _find_overdue_nodes(self, ratio: float = 1.0) -> BoolArray:
-        return np.array([self._get_leaving_ratio(node) > ratio for node in self.snapshot.nodes])
+        return self._get_leaving_ratios() > ratio
 
-    def _get_leaving_ratio(self, node) -> float:
+    def _get_leaving_ratios(self) -> FloatArray:
+        """Return the share of its timeout that each node has used; 0 unless it is leaving."""
         parameters = self._parameters
-        timeout_s = parameters.pause_timeout_s if node.is_paused else parameters.drain_timeout_s
-        return (self._now_s - self._leaving_since_s.get(node.name, self._now_s)) / timeout_s
+        return np.array(
+            [
+                (self._now_s - self._leaving_since_s.get(node.name, self._now_s))
+                / (parameters.pause_timeout_s if node.is_paused else parameters.drain_timeout_s)
+                for node in self.snapshot.nodes
+            ]
+        )
 
     # Scorers.
 
-    def _get_leaving_prices(self, initial_price: float) -> FloatArray:
+    def _get_leaving_prices(self, initial_price: float | FloatArray) -> FloatArray:
         overdue_price = RECOVERY_OVERDUE_PRICE if self.mode is Mode.RECOVERING else OVERDUE_PRICE
         prices = np.where(self._find_overdue_nodes(), overdue_price, initial_price)
         return prices * ~self.snapshot.is_usable
@@ -287,10 +303,9 @@ class CutoverPolicy:
                 price, has_cache = OVERDUE_PRICE / 10, target.has_cache
             sizes = snapshot.get_replica_bytes(target.has_weights, has_cache)
             reservations.append(Reservation(sizes, max(price, self._get_gain() / 10)))
-        price = parameters.min_gain
-        if parameters.x_ramp:
-            price = np.array([parameters.min_gain * min(self._get_leaving_ratio(node), 1) ** 3 for node in snapshot.nodes])
-        return PlanScorer(snapshot, 0.0, reservations, self._get_leaving_prices(price))
+        # A leaving node's layers do not go to their standbys while better owners may become ready.
+        prices = parameters.min_gain * self._get_leaving_ratios() ** 3
+        return PlanScorer(snapshot, 0.0, reservations, self._get_leaving_prices(prices))
 
     def _create_target_scorer(self) -> PlanScorer:
         snapshot, view, parameters = self.snapshot, self.snapshot.view, self._parameters
@@ -396,7 +411,7 @@ class CutoverPolicy:
         step_count = step_factor * self._parameters.search_steps_per_node * len(snapshot.nodes)
         is_preferred = bool(snapshot.view.prompt_stages) or not snapshot.view.stages
         candidates = []
-        for has_prompt_route in (False, True)[: min(1 + (snapshot.standby_mode == "warm"), self._parameters.x_routes)]:
+        for has_prompt_route in (False, True)[: 1 + (snapshot.standby_mode == "warm")]:
             count = int(step_count if has_prompt_route or not is_preferred else step_count / 6) + 2
             search = search_plan(scorer, starts, has_prompt_route, count, self._generator)
             candidates.append((yield from search))

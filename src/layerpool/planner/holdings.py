@@ -35,12 +35,12 @@ def claim_plan(snapshot: Snapshot, plan: IntArray, is_urgent: bool, is_required:
 
 
 def rank_moves(snapshot: Snapshot, target: IntArray) -> FloatArray:
-    """Rank the transfers for `target`: first those that relieve a leaving or the busiest node."""
+    """Rank the transfers for `target`: first those that relieve the busiest or a leaving node."""
     ranks = np.zeros(snapshot.is_loaded.shape)
     if prediction := snapshot.prediction:
         layer_counts = snapshot.get_owner_masks(snapshot.plan).sum(axis=2)
         layer_s = prediction.busy_s / np.maximum(layer_counts, 1)
-        busy_s = prediction.busy_s.sum(axis=0) + prediction.cycle_s * ~snapshot.is_usable
+        busy_s = prediction.busy_s.sum(axis=0) + prediction.cycle_s / 2 * ~snapshot.is_usable
         for route, layer in np.argwhere((target != snapshot.plan) & (target >= 0)):
             source, node = snapshot.plan[route, layer], target[route, layer]
             ranks[node, layer] = min(ranks[node, layer], -busy_s[source])
@@ -54,13 +54,14 @@ def claim_replicas(
     standbys: Standbys,
     is_held: BoolArray,
     is_moving: bool,
-    may_evict: bool,
-    is_repair_urgent: bool = True,
+    is_evicting: BoolArray,
+    is_repair_urgent: bool,
 ) -> Iterator[Claim]:
     """Yield `target` and the replicas around it, in the order in which they get memory.
 
     Only the nodes of `is_held` keep second copies. While `is_moving`, `standbys` may be outdated,
-    so other caches stay too. Unless `may_evict`, the target waits until second copies have moved.
+    so other caches stay too. The target's replicas in `is_evicting` take the memory of second
+    copies; the others wait until those have moved.
     """
     nothing = np.zeros_like(snapshot.is_loaded)
     if snapshot.view.needs_recovery and snapshot.view.stages:  # only the target uses the links
@@ -77,10 +78,7 @@ def claim_replicas(
     else:
         preference = 0.5 * target.has_cache + 0.25 * second + 0.1 * sum(masks, nothing)
         existing = snapshot.select_second_copies(preference) & is_held[:, None]
-        if may_evict == 2:
-            yield replace(target, has_weights=target.has_cache)
-        elif may_evict:
-            yield target
+        yield replace(target, has_weights=is_evicting, has_cache=is_evicting & target.has_cache)
         yield Claim(nothing, existing, is_urgent=True)
         # When the cache reserve grows, a copy stays until its replacement is warm.
         is_replaced = second.any(axis=0) & bool(snapshot.view.running_count)
@@ -161,7 +159,11 @@ def fit_claims(snapshot: Snapshot, claims: Iterable[Claim]) -> Holdings:
                 if adds_weights:
                     del holdings[node][layer]
                 holdings[node][layer] = holding
-                held_masks[:, node, layer] = holding.has_weights, holding.has_cache, holding.is_urgent
+                held_masks[:, node, layer] = (
+                    holding.has_weights,
+                    holding.has_cache,
+                    holding.is_urgent,
+                )
     return {
         name: tuple(held.values())
         for name, held in zip(snapshot.model.nodes, holdings, strict=True)

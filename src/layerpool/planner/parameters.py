@@ -21,13 +21,14 @@ class PlannerParameters:
     link_share: float = 0.7  # of a link's measured rate that traffic can use
 
     # The cost of reaching a plan.
-    horizon_s: float = 200.0  # for which a plan is expected to stay the best
+    horizon_s: float = 800.0  # for which a plan is expected to stay the best
     slowdown_horizon_s: float = 100.0  # the same while an owner is throttled, or during a replay
     recovery_horizon_s: float = 3.0  # the same while all streams wait
     copy_price_per_s: float = 4e-5  # of one second of one node's link
     move_price: float = 1e-4  # of a new owner for one layer
     lag_price_per_s: float = 0.1  # of a transfer that all streams wait for
     exposure_price: float = 0.04  # of a layer whose second copy has no memory
+    max_exposure_count: float = 3.0  # of such layers; any crash then needs a replay anyway
     failover_layer_count: float = 3.0  # whose weights each node should have free memory for
     relocation_price: float = 0.003  # of a layer's worth of memory that must be freed first
     copy_relocation_price: float = 0.01  # the same if second copies use that memory
@@ -40,9 +41,10 @@ class PlannerParameters:
     settling_s: float = 150.0  # after a change of nodes or load, noise does not raise `min_gain`
     overlap_gain: float = 0.04  # above which a cutover does not wait for the last one to settle
     urgent_gain: float = 0.08  # above which copies take most of each link
-    eviction_gain: float = 0.4  # above which a target takes the memory of second copies at once
+    critical_gain: float = 0.4  # above which a target goes before second copies
     pause_timeout_s: float = 8.0  # a paused node waits this long for a balanced plan
     drain_timeout_s: float = 70.0  # the same for a drained one
+    drain_copy_timeout_s: float = 100.0  # for the second copies that a drained node holds
     return_timeout_s: float = 4.0  # a recovery waits this long for an owner or a stalled copy
 
     # Replicas. Their costs are cubes of a standby's busy share after its owner's loss.
@@ -52,25 +54,9 @@ class PlannerParameters:
     standby_latency_cost: float = 10.0  # of a layer's time there, per time of the whole route
     standby_read_cost_per_s: float = 0.05  # of the failover's disk reads
     standby_copy_cost_per_s: float = 0.04  # of the transfers that create the standby
+    standby_room_cost: float = 0.4  # of a layer whose weights would not fit in the failover
     standby_change_cost: float = 0.4  # of another node than the one that was selected before
     spare_weight_distance: int = 2  # spare memory holds the weights this near to a stage
-
-    x_routes: int = 2
-    x_noevict: int = 0
-    x_concave: float = 3
-    x_remote: float = 0.0002
-    x_pcache: float = 0.0
-    x_conc: float = 0.0
-    x_keep: int = 1
-    x_dev: int = 0
-    x_ramp: int = 1
-    x_tdec: float = 0.0
-    x_linkslots: float = 0.55
-    x_queue: float = 0.005
-    x_room: float = 0.4
-    x_thr: float = 0.0
-    x_calm: int = 1
-    x_spare: float = 0.3
 
     # The load.
     nominal_streams_per_node: int = 16  # assumed until the load is measured

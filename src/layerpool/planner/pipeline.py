@@ -78,6 +78,13 @@ class PipelinePlanner:
         layer_s = {node: estimate.layer_s for node, estimate in self._estimator.nodes.items()}
         return self._create_model(layer_s, replay_end_layer=0).get_timings(routes)
 
+    def predict_duration_s(self, node: str, sample: StageSample) -> float:
+        """Return the time of the job of `sample` at the estimated speed of `node`."""
+        estimator, start = self._estimator, sample.start_layer
+        factor = sum(estimator.layer_factors[start : start + len(sample.layer_durations_s)])
+        cost = scale_cost(estimator.shape, factor * estimator.nodes[node].layer_s * estimator.scale)
+        return cost.predict_duration_s(sample.token_count, sample.attended_token_count)
+
     def get_speeds(self) -> dict[str, float]:
         estimates = self._estimator.nodes
         fastest_s = min((estimate.layer_s for estimate in estimates.values()), default=0.0)

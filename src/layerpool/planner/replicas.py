@@ -12,6 +12,7 @@ from layerpool.planner.snapshot import Snapshot
 
 UNSUITABLE_COST = 10.0  # of a standby in its owner's failure domain, or without room to take over
 NEW_COPY_COST = 2.0  # above that of any suitable copy that exists
+QUEUE_COST_RATIO = 0.15  # of the cost of a copy, for the same time in a queue of other copies
 LAYERS_PER_STEP = 16
 
 Standbys = list[dict[int, str]]
@@ -40,7 +41,8 @@ def place_replicas(
         for layer in range(snapshot.plan.shape[1]):
             if (node := placer.place_copy(layer, rank)) is not None:
                 nodes[layer] = snapshot.model.nodes[node]
-            if layer % LAYERS_PER_STEP == 0:
+            if layer % QUEUE_COST_RATIO = 0.15  # of the cost of a copy, for the same time in a queue of other copies
+LAYERS_PER_STEP == 0:
                 yield
     return standbys
 
@@ -79,10 +81,10 @@ class _Placer:
         spare_bytes = self._free_bytes @ snapshot.is_usable - snapshot.cache_bytes * len(plan[0])
         self._unloaded_ratio = np.clip(1 - spare_bytes / snapshot.weight_bytes.sum(), 0.3, 1)
 
-        self._copy_s = missing_bytes / snapshot.copy_rates[:, None] * bool(snapshot.view.running_count)
-        self._queue_s = (self._copy_s * is_decode).sum(axis=1)
-        self._copy_costs = missing_bytes / snapshot.copy_rates[:, None]
-        self._copy_costs *= model.parameters.standby_copy_cost_per_s
+        copy_s = missing_bytes / snapshot.copy_rates[1, :, None]
+        self._copy_s = copy_s * bool(snapshot.view.running_count)
+        self._queue_s = (self._copy_s * is_decode).sum(axis=1)  # of each node's earlier copies
+        self._copy_costs = copy_s * model.parameters.standby_copy_cost_per_s
         was_planned = np.any(create_standby_masks(snapshot, previous), axis=0)
         self._copy_costs += model.parameters.standby_change_cost * ~was_planned
         if not snapshot.view.running_count:
@@ -100,12 +102,11 @@ class _Placer:
         layer_share = self._shares.sum() / model.node_factors[self._owners].sum()
         self._layer_shares = layer_share * model.node_factors
         self._link_shares = prediction.link_s / prediction.cycle_s
-        entry_rate = model.load.stream_count * model.manifest.cache_bytes_per_token
-        self._entry_shares = entry_rate / prediction.cycle_s / model.link_rates
+        self._entry_shares = model.entry_s / prediction.cycle_s
         self._writers = plan
         self._group_sizes = np.zeros((len(model.nodes),) * 2)  # by `[owner, standby]`
         self._read_s = np.zeros_like(self._group_sizes)
-        self._unloaded_counts = np.zeros_like(self._group_sizes)
+        self._read_counts = np.zeros_like(self._group_sizes)
 
     def start_rank(self, rank: int) -> None:
         self._read_s[:] = 0.0
@@ -144,18 +145,18 @@ class _Placer:
         # Memory that is nearly full cannot take the weights in a failover, nor a moved layer.
         size = self._copy_bytes[:, layer]
         costs += size / (np.maximum(free_bytes, 0) + size + snapshot.weight_bytes[layer]) / 2
-        P = model.parameters
-        costs += P.x_queue * self._queue_s * (self._copy_s[:, layer] > 0)
+        queue_s = QUEUE_COST_RATIO * self._queue_s * (self._copy_s[:, layer] > 0)
+        costs += model.parameters.standby_copy_cost_per_s * queue_s
         if not rank:
-            costs += P.x_thr * model.is_degraded
-            counts = self._unloaded_counts.copy()
-            counts[owner] += ~self._has_weights[:, layer]
-            costs += P.x_room * np.clip(counts.max(axis=0) - free_bytes // snapshot.weight_bytes[layer], 0, 3)
+            read_counts = self._read_counts.copy()
+            read_counts[owner] += ~self._has_weights[:, layer]
+            excess_counts = read_counts.max(axis=0) - free_bytes // snapshot.weight_bytes[layer]
+            costs += np.clip(model.parameters.standby_room_cost * excess_counts, 0, 1.2)
         node = int(np.where(is_allowed, costs, np.inf).argmin())
 
         self._is_copy[node, layer] = True
         self._queue_s[node] += self._copy_s[node, layer]
-        self._unloaded_counts[owner, node] += not self._has_weights[node, layer]
+        self._read_counts[owner, node] += not self._has_weights[node, layer]
         self._free_bytes[node] -= self._copy_bytes[node, layer]
         self._group_sizes[owner, node] += 1
         self._read_s[owner, node] += snapshot.read_s[node, layer] * ~self._has_weights[node, layer]

@@ -15,6 +15,8 @@ VIOLATION_PRICE = 1e3  # of a layer that breaks a constraint; finite, so that a 
 OVERDUE_PRICE = 100.0  # of a layer on a node past its drain timeout; above any loss of throughput
 RECOVERY_OVERDUE_PRICE = 1.0  # the same while all streams wait, which is worse than a late drain
 MAX_LEAVING_DELAY_PRICE = 0.2
+WEAK_EXPOSURE_RATIO = 0.3  # of the price of a missing second copy, for one that is slow to use
+EXCESS_EXPOSURE_RATIO = 0.05  # of that price, beyond `max_exposure_count`
 REPLAY_PRICE = 30.0  # of a layer whose cache a recovery loses, although a copy exists
 
 
@@ -42,7 +44,7 @@ class PlanScorer:
         view, model = snapshot.view, snapshot.model
         parameters, is_running = model.parameters, snapshot.get_owner_masks(snapshot.plan)
         is_decode = np.array([True, False])[:, None, None]
-        rates = snapshot.copy_rates[:, None]
+        rates = snapshot.copy_rates[1, :, None]
 
         # Only a decode owner sends the cache, and a replay recomputes the layers up to a lost one.
         is_cache_source = is_running[0] & snapshot.is_cached
@@ -64,9 +66,8 @@ class PlanScorer:
         self.prices: FloatArray = (  # only a recovery gives a leaving node further layers
             parameters.move_price * ~is_running
             + parameters.copy_price_per_s * self._link_s * bool(view.running_count)
-            + parameters.x_remote * ~is_decode
-            + parameters.x_tdec * is_decode * model.is_degraded[:, None]
-            + leaving_prices[:, None] + OVERDUE_PRICE * ~(is_running | view.needs_recovery | snapshot.is_usable[:, None])
+            + leaving_prices[:, None]
+            + VIOLATION_PRICE * ~(is_running | snapshot.is_usable[:, None] | view.needs_recovery)
             + is_decode * REPLAY_PRICE * losses * (is_needed & ~is_awaited)
         )
         if not horizon_s:
@@ -97,7 +98,7 @@ class PlanScorer:
         is_healthy = is_holder & ~self.snapshot.model.is_degraded[:, None]
         is_source = np.where(is_healthy.any(axis=0), is_healthy, is_holder)
         shares = is_source / np.maximum(is_source.sum(axis=0), 1)
-        times_s: FloatArray = shares / self.snapshot.copy_rates[:, None]
+        times_s: FloatArray = shares / self.snapshot.copy_rates[0, :, None]
         return times_s
 
     def score_routes(self, routes: Routes) -> float:
@@ -143,17 +144,18 @@ class PlanScorer:
         prices += parameters.shortage_price * np.linalg.norm(np.minimum(shortages, 1), 3, axis=0)
         violation_counts = np.ceil(-free_bytes / self._layer_bytes) * (shortages > tolerance)
         prices += VIOLATION_PRICE * violation_counts.sum(axis=0)
-        entry_s = model.load.stream_count * (1 + model.load.prompt_ratio) * model.manifest.cache_bytes_per_token / model.link_rates[:, None]
-        link_counts = (parameters.x_linkslots * prediction.cycle_s - prediction.link_s[1]) / entry_s
         prices += self._price_exposure(free_bytes, decode_counts, layer_count)
-        prices += self._price_exposure(np.minimum(free_bytes, link_counts * snapshot.cache_bytes), decode_counts, layer_count) / 10
-        if has_prompt_route and parameters.x_pcache:
-            prompt_counts = sums.sum_values(is_replica)[1]
-            prices += parameters.x_pcache * np.clip(prompt_counts - free_bytes / snapshot.cache_bytes, 0, prompt_counts).sum(axis=0)
-        prices += parameters.x_conc * ((decode_counts / layer_count) ** 2).sum(axis=0)
-        # A standby that takes over needs room for the weights, or it evicts other second copies.
-        spare_bytes = free_bytes - parameters.failover_layer_count * snapshot.weight_bytes.mean()
-        prices += self._price_exposure(spare_bytes, decode_counts, layer_count) * parameters.x_spare
+        # A standby also needs room on its link, and for the weights when it takes over.
+        link_s = parameters.replication_link_share * prediction.cycle_s - prediction.link_s[1]
+        spare_bytes = np.minimum(
+            free_bytes - parameters.failover_layer_count * snapshot.weight_bytes.mean(),
+            link_s
+            / (model.entry_s * (1 + model.load.prompt_ratio))[:, None]
+            * snapshot.cache_bytes,
+        )
+        prices += WEAK_EXPOSURE_RATIO * self._price_exposure(
+            spare_bytes, decode_counts, layer_count
+        )
         for index, (sizes, unreserved_bytes, price) in enumerate(self._reservations):
             added_bytes = sum_table(sizes)
             left_bytes = unreserved_bytes[:, None] - added_bytes
@@ -170,12 +172,12 @@ class PlanScorer:
         self, free_bytes: FloatArray, decode_counts: FloatArray, copy_counts: IntArray | int
     ) -> FloatArray | float:
         """Price those of `copy_counts` second copies for which `free_bytes` have no room."""
-        snapshot = self.snapshot
+        snapshot, parameters = self.snapshot, self.snapshot.model.parameters
         if snapshot.standby_mode != "warm":
             return 0.0
         slot_counts = np.floor(free_bytes / snapshot.cache_bytes)
         slot_counts = np.clip(slot_counts, 0, snapshot.plan.shape[1] - decode_counts)
         missing_counts = np.maximum(copy_counts - slot_counts[snapshot.is_usable].sum(axis=0), 0)
-        missing_counts = np.minimum(missing_counts, snapshot.model.parameters.x_concave + missing_counts / 20)
-        prices: FloatArray = snapshot.model.parameters.exposure_price * missing_counts
+        max_counts = parameters.max_exposure_count + EXCESS_EXPOSURE_RATIO * missing_counts
+        prices: FloatArray = parameters.exposure_price * np.minimum(missing_counts, max_counts)
         return prices

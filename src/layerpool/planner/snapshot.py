@@ -19,6 +19,7 @@ WARM_BACKLOG_FRACTION = 0.02
 WARM_BACKLOG_PER_SEQUENCE = 4  # about two seconds of entries, of which half may be in transit
 MIN_WARM_BACKLOG = 256
 DEFAULT_DISK_BYTES_PER_S = 500e6  # until a disk is measured
+MIN_COPY_SHARE = 0.2  # of a link that its other traffic seems to fill
 THROTTLED_LINK_RATIO = 0.3  # a throttled node limits its copies, which use its CPU quota
 
 
@@ -171,14 +172,21 @@ class Snapshot:
 
     @cached_property
     def copy_rates(self) -> FloatArray:
-        """The bytes per second that activations and replication leave for each node's copies."""
-        shares = np.ones(len(self.nodes))
+        """The bytes per second that are left for copies, by `[outgoing or incoming, node]`."""
+        model, shares = self.model, np.ones((2, len(self.nodes)))
         if self.prediction and self.view.running_count:
-            shares -= self.prediction.link_s.mean(axis=0) / self.prediction.cycle_s
-        shares = np.maximum(shares * self.model.parameters.link_share, THROTTLED_LINK_RATIO)
-        rates = self.model.link_rates
-        throttled_rates = np.minimum(rates, THROTTLED_LINK_RATIO * rates.max())
-        return np.where(self.model.is_degraded, throttled_rates, rates * shares)
+            is_decode, is_prompt = self.get_owner_masks(self.plan)
+            is_follower = self.is_cached & ~is_decode
+            writes = is_decode + model.load.prompt_ratio * is_prompt
+            entry_counts = (  # the prediction includes what each owner sends to one standby
+                writes @ np.maximum(is_follower.sum(axis=0) - model.standby_count, 0),
+                (is_follower * (writes.sum(axis=0) - writes)).sum(axis=1),
+            )
+            link_s = self.prediction.link_s + np.array(entry_counts) * model.entry_s
+            shares -= link_s / self.prediction.cycle_s
+        rates = model.link_rates * np.maximum(shares, MIN_COPY_SHARE)
+        throttled_rates = np.minimum(rates, THROTTLED_LINK_RATIO * model.link_rates.max())
+        return np.where(model.is_degraded, throttled_rates, rates * model.parameters.link_share)
 
     @cached_property
     def missing_weight_bytes(self) -> FloatArray:
