@@ -41,8 +41,7 @@ def place_replicas(
         for layer in range(snapshot.plan.shape[1]):
             if (node := placer.place_copy(layer, rank)) is not None:
                 nodes[layer] = snapshot.model.nodes[node]
-            if layer % QUEUE_COST_RATIO = 0.15  # of the cost of a copy, for the same time in a queue of other copies
-LAYERS_PER_STEP == 0:
+            if layer % LAYERS_PER_STEP == 0:
                 yield
     return standbys
 
