@@ -1,8 +1,8 @@
 """Loads real coordinators with many cheap workers and streams on one machine.
 
 The model, the mix of desktops and the API keys are those of company.toml. Prompts are short, links
-are unlimited, and layers sleep instead of computing, so only the coordinators' figures count.
-With several coordinators, the first pipeline's leader is killed after the measurement.
+are unlimited, memory is ample, and layers sleep instead of computing, so only the coordinators'
+figures count. With several coordinators, the first pipeline's leader is then killed.
 """
 
 from __future__ import annotations
@@ -39,6 +39,7 @@ from layerpool.testbed.scenario import LengthDistribution, read_scenario
 
 SCENARIO = read_scenario(Path(__file__).parent / "scenarios" / "company.toml")
 SCALE = 512
+WEIGHT_SCALE = 16  # divides the weights further, since one machine copies them for all workers
 PROMPT_TOKENS = LengthDistribution(median=4, sigma=0.5, max=16)
 START_TIMEOUT_S = 600.0
 SETTLING_S = 15.0
@@ -55,17 +56,17 @@ class ShortPromptWorkload(Workload):
         return self.draw_lengths(generator)[0], super().draw_steady_state_lengths(generator)[1]
 
 
-def create_model(layer_count: int) -> Path:
-    """Keep the model's total size and cost. A worker's CPU time grows with `layer_count`."""
+def create_model(layer_count: int, token_cost_ratio: float) -> Path:
+    """Keep the model's total cache size and cost. A worker's CPU time grows with `layer_count`."""
     model, ratio = SCENARIO.model, SCENARIO.model.layer_count / layer_count
     table = msgspec.structs.replace(
         model,
         layer_count=layer_count,
-        layer_weight_bytes=round(model.layer_weight_bytes * ratio),
+        layer_weight_bytes=round(model.layer_weight_bytes * ratio / WEIGHT_SCALE),
         cache_bytes_per_token=round(model.cache_bytes_per_token * ratio),
         batch_cost_ms=model.batch_cost_ms * ratio,
-        token_cost_ms=model.token_cost_ms * ratio,
-        context_cost_ms=model.context_cost_ms * ratio,
+        token_cost_ms=model.token_cost_ms * ratio * token_cost_ratio,
+        context_cost_ms=model.context_cost_ms * ratio * token_cost_ratio,
     )
     return get_cached_model(table, SCALE)
 
@@ -182,6 +183,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--process-count", type=int, default=10, help="For all workers together.")
     parser.add_argument("--layer-count", type=int, default=80, help="Fewer layers are larger.")
     parser.add_argument("--cost-factor", type=float, default=2.0, help="On each layer's time.")
+    parser.add_argument(
+        "--token-cost-ratio", type=float, default=1.0, help="A lower one starts the streams sooner."
+    )
     parser.add_argument("--duration-s", type=float, default=40.0, help="Of each phase.")
     return parser.parse_args()
 
@@ -191,7 +195,7 @@ def run_benchmark(options: argparse.Namespace) -> None:
     gc.disable()  # a collection would appear as a pause of every stream
     options.output_directory.mkdir(parents=True)
     spec = PoolSpec(
-        create_model(options.layer_count),
+        create_model(options.layer_count, options.token_cost_ratio),
         workers=(),
         coordinator_count=options.coordinator_count,
         coordinator_arguments=("--min-worker-count", str(options.worker_count)),

@@ -83,7 +83,7 @@ class GenerationRegistry:
         self._active: dict[str, Generation] = {}
         self._idle: OrderedDict[str, tuple[Generation, float, int]] = OrderedDict()
         self._idle_value_count = 0
-        self._token_budgets = TokenBudgets(api_keys.usage, self._active.get)
+        self.token_budgets = TokenBudgets(api_keys.store, api_keys.usage, self._active.get)
         self._model_change_error: ApiError | None = None
         self._admission_threads = FairExecutor(
             ADMISSION_THREAD_COUNT, "admission", KEY_ADMISSION_THREAD_COUNT
@@ -116,13 +116,13 @@ class GenerationRegistry:
             echoed_fields=echoed_fields or {},
         )
         choice_ids = [get_choice_id(admission.request_id, i) for i in range(body.count_choices())]
-        await self._token_budgets.check_limit(key)
+        await self.token_budgets.check_limit(key)
         async with contextlib.AsyncExitStack() as reservations:
             await reservations.enter_async_context(self._api_keys.reserve_request(key, choice_ids))
             try:
                 records = await self._create_records(admission)
                 records = await reservations.enter_async_context(
-                    self._token_budgets.reserve_tokens(key, records)
+                    self.token_budgets.reserve_tokens(key, records)
                 )
                 self._check_model()
                 records = await self._reserve_and_save(records, key)
@@ -170,7 +170,7 @@ class GenerationRegistry:
             generation.apply_outcome(outcome)
         if generation.outcome is None:
             if checkpoint is not None:
-                generation.restore(checkpoint)
+                generation.restore_checkpoint(checkpoint)
             if generation.reader_count == 0:
                 generation.error = None  # a failed request may be tried again
         return generation
@@ -373,7 +373,9 @@ class GenerationRegistry:
         }
 
     async def _save_now(self, record: RequestRecord) -> None:
-        if not await self._requests.save(record.request.request_id, record=record, is_urgent=True):
+        if not await self._requests.save_request(
+            record.request.request_id, record=record, is_urgent=True
+        ):
             raise StoreUnavailableError(f"the request cannot be saved: {self._requests.last_error}")
 
     def _get_cached_generation(self, request_id: str) -> Generation | None:
@@ -394,7 +396,7 @@ class GenerationRegistry:
         return generation
 
     def _supervise_generation(self, generation: Generation) -> None:
-        generation.poll()
+        generation.poll_stream()
         now_s = get_time_s()
         if generation.is_running:
             if now_s - generation.progress_s > self._stall_timeout_s:
@@ -430,7 +432,7 @@ class GenerationRegistry:
         generation.is_saving = True
         # Without new tokens only the retention time restarts: another gateway may be ahead.
         has_changed = token_count > generation.saved_token_count or generation.has_moved
-        self._requests.save(
+        self._requests.save_request(
             generation.request_id, checkpoint=checkpoint if has_changed else None
         ).add_done_callback(finish_write)
 

@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from itertools import starmap
+import math
+from collections.abc import Callable
 
 from layerpool.leader.assignments import AssignmentSender
 from layerpool.leader.epochs import MAX_LIVE_PLAN_COUNT
@@ -14,7 +15,7 @@ from layerpool.leader.sequence_state import SequenceStateSender
 from layerpool.leader.term import Phase, Term
 from layerpool.planner.interface import Decision
 from layerpool.protocol.messages import FenceReport, ProbeRequest, Revocation
-from layerpool.protocol.plans import Plan, create_stages, get_owners
+from layerpool.protocol.plans import Plan, Stage, create_stages, get_owners
 from layerpool.protocol.routes import Route
 from layerpool.settings import CutoverMode
 
@@ -22,7 +23,26 @@ COLD_FAILOVER_DELAY_S = 3.0
 """An owner gets this long to return before a failover that needs minutes of replay."""
 STOPPED_OWNER_DELAY_S = 60.0
 """Instead, if the owner has only stopped computing: the time in which its cache is copied."""
+SUSPECT_OWNER_DELAY_RATIO = 0.5
+"""A suspect owner gets this share of the time that a replay of the lost entries would take."""
 BARRIER_MICROBATCH_OFFSET = 10_000
+
+
+def repair_prompt_route(
+    decode_stages: tuple[Stage, ...],
+    prompt_stages: tuple[Stage, ...],
+    holds_layer: Callable[[str, int], bool],
+) -> tuple[Stage, ...]:
+    """Give each layer that its prompt owner no longer holds to its decode owner.
+
+    The result is empty if it equals `decode_stages`.
+    """
+    decode_owners = get_owners(decode_stages)
+    stages = create_stages(
+        name if holds_layer(name, layer) else decode_owners[layer]
+        for layer, name in get_owners(prompt_stages).items()
+    )
+    return stages if stages != decode_stages else ()
 
 
 class PlanTransitions:
@@ -35,6 +55,7 @@ class PlanTransitions:
         sequence_state: SequenceStateSender,
     ) -> None:
         self.has_enough_memory = True  # False while a recovery finds that the model does not fit
+        self.replay_tokens_per_s = 0.0  # of the last plan that ran
         self._term = term
         self._cutover_mode = cutover_mode
         self._failures = failures
@@ -63,6 +84,8 @@ class PlanTransitions:
                 return
             term.enter_phase(now_s, Phase.RECOVERING)
             self._failure_reason = failure.reason
+        if term.phase is Phase.FENCING:  # an owner may load a layer after its fence report
+            self._complete_fence(now_s)
         if term.phase is Phase.RUNNING:
             term.epochs.settle_plans(now_s, term.scheduler, healthy, self._assignments.serial)
         if term.phase is not Phase.FENCING and not self._follow_planner(now_s, healthy):
@@ -99,18 +122,20 @@ class PlanTransitions:
         self.update_plans(now_s)
 
     def record_fence_report(self, now_s: float, report: FenceReport) -> None:
-        """Resume the sequences once every owner has reported."""
+        plan = self._term.epochs.live_plans[-1]
+        if plan.incarnations.get(report.stamp.node) == report.stamp.incarnation:
+            self._fence_reports[report.stamp.node] = report
+            self._complete_fence(now_s)
+
+    def _complete_fence(self, now_s: float) -> None:
+        """Resume the sequences if every owner has reported, and can run its stages."""
         term, plan = self._term, self._term.epochs.live_plans[-1]
-        if plan.incarnations.get(report.stamp.node) != report.stamp.incarnation:
-            return
-        self._fence_reports[report.stamp.node] = report
         healthy = term.members.update_healthy_members(now_s)
         is_complete = self._fence_reports.keys() >= plan.incarnations.keys()
         if not is_complete or any(term.epochs.find_failed_owner(healthy, r) for r in Route):
             return
         term.enter_phase(now_s, Phase.RUNNING)
-        term.base = Revocation(plan.epoch, plan.leader_incarnation)
-        self._sequence_state.needs_update = True
+        self._sequence_state.replace_base(Revocation(plan.epoch, plan.leader_incarnation))
         self._failures.reset_stall_deadlines(now_s)
         term.placement.update_scheduler(now_s, healthy)
         reports = self._fence_reports.values()
@@ -126,14 +151,12 @@ class PlanTransitions:
         if not term.port.is_lease_valid():
             return
 
-        def select_owner(layer: int, name: str) -> str:
+        def holds_layer(name: str, layer: int) -> bool:
             member = healthy.get(name)
             is_same = member is not None and member.incarnation == plan.incarnations[name]
-            return name if is_same and healthy[name].holds_layers([layer]) else decode_owners[layer]
+            return is_same and healthy[name].holds_layers([layer])
 
-        decode_owners = get_owners(plan.stages)
-        stages = create_stages(starmap(select_owner, get_owners(plan.prompt_stages).items()))
-        stages = () if stages == plan.stages else stages
+        stages = repair_prompt_route(plan.stages, plan.prompt_stages, holds_layer)
         term.scheduler.revoke_prompt_route(now_s)
         new_plan = term.epochs.propose_plan(
             plan.stages,
@@ -149,12 +172,20 @@ class PlanTransitions:
     def _follow_planner(self, now_s: float, healthy: dict[str, Member]) -> bool:
         """Return False if the decision is void, because excluded nodes have been admitted."""
         term, is_recovering = self._term, self._term.phase is Phase.RECOVERING
+        previous_holdings = {member: member.holdings for member in healthy.values()}
         decision = term.placement.decide_placement(now_s, healthy, is_recovering)
         self.has_enough_memory = decision.fits or not is_recovering
         is_costly = is_recovering and (decision.loses_cache or not decision.fits)
         if is_costly and term.members.end_avoidable_exclusions(now_s):
             self.has_enough_memory = True
             return False
+        if is_recovering and decision.loses_cache and self._awaits_suspect_owner(now_s):
+            # The preparation of a replay may evict cache that the owner's return would need.
+            for member, holdings in previous_holdings.items():
+                member.holdings = holdings
+            return True
+        if not is_recovering:
+            term.placement.retain_returned_holdings(now_s, healthy)
         self._release_drained_members(keeps_stopped_owners=is_recovering and decision.fits)
         self._apply_decision(now_s, decision, healthy)
         if term.phase is Phase.RECOVERING and now_s - term.phase_start_s > PREEMPTION_DELAY_S:
@@ -163,6 +194,13 @@ class PlanTransitions:
             if decision.fits:
                 term.placement.update_scheduler(now_s, healthy, is_pinned=False)
         return True
+
+    def _awaits_suspect_owner(self, now_s: float) -> bool:
+        term = self._term
+        replay_s = term.placement.count_lost_entries() / (self.replay_tokens_per_s or math.inf)
+        delay_s = SUSPECT_OWNER_DELAY_RATIO * replay_s
+        is_longer = delay_s > COLD_FAILOVER_DELAY_S and now_s - term.phase_start_s < delay_s
+        return is_longer and term.members.has_suspect_owner()
 
     def _release_drained_members(self, keeps_stopped_owners: bool) -> None:
         for member in self._term.members.connected.values():
