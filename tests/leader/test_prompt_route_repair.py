@@ -10,8 +10,8 @@ from layerpool.protocol.plans import create_stages
         ("xxyyzz", "y", "xxabzz"),
         ("xxyyzz", "xyz", ""),
         ("xxaaaa", "", "xxaaaa"),
-        ("xyazzz", "x", ""),  # "ayazzz" made the planner return a route without some layers
-        ("xxxyzw", "yw", ""),
+        ("xyazzz", "x", "ayazzz"),
+        ("xxxyzw", "yw", "xxxbzb"),
         ("xyxyzz", "y", "xaxbzz"),
     ],
 )
