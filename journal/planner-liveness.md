@@ -33,6 +33,9 @@ advances for 15 s of a recovery or 45 s of a drain. In 700 seeds no recovery sta
 | 210 | The layer fitted only where another had to leave first, which no target could propose. | An overdue drain's target may. |
 | 452 | The step that frees the target's memory waited for a stall, which was never detected. | It does not wait once the drain is overdue. |
 
+When the drain timeout rose from 20 to 70 s, a target that was ready waited for all of it. It now cuts over at once, and a drain without
+an advancing transfer is overdue after 12 s.
+
 Full nodes still cannot exchange layers, so a drain that needs a cycle of moves does not end. No seed produced one.
 A simulated drain of the fastest of four nodes takes 55 s with disks of 500 MB/s, and 60 s with 20 MB/s.
 

@@ -47,6 +47,6 @@ def test_copies_of_layers_that_are_far_apart_need_no_replay():
 
 
 def test_recovery_does_not_wait_for_weights_that_have_no_memory():
-    """The only copies of three caches leave their node no room for a second layer's weights."""
-    pool = run_recovery(({0}, {0, 1, 2}), ({3}, {3}))
+    """The only copies of all four caches leave their node no room for a second layer's weights."""
+    pool = run_recovery(({0}, {0, 1, 2, 3}), (set(), set()))
     assert (pool.needs_recovery, pool.replay_count) == (False, 1)

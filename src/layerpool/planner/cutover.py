@@ -68,6 +68,8 @@ class CutoverPolicy:
         self._now_s = self._min_gain = 0.0
         self._changed_at_s = 0.0  # when the mode or the pool last changed
         self._leaving_since_s: dict[str, float] = {}
+        self._stalled_names: set[str] = set()  # leaving nodes that wait for no better owner
+        self._transferred_at_s = 0.0  # when a transfer last advanced, or the pool changed
         self._missing_bytes = math.inf  # of the target and its second copies
         self._progress_at_s = 0.0  # when that last fell
         self._may_evict = False  # the target takes memory from second copies
@@ -96,7 +98,7 @@ class CutoverPolicy:
         }
         previous_mode, self.mode = self.mode, _get_mode(snapshot)
         if has_event or self.mode is not previous_mode:
-            self._changed_at_s = self._progress_at_s = now_s
+            self._changed_at_s = self._progress_at_s = self._transferred_at_s = now_s
             self._step, self._has_new_event = Routes(), True
             self.start_search()
         elif previous and previous.view.routes != snapshot.view.routes:
@@ -118,6 +120,11 @@ class CutoverPolicy:
         has_progress = missing_bytes < self._missing_bytes - snapshot.weight_bytes.mean() / 50
         if has_progress or self.target == view.routes or view.pinned_holdings:
             self._progress_at_s = self._now_s
+        if has_progress:
+            self._transferred_at_s = self._now_s
+        self._stalled_names.intersection_update(self._leaving_since_s)
+        if self._now_s - self._transferred_at_s > 3 * self._parameters.return_timeout_s:
+            self._stalled_names.update(self._leaving_since_s)
         if has_progress or missing_bytes > self._missing_bytes:
             self._missing_bytes = missing_bytes
         if self.target == view.routes:
@@ -163,6 +170,10 @@ class CutoverPolicy:
         running = snapshot.view.routes
         if self.mode is Mode.RECOVERING:
             return self._select_failover()
+        plan = snapshot.model.encode_routes(self.target)
+        is_left = snapshot.is_usable[plan].all() and not snapshot.is_usable[snapshot.plan].all()
+        if is_left and snapshot.is_ready(plan) and not self._has_new_event:
+            return self.target  # no better owner is to be expected
         scorer = self._create_step_scorer()
         running_score = scorer.score_routes(running)
         # A cutover that has not settled still holds the memory of the layers that it moved.
@@ -206,9 +217,8 @@ class CutoverPolicy:
         if not view.stages and self._now_s - self._revised_at_s < ENROLLMENT_INTERVAL_S:
             return fit_claims(snapshot, claims)  # the next node would move the standbys again
         is_moving = self.is_searching or self.target != view.routes
-        is_held = ~self._find_overdue_nodes(
-            self._parameters.drain_copy_timeout_s / self._parameters.drain_timeout_s
-        )
+        max_ratio = self._parameters.drain_copy_timeout_s / self._parameters.drain_timeout_s
+        is_held = self._get_leaving_ratios() <= max_ratio
         is_held &= [not node.is_paused for node in snapshot.nodes]
         # A prompt layer can stay on its decode owner, which costs less than a missing second copy.
         is_evicting = target.has_cache if self.mode is Mode.BALANCING else target.has_weights
@@ -269,8 +279,9 @@ class CutoverPolicy:
         is_overdue = self._find_overdue_nodes() & ~snapshot.is_usable
         return self.mode is Mode.VACATING and bool(is_overdue[snapshot.plan].any())
 
-    def _find_overdue_nodes(self, ratio: float = 1.0) -> BoolArray:
-        return self._get_leaving_ratios() > ratio
+    def _find_overdue_nodes(self) -> BoolArray:
+        is_stalled = [name in self._stalled_names for name in self.snapshot.model.nodes]
+        return (self._get_leaving_ratios() > 1) | is_stalled
 
     def _get_leaving_ratios(self) -> FloatArray:
         """Return the share of its timeout that each node has used; 0 unless it is leaving."""
