@@ -1,6 +1,7 @@
 """Runs many workers in one process, for many_workers.py.
 
-They use the product's protocol, caches and kernel, but sleep for the cost model's time.
+They use the product's protocol, caches and kernel, but sleep for the cost model's time, and
+connect to each other without TLS. Each has a loopback address of its own, which needs Linux.
 """
 
 from __future__ import annotations
@@ -9,7 +10,8 @@ import asyncio
 import gc
 import logging
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from ipaddress import IPv4Address
 from pathlib import Path
 
 from layerpool.desktop.operating_system import run_event_loop
@@ -19,12 +21,17 @@ from layerpool.models.synthetic.backend import SyntheticBackend
 from layerpool.models.synthetic.config import parse_config
 from layerpool.models.synthetic.cost import CpuBudget
 from layerpool.security.enrollment import load_or_enroll
+from layerpool.security.interface import PeerIdentity
 from layerpool.settings import Address, WorkerLimits, WorkerSettings
 from layerpool.testbed.hosts.spec import WorkerSpec
+from layerpool.transport.endpoint import Endpoint
+from layerpool.transport.frame_reader import FrameReader
+from layerpool.worker import service
 from layerpool.worker.host import Host
 from layerpool.worker.probes import link as link_probe
-from layerpool.worker.service import Worker
 
+NAME_PREFIX = "desk-"
+FIRST_HOST = IPv4Address("127.1.0.1")
 DISK_BYTES = 10**9
 LINK_SAMPLE = link_probe.LinkSample(125e6, 0.001, 10**6, 0.008)
 
@@ -56,6 +63,32 @@ class SharedProcessHost(Host):
         return 0
 
 
+class LoopbackEndpoint(Endpoint):
+    """Identifies other cheap workers by their addresses. Their handshakes would take every core."""
+
+    async def _create_transport(self, address: Address) -> tuple[asyncio.Transport, FrameReader]:
+        if IPv4Address(address.host) < FIRST_HOST:
+            return await super()._create_transport(address)
+        loop, local_address = asyncio.get_running_loop(), (get_host(self.name), 0)
+        return await loop.create_connection(FrameReader, *address, local_addr=local_address)
+
+    async def _create_server(
+        self, create_reader: Callable[[], FrameReader], address: Address
+    ) -> asyncio.Server:
+        return await asyncio.get_running_loop().create_server(create_reader, *address)
+
+    def _identify_peer(self, transport: asyncio.Transport) -> PeerIdentity:
+        if transport.get_extra_info("ssl_object"):
+            return super()._identify_peer(transport)
+        host, _ = transport.get_extra_info("peername") or (FIRST_HOST, 0)  # None after a reset
+        name = f"{NAME_PREFIX}{int(IPv4Address(host)) - int(FIRST_HOST)}"
+        return self._credentials.identity._replace(name=name)
+
+
+def get_host(name: str) -> str:
+    return str(FIRST_HOST + int(name.removeprefix(NAME_PREFIX)))
+
+
 async def get_constant_link_sample(*_: object) -> link_probe.LinkSample:
     return LINK_SAMPLE
 
@@ -69,16 +102,21 @@ def run_workers(
                 assert spec.memory_bytes is not None
                 data_directory = directory / spec.name
                 credentials = await load_or_enroll(data_directory, spec.name, join_token, addresses)
-                listen_address = Address("127.0.0.1", 0)
-                settings = WorkerSettings(spec.name, data_directory, listen_address, addresses)
+                host = get_host(spec.name)
+                settings = WorkerSettings(
+                    spec.name, data_directory, Address(host, 0), addresses, advertised_host=host
+                )
                 limits = WorkerLimits(spec.memory_bytes, DISK_BYTES)
-                worker = Worker(settings, credentials, limits, SharedProcessHost(spec.speed))
+                worker = service.Worker(
+                    settings, credentials, limits, SharedProcessHost(spec.speed)
+                )
                 tasks.create_task(worker.run())
 
     directory.mkdir(parents=True)
     logging.basicConfig(filename=directory / "workers.log", format="%(asctime)s %(message)s")
     gc.disable()  # a collection would stall the heartbeats of all workers at once
-    # A probe would measure the load of the shared cores, and add a TLS handshake to it.
+    service.Endpoint = LoopbackEndpoint  # type: ignore[attr-defined, misc]
+    # A probe would measure the load of the shared cores.
     link_probe.measure_link = get_constant_link_sample
     # The speed probes must count the sleeps as computation.
     SYSTEM_ENVIRONMENT.get_thread_time_s = time.perf_counter  # type: ignore[method-assign]

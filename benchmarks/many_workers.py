@@ -13,6 +13,7 @@ import contextlib
 import gc
 import multiprocessing
 import random
+import re
 from collections import Counter
 from itertools import pairwise
 from pathlib import Path
@@ -22,7 +23,7 @@ import msgspec
 import numpy as np
 import psutil
 import uvloop
-from cheap_workers import run_workers
+from cheap_workers import NAME_PREFIX, run_workers
 
 from layerpool.client import AsyncClient
 from layerpool.environment import get_time_s
@@ -45,7 +46,8 @@ START_TIMEOUT_S = 600.0
 SETTLING_S = 15.0
 LOG_EVENTS = {
     "lease expiries": "the lease has expired",
-    "failovers": ": Lost ",
+    "failovers": " is unreachable| has reconnected",
+    "exclusions": "excluding ",
     "epochs": " epoch ",
 }
 
@@ -78,7 +80,9 @@ def start_workers(
     for index in range(options.worker_count):
         node = nodes[index * len(nodes) // options.worker_count]
         memory_bytes = scale_memory(node.memory_gb, SCALE)
-        specs.append(WorkerSpec(f"desk-{index}", memory_bytes, node.speed / options.cost_factor))
+        specs.append(
+            WorkerSpec(f"{NAME_PREFIX}{index}", memory_bytes, node.speed / options.cost_factor)
+        )
     endpoints = [pool.network.endpoints[name] for name in pool.spec.coordinator_names]
     addresses = tuple(Address(endpoint.address, endpoint.pool_port) for endpoint in endpoints)
     for index in range(options.process_count):
@@ -101,7 +105,7 @@ def list_coordinator_processes(pool: LocalPool) -> dict[str, psutil.Process]:
 
 def count_log_events(pool: LocalPool) -> Counter[str]:
     text = "".join(pool.get_log_path(name).read_text() for name in pool.spec.coordinator_names)
-    return Counter({label: text.count(pattern) for label, pattern in LOG_EVENTS.items()})
+    return Counter({label: len(re.findall(pattern, text)) for label, pattern in LOG_EVENTS.items()})
 
 
 async def measure_phase(

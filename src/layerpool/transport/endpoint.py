@@ -55,9 +55,7 @@ class Endpoint:
         self, address: Address, channel: Channel, expected_role: Role | None = None
     ) -> AsyncIterator[Connection]:
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-            transport, reader = await asyncio.get_running_loop().create_connection(
-                FrameReader, *address, ssl=self._credentials.client_context
-            )
+            transport, reader = await self._create_transport(address)
         with self._open_connection(reader, transport) as connection:
             if expected_role not in (None, connection.peer.role):
                 raise PeerRefusedError(
@@ -99,13 +97,7 @@ class Endpoint:
                     logger.debug("connection from %r ended: %r", connection.peer.name, error)
 
         try:
-            server = await asyncio.get_running_loop().create_server(
-                lambda: FrameReader(start_handler),
-                *address,
-                ssl=self._credentials.server_context,
-                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
-                backlog=LISTEN_BACKLOG,
-            )
+            server = await self._create_server(lambda: FrameReader(start_handler), address)
         except OSError as error:
             raise LayerpoolError(f"cannot listen on {address}: {error.strerror}") from error
         try:
@@ -115,14 +107,31 @@ class Endpoint:
             for connection in self._connections:
                 connection.close()
 
+    async def _create_transport(self, address: Address) -> tuple[asyncio.Transport, FrameReader]:
+        return await asyncio.get_running_loop().create_connection(
+            FrameReader, *address, ssl=self._credentials.client_context
+        )
+
+    async def _create_server(
+        self, create_reader: Callable[[], FrameReader], address: Address
+    ) -> asyncio.Server:
+        return await asyncio.get_running_loop().create_server(
+            create_reader,
+            *address,
+            ssl=self._credentials.server_context,
+            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
+            backlog=LISTEN_BACKLOG,
+        )
+
+    def _identify_peer(self, transport: asyncio.Transport) -> PeerIdentity:
+        certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
+        return self._credentials.identify_peer(certificate)
+
     @contextlib.contextmanager
     def _open_connection(
         self, reader: FrameReader, transport: asyncio.Transport
     ) -> Iterator[Connection]:
-        certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
-        connection = Connection(
-            reader, transport, self._credentials.identify_peer(certificate), self.link
-        )
+        connection = Connection(reader, transport, self._identify_peer(transport), self.link)
         self._connections[connection] = None
         try:
             yield connection
