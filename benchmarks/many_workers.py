@@ -28,7 +28,7 @@ from cheap_workers import NAME_PREFIX, run_workers
 from layerpool.client import AsyncClient
 from layerpool.environment import get_time_s
 from layerpool.models.reference import verify_streams
-from layerpool.settings import Address
+from layerpool.settings import Address, PoolSettings
 from layerpool.testbed.hosts.launcher import interrupt_on_termination, raise_file_limit
 from layerpool.testbed.hosts.model_cache import get_cached_model
 from layerpool.testbed.hosts.pool import LocalPool
@@ -190,6 +190,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--token-cost-ratio", type=float, default=1.0, help="A lower one starts the streams sooner."
     )
+    parser.add_argument("--failure-timeout-s", type=float, default=PoolSettings.failure_timeout_s)
     parser.add_argument("--duration-s", type=float, default=40.0, help="Of each phase.")
     return parser.parse_args()
 
@@ -202,7 +203,10 @@ def run_benchmark(options: argparse.Namespace) -> None:
         create_model(options.layer_count, options.token_cost_ratio),
         workers=(),
         coordinator_count=options.coordinator_count,
-        coordinator_arguments=("--min-worker-count", str(options.worker_count)),
+        coordinator_arguments=(
+            f"--min-worker-count={options.worker_count}",
+            f"--failure-timeout-s={options.failure_timeout_s}",
+        ),
     )
     with contextlib.ExitStack() as stack:
         pool = stack.enter_context(LocalPool(spec, options.output_directory))
