@@ -4,7 +4,9 @@ from layerpool.leader.sequence_log import SequenceLogWriter
 from layerpool.models.interface import (
     BLOCK_TOKEN_COUNT,
 )
+from layerpool.planner.interface import PipelineTiming
 from layerpool.protocol.epochs import Stamp
+from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.messages import LogEntry, Revocation, TrustedCache
 from layerpool.scheduler.admission import OVERSIZED_TIMEOUT_S
 from layerpool.scheduler.scheduler import DETACHED_GRACE_S
@@ -179,6 +181,22 @@ def test_adopted_sequence_continues_from_the_client_cursor():
     [row] = batch.rows
     assert (row.sequence_id, row.start_position, row.token_index) == (7, 11, 3)
     assert batch.token_ids == [101, 102]
+
+
+def test_excess_microbatches_of_a_slow_stage_merge_and_admit_a_new_request():
+    pipeline = Pipeline()
+    scheduler = pipeline.scheduler
+    start_streams(pipeline, 30, max_tokens=1000)
+    queued_batches = pipeline.issue_microbatches()
+    assert len(queued_batches) > 2
+    scheduler.timing = PipelineTiming(LayerCost(0.25, 1e-4, 0.0), 6, 6, 0, 0, 0)  # one stage
+    sequence = pipeline.submit_request("new")
+    for _ in range(20):
+        for _ in range(6):  # 1.5 s, the stage's time for a microbatch
+            queued_batches += pipeline.issue_microbatches()
+        pipeline.return_result(queued_batches.pop(0))
+        scheduler.commit_results(pipeline.now_s)
+    assert sequence.output_token_ids
 
 
 def test_next_leader_reissues_the_stream_with_the_oldest_token_first():

@@ -35,6 +35,9 @@ ADOPTED_GRACE_S = 20.0
 PREFILL_PAUSE_S = 1.0
 MAX_READY_DELAY_S = 0.25
 """A stream that has waited this long for a microbatch gets one beyond the budget's count."""
+MIN_READY_DELAY_RATIO = 1.25
+"""Of the interval between two results. Streams that wait less never merge with the next result's,
+so the excess microbatches of slow stages would persist, and none would carry prefill."""
 # Demand is recounted in a pass over all sequences; this keeps that to a few percent of a core.
 REFRESH_INTERVAL_PER_SEQUENCE_S = 0.0002
 MAX_REFRESH_INTERVAL_S = 0.6
@@ -478,7 +481,9 @@ class Scheduler:
 
     def _create_decode_microbatch(self, now_s: float) -> IssuedMicrobatch | None:
         is_full = self._awaited_count >= self.budget.microbatch_count
-        is_overdue = now_s - next(iter(self._queues.ready.values()), now_s) > MAX_READY_DELAY_S
+        interval_s = self.budget.predicted_gap_s / self.budget.microbatch_count
+        max_delay_s = max(MAX_READY_DELAY_S, MIN_READY_DELAY_RATIO * interval_s)
+        is_overdue = now_s - next(iter(self._queues.ready.values()), now_s) > max_delay_s
         if self.timing is None or (is_full and not is_overdue):
             return None
         batch = IssuedMicrobatch(self.next_microbatch_id, Route.DECODE, now_s, self.budget)
