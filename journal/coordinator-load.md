@@ -72,7 +72,7 @@ longest gap was 0.15 s before. No lease expired, and the other key got no 429. T
 | readers | 0.22 s | 0.52 s | 276 MB |
 
 All requests of `penalties`, and most of `large_prompts`, got a 400. Their token ids exceeded the vocabulary; the corrected
-cases have not run.
+cases ran later, under "Faults of one process".
 
 ## Many cheap workers
 
@@ -95,3 +95,98 @@ A revocation of the prompt route gives the lost layers to their decode owners, s
 arrays hold one stage for each node and route, and lost the other one's layers. If that shorter route was the annealing's best start,
 it became a plan. Random pools of the planner's tests, each with such a repair, gave one route that ended at layer 16 of 20 in about
 50 cases; the run's own plans were not examined. The leader now drops a prompt route that only the repair would scatter.
+
+## Faults of one process
+
+| Fault | Before | Now |
+| --- | --- | --- |
+| The sampler process is frozen | Streams with masks or penalties paused for 22 s | It is replaced after 0.6 s without a heartbeat, CPU time or a runnable state. A busy one keeps 20 s. |
+| It is killed three times before its first answer | `generation_failed` | A signal during the start counts against no request. After two losses requests run one at a time, so one that ends the process fails alone. |
+| etcd is suspended | With one or two coordinators nothing replaced it, so the quorum was gone | It is replaced after two checks. |
+
+A single kill of the sampler process gave no error on 0ef07aa either. A shorter silence limit alone would kill a process that holds
+the interpreter lock while it indexes a vocabulary. A spare process was not built: it costs memory and saves only the start.
+
+The three reproducers of the costly requests pass. Three cases ran again beside 400 streams, once each, on three cores. No lease
+expired, and the other key got no 429. The requests of `large_schemas` and `penalties` did not finish within the 25 s.
+
+| Case | Longest pause (0.15 s before) | Another key's short request | Memory |
+| --- | --- | --- | --- |
+| large_schemas | 0.20 s | 0.51 s | 1,056 MB |
+| penalties | 0.24 s | 0.61 s | 262 MB |
+| large_prompts | 0.54 s | 0.68 s | 248 MB |
+
+## Why 300 cheap workers did not start
+
+Each row adds its change to those above it. One run each, with five coordinators, all on six cores.
+
+| Change | Result |
+| --- | --- |
+| None | After about 90 s no pipeline served, and 7 of 18 had been removed. TLS handshakes were 50% of the workers' samples. |
+| At most two refused weight connections a second from a worker, after a burst of 20; a pipeline outlasts 10 s of absence | One layout throughout. Handshakes 47%; no pipeline served after 90 s. |
+| A sixteenth of the weights, and the any-layer planner of 69e0c2c | Every pipeline got a plan, then 20 to 58 failovers in each 10 s. Handshakes 63%. |
+| Constant link rates; 8 or 30 processes for the workers | The same. |
+| No TLS between the cheap workers | All 18 served after 31 s, without a failover. |
+
+The first limit was the rig's: a mutual handshake took 11.6 ms of CPU time for both ends (OpenSSL 3.0.19), so two cores make about 170 a
+second. Each false failure revokes an epoch, which reconnects every cache follower. It exposed four faults of the product:
+
+- A waiting worker asked up to ten busy peers for each layer twice a second, each over a new connection. The limit's own gain
+  was not measured, since the rig stayed saturated.
+- Two seconds of late reports removed a pipeline, and its nodes' new downloads delayed further reports.
+- With 160 workers, a pipeline was dissolved while link probes ranged from 1 to 329 MB/s; links under a quarter of the median add no
+  capacity. A link now counts as slow after 60 s. With constant rates the rig no longer tests that; a unit test does.
+- With a stage of 1.7 s, no request was admitted for minutes. A stream that waits 0.25 s gets an extra microbatch, which carries no
+  prefill. Slower stages never return two results within that time, so the extra ones never merged. The wait is now at least 1.25
+  intervals between results. At ten stages and a gap of 0.8 s that changes nothing.
+
+The benchmark's count of failovers matched no log message before these runs; it is corrected.
+
+## A leader's death
+
+All with the any-layer planner, 20 layers and a tenth of the token cost. One run each, not alternated; all tokens were exact, and no
+lease expired. The killed coordinator was the pool's first, which usually leads etcd, so that an election renews its lease.
+
+| Workers, streams, coordinators | Gap | Longest pause | Streams over 8 s | Cores of a coordinator; after the kill |
+| --- | --- | --- | --- | --- |
+| 150, 3,000, 3 | 1.35 s | 8.68 s | 176 | 0.49 to 0.50; 0.61 to 0.69 |
+| The same, with adopted streams in the order of their last tokens, and the search limit below | 1.35 s | 7.57 s | 0 | 0.50 to 0.51; 0.62 to 0.70 |
+| 300, 5,000, 5, with a failure timeout of 4 s | 2.7 s; 3.3 s after the kill | 12.57 s | 1,096 | 0.38 to 0.47; 0.51 to 0.57 |
+| 4 real workers in two pipelines, 400 streams, 3; prompts of 200 tokens, first token after 56 s at p99 | 0.97 s | 5.50 s | 0 | |
+
+No stream waited for a minute. A pause is the gap in progress, about 4.3 s until the lease ends, 0.5 s for the takeover, and the refill. The
+refill lasts one to two gaps, and the new leader served the streams in the order of their resubmission. The sequence log now keeps the order of
+the last tokens. There was no control run without the fix of ee0c897, so these runs do not prove that it removed the stragglers.
+
+With the default timeout, 300 workers had dozens of false failures once about 1,000 streams ran: coordinators took 3.0 cores, etcd 0.85, and the
+workers the remaining 2.1. 1,000 workers do not fit: their heartbeats alone would take about 4 cores. The rig leaves out TLS and
+link limits between workers, long prompts, memory pressure, and the token rate of company.toml, which is over three times higher.
+
+Not built: a lease that the survivors time themselves from a written counter. It would save about 1.1 s if the dead coordinator
+leads etcd, but each renewal would wait for a disk.
+
+## Where a coordinator's time goes
+
+Three pipelines, 50 workers, 1,000 streams and 710 tokens/s for each coordinator: 0.49 cores. Shares of the samples:
+
+| Work | Share |
+| --- | --- |
+| Searches | 12%; 26% while the load changed |
+| The rest of the planner on each tick: snapshots, cutover decisions, timings, capacity | 15% |
+| Scheduling and commits, of which `refresh_budget` is 6.5 | 11% |
+| Sending tokens and keep-alive comments to clients | about 12% |
+| Receiving and applying heartbeats | about 7% |
+| Supervision, recent tokens, the sequence log and assignments | 10% |
+
+The profile is flat, and a pipeline's ten ticks a second (40%, with the searches) cost more than its tokens. **The first limit is the event loop, at about 0.15
+cores for each pipeline**, so 1,000 workers in 62 pipelines would need 1.9 cores on each of five coordinators.
+
+| Option | Result |
+| --- | --- |
+| Commit and lease in a process of their own | Not built. No costly request expires a lease or adds over 0.4 s. The gateway is about a fifth of the loop, so the leaders would keep 0.4 cores. |
+| Searches in a process | Not built. It would remove 0.06 to 0.13 cores. |
+| A future instead of an event in `FrameReader`, to avoid `getpid` | Rejected. The profiler gave it 2%, but the call takes 0.3 µs. |
+| No second report for the eligibility check or for `LocateWeights` | Done. Its gain is below the noise. |
+| Searches fill the loop to 55%, and to 75% for 3 core-seconds | Chosen. It limits the load, and cuts no cost: long searches take longer. |
+
+The target of 0.6 cores holds with five coordinators in this rig, and **not with two survivors of three**, which then lead four or five pipelines each.
