@@ -46,6 +46,7 @@ class PlannerAdapter:
         self._scheduler = scheduler
         self._epochs = epochs
         self._views: dict[str, NodeView] = {}
+        self._timing_key: object = None  # of the scheduler's timing, which takes 1 ms to compute
         self._typical_link_rate = 0.0
         self._committed_counts: deque[tuple[float, int]] = deque()
         self._capacities: deque[tuple[float, int]] = deque()
@@ -174,7 +175,9 @@ class PlannerAdapter:
         self._scheduler.admission_capacity = capacity
         self._scheduler.preemption_capacity = max(count for _, count in self._capacities)
         routes = Routes(self._epochs.stages, self._epochs.prompt_stages)
-        if timings := self.planner.get_timings(routes):
+        timing_key = (routes, self.planner.evaluated_at_s)
+        if timing_key != self._timing_key and (timings := self.planner.get_timings(routes)):
+            self._timing_key = timing_key
             self._scheduler.timing = timings[0]
             self._scheduler.prompt_timing = timings[1] if routes.prompt else None
 

@@ -51,7 +51,7 @@ class PipelinePlanner:
         self._decision = Decision(fits=False, holdings={})
         self._replay_end_layer = 0  # while the running plan replays the layers below it
         self._view_key: object = None
-        self._evaluated_at_s = self._searched_at_s = self._moved_at_s = -math.inf
+        self.evaluated_at_s = self._searched_at_s = self._moved_at_s = -math.inf
 
         # What changed last. For `settling_s` afterwards, small gains are pursued.
         self._members: dict[str, tuple[int, bool]] = {}
@@ -142,7 +142,7 @@ class PipelinePlanner:
             self._estimator.event_count,
             view.needs_recovery and [node.loaded_layers for node in view.nodes.values()],
         )
-        is_due = view_key != self._view_key or now_s >= self._evaluated_at_s + EVALUATION_INTERVAL_S
+        is_due = view_key != self._view_key or now_s >= self.evaluated_at_s + EVALUATION_INTERVAL_S
         if is_due:
             self._view_key = view_key
             self._update_snapshot(now_s, view, self._describe_event(members))
@@ -205,7 +205,7 @@ class PipelinePlanner:
 
     def _update_snapshot(self, now_s: float, view: PipelineView, event: str) -> None:
         """Set `_snapshot` to None if the nodes cannot hold the model."""
-        self._evaluated_at_s, policy, manifest = now_s, self._policy, self._manifest
+        self.evaluated_at_s, policy, manifest = now_s, self._policy, self._manifest
         usable_nodes, fits = select_usable_nodes(manifest, view)
         if not fits:
             self._snapshot = None
