@@ -13,6 +13,7 @@ import contextlib
 import gc
 import multiprocessing
 import random
+import re
 from collections import Counter
 from itertools import pairwise
 from pathlib import Path
@@ -22,12 +23,12 @@ import msgspec
 import numpy as np
 import psutil
 import uvloop
-from cheap_workers import run_workers
+from cheap_workers import NAME_PREFIX, run_workers
 
 from layerpool.client import AsyncClient
 from layerpool.environment import get_time_s
 from layerpool.models.reference import verify_streams
-from layerpool.settings import Address
+from layerpool.settings import Address, PoolSettings
 from layerpool.testbed.hosts.launcher import interrupt_on_termination, raise_file_limit
 from layerpool.testbed.hosts.model_cache import get_cached_model
 from layerpool.testbed.hosts.pool import LocalPool
@@ -45,7 +46,8 @@ START_TIMEOUT_S = 600.0
 SETTLING_S = 15.0
 LOG_EVENTS = {
     "lease expiries": "the lease has expired",
-    "failovers": ": Lost ",
+    "failovers": " is unreachable| has reconnected",
+    "exclusions": "excluding ",
     "epochs": " epoch ",
 }
 
@@ -78,7 +80,9 @@ def start_workers(
     for index in range(options.worker_count):
         node = nodes[index * len(nodes) // options.worker_count]
         memory_bytes = scale_memory(node.memory_gb, SCALE)
-        specs.append(WorkerSpec(f"desk-{index}", memory_bytes, node.speed / options.cost_factor))
+        specs.append(
+            WorkerSpec(f"{NAME_PREFIX}{index}", memory_bytes, node.speed / options.cost_factor)
+        )
     endpoints = [pool.network.endpoints[name] for name in pool.spec.coordinator_names]
     addresses = tuple(Address(endpoint.address, endpoint.pool_port) for endpoint in endpoints)
     for index in range(options.process_count):
@@ -101,7 +105,7 @@ def list_coordinator_processes(pool: LocalPool) -> dict[str, psutil.Process]:
 
 def count_log_events(pool: LocalPool) -> Counter[str]:
     text = "".join(pool.get_log_path(name).read_text() for name in pool.spec.coordinator_names)
-    return Counter({label: text.count(pattern) for label, pattern in LOG_EVENTS.items()})
+    return Counter({label: len(re.findall(pattern, text)) for label, pattern in LOG_EVENTS.items()})
 
 
 async def measure_phase(
@@ -186,6 +190,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--token-cost-ratio", type=float, default=1.0, help="A lower one starts the streams sooner."
     )
+    parser.add_argument("--failure-timeout-s", type=float, default=PoolSettings.failure_timeout_s)
     parser.add_argument("--duration-s", type=float, default=40.0, help="Of each phase.")
     return parser.parse_args()
 
@@ -198,7 +203,10 @@ def run_benchmark(options: argparse.Namespace) -> None:
         create_model(options.layer_count, options.token_cost_ratio),
         workers=(),
         coordinator_count=options.coordinator_count,
-        coordinator_arguments=("--min-worker-count", str(options.worker_count)),
+        coordinator_arguments=(
+            f"--min-worker-count={options.worker_count}",
+            f"--failure-timeout-s={options.failure_timeout_s}",
+        ),
     )
     with contextlib.ExitStack() as stack:
         pool = stack.enter_context(LocalPool(spec, options.output_directory))
