@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
 import shutil
 import sys
@@ -19,6 +20,8 @@ from layerpool.models.registry import create_backend
 from layerpool.security.files import sync_directory
 from layerpool.transport.frames import Buffer
 from layerpool.worker.pages import CacheMemory, create_cache_memory, map_array, populate_pages
+
+UNCACHE_STEP_BYTES = 32 * 2**20
 
 
 class DigestVerifier:
@@ -66,7 +69,14 @@ class Directory:
         sync_directory(self.path.parent)  # `__init__` may have created the directory
 
     def delete_file(self, name: str) -> None:
-        (self.path / name).unlink()
+        """Drop its page cache in steps first, since a CPU quota cannot interrupt `unlink`."""
+        path = self.path / name
+        if sys.platform == "linux":
+            with contextlib.suppress(OSError), path.open("rb") as file:
+                for offset in range(0, path.stat().st_size, UNCACHE_STEP_BYTES):
+                    step = (offset, UNCACHE_STEP_BYTES)
+                    os.posix_fadvise(file.fileno(), *step, os.POSIX_FADV_DONTNEED)
+        path.unlink()
 
 
 class Host:
