@@ -58,7 +58,7 @@ the cut, once. In the small scenario, a link cut to 300 Mbit/s excluded no node;
 ## Limits
 
 At real size (ee21868), a node under a 30% quota stopped sending heartbeats whenever it began to load layers.
-It was excluded four times, and each return moved 10 to 19 layers. The cause of that silence is not fixed.
+It was excluded four times, and each return moved 10 to 19 layers. [silent-workers.md](silent-workers.md) has its causes.
 
 One cut link keeps one of its ends excluded, although an order in which they are not adjacent could use both.
 If the pipeline needs both, the pool reports an outage that names the link.
