@@ -5,7 +5,7 @@ import re
 import pytest
 
 from layerpool.errors import PoolUnavailableError
-from layerpool.gateway.api_keys import ApiKeys
+from layerpool.gateway.keys.api_keys import ApiKeys
 from tests.dashboard.actions import click_button, expect, send_message, sign_in, submit_key
 from tests.gateway.conftest import admin_key, api_key, gateway, start_gateway, store  # noqa: F401
 from tests.gateway.fakes import wait_until

@@ -2,7 +2,7 @@
 
 import pytest
 
-from layerpool.gateway.api_keys import ApiKeys
+from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.security.key_digests import get_key_id
 from tests.dashboard.actions import click_button, expect, sign_in
 from tests.gateway.conftest import admin_key, api_key, gateway, start_gateway, store  # noqa: F401

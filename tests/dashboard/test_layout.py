@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from layerpool.gateway.api_keys import ApiKeys
+from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.protocol.plans import Stage, create_stages
 from layerpool.protocol.status import Diagnosis, LayerMove
 from tests.dashboard.actions import expect, get_node_row, sign_in, wait_for_refresh

@@ -1,7 +1,7 @@
 import aiohttp
 import pytest
 
-from layerpool.gateway.api_keys import ApiKeys
+from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.store.sqlite import SqliteStore
 from tests.gateway.fakes import Gateway
 

@@ -9,8 +9,8 @@ import socket
 import aiohttp
 
 from layerpool.errors import UnknownNodeError
-from layerpool.gateway.api_keys import ApiKeys
 from layerpool.gateway.https import HttpsSettings
+from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.server import serve_gateway
 from layerpool.models.interface import ModelManifest, TokenLogprobs
 from layerpool.protocol.plans import Stage

@@ -19,7 +19,7 @@ import psutil
 import uvloop
 
 from layerpool.client import AsyncClient
-from layerpool.gateway.api_keys import ApiKeys
+from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.server import serve_gateway
 from layerpool.models.directory import open_model
 from layerpool.models.synthetic import SyntheticConfig, create_model

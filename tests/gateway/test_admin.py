@@ -9,7 +9,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from layerpool.errors import LayerpoolError, PoolUnavailableError
 from layerpool.gateway import server
-from layerpool.gateway.api_keys import ApiKeys
+from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.security.key_digests import get_key_id
 from layerpool.settings import Address
 from tests.gateway.events import read_event, read_json

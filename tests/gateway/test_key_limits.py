@@ -6,8 +6,8 @@ import json
 
 import pytest
 
-from layerpool.gateway import concurrency, usage
-from layerpool.gateway.api_keys import ApiKeys
+from layerpool.gateway.keys import concurrency, usage
+from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.security.key_digests import get_key_id
 from tests.gateway.conftest import create_session
 from tests.gateway.events import join_text, read_event, read_events, read_json
@@ -279,7 +279,7 @@ async def test_old_days_are_deleted_and_totals_stay(store, monkeypatch):
 async def test_keys_without_usage_read_no_usage(gateway, admin_session, monkeypatch):
     url = f"{gateway.url}/admin/keys"
     created = await read_json(admin_session.post(url, json={"name": "ana"}))
-    monkeypatch.delattr("layerpool.gateway.usage.UsageCounters.read_usage")
+    monkeypatch.delattr("layerpool.gateway.keys.usage.UsageCounters.read_usage")
     rows = (await read_json(admin_session.get(url, params={"usage": "false"})))["keys"]
     [row] = [row for row in rows if row["id"] == created["id"]]
     assert row["name"] == "ana"

@@ -34,7 +34,7 @@ class BackgroundResponse:
 
 @pytest.fixture(autouse=True)
 def disable_cancellation_polling(monkeypatch):
-    monkeypatch.setattr("layerpool.gateway.registry.CANCELLATION_INTERVAL_S", 3600)
+    monkeypatch.setattr("layerpool.gateway.requests.registry.CANCELLATION_INTERVAL_S", 3600)
 
 
 @pytest.fixture

@@ -6,7 +6,7 @@ from collections import Counter
 import pytest
 
 from layerpool.errors import PoolOverloadedError
-from layerpool.gateway.api_keys import ApiKeys
+from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.router import Router
 from layerpool.protocol.messages import CoordinatorReport, LedPipeline
 from layerpool.protocol.status import PipelineLoad

@@ -7,9 +7,10 @@ import threading
 import pytest
 
 from layerpool.errors import PoolOverloadedError
-from layerpool.gateway import admission, event_stream, generation, registry
-from layerpool.gateway.api_keys import ApiKeys
-from layerpool.gateway.loop_share import ITERATION_BUDGET, LoopShares
+from layerpool.gateway import event_stream
+from layerpool.gateway.keys.api_keys import ApiKeys
+from layerpool.gateway.keys.loop_share import ITERATION_BUDGET, LoopShares
+from layerpool.gateway.requests import admission, generation, registry
 from tests.gateway.conftest import create_session
 from tests.gateway.events import read_events, read_json
 

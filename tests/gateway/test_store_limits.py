@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from layerpool.gateway.api_keys import ApiKeys
-from layerpool.gateway.request_store import Checkpoint, RequestStore, get_write_index_key
+from layerpool.gateway.keys.api_keys import ApiKeys
+from layerpool.gateway.requests.request_store import Checkpoint, RequestStore, get_write_index_key
 from layerpool.store.etcd import EtcdStore
 from tests.coordinator.cluster import Cluster
 from tests.gateway.conftest import create_session

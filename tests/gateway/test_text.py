@@ -5,7 +5,7 @@ import tokenizers
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from layerpool.gateway.text import OutputDecoder
+from layerpool.gateway.openai.text import OutputDecoder
 from tests.models.tokenizer_files import FAMILIES, SPECIAL_TOKENS, create_document, write_tokenizer
 
 texts = st.text("abc", min_size=1, max_size=4)

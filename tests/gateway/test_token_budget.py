@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from layerpool.gateway import usage
-from layerpool.gateway.api_keys import ApiKeys
+from layerpool.gateway.keys import usage
+from layerpool.gateway.keys.api_keys import ApiKeys
 from tests.gateway.conftest import create_session
 from tests.gateway.events import read_json
 from tests.gateway.fakes import wait_until

@@ -9,8 +9,8 @@ import msgspec
 import numpy as np
 import pytest
 
-from layerpool.gateway.answer_parser import AnswerParser
-from layerpool.gateway.text import OutputDecoder
+from layerpool.gateway.openai.answer_parser import AnswerParser
+from layerpool.gateway.openai.text import OutputDecoder
 from layerpool.models.answer_syntax import create_answer_syntax
 from layerpool.models.grammar import GrammarError
 from layerpool.models.interface import SamplingParameters

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from layerpool.gateway.expiry import DEFAULT_RETENTION_S
+from layerpool.gateway.requests.expiry import DEFAULT_RETENTION_S
 from layerpool.models.directory import open_model
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, PoolSettings
 from layerpool.testbed.admin import read_cluster

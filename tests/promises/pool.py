@@ -7,7 +7,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from layerpool.gateway.expiry import DEFAULT_RETENTION_S
+from layerpool.gateway.requests.expiry import DEFAULT_RETENTION_S
 from layerpool.testbed.hosts.pool import LocalPool
 from layerpool.testbed.hosts.processes import ProcessGroup
 from layerpool.testbed.scenario import ORIGIN

@@ -6,9 +6,9 @@ import random
 from types import SimpleNamespace
 
 from layerpool.errors import LayerpoolError
-from layerpool.gateway.completions import generate_chunks
 from layerpool.gateway.http import ApiError
-from layerpool.gateway.parameters import CompletionBody
+from layerpool.gateway.openai.completions import generate_chunks
+from layerpool.gateway.openai.parameters import CompletionBody
 from tests.simulation.model import MAX_CONTEXT_TOKENS, VOCABULARY_SIZE, generate_reference
 
 POLL_INTERVAL_S = 0.7

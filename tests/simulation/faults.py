@@ -4,7 +4,7 @@ import functools
 
 from layerpool.coordinator.control_state import DRAINED_PREFIX
 from layerpool.coordinator.lease import LEASE_TTL_S
-from layerpool.gateway.request_store import REQUEST_PREFIX
+from layerpool.gateway.requests.request_store import REQUEST_PREFIX
 from layerpool.leader.settlement import SettlementStep
 from layerpool.protocol.plans import get_owners
 from layerpool.simulation.store import STORE_HOST

@@ -9,7 +9,7 @@ import msgspec
 from layerpool.coordinator.control_state import LEADER_PREFIX
 from layerpool.coordinator.service import WORKER_RECONNECT_S
 from layerpool.errors import PoolUnavailableError
-from layerpool.gateway.request_store import REQUEST_PREFIX
+from layerpool.gateway.requests.request_store import REQUEST_PREFIX
 from layerpool.gateway.router import LEADERLESS_TIMEOUT_S
 from layerpool.leader.pipeline import PipelineController
 from layerpool.leader.term import Phase

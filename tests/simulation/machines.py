@@ -4,9 +4,9 @@ import contextlib
 import dataclasses
 from types import SimpleNamespace
 
-from layerpool.gateway.loop_share import LoopShares
-from layerpool.gateway.registry import GenerationRegistry
-from layerpool.gateway.request_store import RequestStore
+from layerpool.gateway.keys.loop_share import LoopShares
+from layerpool.gateway.requests.registry import GenerationRegistry
+from layerpool.gateway.requests.request_store import RequestStore
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, WorkerLimits
 from layerpool.simulation import machines
 from layerpool.simulation.disk import Disk

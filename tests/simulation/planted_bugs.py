@@ -5,7 +5,7 @@ import inspect
 import textwrap
 
 from layerpool.coordinator.leadership import PipelineLeader
-from layerpool.gateway.registry import GenerationRegistry
+from layerpool.gateway.requests.registry import GenerationRegistry
 from layerpool.gateway.router import Router
 from layerpool.leader.epochs import EpochManager
 from layerpool.models.interface import BLOCK_TOKEN_COUNT

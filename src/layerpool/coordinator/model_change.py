@@ -27,7 +27,7 @@ from layerpool.coordinator.model_source import open_or_import_model, pin_source
 from layerpool.coordinator.policy import POLICY_KEY, ModelIdentity, PolicyCache, PoolPolicy
 from layerpool.coordinator.state import POLICY_FILE_NAME, SQLITE_FILE_NAME, read_coordinator_state
 from layerpool.errors import LayerpoolError
-from layerpool.gateway.request_store import INDEX_VALUE, MODEL_CHANGE_KEY
+from layerpool.gateway.requests.request_store import INDEX_VALUE, MODEL_CHANGE_KEY
 from layerpool.models.interface import Model
 from layerpool.protocol.plans import PoolLayout
 from layerpool.security.files import decode_document

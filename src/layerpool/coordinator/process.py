@@ -37,8 +37,8 @@ from layerpool.desktop.operating_system import (
     run_event_loop,
 )
 from layerpool.errors import LayerpoolError
-from layerpool.gateway.api_keys import ApiKeys
 from layerpool.gateway.https import HttpsSettings
+from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.server import serve_gateway
 from layerpool.models.interface import Model
 from layerpool.security.files import write_document

@@ -12,13 +12,13 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.errors import LayerpoolError
-from layerpool.gateway.api_keys import ApiKeys, KeySettings
-from layerpool.gateway.authentication import API_KEY
 from layerpool.gateway.backend import PoolBackend
 from layerpool.gateway.bodies import read_json_object, read_struct, reserve_body
 from layerpool.gateway.http import ApiError, convert_fields, create_json_response
+from layerpool.gateway.keys.api_keys import ApiKeys, KeySettings
+from layerpool.gateway.keys.authentication import API_KEY
+from layerpool.gateway.keys.usage import RETENTION_DAY_COUNT
 from layerpool.gateway.metrics import Metrics
-from layerpool.gateway.usage import RETENTION_DAY_COUNT
 from layerpool.security.authority import read_token_expiry
 from layerpool.security.key_digests import get_key_id
 from layerpool.security.tokens import parse_join_token

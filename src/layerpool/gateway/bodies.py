@@ -18,8 +18,8 @@ import numpy as np
 from aiohttp import hdrs, web
 
 from layerpool.environment import get_time_s
-from layerpool.gateway.authentication import API_KEY
 from layerpool.gateway.http import ApiError, ParameterError, convert_fields
+from layerpool.gateway.keys.authentication import API_KEY
 
 MAX_BODY_BYTES = 4 * 2**20
 MAX_STRUCTURE_COUNT = 131_072  # arrays, objects and object members; each decodes to about 100 bytes

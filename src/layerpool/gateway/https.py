@@ -9,8 +9,8 @@ from dataclasses import dataclass
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from layerpool.gateway.api_keys import ApiKeys
 from layerpool.gateway.http import ApiError
+from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.security.https import AUTHORITY_PATH, PROOF_HEADER, compute_authority_proof
 
 

@@ -11,15 +11,11 @@ from aiohttp import web
 
 from layerpool.environment import get_unix_time_s
 from layerpool.gateway.admin import AdminApi
-from layerpool.gateway.api_keys import ApiKeys
-from layerpool.gateway.authentication import create_authentication
 from layerpool.gateway.backend import PoolBackend
 from layerpool.gateway.bodies import BODY_BUDGET, BodyBudget
-from layerpool.gateway.completions import CompletionsApi
 from layerpool.gateway.cors import add_cors_headers, answer_preflight
 from layerpool.gateway.dashboard import get_dashboard_routes
 from layerpool.gateway.event_stream import EventStreams
-from layerpool.gateway.expiry import DEFAULT_RETENTION_S, expire_requests_forever
 from layerpool.gateway.http import convert_errors, create_json_response
 from layerpool.gateway.https import (
     HttpsSettings,
@@ -27,13 +23,17 @@ from layerpool.gateway.https import (
     is_loopback,
     require_https,
 )
+from layerpool.gateway.keys.api_keys import ApiKeys
+from layerpool.gateway.keys.authentication import create_authentication
 from layerpool.gateway.listener import Connections, open_listeners
 from layerpool.gateway.memory import reclaim_memory_forever
 from layerpool.gateway.metrics import Metrics
-from layerpool.gateway.parameters import MODEL_ALIAS, check_model_name
-from layerpool.gateway.registry import GenerationRegistry
-from layerpool.gateway.request_store import RequestStore
-from layerpool.gateway.responses import ResponsesApi
+from layerpool.gateway.openai.completions import CompletionsApi
+from layerpool.gateway.openai.parameters import MODEL_ALIAS, check_model_name
+from layerpool.gateway.openai.responses import ResponsesApi
+from layerpool.gateway.requests.expiry import DEFAULT_RETENTION_S, expire_requests_forever
+from layerpool.gateway.requests.registry import GenerationRegistry
+from layerpool.gateway.requests.request_store import RequestStore
 from layerpool.models.interface import Model, ModelManifest
 from layerpool.settings import Address
 from layerpool.store.interface import Store

@@ -2,6 +2,6 @@
 
 import os
 
-from layerpool.gateway import expiry
+from layerpool.gateway.requests import expiry
 
 expiry.DEFAULT_RETENTION_S = float(os.environ["PROMISES_RETENTION_S"])

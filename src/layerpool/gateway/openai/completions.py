@@ -12,24 +12,24 @@ from operator import itemgetter
 from aiohttp import web
 from msgspec.json import encode as encode_json
 
-from layerpool.gateway.answer_parser import AnswerDelta, AnswerParser, CallDelta, ToolCall
-from layerpool.gateway.authentication import API_KEY
 from layerpool.gateway.bodies import read_json_object, reserve_body
 from layerpool.gateway.delayed_response import send_json_when_ready
 from layerpool.gateway.event_stream import EventStreams
-from layerpool.gateway.generation import Generation, OutputToken
 from layerpool.gateway.http import ApiError, ParameterError
-from layerpool.gateway.logprobs import list_alternatives
-from layerpool.gateway.parameters import (
+from layerpool.gateway.keys.authentication import API_KEY
+from layerpool.gateway.openai.answer_parser import AnswerDelta, AnswerParser, CallDelta, ToolCall
+from layerpool.gateway.openai.logprobs import list_alternatives
+from layerpool.gateway.openai.parameters import (
     ChatBody,
     CompletionBody,
     GenerationBody,
     parse_body,
     parse_cursors,
 )
-from layerpool.gateway.registry import GenerationRegistry
-from layerpool.gateway.request_store import Api, RequestRecord
-from layerpool.gateway.text import FinishReason, remove_markers
+from layerpool.gateway.openai.text import FinishReason, remove_markers
+from layerpool.gateway.requests.generation import Generation, OutputToken
+from layerpool.gateway.requests.registry import GenerationRegistry
+from layerpool.gateway.requests.request_store import Api, RequestRecord
 from layerpool.models.answer_syntax import AnswerSyntax
 from layerpool.models.interface import JsonObject
 

@@ -12,8 +12,8 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from layerpool.gateway.answer_parser import AnswerParser, CallDelta, ToolCall
-from layerpool.gateway.generation import Generation, OutputToken
+from layerpool.gateway.openai.answer_parser import AnswerParser, CallDelta, ToolCall
+from layerpool.gateway.requests.generation import Generation, OutputToken
 from layerpool.models.answer_syntax import AnswerSyntax
 from layerpool.models.interface import JsonObject
 

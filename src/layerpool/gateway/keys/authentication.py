@@ -5,10 +5,10 @@ from __future__ import annotations
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
-from layerpool.gateway.api_keys import ApiKey, ApiKeys
 from layerpool.gateway.http import ApiError
+from layerpool.gateway.keys.api_keys import ApiKey, ApiKeys
+from layerpool.gateway.keys.loop_share import REQUEST_COST
 from layerpool.gateway.listener import Connections
-from layerpool.gateway.loop_share import REQUEST_COST
 
 API_KEY = web.RequestKey("api_key", ApiKey)
 

@@ -10,16 +10,21 @@ from collections.abc import AsyncIterator, Callable, Sequence
 import msgspec
 
 from layerpool.environment import get_time_s
-from layerpool.gateway.api_keys import ApiKeys
 from layerpool.gateway.backend import PoolBackend, TokenStream
 from layerpool.gateway.http import ApiError
+from layerpool.gateway.keys.api_keys import ApiKeys
+from layerpool.gateway.keys.loop_share import REQUEST_COST, VALUES_PER_COST_UNIT
 from layerpool.gateway.lazy_json import LazyArray
-from layerpool.gateway.logprobs import create_logprob_entry
-from layerpool.gateway.loop_share import REQUEST_COST, VALUES_PER_COST_UNIT
 from layerpool.gateway.metrics import Metrics
-from layerpool.gateway.recent_tokens import MAX_RUN_TOKEN_COUNT, RecentRun
-from layerpool.gateway.request_store import Checkpoint, EncodedLogprobs, Outcome, RequestRecord
-from layerpool.gateway.text import FinishReason, OutputDecoder
+from layerpool.gateway.openai.logprobs import create_logprob_entry
+from layerpool.gateway.openai.text import FinishReason, OutputDecoder
+from layerpool.gateway.requests.recent_tokens import MAX_RUN_TOKEN_COUNT, RecentRun
+from layerpool.gateway.requests.request_store import (
+    Checkpoint,
+    EncodedLogprobs,
+    Outcome,
+    RequestRecord,
+)
 from layerpool.models.interface import JsonObject, Model, TokenLogprobs
 
 MAX_BATCH_VALUE_COUNT = 256  # tokens and log probabilities that a reader takes at once

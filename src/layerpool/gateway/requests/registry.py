@@ -13,17 +13,18 @@ import msgspec
 
 from layerpool.environment import get_random, get_time_s, get_unix_time_s
 from layerpool.errors import PoolOverloadedError, PoolUnavailableError
-from layerpool.gateway.admission import Admission, create_records
-from layerpool.gateway.api_keys import ApiKey, ApiKeys
 from layerpool.gateway.backend import PoolBackend
-from layerpool.gateway.expiry import get_mark_interval_s
-from layerpool.gateway.generation import Generation
 from layerpool.gateway.http import ApiError
-from layerpool.gateway.loop_share import REQUEST_COST, VALUES_PER_COST_UNIT
+from layerpool.gateway.keys.api_keys import ApiKey, ApiKeys
+from layerpool.gateway.keys.loop_share import REQUEST_COST, VALUES_PER_COST_UNIT
+from layerpool.gateway.keys.token_budget import TokenBudgets
 from layerpool.gateway.metrics import Metrics
-from layerpool.gateway.parameters import GenerationBody
-from layerpool.gateway.recent_tokens import RecentRun
-from layerpool.gateway.request_store import (
+from layerpool.gateway.openai.parameters import GenerationBody
+from layerpool.gateway.requests.admission import Admission, create_records
+from layerpool.gateway.requests.expiry import get_mark_interval_s
+from layerpool.gateway.requests.generation import Generation
+from layerpool.gateway.requests.recent_tokens import RecentRun
+from layerpool.gateway.requests.request_store import (
     Api,
     Checkpoint,
     RequestNotFoundError,
@@ -31,7 +32,6 @@ from layerpool.gateway.request_store import (
     RequestStore,
     get_choice_id,
 )
-from layerpool.gateway.token_budget import TokenBudgets
 from layerpool.models.interface import JsonObject, Model
 from layerpool.store.interface import StoreUnavailableError
 from layerpool.transport.fair_executor import FairExecutor

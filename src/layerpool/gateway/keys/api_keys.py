@@ -14,10 +14,10 @@ from typing import Annotated, Any, Literal
 import msgspec
 
 from layerpool.environment import get_time_s, get_unix_time_s
-from layerpool.gateway.concurrency import ConcurrencyCounter
 from layerpool.gateway.http import ApiError, convert_fields
-from layerpool.gateway.loop_share import LoopShares
-from layerpool.gateway.usage import (
+from layerpool.gateway.keys.concurrency import ConcurrencyCounter
+from layerpool.gateway.keys.loop_share import LoopShares
+from layerpool.gateway.keys.usage import (
     UsageCounters,
     count_tokens,
     get_day_index,

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import regex
 from blake3 import blake3
 
-from layerpool.gateway.text import remove_markers
+from layerpool.gateway.openai.text import remove_markers
 from layerpool.models.answer_syntax import AnswerSyntax
 from layerpool.models.interface import JsonObject
 from layerpool.models.schemas.documents import normalize_schema

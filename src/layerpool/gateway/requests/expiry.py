@@ -11,8 +11,8 @@ import asyncio
 import contextlib
 
 from layerpool.environment import get_time_s
-from layerpool.gateway.recent_tokens import RECENT_TOKENS_PREFIX
-from layerpool.gateway.request_store import (
+from layerpool.gateway.requests.recent_tokens import RECENT_TOKENS_PREFIX
+from layerpool.gateway.requests.request_store import (
     CANCELLATION_PREFIX,
     CHECKPOINT_PREFIX,
     DELETION_PREFIX,

@@ -10,12 +10,17 @@ from collections.abc import AsyncIterator, Callable
 import msgspec
 from msgspec.structs import replace
 
-from layerpool.gateway.api_keys import ApiKey
-from layerpool.gateway.generation import Generation
 from layerpool.gateway.http import ApiError
-from layerpool.gateway.request_store import RequestRecord
-from layerpool.gateway.shared_document import SharedDocument
-from layerpool.gateway.usage import UsageCounters, count_tokens, get_day_index, get_day_remainder_s
+from layerpool.gateway.keys.api_keys import ApiKey
+from layerpool.gateway.keys.shared_document import SharedDocument
+from layerpool.gateway.keys.usage import (
+    UsageCounters,
+    count_tokens,
+    get_day_index,
+    get_day_remainder_s,
+)
+from layerpool.gateway.requests.generation import Generation
+from layerpool.gateway.requests.request_store import RequestRecord
 from layerpool.store.interface import Store, StoreUnavailableError
 
 RESERVATION_PREFIX = "token-reservations/"

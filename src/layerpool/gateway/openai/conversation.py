@@ -8,8 +8,8 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
-from layerpool.gateway.answer_parser import ToolCall
 from layerpool.gateway.http import ParameterError
+from layerpool.gateway.openai.answer_parser import ToolCall
 from layerpool.models.interface import JsonObject
 
 MAX_MESSAGE_COUNT = 4096

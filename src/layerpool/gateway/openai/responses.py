@@ -7,18 +7,18 @@ from collections.abc import AsyncGenerator, AsyncIterator
 import msgspec
 from aiohttp import web
 
-from layerpool.gateway.authentication import API_KEY
 from layerpool.gateway.bodies import read_json_object, reserve_body
-from layerpool.gateway.conversation import create_assistant_message
 from layerpool.gateway.delayed_response import send_json_when_ready
 from layerpool.gateway.event_stream import EventStreams
-from layerpool.gateway.generation import Generation
 from layerpool.gateway.http import ApiError, ParameterError
+from layerpool.gateway.keys.authentication import API_KEY
 from layerpool.gateway.lazy_json import Piece, encode_pieces, split_json
-from layerpool.gateway.parameters import ResponseBody, parse_body, parse_cursors
-from layerpool.gateway.registry import GenerationRegistry
-from layerpool.gateway.request_store import RequestNotFoundError
-from layerpool.gateway.response_events import Event, ResponseBuilder
+from layerpool.gateway.openai.conversation import create_assistant_message
+from layerpool.gateway.openai.parameters import ResponseBody, parse_body, parse_cursors
+from layerpool.gateway.openai.response_events import Event, ResponseBuilder
+from layerpool.gateway.requests.generation import Generation
+from layerpool.gateway.requests.registry import GenerationRegistry
+from layerpool.gateway.requests.request_store import RequestNotFoundError
 from layerpool.models.interface import JsonObject
 
 _ECHOED_DEFAULTS: JsonObject = {

@@ -6,16 +6,21 @@ from typing import Any
 
 import msgspec
 
-from layerpool.gateway.api_keys import ApiKey
 from layerpool.gateway.http import ParameterError
-from layerpool.gateway.parameters import (
+from layerpool.gateway.keys.api_keys import ApiKey
+from layerpool.gateway.openai.parameters import (
     BATCH_SERVICE_TIERS,
     ChatBody,
     CompletionBody,
     GenerationBody,
     ResponseBody,
 )
-from layerpool.gateway.request_store import Api, RequestRecord, ResponseDetails, get_choice_id
+from layerpool.gateway.requests.request_store import (
+    Api,
+    RequestRecord,
+    ResponseDetails,
+    get_choice_id,
+)
 from layerpool.models.answer_syntax import AnswerSyntax, create_answer_syntax
 from layerpool.models.interface import JsonObject, Model, SamplingOptions, SamplingParameters
 from layerpool.models.reasoning import Reasoning

@@ -17,7 +17,7 @@ from zlib import crc32
 import msgspec
 
 from layerpool.environment import get_random
-from layerpool.gateway.shared_document import SharedDocument
+from layerpool.gateway.keys.shared_document import SharedDocument
 from layerpool.store.interface import Store, StoreUnavailableError
 
 CONCURRENCY_PREFIX = "concurrency/"

@@ -13,7 +13,7 @@ from typing import Literal, TypeVar
 import msgspec
 
 from layerpool.gateway.http import ApiError, ParameterError
-from layerpool.gateway.recent_tokens import RecentTokens
+from layerpool.gateway.requests.recent_tokens import RecentTokens
 from layerpool.models.answer_syntax import AnswerSyntax, convert_call_heads
 from layerpool.models.interface import Model
 from layerpool.protocol.requests import GenerationRequest

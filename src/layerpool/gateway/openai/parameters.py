@@ -7,14 +7,14 @@ from typing import Annotated, Any, Literal, TypeVar
 import msgspec
 from msgspec import Meta
 
-from layerpool.gateway.conversation import (
+from layerpool.gateway.http import ApiError, ParameterError, convert_fields
+from layerpool.gateway.openai.conversation import (
     InputItem,
     InputItems,
     Messages,
     convert_input_items,
     convert_messages,
 )
-from layerpool.gateway.http import ApiError, ParameterError, convert_fields
 from layerpool.models.interface import JsonObject
 from layerpool.models.sampling_fields import ResponseFormat, SamplingFields, TopLogprobCount
 

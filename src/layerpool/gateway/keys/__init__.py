@@ -1,0 +1,1 @@
+"""API keys: authentication, limits and usage."""

@@ -1,0 +1,1 @@
+"""The completions, chat and Responses APIs: their parameters, answers and events."""

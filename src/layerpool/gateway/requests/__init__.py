@@ -1,0 +1,1 @@
+"""Durable requests: their admission, storage, generation and expiry."""
