@@ -22,7 +22,7 @@ cache blocked the event loop for up to 4.7 s, and for 22 s under a 30% quota. Th
 
 The quota's period alone explains 0.09 s. The deletion was one `unlink`, which frees the file's page cache, and which a quota
 cannot interrupt. That cache is now dropped in steps first. For a cached file of 1.75 GB, the longest system call took 110, 105 and 139 ms
-of CPU time before, and 2.3, 3.5 and 3.0 ms after.
+of CPU time before, and 2.3, 3.5 and 3.0 ms after. In one pair of runs at 30%, the stall fell from 0.36 to 0.10 s.
 
 The benchmark has no download and no leader, and its files are sparse.
 
