@@ -95,18 +95,14 @@ class PipelineTiming:
     stage_factors: tuple[tuple[Stage, float], ...] = ()  # the terms of `total_factor`
 
     def predict_cycle_s(
-        self,
-        microbatch_count: int,
-        token_count: float,
-        attended_token_count: float,
-        latency_weight: float = 1.0,
+        self, microbatch_count: int, token_count: float, attended_token_count: float
     ) -> float:
         """Return the token gap if this work circulates in `microbatch_count` equal parts."""
         tokens = token_count / microbatch_count
         layer_s = self.cost.predict_duration_s(tokens, attended_token_count / microbatch_count)
         slowest_s = max(layer_s * self.bottleneck_factor, tokens * self.slowest_hop_token_s)
         latency_s = layer_s * self.total_factor + tokens * self.total_hop_token_s
-        return max(microbatch_count * slowest_s, latency_weight * (latency_s + self.hop_overhead_s))
+        return max(microbatch_count * slowest_s, latency_s + self.hop_overhead_s)
 
 
 @dataclass(frozen=True)

@@ -31,8 +31,6 @@ MAX_PREFILL_GAP_RATIO = 16
 """Prefill then has 94% of the time, so a longer gap would only slow the running streams."""
 MIN_GAP_RATIO, MAX_GAP_RATIO = 0.05, 3.0
 GAP_RATIO_ADAPTATION_S = 1.5
-LATENCY_GAIN = 2.5
-MAX_LATENCY_WEIGHT = 1.15
 BATCH_GAP_RATIO = 0.9
 """What batch requests may add to the gap of interactive streams; both keep half of their speed."""
 MIN_BATCH_GAP_RATIO = 0.1
@@ -240,23 +238,18 @@ class BudgetPolicy:
     def _minimize_gap_s(
         self, timing: PipelineTiming, token_count: float, attended_count: float
     ) -> float:
-        """Descend from the previous count to the one with the shortest gap; return that gap.
+        """Descend from the previous count to the one with the shortest gap; return that gap."""
 
-        A gap above the prediction means that jitter and busy links add latency, and the slowest
-        stage idles. One more microbatch costs much less than that, so latency is weighted up.
-        """
-        weight = min(max(1 + LATENCY_GAIN * (self._gap_ratio - 1), 1.0), MAX_LATENCY_WEIGHT)
-
-        def get_score(count: int) -> float:
-            return timing.predict_cycle_s(count, token_count, attended_count, weight)
+        def predict_gap_s(count: int) -> float:
+            return timing.predict_cycle_s(count, token_count, attended_count)
 
         max_count = max(1, int(token_count))
         count = min(self._microbatch_count, max_count)
-        score = get_score(count)
+        gap_s = predict_gap_s(count)
         for step in (1, -1):
             while (
-                1 <= count + step <= max_count and (next_score := get_score(count + step)) < score
+                1 <= count + step <= max_count and (next_s := predict_gap_s(count + step)) < gap_s
             ):
-                count, score = count + step, next_score
+                count, gap_s = count + step, next_s
         self._microbatch_count = count
-        return timing.predict_cycle_s(count, token_count, attended_count)
+        return gap_s
