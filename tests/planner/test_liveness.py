@@ -93,7 +93,7 @@ class RandomPool(Pool):
 
     def describe_state(self):
         lines = [f"{self.now_s} s, {self.standby_mode}, {self.stream_count} streams, {self.events}"]
-        lines += [self.routes.describe(), self.planner._policy.target.describe()]
+        lines += [self.routes.describe(), self.planner._target.routes.describe()]
         lines += [
             f"{name} {node} {self.decision.holdings[name]}" for name, node in self.nodes.items()
         ]

@@ -8,7 +8,7 @@ from hypothesis import Phase, example, given, settings
 from hypothesis import strategies as st
 
 from layerpool.errors import LayerpoolError
-from layerpool.planner import cutover
+from layerpool.planner import replanning
 from layerpool.planner.memory import get_holding_bytes
 from layerpool.protocol.plans import Holding, get_owners
 from tests.planner.pools import SETTLING_S, Pool, get_owned_holdings
@@ -92,8 +92,8 @@ def test_a_constant_load_moves_no_layer():
 
 def test_searches_become_rare_while_nothing_changes():
     pool = Pool(EIGHT_NODES[:3], 8, 16).run(90)
-    search_count = pool.planner._policy._search_count
-    assert pool.run(60).planner._policy._search_count - search_count <= 3
+    search_count = pool.planner._replanner._search_count
+    assert pool.run(60).planner._replanner._search_count - search_count <= 3
 
 
 @pytest.mark.parametrize("standby_mode", ["warm", "weights", "off"])
@@ -175,7 +175,7 @@ def test_a_warm_restart_starts_from_the_layers_on_disk():
     first, second = Pool(EIGHT_NODES, 24, 128).run(5), Pool(EIGHT_NODES, 24, 128)
     for name, node in second.nodes.items():
         node.disk = set(first.nodes[name].disk)
-    second.planner._policy._generator = np.random.default_rng(99)
+    second.planner._replanner._generator = np.random.default_rng(99)
     owned = second.run(5).routes.get_layers()
     assert sum(len(layers - first.nodes[name].disk) for name, layers in owned.items()) <= 2
 
@@ -183,7 +183,7 @@ def test_a_warm_restart_starts_from_the_layers_on_disk():
 def test_an_error_in_the_search_leaves_the_running_plan(monkeypatch, caplog):
     pool = Pool(EIGHT_NODES, 24, 128).run(20)
     routes = pool.routes
-    monkeypatch.setattr(cutover, "search_plan", None)
+    monkeypatch.setattr(replanning, "search_plan", None)
     assert pool.run(70).routes == routes
     assert "the running plan stays" in caplog.text
 

@@ -6,12 +6,14 @@ from itertools import permutations, product
 import numpy as np
 import pytest
 
-from layerpool.planner import cutover
 from layerpool.planner.cost_model import NodeSums
+from layerpool.planner.cutover import select_failover
 from layerpool.planner.parameters import PlannerParameters
+from layerpool.planner.replanning import Replanner, run_step_without_limit
 from layerpool.planner.score import PlanScorer
 from layerpool.planner.search import _draw_neighbours
 from layerpool.planner.starts import repair_plan
+from layerpool.planner.target import Mode, Target
 from tests.planner.pools import Pool
 
 
@@ -47,11 +49,14 @@ def test_the_plan_is_within_two_percent_of_an_exhaustive_search_of_contiguous_pl
             (np.array([(route, route) for route in routes]), False),
         )
     )
-    policy = cutover.CutoverPolicy(PlannerParameters())
-    policy.set_snapshot(0.0, snapshot, min_gain=0.0, has_event=True)
-    while policy.is_searching:
-        policy.advance_search(cutover.run_step_without_limit)
-    assert best_cycle_s / model.predict_routes(policy.select_cutover()).cycle_s > 0.98
+    target = Target(PlannerParameters())
+    target.record_snapshot(0.0, snapshot, has_event=True)
+    replanner = Replanner(target, PlannerParameters())
+    replanner.start_search()
+    while replanner.is_searching:
+        replanner.advance_search(run_step_without_limit)
+    routes = select_failover(target, is_searching=False)
+    assert best_cycle_s / model.predict_routes(routes).cycle_s > 0.98
 
 
 @pytest.mark.parametrize("route_count", [1, 2])
@@ -113,13 +118,14 @@ def test_slice_ends_at_its_step_count_or_its_deadline(
 
     def try_run_step(run_step):
         has_time = step_count * step_duration_s <= 0.03
-        return has_time and cutover.run_step_without_limit(run_step)
+        return has_time and run_step_without_limit(run_step)
 
-    policy = cutover.CutoverPolicy(PlannerParameters(search_steps_per_tick=2))
-    policy.mode = cutover.Mode.RECOVERING if needs_recovery else cutover.Mode.BALANCING
-    policy._search = run_search()
+    target = Target(PlannerParameters())
+    replanner = Replanner(target, PlannerParameters(search_steps_per_tick=2))
+    target.mode = Mode.RECOVERING if needs_recovery else Mode.BALANCING
+    replanner._search = run_search()
 
-    policy.advance_search(try_run_step)
+    replanner.advance_search(try_run_step)
 
     assert step_count == expected_step_count
-    assert policy.is_searching
+    assert replanner.is_searching

@@ -9,7 +9,7 @@ import numpy as np
 
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.cost_model import CostModel
-from layerpool.planner.cutover import CutoverPolicy, Mode, StepRunner, run_step_without_limit
+from layerpool.planner.cutover import select_cutover, select_failover, select_holdings
 from layerpool.planner.estimation.layer_costs import scale_cost
 from layerpool.planner.estimation.load import LoadEstimator
 from layerpool.planner.estimation.network import NetworkEstimator
@@ -18,7 +18,9 @@ from layerpool.planner.estimation.state import NodeState, decode_state, encode_s
 from layerpool.planner.interface import Decision, PipelineTiming, PipelineView, Routes
 from layerpool.planner.memory import CacheReserve, can_serve, limit_token_count, select_usable_nodes
 from layerpool.planner.parameters import PlannerParameters
+from layerpool.planner.replanning import Replanner, StepRunner, run_step_without_limit
 from layerpool.planner.snapshot import Snapshot
+from layerpool.planner.target import Mode, Target
 from layerpool.protocol.measurements import ProbeResult, StageSample
 from layerpool.settings import StandbyMode
 
@@ -44,7 +46,8 @@ class PipelinePlanner:
         self._load = LoadEstimator(parameters)
         self._network = NetworkEstimator(parameters)
         self._reserve = CacheReserve(manifest, parameters)
-        self._policy = CutoverPolicy(parameters)
+        self._target = Target(parameters)
+        self._replanner = Replanner(self._target, parameters)
         self._imported_nodes: dict[str, NodeState] = {}
         self._slowest_layer_s: dict[str, float] = {}  # of each degraded node, in this slowdown
         self._snapshot: Snapshot | None = None
@@ -95,11 +98,11 @@ class PipelinePlanner:
 
     def is_searching(self) -> bool:
         """Whether the holdings may still change without any change of the pool."""
-        return self._policy.is_searching
+        return self._replanner.is_searching
 
     def is_moving(self) -> bool:
         """Whether the planner prepares another plan than the running one."""
-        return bool(self._snapshot and self._policy.target != self._snapshot.view.routes)
+        return bool(self._snapshot and not self._target.is_running)
 
     def survives_loss(self, node: str) -> bool | None:
         """Return whether the other nodes could continue every stream without a replay."""
@@ -148,7 +151,7 @@ class PipelinePlanner:
             self._update_snapshot(now_s, view, self._describe_event(members))
         if self._snapshot is None:
             return Decision(False, dict.fromkeys(view.nodes, ()))
-        has_result = self._policy.advance_search(self.try_run_step)
+        has_result = self._replanner.advance_search(self.try_run_step)
         if has_result and not is_due:
             self._update_snapshot(now_s, view, "")
         decision = self._decision
@@ -205,7 +208,7 @@ class PipelinePlanner:
 
     def _update_snapshot(self, now_s: float, view: PipelineView, event: str) -> None:
         """Set `_snapshot` to None if the nodes cannot hold the model."""
-        self.evaluated_at_s, policy, manifest = now_s, self._policy, self._manifest
+        self.evaluated_at_s, manifest = now_s, self._manifest
         usable_nodes, fits = select_usable_nodes(manifest, view)
         if not fits:
             self._snapshot = None
@@ -238,24 +241,30 @@ class PipelinePlanner:
         )
         if snapshot.lost_end_layer:
             snapshot = replace(snapshot, model=self._create_model(layer_s, snapshot.lost_end_layer))
-        policy.set_snapshot(
-            now_s, snapshot, self._get_min_gain(now_s, view), bool(event) or not self._snapshot
-        )
-        self._snapshot = snapshot
+        has_event, self._snapshot = bool(event) or not self._snapshot, snapshot
+        self._replanner.min_gain = self._get_min_gain(now_s, view)
+        self._schedule_search(now_s, self._target.record_snapshot(now_s, snapshot, has_event))
 
-        # The search is random, so it is repeated most often right after a change.
-        if self.is_moving() or policy.has_overdue_owner():
+    def _schedule_search(self, now_s: float, has_changed: bool) -> None:
+        """The search is random, so it is repeated, most often right after a change."""
+        replanner = self._replanner
+        if self.is_moving() or self._target.has_overdue_owner():
             self._moved_at_s = now_s
         age_s = now_s - max(self._moved_at_s, self._event_at_s)
         is_due = now_s - self._searched_at_s > min(1 + age_s / 2, MAX_SEARCH_INTERVAL_S)
-        if is_due and not policy.is_searching:
-            policy.start_search()
-        if policy.is_searching:
+        if has_changed or (is_due and not replanner.is_searching):
+            replanner.start_search()
+        if replanner.is_searching:
             self._searched_at_s = now_s
 
     def _decide_cutover(self, now_s: float) -> Decision:
-        snapshot, cutover = self._policy.snapshot, self._policy.select_cutover()
-        holdings = self._policy.select_holdings(cutover)
+        target, replanner, snapshot = self._target, self._replanner, self._target.snapshot
+        step, replanner.step = replanner.step, Routes()
+        if target.mode is Mode.RECOVERING:
+            cutover = select_failover(target, replanner.is_searching)
+        else:
+            cutover = select_cutover(target, step, replanner.min_gain)
+        holdings = select_holdings(target, cutover, replanner.is_searching)
         if not cutover.decode:
             return Decision(True, holdings, loses_cache=bool(snapshot.lost_end_layer))
         self._moved_at_s = now_s
@@ -271,7 +280,7 @@ class PipelinePlanner:
         if view.needs_recovery:
             lost_nodes = sorted(view.routes.get_layers().keys() - view.nodes.keys())
             return f"Lost {', '.join(lost_nodes)}" if lost_nodes else "Resumed"
-        if self._policy.mode is Mode.VACATING:
+        if self._target.mode is Mode.VACATING:
             is_left = snapshot.get_owner_masks(snapshot.plan).any(axis=(0, 2)) & ~snapshot.is_usable
             names = [snapshot.model.nodes[index] for index in np.flatnonzero(is_left)]
             return f"{names[0]} is leaving" if names else "The cache needs more memory"

@@ -12,8 +12,6 @@ from layerpool.planner.interface import Routes
 from layerpool.planner.snapshot import WARM_BACKLOG_PER_SEQUENCE, Snapshot
 
 VIOLATION_PRICE = 1e3  # of a layer that breaks a constraint; finite, so that a search can mend it
-OVERDUE_PRICE = 100.0  # of a layer on a node past its drain timeout; above any loss of throughput
-RECOVERY_OVERDUE_PRICE = 1.0  # the same while all streams wait, which is worse than a late drain
 MAX_LEAVING_DELAY_PRICE = 0.2
 WEAK_EXPOSURE_RATIO = 0.3  # of the price of a missing second copy, for one that is slow to use
 EXCESS_EXPOSURE_RATIO = 0.05  # of that price, beyond `max_exposure_count`

@@ -14,13 +14,12 @@ from layerpool.client import RefusedError, StreamError, StreamLostError
 from layerpool.environment import get_time_s
 from layerpool.testbed.load.workload import PlannedRequest, Workload
 from layerpool.testbed.reports.records import Outcome, StreamRecord
-from layerpool.testbed.scenario import Event, LengthDistribution
+from layerpool.testbed.scenario import Event
 
 TEMPERATURE = 1.0
 SLOW_READER_PAUSE_S = 30.0
 RETRY_DELAY_S = 1.0
-CALIBRATION_PROMPT_TOKENS = LengthDistribution(median=4, sigma=0.8, max=32)
-CALIBRATION_OUTPUT_TOKENS = LengthDistribution(median=16, sigma=0.5, max=48)
+CALIBRATION_OUTPUT_TOKENS = 16
 
 Result = TypeVar("Result")
 
@@ -96,9 +95,7 @@ class LoadGenerator:
             generator = self._workload.create_generator(f"calibration/{index}")
             await asyncio.sleep(duration_s / 2 * index / client_count)
             while True:
-                lengths = self._workload.draw_lengths(
-                    generator, CALIBRATION_PROMPT_TOKENS, CALIBRATION_OUTPUT_TOKENS
-                )
+                lengths = self._workload.draw_scaled_lengths(generator, CALIBRATION_OUTPUT_TOKENS)
                 request = self._workload.draw_request(generator, lengths, has_interruptions=False)
                 await self._send_request(request, "calibration")
 

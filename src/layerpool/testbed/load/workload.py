@@ -68,6 +68,12 @@ class Workload:
         prompt_length = min(prompt_length, self._max_context_tokens - 1)
         return prompt_length, min(output_length, self._max_context_tokens - prompt_length)
 
+    def draw_scaled_lengths(self, generator: random.Random, output_median: int) -> tuple[int, int]:
+        """Return lengths of at most `output_median` at the median, in the scenario's proportion."""
+        scale = min(output_median / self._load.output_tokens.median, 1.0)
+        prompt_length, output_length = self.draw_lengths(generator)
+        return math.ceil(scale * prompt_length), math.ceil(scale * output_length)
+
     def draw_steady_state_lengths(self, generator: random.Random) -> tuple[int, int]:
         """Return the context and the remaining output of a stream observed at a random time."""
         pairs = [self.draw_lengths(generator) for _ in range(_LENGTH_BIAS_CANDIDATE_COUNT)]

@@ -1,0 +1,79 @@
+"""The prices and the horizon with which plans are scored in each mode."""
+
+from __future__ import annotations
+
+import numpy as np
+
+from layerpool.planner.cost_model import FloatArray
+from layerpool.planner.holdings import claim_plan
+from layerpool.planner.score import VIOLATION_PRICE, PlanScorer, Reservation
+from layerpool.planner.target import Mode, Target
+
+OVERDUE_PRICE = 100.0  # of a layer on a node past its drain timeout; above any loss of throughput
+OVERDUE_MEMORY_PRICE = 10.0  # of a layer's worth of memory that such a layer waits for
+RECOVERY_OVERDUE_PRICE = 1.0  # instead while all streams wait, which is worse than a late drain
+IDLE_HORIZON_S = 3600.0  # while no request waits for the transfers
+
+
+def create_step_scorer(target: Target) -> PlanScorer:
+    """A step may cost some throughput if it frees memory that the target waits for."""
+    snapshot, parameters = target.snapshot, target.snapshot.model.parameters
+    reservations = []
+    if target.routes.decode and not target.is_outdated:
+        claim = claim_plan(snapshot, target.plan, False, False)
+        has_cache = claim.has_cache | snapshot.select_second_copies(0.5 * claim.has_cache)
+        price = parameters.leaving_price if target.is_stalled else parameters.relocation_price
+        if target.has_overdue_owner():
+            price, has_cache = OVERDUE_MEMORY_PRICE, claim.has_cache
+        sizes = snapshot.get_replica_bytes(claim.has_weights, has_cache)
+        reservations.append(Reservation(sizes, max(price, target.predict_gain() / 10)))
+    # A leaving node's layers do not go to their standbys while better owners may become ready.
+    prices = parameters.min_gain * target.get_leaving_ratios() ** 3
+    return PlanScorer(snapshot, 0.0, reservations, _get_leaving_prices(target, prices))
+
+
+def create_target_scorer(target: Target) -> PlanScorer:
+    """The more a delay costs, the shorter the horizon, and the nearer the best plan."""
+    snapshot = target.snapshot
+    view, parameters = snapshot.view, snapshot.model.parameters
+    is_decode, is_prompt = snapshot.get_owner_masks(snapshot.plan)
+    has_copy = is_decode | snapshot.select_second_copies()
+    horizon_s = parameters.horizon_s
+    if target.mode is Mode.RECOVERING:
+        is_only_copy = snapshot.is_cached & (snapshot.is_cached.sum(axis=0) == 1)
+        reservations = [Reservation(is_only_copy * snapshot.cache_bytes, parameters.leaving_price)]
+        horizon_s = parameters.recovery_horizon_s
+    else:
+        # Decode layers cannot leave before the cutover. Second copies and prompt layers can.
+        is_blocked = target.now_s - target.abandoned_at_s < parameters.settling_s
+        relocation_price = (
+            parameters.leaving_price if is_blocked else parameters.copy_relocation_price
+        )
+        # An overdue drain may need a chain of moves, each into the memory that the last freed.
+        chain_price = OVERDUE_MEMORY_PRICE if target.has_overdue_owner() else VIOLATION_PRICE
+        reservations = [
+            Reservation(snapshot.get_replica_bytes(has_weights, has_cache), price)
+            for has_weights, has_cache, price in (
+                (is_decode, is_decode, chain_price),
+                (is_decode, has_copy, relocation_price),
+                (is_decode | is_prompt, has_copy, parameters.relocation_price),
+            )
+        ]
+    is_replay = snapshot.model.layer_factors[1, -1] < snapshot.model.layer_factors[0, -1]
+    if (
+        is_replay
+        or target.mode is Mode.VACATING
+        or snapshot.lost_end_layer
+        or snapshot.has_throttled_owner
+    ):
+        horizon_s = parameters.slowdown_horizon_s
+    if not view.stages or not (view.running_count or view.needs_recovery):
+        horizon_s = IDLE_HORIZON_S
+    leaving_prices = _get_leaving_prices(target, parameters.leaving_price)
+    return PlanScorer(snapshot, horizon_s, reservations, leaving_prices)
+
+
+def _get_leaving_prices(target: Target, initial_price: float | FloatArray) -> FloatArray:
+    overdue_price = RECOVERY_OVERDUE_PRICE if target.mode is Mode.RECOVERING else OVERDUE_PRICE
+    prices = np.where(target.find_overdue_nodes(), overdue_price, initial_price)
+    return prices * ~target.snapshot.is_usable

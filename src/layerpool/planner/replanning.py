@@ -1,0 +1,144 @@
+"""Searches for a step, for the target and for its standbys.
+
+The searches advance by a few steps in each tick, so that they delay no commit. Their results are
+scored again on the newest snapshot before they are used.
+"""
+
+from __future__ import annotations
+
+import logging
+import math
+from collections.abc import Callable, Generator
+
+import numpy as np
+
+from layerpool.planner.cost_model import IntArray
+from layerpool.planner.interface import Routes
+from layerpool.planner.objectives import create_step_scorer, create_target_scorer
+from layerpool.planner.parameters import PlannerParameters
+from layerpool.planner.replicas import place_replicas
+from layerpool.planner.score import PlanScorer
+from layerpool.planner.search import Candidate, search_plan
+from layerpool.planner.starts import apply_ready_moves, create_balanced_plans, repair_plan
+from layerpool.planner.target import Mode, Target
+
+URGENT_STEP_FACTOR = 10  # on the steps of a tick, while streams wait for the search
+FIRST_PLAN_STEP_FACTOR = 4  # on the steps of a search
+
+StepRunner = Callable[[Callable[[], None]], bool]
+"""Runs one step of a search and returns True, or returns False if the search has no time left."""
+
+logger = logging.getLogger(__name__)
+
+
+def run_step_without_limit(run_step: Callable[[], None]) -> bool:
+    run_step()
+    return True
+
+
+class Replanner:
+    def __init__(self, target: Target, parameters: PlannerParameters) -> None:
+        self.step = Routes()  # the best plan without transfers that the last search found
+        self.min_gain = 0.0  # by which a new target must be better
+        self._target = target
+        self._parameters = parameters
+        self._generator = np.random.default_rng(0)
+        self._search: Generator[None, None, None] | None = None
+        self._search_count = 0
+
+    @property
+    def is_searching(self) -> bool:
+        return self._search is not None
+
+    def start_search(self) -> None:
+        self.step, self._search = Routes(), self._run_searches()
+
+    def advance_search(self, try_run_step: StepRunner) -> bool:
+        """Run a few steps, and return whether that has produced a result."""
+        target, step_count = self._target, self._parameters.search_steps_per_tick
+        before = (target.routes, self.step, self.is_searching)
+        if target.mode is Mode.RECOVERING or target.is_outdated:
+            step_count *= URGENT_STEP_FACTOR
+        try:
+            for _ in range(step_count):
+                if self._search is None or not try_run_step(self._search.__next__):
+                    break
+                if before[:2] != (target.routes, self.step):
+                    break
+        except StopIteration:
+            self._search = None
+        except Exception:
+            logger.exception("the search for a better plan failed; the running plan stays")
+            self._search = None
+        return before != (target.routes, self.step, self.is_searching)
+
+    def _run_searches(self) -> Generator[None, None, None]:
+        target = self._target
+        self._search_count += 1
+        if target.mode in (Mode.BALANCING, Mode.VACATING) and (
+            target.is_outdated or not target.is_running
+        ):
+            yield from self._search_step()
+        target.is_outdated &= target.mode is Mode.RECOVERING
+        if target.mode is Mode.FIXED:
+            target.routes = target.snapshot.view.routes
+        elif target.snapshot.view.stages or target.is_outdated or not target.routes.decode:
+            yield from self._search_target()  # a first plan is revised only after an event
+        target.is_outdated = False
+        if target.routes.decode:
+            placement = place_replicas(target.snapshot, target.routes, target.standbys)
+            target.standbys = yield from placement
+
+    def _search_step(self) -> Generator[None, None, None]:
+        snapshot, scorer = self._target.snapshot, create_step_scorer(self._target)
+        ready_plan = apply_ready_moves(snapshot, self._target.plan)
+        starts = [snapshot.plan, ready_plan, np.array([ready_plan[0], snapshot.plan[1]])]
+        self.step = (yield from self._search_routes(scorer, starts, 0.5)).routes
+        yield
+
+    def _search_target(self) -> Generator[None, None, None]:
+        target = self._target
+        snapshot, scorer = target.snapshot, create_target_scorer(target)
+        starts = [
+            repair_plan(scorer, snapshot.model.encode_routes(routes))
+            for routes in (snapshot.view.routes, target.routes)
+            if routes.decode
+        ]
+        step_factor = 1.0 if snapshot.view.stages else FIRST_PLAN_STEP_FACTOR
+        balanced_plans = create_balanced_plans(snapshot, snapshot.standby_mode == "warm")
+        if target.mode is Mode.RECOVERING and not snapshot.lost_end_layer and starts:
+            step_factor = 0.3
+        elif self._search_count % 3 == 0 and not snapshot.has_throttled_owner:
+            starts = []  # a distant plan starts with a lower score, and would never be drawn
+        found = yield from self._search_routes(scorer, starts + balanced_plans, step_factor)
+        self._update_target(found.routes)
+        yield
+
+    def _update_target(self, found: Routes) -> None:
+        """An incumbent stays unless it is clearly worse, so that its transfers are not in vain."""
+        target, scorer = self._target, create_target_scorer(self._target)
+        running, incumbent = target.snapshot.view.routes, target.routes
+        min_gain = 0.0 if target.mode is Mode.RECOVERING and running.decode else self.min_gain
+        running_score, incumbent_score = map(scorer.score_routes, (running, incumbent))
+        kept = (incumbent_score + min_gain / 2, incumbent)
+        if incumbent == running or incumbent_score < running_score:
+            kept = (running_score + min_gain, running)
+        score, routes = max(kept, (scorer.score_routes(found), found), key=lambda pair: pair[0])
+        target.routes = routes if score > -math.inf else Routes()
+        if target.routes not in (incumbent, running):
+            logger.info("preparing the plan %s", target.routes.describe())
+            target.revised_at_s = target.now_s if incumbent.decode else -math.inf
+
+    def _search_routes(
+        self, scorer: PlanScorer, starts: list[IntArray], step_factor: float
+    ) -> Generator[None, None, Candidate]:
+        """Search with and without a prompt route; the running plan's kind gets more steps."""
+        snapshot = scorer.snapshot
+        step_count = step_factor * self._parameters.search_steps_per_node * len(snapshot.nodes)
+        is_preferred = bool(snapshot.view.prompt_stages) or not snapshot.view.stages
+        candidates = []
+        for has_prompt_route in (False, True)[: 1 + (snapshot.standby_mode == "warm")]:
+            count = int(step_count if has_prompt_route or not is_preferred else step_count / 6) + 2
+            search = search_plan(scorer, starts, has_prompt_route, count, self._generator)
+            candidates.append((yield from search))
+        return max(candidates, key=lambda candidate: candidate.score)

@@ -1,0 +1,166 @@
+"""The target plan, and how far the pipeline has come on the way to it."""
+
+from __future__ import annotations
+
+import math
+from enum import Enum
+
+import numpy as np
+
+from layerpool.planner.cost_model import BoolArray, FloatArray, IntArray
+from layerpool.planner.interface import Routes
+from layerpool.planner.parameters import PlannerParameters
+from layerpool.planner.replicas import Standbys, create_standby_masks
+from layerpool.planner.snapshot import Snapshot
+
+MIN_PROGRESS_RATIO = 0.02  # of a layer's weights
+
+
+class Mode(Enum):
+    FIXED = "fixed"  # the running plan is valid, and rebalancing is off
+    BALANCING = "balancing"  # the running plan is valid, and stays unless another gains enough
+    VACATING = "vacating"  # it runs, but uses a leaving node or lacks memory for the cache
+    RECOVERING = "recovering"  # it cannot run
+
+
+class Target:
+    """Searches set `routes` and `standbys`. `record_snapshot` derives everything else."""
+
+    def __init__(self, parameters: PlannerParameters) -> None:
+        self.routes = Routes()  # the running plan if none is better; empty until one is found
+        self.standbys: Standbys = []
+        self.mode = Mode.RECOVERING
+        self.is_outdated = False  # `routes` is older than the last event
+        self.may_evict = False  # it takes memory from second copies
+        self.now_s = 0.0
+        self.changed_at_s = 0.0  # when the mode or the pool last changed
+        self.abandoned_at_s = -math.inf  # when a target last made no progress
+        self.revised_at_s = -math.inf  # when one target last replaced another
+        self._parameters = parameters
+        self._snapshot: Snapshot | None = None
+        self._missing_bytes = math.inf  # of the target and its second copies
+        self._transferred_at_s = 0.0  # when that last fell, or the pool changed
+        self._progress_at_s = 0.0  # the same, or when the target last had nothing to wait for
+        self._leaving_since_s: dict[str, float] = {}
+        self._stalled_names: set[str] = set()  # leaving nodes that wait for no better owner
+
+    @property
+    def snapshot(self) -> Snapshot:
+        assert self._snapshot is not None
+        return self._snapshot
+
+    @property
+    def plan(self) -> IntArray:
+        return self.snapshot.model.encode_routes(self.routes)
+
+    @property
+    def is_running(self) -> bool:
+        return self.routes == self.snapshot.view.routes
+
+    @property
+    def is_stalled(self) -> bool:
+        return self.now_s - self._progress_at_s > self._parameters.return_timeout_s
+
+    def record_snapshot(self, now_s: float, snapshot: Snapshot, has_event: bool) -> bool:
+        """Return whether an event, a new mode or a new running plan calls for a new search."""
+        previous, self._snapshot, self.now_s = self._snapshot, snapshot, now_s
+        self._leaving_since_s = {
+            node.name: self._leaving_since_s.get(node.name, now_s)
+            for node in snapshot.nodes
+            if node.is_leaving
+        }
+        previous_mode, self.mode = self.mode, _get_mode(snapshot)
+        if has_changed := has_event or self.mode is not previous_mode:
+            self.changed_at_s = self._progress_at_s = self._transferred_at_s = now_s
+            self.is_outdated = True
+        if not self.routes.get_layers().keys() <= snapshot.view.nodes.keys():
+            self.routes = Routes()
+        self._record_progress()
+        self._update_eviction()
+        return has_changed or bool(previous and previous.view.routes != snapshot.view.routes)
+
+    def _record_progress(self) -> None:
+        snapshot, view = self.snapshot, self.snapshot.view
+        is_decode, is_prompt = snapshot.get_owner_masks(self.plan)
+        weight_bytes = snapshot.missing_weight_bytes + ~snapshot.is_loaded * snapshot.weight_bytes
+        is_second = create_standby_masks(snapshot, self.standbys)[0] & (not view.needs_recovery)
+        missing_bytes = weight_bytes[is_decode | is_prompt].sum()
+        missing_bytes += snapshot.missing_cache_bytes[is_decode | is_second].sum()
+        # The backlog of a cache that is not being copied grows, which is no progress.
+        min_bytes = MIN_PROGRESS_RATIO * snapshot.weight_bytes.mean()
+        has_progress = missing_bytes < self._missing_bytes - min_bytes
+        if has_progress or missing_bytes > self._missing_bytes:
+            self._missing_bytes = missing_bytes
+        if has_progress or self.is_running or view.pinned_holdings:
+            self._progress_at_s = self.now_s
+        if has_progress:
+            self._transferred_at_s = self.now_s
+        self._stalled_names.intersection_update(self._leaving_since_s)
+        if self.now_s - self._transferred_at_s > self._parameters.stall_timeout_s:
+            self._stalled_names.update(self._leaving_since_s)
+
+    def _update_eviction(self) -> None:
+        """A target that waits for memory takes it from second copies, or is given up."""
+        if self.is_running:
+            self.may_evict = False
+        elif self.mode is Mode.RECOVERING or self.has_overdue_owner():
+            self.may_evict = True
+        elif self.now_s - self._progress_at_s > self._parameters.stall_timeout_s:
+            self._progress_at_s = self.now_s
+            has_evicted = self.may_evict and self.mode is Mode.BALANCING
+            self.may_evict = self.is_urgent() and not has_evicted
+            if not self.may_evict:
+                self.routes, self.abandoned_at_s = self.snapshot.view.routes, self.now_s
+        else:
+            self.may_evict = (self.may_evict and self.is_urgent()) or self.is_critical()
+
+    def predict_gain(self) -> float:
+        """Return the share of throughput that the target adds to the running plan."""
+        snapshot = self.snapshot
+        if self.is_running or not (self.routes.decode and snapshot.prediction):
+            return 0.0
+        cycle_s = snapshot.model.predict_routes(self.routes).cycle_s
+        return math.log(snapshot.prediction.cycle_s / cycle_s)
+
+    def is_critical(self) -> bool:
+        """Such a target goes before second copies, in memory and on the links."""
+        return self.predict_gain() > self._parameters.critical_gain
+
+    def is_urgent(self) -> bool:
+        """Decode layers may leave a throttled node in several small steps, each of them urgent."""
+        if self.mode is Mode.VACATING:
+            return True
+        if self.snapshot.has_throttled_owner:
+            return self.predict_gain() > self._parameters.overlap_gain
+        return self.predict_gain() > self._parameters.urgent_gain
+
+    def has_overdue_owner(self) -> bool:
+        """Whether a node that should have left owns layers, although the others can hold them."""
+        snapshot = self.snapshot
+        is_overdue = self.find_overdue_nodes() & ~snapshot.is_usable
+        return self.mode is Mode.VACATING and bool(is_overdue[snapshot.plan].any())
+
+    def find_overdue_nodes(self) -> BoolArray:
+        is_stalled = [name in self._stalled_names for name in self.snapshot.model.nodes]
+        return (self.get_leaving_ratios() > 1) | is_stalled
+
+    def get_leaving_ratios(self) -> FloatArray:
+        """Return the share of its timeout that each node has used; 0 unless it is leaving."""
+        parameters = self._parameters
+        return np.array(
+            [
+                (self.now_s - self._leaving_since_s.get(node.name, self.now_s))
+                / (parameters.pause_timeout_s if node.is_paused else parameters.drain_timeout_s)
+                for node in self.snapshot.nodes
+            ]
+        )
+
+
+def _get_mode(snapshot: Snapshot) -> Mode:
+    view = snapshot.view
+    if view.needs_recovery:
+        return Mode.RECOVERING
+    min_count = min(snapshot.token_count, view.desired_cache_token_count)
+    if not snapshot.is_usable[snapshot.plan].all() or snapshot.count_capacity() < min_count:
+        return Mode.VACATING
+    return Mode.BALANCING if view.is_rebalancing_enabled else Mode.FIXED
