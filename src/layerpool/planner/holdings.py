@@ -35,15 +35,18 @@ def claim_plan(snapshot: Snapshot, plan: IntArray, is_urgent: bool, is_required:
 
 
 def rank_moves(snapshot: Snapshot, target: IntArray) -> FloatArray:
-    """Rank the transfers for `target`: first those that relieve the busiest or a leaving node."""
+    """Rank the transfers for `target`: those that relieve a busy or leaving node soonest."""
     ranks = np.zeros(snapshot.is_loaded.shape)
     if prediction := snapshot.prediction:
+        missing_bytes = snapshot.missing_weight_bytes + snapshot.missing_cache_bytes
+        missing_ratios = missing_bytes / (snapshot.weight_bytes + snapshot.cache_bytes)
         layer_counts = snapshot.get_owner_masks(snapshot.plan).sum(axis=2)
         layer_s = prediction.busy_s / np.maximum(layer_counts, 1)
         busy_s = prediction.busy_s.sum(axis=0) + prediction.cycle_s / 2 * ~snapshot.is_usable
         for route, layer in np.argwhere((target != snapshot.plan) & (target >= 0)):
             source, node = snapshot.plan[route, layer], target[route, layer]
-            ranks[node, layer] = min(ranks[node, layer], -busy_s[source])
+            rank = -busy_s[source] / (1 + missing_ratios[node, layer])
+            ranks[node, layer] = min(ranks[node, layer], rank)
             busy_s[source] -= layer_s[route, source]
     return ranks
 
@@ -104,6 +107,9 @@ def claim_replicas(
             is_near = is_near | np.pad(is_near[:, :-1], ((0, 0), (1, 0)))
             yield Claim(is_near & (snapshot.is_stored | (not snapshot.view.running_count)), nothing)
         yield Claim(snapshot.is_loaded & snapshot.is_usable[:, None], nothing)
+    if snapshot.view.running_count:  # a later target is likely to need what an earlier one began
+        is_started = snapshot.create_mask(node.received_weight_bytes for node in snapshot.nodes)
+        yield Claim(is_started & snapshot.is_usable[:, None], nothing)
 
 
 def _claim_distant_weights(snapshot: Snapshot, has_cache: BoolArray) -> Claim:
