@@ -19,11 +19,20 @@ from layerpool.planner.parameters import PlannerParameters
 from layerpool.planner.replicas import place_replicas
 from layerpool.planner.score import PlanScorer
 from layerpool.planner.search import Candidate, search_plan
-from layerpool.planner.starts import apply_ready_moves, create_balanced_plans, repair_plan
+from layerpool.planner.starts import (
+    apply_ready_moves,
+    create_balanced_plans,
+    repair_plan,
+    vacate_throttled_nodes,
+)
 from layerpool.planner.target import Mode, Target
 
 URGENT_STEP_FACTOR = 10  # on the steps of a tick, while streams wait for the search
-FIRST_PLAN_STEP_FACTOR = 4  # on the steps of a search
+# On the steps of a search, as compared with one for a target.
+FIRST_PLAN_STEP_FACTOR = 4.0
+STEP_FACTOR = 0.5
+FAILOVER_STEP_FACTOR = 0.3
+QUICK_STEP_FACTOR = 0.03  # for the first step after a slowdown, which must fit into one tick
 
 StepRunner = Callable[[Callable[[], None]], bool]
 """Runs one step of a search and returns True, or returns False if the search has no time left."""
@@ -78,7 +87,9 @@ class Replanner:
         if target.mode in (Mode.BALANCING, Mode.VACATING) and (
             target.is_outdated or not target.is_running
         ):
-            yield from self._search_step()
+            if target.is_outdated and target.snapshot.has_throttled_owner:
+                yield from self._search_step(QUICK_STEP_FACTOR)
+            yield from self._search_step(STEP_FACTOR)
         target.is_outdated &= target.mode is Mode.RECOVERING
         if target.mode is Mode.FIXED:
             target.routes = target.snapshot.view.routes
@@ -89,11 +100,12 @@ class Replanner:
             placement = place_replicas(target.snapshot, target.routes, target.standbys)
             target.standbys = yield from placement
 
-    def _search_step(self) -> Generator[None, None, None]:
+    def _search_step(self, step_factor: float) -> Generator[None, None, None]:
         snapshot, scorer = self._target.snapshot, create_step_scorer(self._target)
         ready_plan = apply_ready_moves(snapshot, self._target.plan)
         starts = [snapshot.plan, ready_plan, np.array([ready_plan[0], snapshot.plan[1]])]
-        self.step = (yield from self._search_routes(scorer, starts, 0.5)).routes
+        starts.append(vacate_throttled_nodes(snapshot))
+        self.step = (yield from self._search_routes(scorer, starts, step_factor)).routes
         yield
 
     def _search_target(self) -> Generator[None, None, None]:
@@ -107,7 +119,7 @@ class Replanner:
         step_factor = 1.0 if snapshot.view.stages else FIRST_PLAN_STEP_FACTOR
         balanced_plans = create_balanced_plans(snapshot, snapshot.standby_mode == "warm")
         if target.mode is Mode.RECOVERING and not snapshot.lost_end_layer and starts:
-            step_factor = 0.3
+            step_factor = FAILOVER_STEP_FACTOR
         elif self._search_count % 3 == 0 and not snapshot.has_throttled_owner:
             starts = []  # a distant plan starts with a lower score, and would never be drawn
         found = yield from self._search_routes(scorer, starts + balanced_plans, step_factor)

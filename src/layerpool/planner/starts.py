@@ -33,6 +33,19 @@ def repair_plan(scorer: PlanScorer, plan: IntArray) -> IntArray:
     return plan
 
 
+def vacate_throttled_nodes(snapshot: Snapshot) -> IntArray:
+    """Return the running plan with the decode layers of throttled nodes on their ready standbys."""
+    is_degraded = snapshot.model.is_degraded
+    is_ready = snapshot.is_loaded & snapshot.is_cached & (snapshot.is_usable > is_degraded)[:, None]
+    plan = snapshot.plan.copy()
+    counts = np.bincount(plan[0], minlength=len(is_degraded))
+    for layer in np.flatnonzero(is_degraded[plan[0]] & is_ready.any(axis=0)):
+        loads = np.where(is_ready[:, layer], (counts + 1) * snapshot.model.node_factors, np.inf)
+        plan[0, layer] = node = loads.argmin()
+        counts[node] += 1
+    return plan
+
+
 def apply_ready_moves(snapshot: Snapshot, target: IntArray) -> IntArray:
     """Return the running plan with those owners of `target` that need no transfer."""
     layers = np.arange(target.shape[1])

@@ -18,10 +18,16 @@ RECENT_JOB_COUNT = 3
 class SlowdownDetector:
     def __init__(self) -> None:
         self._durations_s: deque[float] = deque(maxlen=RECENT_JOB_COUNT)
+        self._last_end = (-1, 0)  # microbatch id and end layer
 
     def record_job(self, job: Job) -> None:
-        if not job.microbatch.is_background:
-            self._durations_s.append(sum(job.layer_durations_s))
+        """The slices of a stage count as one job."""
+        microbatch, duration_s = job.microbatch, sum(job.layer_durations_s)
+        if not microbatch.is_background:
+            if self._last_end == (microbatch.microbatch_id, microbatch.next_layer):
+                duration_s += self._durations_s.pop()
+            self._durations_s.append(duration_s)
+            self._last_end = (microbatch.microbatch_id, job.end_layer)
 
     def estimate_backlog_s(self, microbatches: list[Microbatch]) -> float:
         """Return the time that `microbatches` take here, without those in the background."""

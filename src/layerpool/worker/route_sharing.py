@@ -13,6 +13,8 @@ MIN_PROMPT_SHARE = 0.15
 DECODE_BACKLOGS_S, DEFERRED_SHARES = (0.1, 0.3, 1.0, 1.3), (0.5, 0.15, 0.15, 0.05)
 """Deferred rows get what the decodes can afford, because the leader issues no prefill meanwhile."""
 SLICE_DURATION_S = 0.01
+MAX_QUEUED_DECODE_S, MAX_DECODE_SLICE_S = 0.1, 0.25
+"""A cutover cannot reroute a job, so a long one is sliced, and created only when it can start."""
 
 
 class RouteSharing:
@@ -22,6 +24,7 @@ class RouteSharing:
         self.is_decode_owner = False  # in any live plan
         self._prompt_credit_s = 0.0  # while positive, the next slice precedes all decode jobs
         self._prompt_layer_s = math.inf  # duration of one layer in the last background job
+        self._decode_layer_s = 1e-9  # the same in the last other job
 
     def get_rank(self, microbatch: Microbatch) -> tuple[bool, int]:
         return microbatch.is_background != (self._prompt_credit_s > 0), microbatch.microbatch_id
@@ -30,7 +33,14 @@ class RouteSharing:
         self, microbatch: Microbatch, stage_end_layer: int, jobs: list[Job]
     ) -> int | None:
         """Return the end layer of the next job of `microbatch`, or None if it waits for `jobs`."""
-        if not microbatch.is_background or not self.is_decode_owner:
+        if not microbatch.is_background:
+            duration_s = (stage_end_layer - microbatch.next_layer) * self._decode_layer_s
+            is_busy = any(not job.microbatch.is_background for job in jobs)
+            if is_busy and duration_s > MAX_QUEUED_DECODE_S:
+                return None
+            layer_count = max(1, int(MAX_DECODE_SLICE_S / self._decode_layer_s))
+            return min(microbatch.next_layer + layer_count, stage_end_layer)
+        if not self.is_decode_owner:
             return stage_end_layer
         if any(job.microbatch.is_background or self._prompt_credit_s <= 0 for job in jobs):
             return None
@@ -45,7 +55,9 @@ class RouteSharing:
         if job.microbatch.is_background:
             self._prompt_layer_s = duration_s / len(job.layers)
             self._prompt_credit_s = max(self._prompt_credit_s, 0.0) - duration_s
-        elif any(microbatch.is_background for microbatch in queued):
+            return
+        self._decode_layer_s = duration_s / len(job.layers)
+        if any(microbatch.is_background for microbatch in queued):
             share = MIN_PROMPT_SHARE
             if any(microbatch.is_deferred for microbatch in queued):
                 share = float(np.interp(backlog_s, DECODE_BACKLOGS_S, DEFERRED_SHARES))
