@@ -25,6 +25,7 @@ from layerpool.protocol.measurements import ProbeResult, StageSample
 from layerpool.settings import StandbyMode
 
 EVALUATION_INTERVAL_S = 0.5
+MOVING_SEARCH_INTERVAL_S = 4.0
 MAX_SEARCH_INTERVAL_S = 30.0  # reached long after the last change
 MAX_PROBE_BIAS = 2.0  # of a throttled node's probed speed over its speed under traffic
 REPLAY_PROMPT_RATIO = 12.0  # replayed tokens for each generated one
@@ -247,11 +248,13 @@ class PipelinePlanner:
 
     def _schedule_search(self, now_s: float, has_changed: bool) -> None:
         """The search is random, so it is repeated, most often right after a change."""
-        replanner = self._replanner
-        if self.is_moving() or self._target.has_overdue_owner():
-            self._moved_at_s = now_s
-        age_s = now_s - max(self._moved_at_s, self._event_at_s)
-        is_due = now_s - self._searched_at_s > min(1 + age_s / 2, MAX_SEARCH_INTERVAL_S)
+        replanner, target = self._replanner, self._target
+        interval_s = 1 + (now_s - max(self._moved_at_s, self._event_at_s)) / 2
+        if target.has_overdue_owner() or target.is_stalled or target.is_critical():
+            interval_s = 1.0
+        elif not target.is_running:  # only a search finds the parts that are ready
+            interval_s = min(interval_s, MOVING_SEARCH_INTERVAL_S)
+        is_due = now_s - self._searched_at_s > min(interval_s, MAX_SEARCH_INTERVAL_S)
         if has_changed or (is_due and not replanner.is_searching):
             replanner.start_search()
         if replanner.is_searching:
