@@ -37,6 +37,7 @@ class Prediction(NamedTuple):
     smooth_cycle_s: FloatArray  # a longer time, which falls with the load of any busy node
     busy_s: FloatArray  # `[route, node, plan]`: of one cycle
     link_s: FloatArray  # `[outgoing or incoming, node, plan]`: without what standbys receive
+    hop_overhead_s: FloatArray  # the decode route's latency in hops and behind prompt chunks
 
 
 class NodeSums:
@@ -193,6 +194,7 @@ class CostModel:
             (totals_s * smooth_norms / contentions).min(axis=0),
             np.array([decode_s, prompt_s]),
             link_s[:, best, :, columns].transpose(1, 2, 0),
+            overhead_s[best, 0, columns],
         )
 
     def get_timings(self, routes: Routes) -> list[PipelineTiming]:
@@ -210,6 +212,7 @@ class CostModel:
             hops_s = [max(pair) for pair in pairwise(links_s.tolist())]
             # Decodes go first, so prompts reduce only their rate, and not their latency.
             total_factor = (factors / shares[indexes] if route else factors).sum()
+            overhead_s = self.hop_overheads_s[indexes].sum() if route else prediction.hop_overhead_s
             timings.append(
                 PipelineTiming(
                     cost=self.cost,
@@ -219,7 +222,7 @@ class CostModel:
                     total_factor=float(total_factor),
                     slowest_hop_token_s=max(hops_s, default=0.0),
                     total_hop_token_s=sum(hops_s),
-                    hop_overhead_s=float(self.hop_overheads_s[indexes].sum()),
+                    hop_overhead_s=float(overhead_s),
                     stage_factors=tuple(zip(stages, factors.tolist(), strict=True)),
                 )
             )
