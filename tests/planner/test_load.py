@@ -15,3 +15,13 @@ def test_first_measurements_replace_the_nominal_context_length():
     for step in range(10):
         estimator.record_view(step, replace(view, context_token_count=240_000))
     assert estimator.get_load(1).context_tokens == pytest.approx(2400)
+
+
+def test_the_cache_that_new_streams_fill_does_not_lower_the_prompt_ratio():
+    estimator = LoadEstimator(PlannerParameters())
+    for time_s in range(60):
+        cached_count = 2000 * min(time_s, 6)
+        view = PipelineView({}, (), False, {}, cached_count, cached_count, 400, True)
+        counts = {"generated_token_count": 500 * time_s, "computed_token_count": 925 * time_s}
+        estimator.record_view(time_s, replace(view, **counts))
+        assert estimator.get_load(1).prompt_ratio == pytest.approx(0.85)

@@ -149,7 +149,11 @@ class Replanner:
         step_count = step_factor * self._parameters.search_steps_per_node * len(snapshot.nodes)
         is_preferred = bool(snapshot.view.prompt_stages) or not snapshot.view.stages
         candidates = []
-        for has_prompt_route in (False, True)[: 1 + (snapshot.standby_mode == "warm")]:
+        route_counts = [1, 2] if snapshot.standby_mode == "warm" else [1]
+        if snapshot.has_throttled_owner and snapshot.view.prompt_stages:
+            route_counts = [2]  # the chunks of a dropped route would stay on the throttled node
+        for route_count in route_counts:
+            has_prompt_route = route_count == 2
             count = int(step_count if has_prompt_route or not is_preferred else step_count / 6) + 2
             search = search_plan(scorer, starts, has_prompt_route, count, self._generator)
             candidates.append((yield from search))

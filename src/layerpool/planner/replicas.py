@@ -133,7 +133,7 @@ class _Placer:
             outgoing_shares = self._link_shares[0, prompt_owner] + prompt_shares
             shares = np.maximum(np.maximum(incoming_shares, outgoing_shares), decode_share)
             is_allowed &= shares <= model.parameters.replication_link_share
-            is_allowed &= ~is_new | (not snapshot.view.running_count)  # it would slow the streams
+            is_allowed &= ~is_new | self._is_settled
         if not is_allowed.any():
             return None
         costs = self._compute_failover_costs(layer) + self._copy_costs[:, layer]

@@ -12,6 +12,7 @@ from layerpool.planner.parameters import PlannerParameters
 
 MIN_MEASURED_S = 8.0  # of load, before the measured stream count replaces the nominal one
 PRIOR_RATIO = 0.02  # of `load_average_tokens`: the evidence for the nominal prompt ratio
+RISE_RATIO = 1.1  # of the streams over their last peak; no tokens count for a while after it
 CHANGE_RATIO = 1.25  # a smaller change of the stream count or the tokens per cycle is no event
 
 
@@ -28,6 +29,7 @@ class LoadEstimator:
         self._parameters = parameters
         self._previous: tuple[float, PipelineView] | None = None
         self._measured_s = 0.0
+        self._risen_at_s = self._peak_count = 0.0
         self._stream_counts = WindowMaximum(parameters.load_window_s)
         self._prompt_sum = self._generated_sum = 0.0
         self._context_tokens = float(ATTENDED_TOKEN_COUNT)
@@ -42,13 +44,11 @@ class LoadEstimator:
         self._previous = (now_s, view)
         if view.needs_recovery or view.replay_token_count > view.cache_token_count / 10:
             return
-        # A rising load begins with prompts. The entries that finished streams free lack that bias.
-        generated_count = view.generated_token_count - previous.generated_token_count
-        freed_count = view.computed_token_count - previous.computed_token_count
-        freed_count -= view.cache_token_count - previous.cache_token_count
-        decay = math.exp(-generated_count / self._parameters.load_average_tokens)
-        self._generated_sum = self._generated_sum * decay + generated_count
-        self._prompt_sum = self._prompt_sum * decay + freed_count - generated_count
+        if view.running_count + view.waiting_count > RISE_RATIO * self._peak_count:
+            self._risen_at_s = self._measured_s
+            self._peak_count = view.running_count + view.waiting_count
+        if self._measured_s - self._risen_at_s > MIN_MEASURED_S:
+            self._record_tokens(previous, view)
         if view.running_count:
             elapsed_s = min(now_s - previous_s, 1.0)
             self._measured_s += elapsed_s
@@ -60,6 +60,15 @@ class LoadEstimator:
             # A long queue says little about the number of streams that will run at once.
             count = view.running_count + min(view.waiting_count, view.running_count)
             self._stream_counts.record_value(self._measured_s, count)
+
+    def _record_tokens(self, previous: PipelineView, view: PipelineView) -> None:
+        """Prompts arrive in bursts, so they count when their streams end and free their entries."""
+        generated_count = view.generated_token_count - previous.generated_token_count
+        freed_count = view.computed_token_count - previous.computed_token_count
+        freed_count -= view.cache_token_count - previous.cache_token_count
+        decay = math.exp(-generated_count / self._parameters.load_average_tokens)
+        self._generated_sum = self._generated_sum * decay + generated_count
+        self._prompt_sum = self._prompt_sum * decay + freed_count - generated_count
 
     def get_load(self, node_count: int) -> Load:
         parameters = self._parameters
