@@ -30,9 +30,10 @@ from layerpool.planner.target import Mode, Target
 URGENT_STEP_FACTOR = 10  # on the steps of a tick, while streams wait for the search
 # On the steps of a search, as compared with one for a target.
 FIRST_PLAN_STEP_FACTOR = 4.0
-STEP_FACTOR = 0.5
+STEP_FACTOR = 2.0  # a part of the target may gain only with a chain of further moves
+FIRST_STEP_FACTOR = 0.5  # right after an event, when the target's search waits for it
 FAILOVER_STEP_FACTOR = 0.3
-QUICK_STEP_FACTOR = 0.03  # for the first step after a slowdown, which must fit into one tick
+QUICK_STEP_FACTOR = 0.03  # before that after a slowdown, so that it fits into one tick
 
 StepRunner = Callable[[Callable[[], None]], bool]
 """Runs one step of a search and returns True, or returns False if the search has no time left."""
@@ -89,7 +90,7 @@ class Replanner:
         ):
             if target.is_outdated and target.snapshot.has_throttled_owner:
                 yield from self._search_step(QUICK_STEP_FACTOR)
-            yield from self._search_step(STEP_FACTOR)
+            yield from self._search_step(FIRST_STEP_FACTOR if target.is_outdated else STEP_FACTOR)
         target.is_outdated &= target.mode is Mode.RECOVERING
         if target.mode is Mode.FIXED:
             target.routes = target.snapshot.view.routes
