@@ -132,8 +132,9 @@ class _Placer:
         if rank:
             outgoing_shares = self._link_shares[0, prompt_owner] + prompt_shares
             shares = np.maximum(np.maximum(incoming_shares, outgoing_shares), decode_share)
-            is_allowed &= shares <= model.parameters.replication_link_share
-            is_allowed &= ~is_new | self._is_settled
+            is_kept = model.is_degraded & is_existing  # so that it can take its layers back
+            is_allowed &= (shares <= model.parameters.replication_link_share) | is_kept
+            is_allowed &= ~is_new | (not snapshot.view.running_count)  # it would slow the streams
         if not is_allowed.any():
             return None
         costs = self._compute_failover_costs(layer) + self._copy_costs[:, layer]
