@@ -210,12 +210,15 @@ def test_the_old_and_the_new_layers_of_a_cutover_fit_together(index):
     """Otherwise the cache capacity falls until the cutover settles, which preempts streams."""
     pool = Pool([(speed, 19) for speed, _ in EIGHT_NODES], 24, 160).run(20)
     old_routes = pool.routes
+    for name, layers in old_routes.get_layers().items():
+        pool.nodes[name].loaded |= {max(min(layers) - 1, 0), min(max(layers) + 1, 23)}
+    token_count = pool.planner._snapshot.token_count  # with the reserve
     pool.throttle_node(f"node-{index:02}", 0.25)
-    old_holdings, new_holdings = map(get_owned_holdings, (old_routes, pool.run(1).routes))
+    old_holdings, new_holdings = map(get_owned_holdings, (old_routes, pool.run(0.1).routes))
     for name, new in new_holdings.items():
         old = old_holdings.get(name, {})
         holdings = [Holding(layer, old.get(layer) or new.get(layer)) for layer in old | new]
-        sizes = [get_holding_bytes(pool.manifest, held, pool.token_count) for held in holdings]
+        sizes = [get_holding_bytes(pool.manifest, held, token_count) for held in holdings]
         assert sum(sizes) <= pool.nodes[name].memory_bytes
 
 
@@ -240,7 +243,7 @@ def test_a_former_prompt_owner_keeps_its_layers_until_the_cutover_has_settled():
         pool.run(0.1)
 
 
-def test_nodes_that_enroll_before_the_first_plan_download_few_layers_in_vain():
+def test_nodes_that_enroll_before_the_first_plan_download_few_unused_layers():
     pool = Pool(EIGHT_NODES[:2], 24, 128)
     pool.now_s = 0.1  # the transfers take time from the start
     for index, node in enumerate(EIGHT_NODES[2:]):

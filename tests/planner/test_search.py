@@ -10,10 +10,11 @@ from layerpool.planner.cost_model import NodeSums
 from layerpool.planner.cutover import select_failover
 from layerpool.planner.parameters import PlannerParameters
 from layerpool.planner.replanning import Replanner, run_step_without_limit
-from layerpool.planner.score import PlanScorer
+from layerpool.planner.score import VIOLATION_PRICE, PlanScorer
 from layerpool.planner.search import _draw_neighbours
-from layerpool.planner.starts import repair_plan
+from layerpool.planner.starts import repair_plan, vacate_throttled_nodes
 from layerpool.planner.target import Mode, Target
+from layerpool.protocol.plans import create_stages
 from tests.planner.pools import Pool
 
 
@@ -79,13 +80,65 @@ def test_a_repair_replaces_only_the_absent_owners():
     assert (repaired == plan)[plan >= 0].all()
 
 
+def create_throttled_snapshot(speeds, decode_owners, throttled_indexes=(0,)):
+    """Every node is a ready standby of every layer, and the first one owns the prompt route."""
+    snapshot = create_loaded_snapshot(speeds, len(decode_owners))
+    names = snapshot.model.nodes
+    view = replace(
+        snapshot.view,
+        stages=create_stages(names[index] for index in decode_owners),
+        prompt_stages=create_stages([names[0]] * len(decode_owners)),
+        needs_recovery=False,
+    )
+    is_degraded = np.isin(range(len(names)), throttled_indexes)
+    return replace(snapshot, view=view, model=replace(snapshot.model, is_degraded=is_degraded))
+
+
+@pytest.mark.parametrize(
+    ("speeds", "throttled_indexes", "expected_owners"),
+    [
+        ((1, 1, 1), (), [0, 0, 0, 0, 1, 1]),
+        ((1, 1, 1), (0,), [2, 2, 1, 2, 1, 1]),
+        ((1, 1, 0.1), (0,), [1, 1, 1, 1, 1, 1]),
+        ((1, 1, 0.1), (0, 1), [2, 2, 2, 2, 2, 2]),
+        ((1, 1, 1), (0, 1, 2), [0, 0, 0, 0, 1, 1]),
+    ],
+)
+def test_decode_layers_of_throttled_nodes_go_to_the_least_loaded_standbys(
+    speeds, throttled_indexes, expected_owners
+):
+    snapshot = create_throttled_snapshot(speeds, [0, 0, 0, 0, 1, 1], throttled_indexes)
+    assert vacate_throttled_nodes(snapshot).tolist() == [expected_owners, [0] * 6]
+    assert snapshot.plan[0].tolist() == [0, 0, 0, 0, 1, 1]
+
+
+def test_a_throttled_node_keeps_the_layers_that_have_no_ready_standby():
+    """The standby lacks the weights of layer 0, the cache of layer 1, and entries of layer 2."""
+    snapshot = create_throttled_snapshot([1, 1], [0] * 4)
+    backlogs = {0: 0, 2: snapshot.view.cache_token_count, 3: 0}
+    snapshot = replace_nodes(
+        snapshot, ["node-01"], loaded_layers=frozenset({1, 2, 3}), cache_backlogs=backlogs
+    )
+    assert vacate_throttled_nodes(snapshot)[0].tolist() == [0, 0, 0, 1]
+
+
+def test_a_leaving_node_gets_no_layer_of_a_throttled_node():
+    snapshot = create_throttled_snapshot([1, 1, 0.1], [0] * 4)
+    snapshot = replace(snapshot, is_usable=np.array([True, False, True]))
+    assert vacate_throttled_nodes(snapshot)[0].tolist() == [2] * 4
+
+
 def test_only_the_decode_route_waits_for_the_cache():
     snapshot = Pool([(1, 64), (0.1, 64)], 4, 8).run(20).planner._snapshot
     snapshot = replace_nodes(snapshot, ["node-01"], loaded_layers=range(4), cache_backlogs={})
     assert (snapshot.plan[0] == 0).all()
     decode_s, prompt_s = create_scorer(snapshot).ready_s[:, 1]
-    assert (decode_s > 0).all()
+    assert snapshot.missing_cache_bytes[1].all()
+    assert decode_s == pytest.approx(snapshot.missing_cache_bytes[1] / snapshot.copy_rates[1, 1])
     assert (prompt_s == 0).all()
+    plans = np.array([[[0] * 4, [1] * 4], [[1] * 4, [0] * 4]])
+    scores = create_scorer(snapshot).score_plans(plans, True)[0]
+    assert (scores < -VIOLATION_PRICE / 2).tolist() == [False, True]
 
 
 def test_a_plan_whose_layers_have_no_room_for_a_second_copy_has_a_lower_score():

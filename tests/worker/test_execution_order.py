@@ -4,6 +4,7 @@ from types import SimpleNamespace
 from unittest import mock
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from layerpool.models.interface import SamplingParameters
@@ -11,8 +12,9 @@ from layerpool.protocol.messages import Microbatch, Revocation, Row
 from layerpool.protocol.plans import Stage
 from layerpool.protocol.routes import Route
 from layerpool.worker.cache.paged import PagedCache
+from layerpool.worker.deferral import SlowdownDetector
 from layerpool.worker.node import WorkerNode
-from layerpool.worker.route_sharing import MIN_PROMPT_SHARE
+from layerpool.worker.route_sharing import MAX_DECODE_SLICE_S, MAX_QUEUED_DECODE_S, MIN_PROMPT_SHARE
 from tests.worker.test_fence import create_assignment
 
 LAYER_COUNT = 4
@@ -97,6 +99,79 @@ def test_microbatch_from_the_owner_of_the_other_route_is_refused():
     assert (worker.node.rejected_frame_count, worker.node.jobs) == (1, [])
     worker.node.handle_microbatch(Microbatch(stamp, 0, 2, rows, [], route=Route.PROMPT), bytes(8))
     assert len(worker.node.jobs) == 1
+
+
+def create_measured_worker(layer_duration_s):
+    """The worker has finished microbatch 0, as one job, because its speed was unknown."""
+    worker = Worker()
+    worker.send_microbatch(1)
+    assert len(worker.finish_job(layer_duration_s).layers) == LAYER_COUNT
+    return worker
+
+
+@pytest.mark.parametrize(
+    ("slice_ratio", "expected_layer_counts"),
+    [(0.24, [4]), (0.3, [3, 1]), (0.4, [2, 2]), (3, [1, 1, 1, 1])],
+)
+def test_long_decode_job_runs_in_slices_of_whole_layers(slice_ratio, expected_layer_counts):
+    layer_duration_s = slice_ratio * MAX_DECODE_SLICE_S
+    worker = create_measured_worker(layer_duration_s)
+    worker.send_microbatch(1)
+    layer_counts = []
+    while worker.node.jobs:
+        assert worker.get_result_ids() == [0]
+        layer_counts.append(len(worker.finish_job(layer_duration_s).layers))
+    assert layer_counts == expected_layer_counts
+    assert worker.get_result_ids() == [0, 2]
+
+
+def test_slicing_ends_when_the_speed_returns():
+    worker = create_measured_worker(MAX_DECODE_SLICE_S)
+    worker.send_microbatch(1)
+    assert [len(worker.finish_job(0.001).layers) for _ in range(2)] == [1, LAYER_COUNT - 1]
+
+
+@pytest.mark.parametrize(("duration_ratio", "expected_job_count"), [(0.9, 2), (1.1, 1)])
+def test_only_a_short_decode_job_is_queued_behind_another(duration_ratio, expected_job_count):
+    worker = create_measured_worker(duration_ratio * MAX_QUEUED_DECODE_S / LAYER_COUNT)
+    for _ in range(2):
+        worker.send_microbatch(1)
+    assert len(worker.node.jobs) == expected_job_count
+
+
+def test_slices_of_two_microbatches_do_not_interleave():
+    worker = create_measured_worker(MAX_DECODE_SLICE_S)
+    for _ in range(2):
+        worker.send_microbatch(1)
+    jobs = [worker.finish_job(MAX_DECODE_SLICE_S) for _ in range(2 * LAYER_COUNT)]
+    assert [job.microbatch.microbatch_id for job in jobs] == [2] * LAYER_COUNT + [4] * LAYER_COUNT
+
+
+@pytest.mark.parametrize(
+    ("slices", "expected_duration_s"),
+    [
+        ([(0, 0, 4, False)], 4),
+        ([(0, 0, 1, False), (0, 1, 3, False), (0, 3, 4, False)], 4),
+        ([(0, 0, 2, False), (2, 0, 9, True), (0, 2, 4, False)], 4),
+        ([(0, 0, 2, False), (2, 2, 4, False)], 2),  # two microbatches
+        ([(0, 0, 1, False), (0, 3, 4, False)], 1),  # two stages
+    ],
+)
+def test_slowdown_detector_counts_the_slices_of_a_stage_as_one_job(slices, expected_duration_s):
+    """Each layer takes 1 s."""
+    detector = SlowdownDetector()
+    for microbatch_id, start_layer, end_layer, is_background in slices:
+        microbatch = SimpleNamespace(
+            microbatch_id=microbatch_id, next_layer=start_layer, is_background=is_background
+        )
+        durations_s = [1.0] * (end_layer - start_layer)
+        detector.record_job(
+            SimpleNamespace(
+                microbatch=microbatch, end_layer=end_layer, layer_durations_s=durations_s
+            )
+        )
+    queued = [SimpleNamespace(is_background=False)]
+    assert detector.estimate_backlog_s(queued) == expected_duration_s
 
 
 def run_mixed_microbatches(layer_duration_s):

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import groupby, pairwise
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -16,10 +16,10 @@ from numpy.typing import NDArray
 
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.estimation.load import Load
-from layerpool.planner.interface import PipelineTiming, Routes, Stages
+from layerpool.planner.interface import PipelineTiming, Routes
 from layerpool.planner.parameters import PlannerParameters
 from layerpool.protocol.measurements import LayerCost
-from layerpool.protocol.plans import Stage
+from layerpool.protocol.plans import create_stages
 
 FloatArray = NDArray[np.float64]
 BoolArray = NDArray[np.bool_]
@@ -92,7 +92,7 @@ class CostModel:
     def hop_overheads_s(self) -> FloatArray:
         """By node: the latency that each of its decode stages adds, whatever the size."""
         parameters = self.parameters
-        # A short cycle meets a stall only at times.
+        # A stall is limited to half the route's compute time: short cycles often avoid it.
         layer_s = self.cost.batch_s + self.token_s * self.load.stream_count / len(self.nodes)
         stall_s = min(parameters.throttle_stall_s, layer_s * self.layer_factors[0].sum() / 2)
         hop_s = parameters.hop_overhead_s + parameters.hop_round_trip_ratio * self.round_trip_s
@@ -111,13 +111,8 @@ class CostModel:
         return plan
 
     def decode_plan(self, plan: IntArray, has_prompt_route: bool) -> Routes:
-        def create_stages(owners: IntArray) -> Stages:
-            stages, start = [], 0
-            for index, run in groupby(owners.tolist()):
-                stages.append(Stage(self.nodes[index], start, start := start + len(list(run))))
-            return tuple(stages)
-
-        return Routes(*map(create_stages, plan[: 1 + has_prompt_route]))
+        rows = plan[: 1 + has_prompt_route].tolist()
+        return Routes(*(create_stages(self.nodes[index] for index in row) for row in rows))
 
     def predict_routes(self, routes: Routes) -> Prediction:
         """All nodes of `routes` must be present. The result has no axis for the plan."""

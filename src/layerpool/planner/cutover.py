@@ -17,22 +17,25 @@ ENROLLMENT_INTERVAL_S = 5.0  # after a revision of the first plan, its standbys 
 def select_cutover(target: Target, step: Routes, step_gain: float) -> Routes:
     """Return the target if it is ready, `step` if it gains `step_gain`, or an empty plan."""
     snapshot, running, plan = target.snapshot, target.snapshot.view.routes, target.plan
-    is_left = snapshot.is_usable[plan].all() and not snapshot.is_usable[snapshot.plan].all()
-    if is_left and snapshot.is_ready(plan) and not target.is_outdated:
-        return target.routes  # no better owner is to be expected
+    is_vacating = snapshot.is_usable[plan].all() and not snapshot.is_usable[snapshot.plan].all()
+    if is_vacating and snapshot.is_ready(plan) and not target.is_outdated:
+        return target.routes  # the target frees every leaving node, whatever its score
     scorer = create_step_scorer(target)
     running_score = scorer.score_routes(running)
     # A cutover that has not settled still holds the memory of the layers that it moved.
     min_gain = snapshot.model.parameters.overlap_gain if snapshot.view.pinned_holdings else 0.0
     for routes, margin in ((target.routes, min_gain), (step, max(min_gain, step_gain))):
-        is_valid = routes != running and snapshot.is_ready(snapshot.model.encode_routes(routes))
-        if is_valid and scorer.score_routes(routes) > running_score + margin:
+        is_candidate = routes != running and snapshot.is_ready(snapshot.model.encode_routes(routes))
+        if is_candidate and scorer.score_routes(routes) > running_score + margin:
             return routes
     return Routes()
 
 
 def select_failover(target: Target, is_searching: bool) -> Routes:
-    """Copying a cache that survives is faster than a replay, for as long as it advances."""
+    """Return the plan with which a recovery resumes, or an empty plan while it waits.
+
+    It waits for the copy of a surviving cache, which is faster than a replay, unless that stalls.
+    """
     snapshot, running = target.snapshot, target.snapshot.view.routes
     if (
         snapshot.is_ready(snapshot.plan)
@@ -74,23 +77,24 @@ def select_holdings(target: Target, cutover: Routes, is_searching: bool) -> Hold
             and target.now_s - target.changed_at_s < parameters.return_timeout_s
         )
         claim = claim_plan(snapshot, target_plan, is_urgent=True, is_required=not is_waiting)
-        kept = Claim(running.has_weights & snapshot.is_loaded, running.has_cache, True)
-        is_only_copy = snapshot.is_cached & (snapshot.is_cached.sum(axis=0) == 1)
-        only_copies = Claim(np.zeros_like(is_only_copy), is_only_copy, is_urgent=True)
+        kept = Claim(running.has_weights & snapshot.is_loaded, running.has_cache, is_urgent=True)
+        only_copies = Claim(
+            np.zeros_like(snapshot.is_cached), snapshot.is_only_copy, is_urgent=True
+        )
         claims += [only_copies, kept] if is_waiting else [claim, only_copies, kept]
     if not view.stages and target.now_s - target.revised_at_s < ENROLLMENT_INTERVAL_S:
         return fit_claims(snapshot, claims)  # the next node would move the standbys again
     is_moving = is_searching or not target.is_running
     max_ratio = parameters.drain_copy_timeout_s / parameters.drain_timeout_s
-    is_held = target.get_leaving_ratios() <= max_ratio
-    is_held &= [not node.is_paused for node in snapshot.nodes]
+    may_keep_copies = target.get_leaving_ratios() <= max_ratio
+    may_keep_copies &= [not node.is_paused for node in snapshot.nodes]
     # A prompt layer can stay on its decode owner, which costs less than a missing second copy.
     is_evicting = claim.has_cache if target.mode is Mode.BALANCING else claim.has_weights
     claims += claim_replicas(
         snapshot,
         claim,
         target.standbys,
-        is_held,
+        may_keep_copies,
         is_moving,
         is_evicting & target.may_evict,
         is_repair_urgent=not target.is_critical(),

@@ -1,4 +1,4 @@
-"""The one place that enforces memory limits and the last-copy rule on what each node holds."""
+"""Enforces memory limits and the last-copy rule on what each node holds."""
 
 from __future__ import annotations
 
@@ -25,7 +25,9 @@ class Claim:
     has_cache: BoolArray
     is_urgent: bool = False
     is_required: bool = False  # held even if the cache reserve does not fit beside it
-    may_use_headroom: bool = False  # held while it fits beside the entries in use
+    may_use_headroom: bool = (
+        False  # held while it fits beside the entries in use, without the reserve
+    )
     ranks: FloatArray | None = None  # the lowest is transferred first
 
 
@@ -55,49 +57,49 @@ def claim_replicas(
     snapshot: Snapshot,
     target: Claim,
     standbys: Standbys,
-    is_held: BoolArray,
+    may_keep_copies: BoolArray,
     is_moving: bool,
     is_evicting: BoolArray,
     is_repair_urgent: bool,
 ) -> Iterator[Claim]:
     """Yield `target` and the replicas around it, in the order in which they get memory.
 
-    Only the nodes of `is_held` keep second copies. While `is_moving`, `standbys` may be outdated,
-    so other caches stay too. The target's replicas in `is_evicting` take the memory of second
-    copies; the others wait until those have moved.
+    Only the nodes of `may_keep_copies` keep second copies. While `is_moving`, `standbys` may be
+    outdated, so other caches stay too. The target's replicas in `is_evicting` take the memory of
+    second copies; the others wait until those have moved.
     """
-    nothing = np.zeros_like(snapshot.is_loaded)
+    empty_mask = np.zeros_like(snapshot.is_loaded)
     if snapshot.view.needs_recovery and snapshot.view.stages:  # only the target uses the links
         yield target
-        yield Claim(nothing, snapshot.select_second_copies(0.5 * ~target.has_cache))
-        yield Claim(nothing, snapshot.is_cached)
-        yield Claim(snapshot.is_loaded, nothing)
+        yield Claim(empty_mask, snapshot.select_second_copies(0.5 * ~target.has_cache))
+        yield Claim(empty_mask, snapshot.is_cached)
+        yield Claim(snapshot.is_loaded, empty_mask)
         return
     masks = create_standby_masks(snapshot, standbys)
     second = masks[0]
     if snapshot.standby_mode != "warm":
         yield target
-        yield Claim(second, nothing)
+        yield Claim(second, empty_mask)
     else:
-        preference = 0.5 * target.has_cache + 0.25 * second + 0.1 * sum(masks, nothing)
-        existing = snapshot.select_second_copies(preference) & is_held[:, None]
+        preference = 0.5 * target.has_cache + 0.25 * second + 0.1 * sum(masks, empty_mask)
+        existing = snapshot.select_second_copies(preference) & may_keep_copies[:, None]
         yield replace(target, has_weights=is_evicting, has_cache=is_evicting & target.has_cache)
-        yield Claim(nothing, existing, is_urgent=True)
+        yield Claim(empty_mask, existing, is_urgent=True)
         # When the cache reserve grows, a copy stays until its replacement is warm.
         is_replaced = second.any(axis=0) & bool(snapshot.view.running_count)
-        yield Claim(nothing, existing & is_replaced, is_urgent=True, may_use_headroom=True)
+        yield Claim(empty_mask, existing & is_replaced, is_urgent=True, may_use_headroom=True)
         yield target
-        is_apart = snapshot.domains[:, None] != snapshot.domains[snapshot.plan[0]]
-        is_protected = (existing & is_apart & snapshot.is_usable[:, None]).any(axis=0)
-        yield Claim(nothing, target.has_cache & is_apart & ~is_protected, is_urgent=True)
-        is_protected |= (target.has_cache & is_apart).any(axis=0)
-        yield Claim(nothing, second & ~is_protected, is_urgent=is_repair_urgent)
+        is_other_domain = snapshot.is_other_domain
+        is_protected = (existing & is_other_domain & snapshot.is_usable[:, None]).any(axis=0)
+        yield Claim(empty_mask, target.has_cache & is_other_domain & ~is_protected, is_urgent=True)
+        is_protected |= (target.has_cache & is_other_domain).any(axis=0)
+        yield Claim(empty_mask, second & ~is_protected, is_urgent=is_repair_urgent)
         for mask in masks:
-            yield Claim(nothing, mask)
-            yield Claim(mask & snapshot.is_loaded, nothing)
-            yield Claim(mask & (snapshot.is_cached | (not snapshot.view.running_count)), nothing)
+            yield Claim(empty_mask, mask)
+            yield Claim(mask & snapshot.is_loaded, empty_mask)
+            yield Claim(mask & (snapshot.is_cached | (not snapshot.view.running_count)), empty_mask)
         if is_moving:
-            yield Claim(nothing, snapshot.is_cached & snapshot.is_usable[:, None])
+            yield Claim(empty_mask, snapshot.is_cached & snapshot.is_usable[:, None])
     if snapshot.standby_mode != "off":
         if not (snapshot.view.running_count or snapshot.view.needs_recovery):
             yield _claim_distant_weights(snapshot, np.any([target.has_cache, *masks], axis=0))
@@ -105,11 +107,13 @@ def claim_replicas(
         for _ in range(snapshot.model.parameters.spare_weight_distance):
             is_near = is_near | np.pad(is_near[:, 1:], ((0, 0), (0, 1)))
             is_near = is_near | np.pad(is_near[:, :-1], ((0, 0), (1, 0)))
-            yield Claim(is_near & (snapshot.is_stored | (not snapshot.view.running_count)), nothing)
-        yield Claim(snapshot.is_loaded & snapshot.is_usable[:, None], nothing)
+            yield Claim(
+                is_near & (snapshot.is_stored | (not snapshot.view.running_count)), empty_mask
+            )
+        yield Claim(snapshot.is_loaded & snapshot.is_usable[:, None], empty_mask)
     if snapshot.view.running_count:  # a later target is likely to need what an earlier one began
         is_started = snapshot.create_mask(node.received_weight_bytes for node in snapshot.nodes)
-        yield Claim(is_started & snapshot.is_usable[:, None], nothing)
+        yield Claim(is_started & snapshot.is_usable[:, None], empty_mask)
 
 
 def _claim_distant_weights(snapshot: Snapshot, has_cache: BoolArray) -> Claim:

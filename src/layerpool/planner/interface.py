@@ -46,7 +46,7 @@ class NodeView:
     disk_bytes_per_s: float = 0.0  # measured; 0 until the first read
     round_trip_s: float = 0.0  # to other workers; 0 until the first measurement
     failure_domain: str = ""
-    is_paused: bool = False  # leaving by its owner's wish, so it stops computing soon
+    is_paused: bool = False  # paused by the desktop's user, so it stops computing soon
 
 
 @dataclass(frozen=True)

@@ -20,7 +20,7 @@ def create_step_scorer(target: Target) -> PlanScorer:
     snapshot, parameters = target.snapshot, target.snapshot.model.parameters
     reservations = []
     if target.routes.decode and not target.is_outdated:
-        claim = claim_plan(snapshot, target.plan, False, False)
+        claim = claim_plan(snapshot, target.plan, is_urgent=False, is_required=False)
         has_cache = claim.has_cache | snapshot.select_second_copies(0.5 * claim.has_cache)
         price = parameters.leaving_price if target.is_stalled else parameters.relocation_price
         if target.has_overdue_owner():
@@ -40,8 +40,8 @@ def create_target_scorer(target: Target) -> PlanScorer:
     has_copy = is_decode | snapshot.select_second_copies()
     horizon_s = parameters.horizon_s
     if target.mode is Mode.RECOVERING:
-        is_only_copy = snapshot.is_cached & (snapshot.is_cached.sum(axis=0) == 1)
-        reservations = [Reservation(is_only_copy * snapshot.cache_bytes, parameters.leaving_price)]
+        only_copy_bytes = np.where(snapshot.is_only_copy, snapshot.cache_bytes, 0.0)
+        reservations = [Reservation(only_copy_bytes, parameters.leaving_price)]
         horizon_s = parameters.recovery_horizon_s
     else:
         # Decode layers cannot leave before the cutover. Second copies and prompt layers can.

@@ -1,4 +1,4 @@
-"""Every tunable value of the planner. journal/any-layer-planner.md has the measurements."""
+"""The planner's main tunable values. journal/any-layer-planner.md has the measurements."""
 
 from __future__ import annotations
 
@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 @dataclass(frozen=True)
 class PlannerParameters:
-    """Prices and gains are fractions of the pipeline's throughput."""
+    """Prices and gains are differences of the throughput's logarithm: 0.01 is about 1%."""
 
     # The throughput of a plan.
     hop_overhead_s: float = 0.001  # latency that a decode stage adds besides its bytes
@@ -45,7 +45,7 @@ class PlannerParameters:
     pause_timeout_s: float = 8.0  # a paused node waits this long for a balanced plan
     drain_timeout_s: float = 70.0  # the same for a drained one
     drain_copy_timeout_s: float = 100.0  # for the second copies that a drained node holds
-    stall_timeout_s: float = 12.0  # after which a target without progress evicts, or is given up
+    stall_timeout_s: float = 12.0  # after which a target without progress evicts, or is abandoned
     return_timeout_s: float = 4.0  # a recovery waits this long for an owner or a stalled copy
 
     # Replicas. Their costs are cubes of a standby's busy share after its owner's loss.

@@ -80,7 +80,7 @@ class PipelinePlanner:
         if not routes.decode or not routes.get_layers().keys() <= self._estimator.nodes.keys():
             return []
         layer_s = {node: estimate.layer_s for node, estimate in self._estimator.nodes.items()}
-        return self._create_model(layer_s, replay_end_layer=0).get_timings(routes)
+        return self._create_model(layer_s, lost_end_layer=0).get_timings(routes)
 
     def predict_duration_s(self, node: str, sample: StageSample) -> float:
         """Return the time of the job of `sample` at the estimated speed of `node`."""
@@ -169,14 +169,15 @@ class PipelinePlanner:
         for node in self._imported_nodes.keys() & self._estimator.nodes.keys():
             self._imported_nodes.pop(node).restore_estimate(now_s, self._estimator.nodes[node])
 
-    def _create_model(self, layer_s: dict[str, float], replay_end_layer: int) -> CostModel:
+    def _create_model(self, layer_s: dict[str, float], lost_end_layer: int) -> CostModel:
+        """A `lost_end_layer` of 0 selects the load of the running replay, if there is one."""
         estimator, nodes = self._estimator, sorted(layer_s)
         fastest_s = min(layer_s.values())
         load = self._load.get_load(len(nodes))
         layer_factors = np.array([estimator.layer_factors] * 2)
-        if self._replay_end_layer or replay_end_layer:
+        if replay_end_layer := lost_end_layer or self._replay_end_layer:
             load = load._replace(prompt_ratio=REPLAY_PROMPT_RATIO)
-            layer_factors[1, replay_end_layer or self._replay_end_layer :] /= REPLAY_PROMPT_RATIO
+            layer_factors[1, replay_end_layer:] /= REPLAY_PROMPT_RATIO
         return CostModel(
             parameters=self._parameters,
             manifest=self._manifest,
@@ -235,7 +236,7 @@ class PipelinePlanner:
             self._replay_end_layer = 0
         snapshot = Snapshot(
             view,
-            self._create_model(layer_s, 0),
+            self._create_model(layer_s, lost_end_layer=0),
             self._standby_mode,
             np.array([node in usable_nodes for node in sorted(view.nodes)]),
             limit_token_count(manifest, view, usable_nodes, token_count),
@@ -284,8 +285,10 @@ class PipelinePlanner:
             lost_nodes = sorted(view.routes.get_layers().keys() - view.nodes.keys())
             return f"Lost {', '.join(lost_nodes)}" if lost_nodes else "Resumed"
         if self._target.mode is Mode.VACATING:
-            is_left = snapshot.get_owner_masks(snapshot.plan).any(axis=(0, 2)) & ~snapshot.is_usable
-            names = [snapshot.model.nodes[index] for index in np.flatnonzero(is_left)]
+            is_leaving = (
+                snapshot.get_owner_masks(snapshot.plan).any(axis=(0, 2)) & ~snapshot.is_usable
+            )
+            names = [snapshot.model.nodes[index] for index in np.flatnonzero(is_leaving)]
             return f"{names[0]} is leaving" if names else "The cache needs more memory"
         if self._replay_end_layer:
             return "Spreading the replay over more desktops"

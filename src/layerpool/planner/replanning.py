@@ -128,7 +128,7 @@ class Replanner:
         yield
 
     def _update_target(self, found: Routes) -> None:
-        """An incumbent stays unless it is clearly worse, so that its transfers are not in vain."""
+        """An incumbent stays unless it is clearly worse, so that its transfers are not wasted."""
         target, scorer = self._target, create_target_scorer(self._target)
         running, incumbent = target.snapshot.view.routes, target.routes
         min_gain = 0.0 if target.mode is Mode.RECOVERING and running.decode else self.min_gain
@@ -145,17 +145,18 @@ class Replanner:
     def _search_routes(
         self, scorer: PlanScorer, starts: list[IntArray], step_factor: float
     ) -> Generator[None, None, Candidate]:
-        """Search with and without a prompt route; the running plan's kind gets more steps."""
+        """Search with and without a prompt route; the latter briefly if one is preferred."""
         snapshot = scorer.snapshot
         step_count = step_factor * self._parameters.search_steps_per_node * len(snapshot.nodes)
-        is_preferred = bool(snapshot.view.prompt_stages) or not snapshot.view.stages
+        prefers_prompt_route = bool(snapshot.view.prompt_stages) or not snapshot.view.stages
         candidates = []
         route_counts = [1, 2] if snapshot.standby_mode == "warm" else [1]
         if snapshot.has_throttled_owner and snapshot.view.prompt_stages:
             route_counts = [2]  # the chunks of a dropped route would stay on the throttled node
         for route_count in route_counts:
             has_prompt_route = route_count == 2
-            count = int(step_count if has_prompt_route or not is_preferred else step_count / 6) + 2
+            is_brief = prefers_prompt_route and not has_prompt_route
+            count = int(step_count / 6 if is_brief else step_count) + 2
             search = search_plan(scorer, starts, has_prompt_route, count, self._generator)
             candidates.append((yield from search))
         return max(candidates, key=lambda candidate: candidate.score)

@@ -52,7 +52,7 @@ class _Placer:
     def __init__(self, snapshot: Snapshot, target: Routes, previous: Standbys) -> None:
         self._snapshot, model = snapshot, snapshot.model
         plan, prediction = model.encode_routes(target), model.predict_routes(target)
-        self._owners = plan[0]
+        self._owners, self._prompt_owners = plan
         is_decode, is_prompt = snapshot.get_owner_masks(plan)
         was_decode, was_prompt = snapshot.get_owner_masks(snapshot.plan)
         self._is_prompt, self._is_copy = is_prompt, is_decode.copy()
@@ -102,7 +102,6 @@ class _Placer:
         self._layer_shares = layer_share * model.node_factors
         self._link_shares = prediction.link_s / prediction.cycle_s
         self._entry_shares = model.entry_s / prediction.cycle_s
-        self._writers = plan
         self._group_sizes = np.zeros((len(model.nodes),) * 2)  # by `[owner, standby]`
         self._read_s = np.zeros_like(self._group_sizes)
         self._read_counts = np.zeros_like(self._group_sizes)
@@ -116,7 +115,7 @@ class _Placer:
     def place_copy(self, layer: int, rank: int) -> int | None:
         """Return the node of a further copy of `layer`, or None if no node has room."""
         snapshot, model = self._snapshot, self._snapshot.model
-        owner, prompt_owner = self._writers[:, layer]
+        owner, prompt_owner = self._owners[layer], self._prompt_owners[layer]
         self._reserved_sums -= self._reserved_bytes[:, layer]
         self._reserved_bytes[:, layer] = 0.0
         free_bytes = self._free_bytes - self._copy_bytes[:, layer]

@@ -11,7 +11,7 @@ from layerpool.planner.cost_model import BoolArray, FloatArray, IntArray, NodeSu
 from layerpool.planner.interface import Routes
 from layerpool.planner.snapshot import WARM_BACKLOG_PER_SEQUENCE, Snapshot
 
-VIOLATION_PRICE = 1e3  # of a layer that breaks a constraint; finite, so that a search can mend it
+VIOLATION_PRICE = 1e3  # of a layer that breaks a constraint; finite, so that a search can repair it
 MAX_LEAVING_DELAY_PRICE = 0.2
 WEAK_EXPOSURE_RATIO = 0.3  # of the price of a missing second copy, for one that is slow to use
 EXCESS_EXPOSURE_RATIO = 0.05  # of that price, beyond `max_exposure_count`
@@ -22,7 +22,7 @@ class Reservation(NamedTuple):
     """Memory that a plan should leave free. A plan's own replicas count towards it."""
 
     sizes: FloatArray  # by `[node, layer]`
-    price: float  # of each layer's worth of memory by which a node is overbooked
+    price: float  # of each layer's worth of memory by which a node is overcommitted
 
 
 class PlanScorer:
@@ -54,8 +54,8 @@ class PlanScorer:
         is_read = snapshot.is_stored & ~snapshot.is_loaded
         self._disk_s = np.broadcast_to(snapshot.read_s * is_read, is_running.shape)
         self._upload_s = (
-            self._divide_uploads(snapshot.is_loaded | snapshot.is_stored),
-            self._divide_uploads(is_cache_source),
+            self._compute_upload_s(snapshot.is_loaded | snapshot.is_stored),
+            self._compute_upload_s(is_cache_source),
         )
 
         lags = np.maximum(snapshot.backlogs - WARM_BACKLOG_PER_SEQUENCE / 2 * view.running_count, 0)
@@ -91,7 +91,7 @@ class PlanScorer:
             self._delay_price = parameters.min_gain + min(leaving_price, MAX_LEAVING_DELAY_PRICE)
             self._running_score = -math.log(snapshot.prediction.cycle_s)
 
-    def _divide_uploads(self, is_holder: BoolArray) -> FloatArray:
+    def _compute_upload_s(self, is_holder: BoolArray) -> FloatArray:
         """Return each node's time for a byte of each layer. A throttled node is the last resort."""
         is_healthy = is_holder & ~self.snapshot.model.is_degraded[:, None]
         is_source = np.where(is_healthy.any(axis=0), is_healthy, is_holder)

@@ -1,4 +1,4 @@
-"""The only search: an annealing walk whose moves hand a few adjacent layers to another node."""
+"""The only search: simulated annealing. A move assigns a few adjacent layers to another node."""
 
 from __future__ import annotations
 
@@ -30,7 +30,7 @@ def search_plan(
     step_count: int,
     generator: np.random.Generator,
 ) -> Generator[None, None, Candidate]:
-    """Walk from the best of `starts`, and return the best plan seen. Yields after each step."""
+    """Start from the best of `starts`, and return the best plan seen. Yields after each step."""
     model = scorer.snapshot.model
     receivers = 1 / (1 + scorer.ready_s / RECEIVER_DELAY_S) / (1 + 1000 * scorer.prices**2)
     receivers = receivers.cumsum(axis=1).transpose(0, 2, 1)
@@ -42,9 +42,9 @@ def search_plan(
         scores, smooth_scores = scorer.score_plans(plans, has_prompt_route)
         if scores.max() > best_score:
             best_plan, best_score = plans[scores.argmax()], float(scores.max())
-        heat = max(1 - 1.4 * step / (step_count + 1), 0)
+        annealing_factor = max(1 - 1.4 * step / (step_count + 1), 0)
         noise = model.parameters.temperature * generator.gumbel(size=len(scores))
-        ranking = (scores + heat * (smooth_scores - scores + noise)).argsort()[::-1]
+        ranking = (scores + annealing_factor * (smooth_scores - scores + noise)).argsort()[::-1]
         # The next best moves are likely to gain too, so they are added to the best, one by one.
         combined = [plans[ranking[0]]]
         for other in plans[ranking[1:COMBINED_MOVE_COUNT]] if step else ():
@@ -80,23 +80,24 @@ def _draw_neighbours(
     cells = weights.searchsorted(generator.random(count) * weights[-1])
     routes, anchors = np.divmod(cells, layer_count)
     starts, ends = stage_starts[routes, anchors], stage_ends[routes, anchors]
-    kinds, coins, draws = generator.random((3, count))
-    is_upward = np.where(ends - starts == 1, coins < 0.5, anchors == starts)
+    # Uniform samples that select each move's kind, its direction and exchange, and its receiver.
+    kind_draws, direction_draws, draws = generator.random((3, count))
+    is_upward = np.where(ends - starts == 1, direction_draws < 0.5, anchors == starts)
     lengths = generator.choice(MOVE_LENGTHS, count)
-    lows = np.where(is_upward, anchors, np.maximum(anchors + 1 - lengths, starts))
-    highs = np.where(is_upward, np.minimum(anchors + lengths, ends), anchors + 1)
+    move_starts = np.where(is_upward, anchors, np.maximum(anchors + 1 - lengths, starts))
+    move_ends = np.where(is_upward, np.minimum(anchors + lengths, ends), anchors + 1)
 
     # The receiver is the adjacent stage's owner, the layer's owner on the other route, or any node.
     cumulative = receivers[routes, anchors]
     nodes = (cumulative < (draws * cumulative[:, -1])[:, None]).sum(axis=1)
     adjacent = np.clip(np.where(is_upward, anchors - 1, anchors + 1), 0, layer_count - 1)
-    nodes = np.where(kinds < 0.2, plan[routes, adjacent], nodes)
-    nodes = np.where(kinds > 0.92, plan[1 - routes, anchors], nodes)
-    is_moved = (lows[:, None] <= layers) & (layers < highs[:, None])
+    nodes = np.where(kind_draws < 0.2, plan[routes, adjacent], nodes)
+    nodes = np.where(kind_draws > 0.92, plan[1 - routes, anchors], nodes)
+    is_moved = (move_starts[:, None] <= layers) & (layers < move_ends[:, None])
     owners = np.where(is_moved, nodes[:, None], plan[routes])
 
     # Or all boundaries between the stage and a distant layer shift by one, which adds no stage.
-    is_shift = (kinds >= 0.2) & (kinds < 0.4)
+    is_shift = (kind_draws >= 0.2) & (kind_draws < 0.4)
     distances = (draws**2 * layer_count).astype(np.int64) + 1
     offsets = np.where(is_upward[:, None], anchors[:, None] - layers, layers - anchors[:, None])
     is_shifted = (offsets >= 0) & (offsets <= distances[:, None])
@@ -105,17 +106,20 @@ def _draw_neighbours(
     plans = np.repeat(plan[None], count, axis=0)
     plans[rows, routes] = np.where(is_shift[:, None], shifted, owners)
 
-    # In exchange, an end layer of the receiver may go to the giver, or to an adjacent stage.
-    is_exchange = (coins * 4 % 1 < 0.35) & ~is_shift
+    # In exchange, an end layer of the receiver may go to the moved layers' previous owner, to an
+    # adjacent stage's owner, or to its own decode owner.
+    is_exchange = (direction_draws * 4 % 1 < 0.35) & ~is_shift
     is_edge = (plan == nodes[:, None, None]) & (is_first | is_last)
     is_edge[:, route_count:] = False
     edges = (is_edge.reshape(count, -1) * generator.random((count, 2 * layer_count))).argmax(axis=1)
     edge_routes, edge_layers = np.divmod(edges, layer_count)
-    beyond = np.clip(edge_layers + np.where(is_first.take(edges), -1, 1), 0, layer_count - 1)
-    takers = np.array([plan[routes, anchors], plan[edge_routes, beyond], plan[0, edge_layers]])
-    takers = takers[generator.integers(0, 3, count), rows]
+    outer_layers = np.clip(edge_layers + np.where(is_first.take(edges), -1, 1), 0, layer_count - 1)
+    exchange_owners = np.array(
+        [plan[routes, anchors], plan[edge_routes, outer_layers], plan[0, edge_layers]]
+    )
+    exchange_owners = exchange_owners[generator.integers(0, 3, count), rows]
     is_exchange &= plan.take(edges) == nodes
-    plans[rows[is_exchange], edge_routes[is_exchange], edge_layers[is_exchange]] = takers[
+    plans[rows[is_exchange], edge_routes[is_exchange], edge_layers[is_exchange]] = exchange_owners[
         is_exchange
     ]
     return plans

@@ -1,4 +1,4 @@
-"""One consistent picture of a pipeline: what each node has of each layer, and when it is ready."""
+"""A pipeline's state as arrays: what each node has of each layer, and when it is ready."""
 
 from __future__ import annotations
 
@@ -140,11 +140,23 @@ class Snapshot:
         return is_followed & (self.backlogs <= limit)
 
     @cached_property
+    def is_only_copy(self) -> BoolArray:
+        """Whether the node has the layer's only warm cache."""
+        is_only_copy: BoolArray = self.is_cached & (self.is_cached.sum(axis=0) == 1)
+        return is_only_copy
+
+    @cached_property
     def domains(self) -> IntArray:
         """Each node's failure domain; its own if it has no label, or if all have the same."""
         has_domains = len({node.failure_domain for node in self.nodes}) > 1
         labels = [(has_domains and n.failure_domain) or f" {n.name}" for n in self.nodes]
         return np.array([labels.index(label) for label in labels])
+
+    @cached_property
+    def is_other_domain(self) -> BoolArray:
+        """Whether the node is outside the failure domain of the layer's running decode owner."""
+        is_other_domain: BoolArray = self.domains[:, None] != self.domains[self.plan[0]]
+        return is_other_domain
 
     def select_second_copies(self, preference: ArrayLike = 0.0) -> BoolArray:
         """Select for each layer one warm cache besides that of its running decode owner.
@@ -152,10 +164,9 @@ class Snapshot:
         It is in another failure domain and on a usable node if possible; `preference`, from 0 to
         1, decides the rest.
         """
-        owners = self.plan[0]
         is_candidate = self.is_cached & ~self.get_owner_masks(self.plan)[0]
-        is_apart = self.domains[:, None] != self.domains[owners]
-        ranks = (np.add(1, preference) + 2 * self.is_usable[:, None] + 4 * is_apart) * is_candidate
+        ranks = np.add(1, preference) + 2 * self.is_usable[:, None] + 4 * self.is_other_domain
+        ranks = ranks * is_candidate
         is_selected: BoolArray = self.get_owner_masks(ranks.argmax(axis=0)[None])[0] & is_candidate
         return is_selected
 

@@ -55,7 +55,7 @@ def apply_ready_moves(snapshot: Snapshot, target: IntArray) -> IntArray:
 
 
 def create_balanced_plans(snapshot: Snapshot, has_prompt_route: bool) -> list[IntArray]:
-    """Return plans with one stage for each node and route, with decodes on ever more nodes.
+    """Return plans with one stage for each node and route, with increasing decode node counts.
 
     The last plan only fills memory, and fits whenever the nodes can hold the model.
     """

@@ -1,4 +1,4 @@
-"""The target plan, and how far the pipeline has come on the way to it."""
+"""The target plan, and the progress of its transfers."""
 
 from __future__ import annotations
 
@@ -59,6 +59,7 @@ class Target:
 
     @property
     def is_stalled(self) -> bool:
+        """Whether the transfers have made no progress for `return_timeout_s`."""
         return self.now_s - self._progress_at_s > self._parameters.return_timeout_s
 
     def record_snapshot(self, now_s: float, snapshot: Snapshot, has_event: bool) -> bool:
@@ -100,7 +101,7 @@ class Target:
             self._stalled_names.update(self._leaving_since_s)
 
     def _update_eviction(self) -> None:
-        """A target that waits for memory takes it from second copies, or is given up."""
+        """A target that waits for memory takes it from second copies, or is abandoned."""
         if self.is_running:
             self.may_evict = False
         elif self.mode is Mode.RECOVERING or self.has_overdue_owner():
@@ -115,7 +116,7 @@ class Target:
             self.may_evict = (self.may_evict and self.is_urgent()) or self.is_critical()
 
     def predict_gain(self) -> float:
-        """Return the share of throughput that the target adds to the running plan."""
+        """Return the logarithm of the target's throughput over that of the running plan."""
         snapshot = self.snapshot
         if self.is_running or not (self.routes.decode and snapshot.prediction):
             return 0.0

@@ -1,4 +1,4 @@
-"""The load to plan for: recent peaks of the streams and the cache, and the share of prompts."""
+"""The load to plan for: the recent peak of the streams, their context and the prompt ratio."""
 
 from __future__ import annotations
 
