@@ -5,7 +5,9 @@
 A node holds one run of layers, so its loss falls on one or two partners (plan-search.md). Workers, scheduler and leader now
 accept several stages on a node, and prompt owners without a replica. This planner was meant to use both, and to replace that of 92e4259.
 
-**Result: it is commit 4d4beea, and the next commit reverts it.** It did not win on the random days, and it broke P4.
+The first version is commit 4d4beea. It did not win on the random days, and it broke P4, so the next commit reverted it. This entry is
+about that version. [planner-tuning.md](planner-tuning.md) and [planner-liveness.md](planner-liveness.md) have the changes with which it
+returned. The last commit with the former planner is 9e6a071.
 
 ## Design
 
@@ -61,7 +63,7 @@ more microbatches, memory reserved for failovers, and a horizon that shrinks wit
 - **Second copies are in the way.** Evicting one is quick, but a crash in the next minute costs a replay. Moving it first delays the plan.
 - **Frames use a throttled node's quota.** One at 20% that followed 30 layers was measured at 4 to 7%.
 
-## Defects to fix before it returns
+## Its defects
 
 - A recovery can stay in `loading` without any transfer, which breaks P4: `python -m tests.promises run DIR --seed 9205 --workers 6 --fault-count 40`,
   and `test_service_returns_after_random_faults` with seed 799, a drain, three kills and no standbys. The cause is not traced. The check first saw it

@@ -243,6 +243,15 @@ def test_a_former_prompt_owner_keeps_its_layers_until_the_cutover_has_settled():
         pool.run(0.1)
 
 
+def test_a_node_that_enrolls_before_the_first_plan_stops_no_download():
+    pool = Pool([(0.3, 64)] * 3, 24, 128)
+    pool.now_s = 0.1  # the transfers take time from the start
+    pool.run(15).add_node("joiner", 1, 64)
+    for _ in range(60):
+        holdings = pool.run(0.1).decision.holdings.values()
+        assert {h.layer for held in holdings for h in held if h.has_weights} == set(range(24))
+
+
 def test_nodes_that_enroll_before_the_first_plan_download_few_unused_layers():
     pool = Pool(EIGHT_NODES[:2], 24, 128)
     pool.now_s = 0.1  # the transfers take time from the start

@@ -83,7 +83,8 @@ def select_holdings(target: Target, cutover: Routes, is_searching: bool) -> Hold
         )
         claims += [only_copies, kept] if is_waiting else [claim, only_copies, kept]
     if not view.stages and target.now_s - target.revised_at_s < ENROLLMENT_INTERVAL_S:
-        return fit_claims(snapshot, claims)  # the next node would move the standbys again
+        # No standbys, since the next node would move them again.
+        return fit_claims(snapshot, [*claims, claim])
     is_moving = is_searching or not target.is_running
     max_ratio = parameters.drain_copy_timeout_s / parameters.drain_timeout_s
     may_keep_copies = target.get_leaving_ratios() <= max_ratio
