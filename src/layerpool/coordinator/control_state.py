@@ -50,6 +50,7 @@ class ControlState:
     layout_revision: int = 0
     is_rebalancing_enabled: bool = True
     coordinators: dict[str, Address] = field(default_factory=dict)  # longest-running first
+    registration_revisions: dict[str, int] = field(default_factory=dict)  # by coordinator
     leaders: dict[int, tuple[str, int]] = field(default_factory=dict)  # claim and its revision
     drained_nodes: set[str] = field(default_factory=set)
 
@@ -74,8 +75,9 @@ async def read_control_state(store: Store) -> ControlState:
         elif key == REBALANCING_DISABLED_KEY:
             state.is_rebalancing_enabled = False
         elif key.startswith(COORDINATOR_PREFIX):
-            address = msgspec.json.decode(entry.value, type=Address)
-            state.coordinators[key.removeprefix(COORDINATOR_PREFIX)] = address
+            name = key.removeprefix(COORDINATOR_PREFIX)
+            state.coordinators[name] = msgspec.json.decode(entry.value, type=Address)
+            state.registration_revisions[name] = entry.revision
         elif key.startswith(LEADER_PREFIX):
             pipeline_id = int(key.removeprefix(LEADER_PREFIX))
             state.leaders[pipeline_id] = (entry.value.decode(), entry.revision)

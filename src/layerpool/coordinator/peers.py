@@ -31,6 +31,7 @@ logger = logging.getLogger(__name__)
 @dataclass(eq=False)
 class Peer:
     address: Address
+    registration_revision: int
     connection: Connection | None = None
     report: CoordinatorReport | None = None
     reported_s: float = 0.0
@@ -45,13 +46,18 @@ class PeerLinks:
         self._peers: dict[str, Peer] = {}
         self._peer_tasks: dict[str, asyncio.Task[None]] = {}
 
-    def update_peers(self, addresses: dict[str, Address]) -> None:
+    def update_peers(self, addresses: dict[str, Address], revisions: dict[str, int]) -> None:
+        """Reconnect to a peer whose registration has a new revision, since it may have restarted.
+
+        A half-open connection delivers no reports until its timeout, and a peer without a report
+        counts as eligible for leadership even while it has too few workers to claim a pipeline.
+        """
         for name, peer in list(self._peers.items()):
-            if addresses.get(name) != peer.address:
+            if addresses.get(name) != peer.address or revisions[name] != peer.registration_revision:
                 del self._peers[name]
                 self._peer_tasks.pop(name).cancel()
         for name in addresses.keys() - self._peers.keys() - {self._endpoint.name}:
-            peer = self._peers[name] = Peer(addresses[name])
+            peer = self._peers[name] = Peer(addresses[name], revisions[name])
             self._peer_tasks[name] = self._tasks.start_task(self._maintain_connection(peer))
 
     def get_reports(self) -> dict[str, CoordinatorReport]:
