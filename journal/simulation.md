@@ -110,3 +110,12 @@ At c25e094 all 10,000 seeds pass, in 214 s on 30 cores.
 After the change of the prefill rule, seed 3790 of 10,000 failed. A leader was frozen, the store was restored from a
 backup, and the next leader's claim got the same revision. The old leader woke and stored a plan, because that revision
 was its write's only condition. It now also needs a valid lease, and a restoration takes longer than a lease.
+
+## Seeds 565, 1156 and 1333
+
+| Seeds | Symptom | Cause | Change |
+| --- | --- | --- | --- |
+| 565, 1333 | A prompt cache kept a sequence | Its pipeline had no leader. A coordinator restarted after a power loss, and its peers and workers kept half-open connections to it for up to 7 s. It had too few workers to claim the pipeline, while its peers, without a report from it, counted it as eligible and left the pipeline to it. | A coordinator reconnects to a peer whose registration has a new revision. In seed 1333 the takeover moved from 18.6 s to 14.7 s. |
+| 1156 | A worker exceeded its memory limit for 9.5 s | Two adopted sequences that no client claimed held three blocks, which the scheduler counted as none. The fence had truncated lengths without freeing blocks, and a rewind after a lost layer had set the lengths to 0. The worker evicted nothing, because one moment within the limit restarted its 8 s delay. | A fence frees the blocks beyond the trusted length, and an unclaimed sequence counts what the last fence kept. |
+
+A wrong guess for 1156: counting `retained_lengths` changed nothing, since they are empty for short sequences.

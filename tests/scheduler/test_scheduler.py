@@ -170,6 +170,14 @@ def test_detached_sequence_keeps_its_cache_for_the_grace_period():
     assert scheduler.get_live_sequence_ids() == set()
 
 
+def test_unclaimed_sequence_counts_the_cache_that_workers_keep_after_a_lost_layer():
+    scheduler = Pipeline().scheduler
+    scheduler.adopt_sequences(0.0, [LogEntry(TrustedCache(7, 60, ()), "a", 0, [100])])
+    scheduler.resume_sequences(0.0, [(1, {7: 60}), (LAYER_COUNT, {})], [])
+    scheduler.refresh_budget(0.0)
+    assert scheduler.cache_token_count == 64
+
+
 def test_adopted_sequence_continues_from_the_client_cursor():
     pipeline = Pipeline()
     scheduler = pipeline.scheduler

@@ -299,6 +299,18 @@ def test_an_update_does_not_replace_present_entries(cache):
     assert np.array_equal(read_entries(cache, 1), create_entries(1, 0, 50))
 
 
+@pytest.mark.parametrize(
+    ("committed_length", "retained_lengths", "expected_block_count"),
+    [(0, (), 0), (20, (), 1), (0, ((1, 40),), 2)],
+)
+def test_fence_frees_the_blocks_beyond_the_trusted_length(
+    cache, committed_length, retained_lengths, expected_block_count
+):
+    apply_entries(cache, 0, 70)
+    cache.truncate_sequences([TrustedCache(1, committed_length, retained_lengths)])
+    assert cache.used_block_count == expected_block_count
+
+
 @pytest.mark.parametrize("is_released", [False, True])
 def test_fences_and_releases_discard_entries_ahead_of_the_prefix(cache, is_released):
     apply_entries(cache, 40, 50)

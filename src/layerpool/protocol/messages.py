@@ -114,6 +114,11 @@ class TrustedCache(Record, frozen=True):
     committed_length: int
     retained_lengths: RetainedLengths
 
+    @property
+    def max_length(self) -> int:
+        """The largest `get_length` of any layer."""
+        return max([self.committed_length, *(length for _, length in self.retained_lengths)])
+
     def get_length(self, layer: int) -> int:
         retained = next((length for end, length in self.retained_lengths if layer < end), 0)
         return max(self.committed_length, retained)

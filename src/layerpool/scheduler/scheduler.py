@@ -571,7 +571,7 @@ class Scheduler:
         del self.admitted[sequence.sequence_id]
         self.prefixes.release_sequence(now_s, sequence)
         sequence.set_prefix(())
-        sequence.unpinned_token_count = 0
+        sequence.unpinned_token_count = sequence.fenced_length = 0
         sequence.sequence_id = sequence.committed_length = sequence.issued_length = 0
         sequence.retained_lengths = ()
         sequence.needs_handover = sequence.is_interrupted = False

@@ -48,6 +48,7 @@ class Sequence:
     issued_length: int = 0  # including microbatches in flight
     last_microbatch_id: int = 0  # of its newest token; negative if a previous leader committed it
     retained_lengths: RetainedLengths = ()
+    fenced_length: int = 0  # the most entries that a worker kept at the last fence
     priority: Priority = Priority()  # noqa: RUF009
     needs_handover: bool = False  # only the prompt route is known to have the issued prefix
     # A revoked prompt route may have written past `committed_length`, so it needs a new id.
@@ -141,7 +142,9 @@ class Sequence:
     @property
     def cache_token_count(self) -> int:
         """The entries that it adds to those of the other admitted sequences."""
-        block_count = -(-self.length // BLOCK_TOKEN_COUNT)
+        # Without a request, a rewind lowers `length` below the entries that workers still hold.
+        length = self.length if self.request else max(self.length, self.fenced_length)
+        block_count = -(-length // BLOCK_TOKEN_COUNT)
         return block_count * BLOCK_TOKEN_COUNT - self.prefix_length + self.unpinned_token_count
 
     @property
@@ -209,6 +212,7 @@ class Sequence:
         all layers, and the decode route has no more. The arguments exclude `prefix_length`.
         """
         self.is_interrupted = False
+        self.fenced_length = self.prefix_length + self.trusted_cache.max_length
         limit = self.length - 1 if self.request else self.length
         steps: list[tuple[int, int]] = []
         prompt_route_length += self.prefix_length

@@ -243,6 +243,8 @@ class PagedCache:
             limits = np.array([entry.get_length(layer) for entry in trusted], np.int64)
             layer_cache.lengths[indexes] = np.minimum(layer_cache.lengths[indexes], limits)
             layer_cache.detached_ranges.clear()
+        for entry in trusted:  # a new leader does not count the blocks of uncommitted entries
+            self.truncate_extent(entry.sequence_id, entry.max_length)
 
     def trim_memory(self, max_free_block_count: int, max_bytes: float = math.inf) -> None:
         """Return the pages of all free blocks to the system if there are more than the given count.
