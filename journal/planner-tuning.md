@@ -37,8 +37,8 @@ The changes up to the middle of this work gave +5 in the mean and +2 at the medi
 | Five times the search steps | 0 (fluid) |
 | Two copies only | -0.9 at the median, and more replays (fluid) |
 | No evictions | -0.9 (fluid) |
-| New third copies under load (21631d8) | They occupy the links that a recovery needs: office-day at 82% on real processes |
-| Leaving the time that prompts block out of a node's speed | Within the noise, and one victim is no longer detected |
+| New third copies under load (21631d8) | office-day at 82% on real processes, with other work beside it, and crash pauses of 9 s in the simulated real-size runs |
+| Leaving the time that prompts block out of a node's speed | Within the noise, and a test of one victim fails |
 | Other repair shares, margins, costs of standbys, and prices for the prompt cache and for concentration | Within the noise (fluid) |
 
 ## What limits it
