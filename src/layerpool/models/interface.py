@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from typing import TYPE_CHECKING, Any, Protocol
@@ -24,9 +24,13 @@ MIN_CONTEXT_TOKENS = 2048
 
 MIN_PROMPT_CACHE_TOKENS = 16_384
 
+YIELD_INTERVAL_S = 0.003
+"""The computation between two calls of a `YieldCallback`. Each call must acquire the GIL."""
+
 ByteArray = NDArray[np.uint8]
 IndexArray = NDArray[np.int64]
 JsonObject = dict[str, Any]
+YieldCallback = Callable[[], None]
 
 
 class LayerFile(msgspec.Struct, frozen=True):
@@ -169,10 +173,18 @@ class Layer(Protocol):
     def embed(self, token_ids: IndexArray) -> ByteArray:
         """Return `[token, activation_bytes]`. Only the first layer supports this."""
 
-    def forward(self, activations: ByteArray, layout: BatchLayout, cache: ByteArray) -> ByteArray:
+    def forward(
+        self,
+        activations: ByteArray,
+        layout: BatchLayout,
+        cache: ByteArray,
+        yield_thread: YieldCallback | None = None,
+    ) -> ByteArray:
         """Write `cache[layout.token_slots]` and return new `[token, activation_bytes]`.
 
         `cache` is `[slot, cache_bytes_per_token]`. `activations` may be read-only.
+        `yield_thread` is called about every `YIELD_INTERVAL_S`. It may compute other sequences with
+        any layer of the backend, this one included.
         """
 
     def sample(

@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 
 from layerpool.models.interface import (
+    YIELD_INTERVAL_S,
     BatchLayout,
     ByteArray,
     IndexArray,
@@ -20,6 +21,7 @@ from layerpool.models.interface import (
     ModelManifest,
     SamplingParameters,
     Tokenizer,
+    YieldCallback,
 )
 from layerpool.models.synthetic.cost import NOISE_INTERVAL_S, SpeedProfile
 from layerpool.simulation.disk import Disk
@@ -173,12 +175,21 @@ class SizeOnlyHost(SimulatedHost):
         cpu_s = self._processor.kernel_cpu_s - self._first_kernel_cpu_s
         return {"kernel_cpu_s": cpu_s, "cost_model_cpu_s": cpu_s}
 
-    def spend_cost(self, cost_s: float) -> None:
+    def spend_cost(self, cost_s: float, yield_thread: YieldCallback | None) -> None:
         """Block the compute thread for `cost_s` at speed 1, and for the time that it loses."""
+        cpu_s = cost_s * self._processor.get_time_factor(self._process.clock.now_s)
+        while yield_thread:
+            yield_thread()
+            if cpu_s <= YIELD_INTERVAL_S:
+                break
+            self._spend_cpu(YIELD_INTERVAL_S)
+            cpu_s -= YIELD_INTERVAL_S
+        self._spend_cpu(cpu_s)
+
+    def _spend_cpu(self, cpu_s: float) -> None:
         process, processor, hardware = self._process, self._processor, self._hardware
         thread, start_s = process.thread, process.clock.now_s
         assert thread is not None
-        cpu_s = cost_s * processor.get_time_factor(start_s)
         processor.kernel_cpu_s += cpu_s
         # The event loop's load since the last layer stands for its load during this one.
         elapsed_s = max(start_s - self._start_s, cpu_s, 1e-9)
@@ -204,9 +215,16 @@ class SizeOnlyLayer:
     def embed(self, token_ids: IndexArray) -> ByteArray:
         return get_zero_rows(len(token_ids), self._host.model.manifest.activation_bytes)
 
-    def forward(self, activations: ByteArray, layout: BatchLayout, cache: ByteArray) -> ByteArray:
+    def forward(
+        self,
+        activations: ByteArray,
+        layout: BatchLayout,
+        cache: ByteArray,
+        yield_thread: YieldCallback | None = None,
+    ) -> ByteArray:
         context_s = self._context_s * layout.attended_token_count
-        self._host.spend_cost(self._batch_s + self._token_s * len(activations) + context_s)
+        cost_s = self._batch_s + self._token_s * len(activations) + context_s
+        self._host.spend_cost(cost_s, yield_thread)
         return activations
 
     def sample(

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import sys
+from collections import deque
 from collections.abc import Callable
 
 from layerpool.environment import (
@@ -21,6 +22,8 @@ from layerpool.worker.jobs import Job, run_job
 from layerpool.worker.probes.speed import SpeedProbe
 
 GIL_SWITCH_INTERVAL_S = 0.0005
+MAX_PREEMPTION_S = 0.3
+"""A preemptible job that has had more than its share may then wait for this long at a time."""
 
 
 class Executor:
@@ -39,6 +42,8 @@ class Executor:
         self._on_error = on_error
         self._loop = asyncio.get_running_loop()
         self._queue: BlockingQueue[Job | str] = create_queue()
+        self._postponed: deque[Job | str] = deque()  # left `_queue` during a preemptible job
+        self._preemption_credit_s = MAX_PREEMPTION_S
         sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
         start_thread(self._run_thread, "compute")
 
@@ -62,16 +67,15 @@ class Executor:
         probe: SpeedProbe | None = None
         probe_count = 0
         while True:
-            if probe and (self._queue.empty() or probe.has_expired):
+            if probe and ((self._queue.empty() and not self._postponed) or probe.has_expired):
                 start_s = get_time_s()
                 if result := probe.run_step(probe_count + 1):
                     self.probe_result, probe, probe_count = result, None, probe_count + 1
                 self._yield_cpu(get_time_s() - start_s)
                 continue
-            item = self._queue.get()
+            item = self._postponed.popleft() if self._postponed else self._queue.get()
             if isinstance(item, Job):
                 duration_s = self._run_timed_job(item)
-                self._loop.call_soon_threadsafe(self._on_job_finished, item)
                 del item  # it would keep the weights of released layers resident until the next job
                 self._yield_cpu(duration_s)
             elif item == "probe":
@@ -80,17 +84,45 @@ class Executor:
                 return
 
     def _run_timed_job(self, job: Job) -> float:
-        """Divide the elapsed time among the layers by their CPU time, and return it.
+        """Run and report `job`, and return the time for which the CPU has not been yielded yet.
 
-        A wait for the GIL or the CPU then slows the node, and is not charged to one layer.
+        The elapsed time is divided among the layers by their CPU time. A wait for the GIL or the
+        CPU then slows the node, and is not charged to one layer.
         """
-        start_s = get_time_s()
-        run_job(job, get_thread_time_s)
-        duration_s = get_time_s() - start_s
+        resumed_s, duration_s, preempted_cpu_s = get_time_s(), 0.0, 0.0
+
+        def yield_thread() -> None:
+            nonlocal resumed_s, duration_s, preempted_cpu_s
+            elapsed_s, start_cpu_s = get_time_s() - resumed_s, get_thread_time_s()
+            duration_s += elapsed_s
+            self._yield_cpu(elapsed_s)
+            self._run_preempting_jobs(elapsed_s * (1 / job.min_thread_share - 1))
+            preempted_cpu_s += get_thread_time_s() - start_cpu_s
+            resumed_s = get_time_s()
+
+        run_job(
+            job,
+            lambda: get_thread_time_s() - preempted_cpu_s,
+            yield_thread if job.is_preemptible else None,
+        )
+        elapsed_s = get_time_s() - resumed_s
         cpu_times_s = [max(cpu_s, 1e-9) for cpu_s in job.layer_durations_s]
-        scale = duration_s / max(sum(cpu_times_s), 1e-9) / self.cpu_fraction
+        scale = (duration_s + elapsed_s) / max(sum(cpu_times_s), 1e-9) / self.cpu_fraction
         job.layer_durations_s = [cpu_s * scale for cpu_s in cpu_times_s]
-        return duration_s
+        self._loop.call_soon_threadsafe(self._on_job_finished, job)
+        return elapsed_s
+
+    def _run_preempting_jobs(self, added_credit_s: float) -> None:
+        credit_s = min(self._preemption_credit_s + added_credit_s, MAX_PREEMPTION_S)
+        while credit_s > 0 and not self._queue.empty():
+            item = self._queue.get()
+            if isinstance(item, Job) and not item.is_preemptible:
+                duration_s = self._run_timed_job(item)
+                self._yield_cpu(duration_s)
+                credit_s -= duration_s
+            else:
+                self._postponed.append(item)
+        self._preemption_credit_s = credit_s
 
     def _yield_cpu(self, busy_s: float) -> None:
         if self.cpu_fraction < 1:

@@ -7,7 +7,14 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from layerpool.models.interface import BatchLayout, ByteArray, IndexArray, Layer, TokenLogprobs
+from layerpool.models.interface import (
+    BatchLayout,
+    ByteArray,
+    IndexArray,
+    Layer,
+    TokenLogprobs,
+    YieldCallback,
+)
 from layerpool.models.sampling import sample_rows
 from layerpool.protocol.messages import Microbatch
 from layerpool.worker.cache.paged import LayerCache
@@ -28,16 +35,21 @@ class Job:
     # them; the lengths of a `LayerCache` do not.
     prefix_lengths: IndexArray | int = 0
     is_cancelled: bool = False
+    min_thread_share: float = 1.0  # below 1, later jobs with a share of 1 preempt this one
     token_ids: list[int] = field(default_factory=list)
     logprobs: dict[int, TokenLogprobs] = field(default_factory=dict)  # by index in `token_ids`
     layer_durations_s: list[float] = field(default_factory=list)
+
+    @property
+    def is_preemptible(self) -> bool:
+        return self.min_thread_share < 1
 
     @property
     def end_layer(self) -> int:
         return self.microbatch.next_layer + len(self.layers)
 
 
-def run_job(job: Job, get_time_s: Callable[[], float]) -> None:
+def run_job(job: Job, get_time_s: Callable[[], float], yield_thread: YieldCallback | None) -> None:
     layout = job.layout
     start_s = get_time_s()
     if job.microbatch.next_layer == 0:
@@ -46,12 +58,12 @@ def run_job(job: Job, get_time_s: Callable[[], float]) -> None:
         if job.is_cancelled:
             return
         if (lengths := job.present_lengths[offset]) is None:
-            job.activations = layer.forward(job.activations, layout, cache.entries)
+            job.activations = layer.forward(job.activations, layout, cache.entries, yield_thread)
         else:
             # A replay is not committed yet, so it must not replace entries that are.
             slots = layout.token_slots[layout.token_positions < lengths[layout.token_rows]]
             present_entries = cache.entries[slots]
-            job.activations = layer.forward(job.activations, layout, cache.entries)
+            job.activations = layer.forward(job.activations, layout, cache.entries, yield_thread)
             cache.entries[slots] = present_entries
         if job.is_last_stage and offset == len(job.layers) - 1:
             job.token_ids, job.logprobs = _sample_tokens(job, layer)

@@ -42,8 +42,6 @@ from layerpool.worker.sequence_log import SequenceLogReplica
 MAX_QUEUED_MICROBATCH_COUNT = 1024
 MAX_SAMPLE_COUNT = 64
 MAX_REVOCATION_COUNT = 64
-MAX_JOB_COUNT = 2
-"""With one job prepared ahead, the compute thread does not wait for the event loop."""
 
 LeaderMessage = Assignment | LiveSequences | PrefixQuery | SequenceLog | Microbatch
 
@@ -94,7 +92,7 @@ class WorkerNode:
         self.layers: dict[int, Layer] = {}
         self.sequence_log = SequenceLogReplica()
         self.samples: deque[StageSample] = deque(maxlen=MAX_SAMPLE_COUNT)
-        self.jobs: list[Job] = []  # handed to the compute thread, in order
+        self.jobs: list[Job] = []  # handed to the compute thread
         cache.is_in_use = self.caches.prompts.is_in_use = lambda: bool(self.jobs)
         self.rejected_frame_count = 0
         self._pool_id = pool_id
@@ -378,7 +376,7 @@ class WorkerNode:
             parts = [part for entry in self._queue.values() for part in defer_prompt_rows(*entry)]
             self._queue = {part[0].microbatch_id: part for part in parts}
             microbatches = [microbatch for microbatch, _ in parts]
-        for microbatch in sorted(microbatches, key=self._sharing.get_rank):
+        for microbatch in sorted(microbatches, key=lambda m: (m.is_background, m.microbatch_id)):
             microbatch_id, layer = microbatch.microbatch_id, microbatch.next_layer
             verdict = self._validate_microbatch(microbatch)
             if verdict is Verdict.WAIT:
@@ -391,12 +389,12 @@ class WorkerNode:
             elif verdict is Verdict.ACCEPT and stage:
                 if microbatch.route is Route.PROMPT:
                     self.caches.demand.record_microbatch(microbatch)
-                is_busy = len(self.jobs) == MAX_JOB_COUNT or any(j.is_cancelled for j in self.jobs)
+                is_revoked = any(job.is_cancelled for job in self.jobs)
                 # A job ends where a row exits or the cache changes; the next job continues there.
                 exit_layer = min(stage.end_layer, *(row.exit_layer for row in microbatch.rows))
                 exit_layer = self.caches.find_run_end(layer, exit_layer)
                 end_layer = self._sharing.select_end_layer(microbatch, exit_layer, self.jobs)
-                if is_busy or end_layer is None or self.caches.movable_layers:
+                if is_revoked or end_layer is None or self.caches.movable_layers:
                     continue
                 if not (job := self._create_job(microbatch_id, end_layer)):
                     self._blocked_ids.add(microbatch_id)
@@ -428,8 +426,8 @@ class WorkerNode:
                 return None
             prefix_lengths = np.array([sum(length for _, length in p) for p in prefixes], np.int64)
             lengths += prefix_lengths
-        for running in self.jobs:  # it ends before this job starts
-            if running.layers == layers:
+        for running in self.jobs:
+            if running.layers == layers and not running.is_preemptible:  # it ends before this one
                 ends = {
                     r.sequence_id: r.start_position + r.token_count for r in running.microbatch.rows
                 }
@@ -456,6 +454,7 @@ class WorkerNode:
             [lengths[offset] if flag else None for offset, flag in enumerate(has_overlap)],
             is_last_stage=end_layer == self._manifest.layer_count,
             prefix_lengths=prefix_lengths,
+            min_thread_share=self._sharing.get_min_thread_share(microbatch),
         )
 
     def _forward_output(self, job: Job) -> None:
@@ -520,6 +519,6 @@ class WorkerNode:
                 update.segments, payload, self.accepts_copies, self.owned_layers
             )
             self._port.populate_pages()
-            if self._queue and not self.jobs:
+            if self._blocked_ids and all(job.is_preemptible for job in self.jobs):
                 self._process_queue()
         return verdict

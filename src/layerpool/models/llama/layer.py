@@ -4,7 +4,13 @@ from __future__ import annotations
 
 import numpy as np
 
-from layerpool.models.interface import BatchLayout, ByteArray, IndexArray, SamplingParameters
+from layerpool.models.interface import (
+    BatchLayout,
+    ByteArray,
+    IndexArray,
+    SamplingParameters,
+    YieldCallback,
+)
 from layerpool.models.llama.blobs import Section
 from layerpool.models.llama.config import LlamaConfig
 from layerpool.models.llama.decoder import Decoder
@@ -38,7 +44,13 @@ class LlamaLayer:
             return np.empty((0, self._config.activation_bytes), np.uint8)
         return decode_rows(table[token_ids], self._embedding_type).view(np.uint8)
 
-    def forward(self, activations: ByteArray, layout: BatchLayout, cache: ByteArray) -> ByteArray:
+    def forward(
+        self,
+        activations: ByteArray,
+        layout: BatchLayout,
+        cache: ByteArray,
+        yield_thread: YieldCallback | None = None,
+    ) -> ByteArray:
         if activations.base is not None:  # the output of a layer is contiguous and aligned
             activations = _view_as_floats(activations).view(np.uint8)
         return self._decoder.run_forward(activations, layout, cache)[0]

@@ -17,6 +17,7 @@ from layerpool.models.interface import (
     Layer,
     ModelManifest,
     SamplingParameters,
+    YieldCallback,
 )
 from layerpool.models.sampling import Logits
 from layerpool.models.synthetic.config import SyntheticConfig, parse_config
@@ -90,7 +91,13 @@ class _BudgetedLayer:
         self._backend.budget.spend_time(0.0, start_cpu_s)
         return activations
 
-    def forward(self, activations: ByteArray, layout: BatchLayout, cache: ByteArray) -> ByteArray:
+    def forward(
+        self,
+        activations: ByteArray,
+        layout: BatchLayout,
+        cache: ByteArray,
+        yield_thread: YieldCallback | None = None,
+    ) -> ByteArray:
         start_cpu_s = time.thread_time()
         outputs = self._kernel.forward(activations, layout, cache)
         config = self._backend.config
@@ -100,7 +107,7 @@ class _BudgetedLayer:
             + config.context_cost_ms * layout.attended_token_count / 1000
         )
         time_factor = self._cost_factor * self._backend.profile.get_time_factor()
-        self._backend.budget.spend_time(cost_ms / 1000 * time_factor, start_cpu_s)
+        self._backend.budget.spend_time(cost_ms / 1000 * time_factor, start_cpu_s, yield_thread)
         return outputs
 
     def compute_logits(self, activations: ByteArray) -> Logits:

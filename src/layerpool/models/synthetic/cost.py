@@ -13,6 +13,7 @@ from typing import Annotated
 import msgspec
 
 from layerpool.models.files import ModelError
+from layerpool.models.interface import YIELD_INTERVAL_S, YieldCallback
 
 PROFILE_VARIABLE = "LAYERPOOL_SYNTHETIC_PROFILE"
 PROFILE_POLL_INTERVAL_S = 0.2
@@ -76,13 +77,26 @@ class CpuBudget:
         self._unspent_s = 0.0  # negative after an overshoot
         self._iteration_s = 1e-6
 
-    def spend_time(self, cost_s: float, start_cpu_s: float) -> None:
-        """Spin for the part of `cost_s` that is unused since thread time `start_cpu_s`."""
+    def spend_time(
+        self, cost_s: float, start_cpu_s: float, yield_thread: YieldCallback | None = None
+    ) -> None:
+        """Spin for the part of `cost_s` that is unused since thread time `start_cpu_s`.
+
+        The time in `yield_thread` does not count towards `cost_s`.
+        """
         now_cpu_s = time.thread_time()
         self.real_work_cpu_s += now_cpu_s - start_cpu_s
+        max_spin_s = YIELD_INTERVAL_S if yield_thread else _MAX_SPIN_S
         deadline_cpu_s = start_cpu_s + cost_s + self._unspent_s
+        self._unspent_s = 0.0
         while (remaining_s := deadline_cpu_s - now_cpu_s) >= _MIN_SPIN_S:
-            iteration_count = math.ceil(min(remaining_s, _MAX_SPIN_S) / self._iteration_s)
+            if yield_thread:
+                yield_thread()
+                yielded_s = time.thread_time() - now_cpu_s
+                start_cpu_s += yielded_s
+                now_cpu_s += yielded_s
+                deadline_cpu_s += yielded_s
+            iteration_count = math.ceil(min(remaining_s, max_spin_s) / self._iteration_s)
             # One call of any duration, without the GIL, on a few hundred bytes of state.
             hashlib.pbkdf2_hmac("sha256", b"layerpool", bytes(16), iteration_count)
             previous_cpu_s, now_cpu_s = now_cpu_s, time.thread_time()
@@ -90,6 +104,6 @@ class CpuBudget:
             # Weighted by duration: the fixed overhead distorts a short call.
             error_s = now_cpu_s - previous_cpu_s - expected_s
             self._iteration_s *= 1 + min(error_s / (expected_s + 0.002), 1)
-        self._unspent_s = max(remaining_s, -_MAX_OVERSHOOT_S)
+        self._unspent_s = max(self._unspent_s + remaining_s, -_MAX_OVERSHOOT_S)
         self.kernel_cpu_s += now_cpu_s - start_cpu_s
         self.cost_model_cpu_s += cost_s

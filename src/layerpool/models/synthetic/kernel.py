@@ -6,7 +6,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from layerpool.models.interface import BatchLayout, ByteArray, IndexArray, SamplingParameters
+from layerpool.models.interface import (
+    BatchLayout,
+    ByteArray,
+    IndexArray,
+    SamplingParameters,
+    YieldCallback,
+)
 from layerpool.models.sampling import Logits, sample_tokens
 from layerpool.models.synthetic.config import SyntheticConfig
 from layerpool.models.synthetic.vocabulary import END_TOKEN_ID, VOCABULARY_SIZE, build_logit_biases
@@ -103,7 +109,13 @@ class KernelLayer:
         rows ^= hashes[:, None]
         return _convert_to_bytes(rows, self._activation_bytes)
 
-    def forward(self, activations: ByteArray, layout: BatchLayout, cache: ByteArray) -> ByteArray:
+    def forward(
+        self,
+        activations: ByteArray,
+        layout: BatchLayout,
+        cache: ByteArray,
+        yield_thread: YieldCallback | None = None,
+    ) -> ByteArray:
         reads = _get_cache_reads(layout)
         inputs = _convert_to_words(activations)
         hashes = _sum_products(inputs, self._activation_multipliers)
