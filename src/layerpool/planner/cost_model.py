@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from layerpool.models.interface import ModelManifest
+from layerpool.models.interface import YIELD_INTERVAL_S, ModelManifest
 from layerpool.planner.estimation.load import Load
 from layerpool.planner.interface import PipelineTiming, Routes
 from layerpool.planner.parameters import PlannerParameters
@@ -25,9 +25,8 @@ FloatArray = NDArray[np.float64]
 BoolArray = NDArray[np.bool_]
 IntArray = NDArray[np.int64]
 
-OVERFLOW_RATIOS = np.array([0.0, 0.05, 0.12, 0.25, 0.5])
-"""The shares of the prompts that the decode route may compute for a saturated prompt route."""
-MIN_ROUTE_SHARES = (0.5, 0.15)  # of the time of a node that has stages on both routes
+MIN_ROUTE_SHARES = (0.3, 0.15)  # of the time of a node that has stages on both routes
+MAX_SHARED_CYCLE_S = 1.5  # above which decodes take more of that time, and prompts wait instead
 
 
 class Prediction(NamedTuple):
@@ -89,15 +88,18 @@ class CostModel:
         return self.load.stream_count * self.manifest.cache_bytes_per_token / self.link_rates
 
     @cached_property
-    def hop_overheads_s(self) -> FloatArray:
-        """By node: the latency that each of its decode stages adds, whatever the size."""
+    def hop_overhead_s(self) -> float:
+        """The latency that each stage adds, whatever the size."""
         parameters = self.parameters
+        return parameters.hop_overhead_s + parameters.hop_round_trip_ratio * self.round_trip_s
+
+    @cached_property
+    def stalls_s(self) -> FloatArray:
+        """By node: for how long each of its decode stages waits for a throttle's next period."""
         # A stall is limited to half the route's compute time: short cycles often avoid it.
         layer_s = self.cost.batch_s + self.token_s * self.load.stream_count / len(self.nodes)
-        stall_s = min(parameters.throttle_stall_s, layer_s * self.layer_factors[0].sum() / 2)
-        hop_s = parameters.hop_overhead_s + parameters.hop_round_trip_ratio * self.round_trip_s
-        overheads_s: FloatArray = hop_s + stall_s * self.is_degraded
-        return overheads_s
+        stall_s = min(self.parameters.throttle_stall_s, layer_s * self.layer_factors[0].sum() / 2)
+        return np.where(self.is_degraded, stall_s, 0.0)
 
     def encode_routes(self, routes: Routes) -> IntArray:
         """Return the plan of `routes`, with -1 for the layers of absent nodes."""
@@ -122,12 +124,11 @@ class CostModel:
         return Prediction(*(values[..., 0] for values in prediction))
 
     def predict_plans(self, plans: IntArray, sums: NodeSums, has_prompt_route: bool) -> Prediction:
-        """Arrays are indexed `[overflow ratio, node, plan]`, and the best ratio is selected."""
+        """Arrays are indexed `[node, plan]`, after the route if they have one."""
         parameters, manifest, stream_count = self.parameters, self.manifest, self.load.stream_count
-        ratios = (OVERFLOW_RATIOS if has_prompt_route else np.ones(1))[:, None, None]
-        prompt_count = stream_count * self.load.prompt_ratio
-        decode_counts = stream_count + prompt_count * ratios  # tokens in one cycle
-        prompt_counts = prompt_count * (1 - ratios)
+        token_count = stream_count * (1 + self.load.prompt_ratio)  # in one cycle
+        decode_count = stream_count if has_prompt_route else token_count
+        prompt_count = token_count - decode_count
         node_factors, link_rates = self.node_factors[:, None], self.link_rates[:, None]
         work = sums.sum_values(self.layer_factors) * node_factors
         is_first = np.ones(plans.shape, np.bool_)
@@ -145,51 +146,48 @@ class CostModel:
         outgoing_s = hop_s + sums.sum_values(token_shares) * entry_s * self.standby_count
         link_s = np.array(
             [
-                outgoing_s[0] * decode_counts + (outgoing_s[1] + remote_s[1]) * prompt_counts,
-                hop_s[0] * decode_counts + (hop_s[1] + remote_s[0]) * prompt_counts,
+                outgoing_s[0] * decode_count + (outgoing_s[1] + remote_s[1]) * prompt_count,
+                hop_s[0] * decode_count + (hop_s[1] + remote_s[0]) * prompt_count,
             ]
         )
 
         # With m microbatches, a node is busy for `m * step_s + busy_s`, and one microbatch has the
         # latency `fixed_s + serial_s / m`. At the best m, both are equal for the busiest node.
         step_s = work[0] * max(self.cost.batch_s, 1e-9)
-        prompt_s = work[1] * (self.prompt_token_s * prompt_counts)
-        busy_s = work[0] * (self.token_s * decode_counts) + prompt_s
-        serial_s = (work[0] * self.token_s + hop_s[0]).sum(axis=0) * decode_counts
-        # A decode waits for half a layer of the prompt chunk that it finds running.
-        blocking_s = node_factors * self.prompt_token_s * parameters.prompt_chunk_tokens / 2
-        blocking_s = blocking_s * np.minimum(2 * prompt_s / busy_s.max(axis=1, keepdims=True), 1)
-        overhead_s = (self.hop_overheads_s[:, None] + blocking_s) * stage_counts[0]
-        overhead_s = overhead_s.sum(axis=1, keepdims=True)
-        fixed_s = step_s.sum(axis=0) + overhead_s
+        prompt_s = work[1] * (self.prompt_token_s * prompt_count)
+        busy_s = work[0] * (self.token_s * decode_count) + prompt_s
+        serial_s = (work[0] * self.token_s + hop_s[0]).sum(axis=0) * decode_count
+        # A decode waits until the prompt chunk that it finds running yields the thread.
+        blocking_s = YIELD_INTERVAL_S / 2 * (prompt_s > 0)
+        overhead_s = ((self.hop_overhead_s + blocking_s) * stage_counts[0]).sum(axis=0)
+        fixed_s = step_s.sum(axis=0) + overhead_s + self.stalls_s @ stage_counts[0]
         cycles_s = (busy_s + fixed_s + np.sqrt((busy_s - fixed_s) ** 2 + 4 * step_s * serial_s)) / 2
         cycles_s = np.maximum(cycles_s, link_s.max(axis=0) / parameters.link_share)
         cycles_s = np.maximum(cycles_s, step_s + busy_s)  # m is at least 1
-        longest_s = np.maximum(
-            cycles_s.max(axis=1, keepdims=True), fixed_s + serial_s / stream_count
-        )
+        longest_s = np.maximum(cycles_s.max(axis=0), fixed_s + serial_s / stream_count)
 
         # With jitter, each nearly saturated node is the slowest at times.
         powers = cycles_s / longest_s
         for _ in range(3):
             powers *= powers
-        smooth_norms = np.maximum(powers.sum(axis=1), 1.0) ** (1 / 8)
-        norms = np.maximum((powers * powers).sum(axis=1), 1.0) ** (1 / 16)
+        smooth_norms = np.maximum(powers.sum(axis=0), 1.0) ** (1 / 8)
+        norms = np.maximum((powers * powers).sum(axis=0), 1.0) ** (1 / 16)
         contentions = 1 + parameters.contention_ratio * (norms - 1)
-        totals_s = longest_s[:, 0] * contentions
-        totals_s += prompt_s.max(axis=1) * min(parameters.queued_prompt_count / stream_count, 1.0)
-        totals_s *= 1 + parameters.stage_price * stage_counts[: 1 + has_prompt_route].sum((0, 1))
+        # Microbatches at different stages of one node delay each other, although it has idle time.
+        collisions = (work[0] ** 2 * (1 - 1 / np.maximum(stage_counts[0], 1))).sum(axis=0)
+        collisions /= work[0].max(axis=0) * work[0].sum(axis=0)
+        totals_s = longest_s * contentions * (1 + parameters.collision_ratio * collisions)
+        totals_s += prompt_s.max(axis=0) * min(parameters.queued_prompt_count / stream_count, 1.0)
+        prices = (parameters.decode_stage_price, parameters.prompt_stage_price * has_prompt_route)
+        totals_s *= 1 + np.dot(prices, stage_counts.sum(axis=1))
 
-        best, columns = totals_s.argmin(axis=0), np.arange(len(plans))
-        counts = (serial_s / (longest_s - fixed_s))[best, 0, columns]
-        prompt_s = prompt_s[best, :, columns].T
-        decode_s = np.maximum(counts, 1) * step_s + busy_s[best, :, columns].T - prompt_s
+        microbatch_counts = np.maximum(serial_s / (longest_s - fixed_s), 1)
         return Prediction(
-            totals_s[best, columns],
-            (totals_s * smooth_norms / contentions).min(axis=0),
-            np.array([decode_s, prompt_s]),
-            link_s[:, best, :, columns].transpose(1, 2, 0),
-            overhead_s[best, 0, columns],
+            totals_s,
+            totals_s * smooth_norms / contentions,
+            np.array([microbatch_counts * step_s + busy_s - prompt_s, prompt_s]),
+            link_s,
+            overhead_s,
         )
 
     def get_timings(self, routes: Routes) -> list[PipelineTiming]:
@@ -203,11 +201,13 @@ class CostModel:
             )
             shares = 1 - prediction.busy_s[1 - route] / prediction.cycle_s
             shares = np.maximum(shares, MIN_ROUTE_SHARES[route])
+            if not route:
+                shares = np.clip(shares * prediction.cycle_s / MAX_SHARED_CYCLE_S, shares, 1.0)
             links_s = self.manifest.activation_bytes / self.link_rates[indexes]
             hops_s = [max(pair) for pair in pairwise(links_s.tolist())]
             # Decodes go first, so prompts reduce only their rate, and not their latency.
             total_factor = (factors / shares[indexes] if route else factors).sum()
-            overhead_s = self.hop_overheads_s[indexes].sum() if route else prediction.hop_overhead_s
+            overhead_s = self.hop_overhead_s * len(stages) if route else prediction.hop_overhead_s
             timings.append(
                 PipelineTiming(
                     cost=self.cost,

@@ -89,8 +89,9 @@ def select_holdings(target: Target, cutover: Routes, is_searching: bool) -> Hold
     max_ratio = parameters.drain_copy_timeout_s / parameters.drain_timeout_s
     may_keep_copies = target.get_leaving_ratios() <= max_ratio
     may_keep_copies &= [not node.is_paused for node in snapshot.nodes]
-    # A prompt layer can stay on its decode owner, which costs less than a missing second copy.
-    is_evicting = claim.has_cache if target.mode is Mode.BALANCING else claim.has_weights
+    is_evicting = claim.has_weights
+    if target.mode is Mode.BALANCING:  # a healthy decode owner can compute the prompts instead
+        is_evicting = claim.has_cache | (is_evicting & model.is_degraded[snapshot.plan[0]])
     claims += claim_replicas(
         snapshot,
         claim,

@@ -83,6 +83,8 @@ def claim_replicas(
     else:
         preference = 0.5 * target.has_cache + 0.25 * second + 0.1 * sum(masks, empty_mask)
         existing = snapshot.select_second_copies(preference) & may_keep_copies[:, None]
+        if not is_moving:  # a leaving node's copy stays only if another one will replace it
+            existing &= snapshot.is_usable[:, None] | second.any(axis=0)
         yield replace(target, has_weights=is_evicting, has_cache=is_evicting & target.has_cache)
         yield Claim(empty_mask, existing, is_urgent=True)
         # When the cache reserve grows, a copy stays until its replacement is warm.
@@ -96,8 +98,9 @@ def claim_replicas(
         yield Claim(empty_mask, second & ~is_protected, is_urgent=is_repair_urgent)
         for mask in masks:
             yield Claim(empty_mask, mask)
-            yield Claim(mask & snapshot.is_loaded, empty_mask)
-            yield Claim(mask & (snapshot.is_cached | (not snapshot.view.running_count)), empty_mask)
+            is_due = snapshot.is_loaded | snapshot.is_cached | (not snapshot.view.running_count)
+            ranks = _rank_standby_weights(snapshot, mask & ~target.has_weights, target.has_cache)
+            yield Claim(mask & is_due, empty_mask, ranks=ranks)
         if is_moving:
             yield Claim(empty_mask, snapshot.is_cached & snapshot.is_usable[:, None])
     if snapshot.standby_mode != "off":
@@ -114,6 +117,15 @@ def claim_replicas(
     if snapshot.view.running_count:  # a later target is likely to need what an earlier one began
         is_started = snapshot.create_mask(node.received_weight_bytes for node in snapshot.nodes)
         yield Claim(is_started & snapshot.is_usable[:, None], empty_mask)
+
+
+def _rank_standby_weights(snapshot: Snapshot, mask: BoolArray, is_decode: BoolArray) -> FloatArray:
+    """A failover waits for the standby with the most disk reads, so large groups come first."""
+    owners = is_decode.argmax(axis=0)
+    positions = np.arange(len(owners)) + len(owners) * snapshot.is_loaded
+    is_before = (positions[:, :, None] > positions[:, None]) & (owners == owners[:, None])
+    ranks: FloatArray = -(is_before & mask[:, None]).sum(axis=2) - 0.5 * snapshot.is_loaded
+    return ranks
 
 
 def _claim_distant_weights(snapshot: Snapshot, has_cache: BoolArray) -> Claim:

@@ -18,7 +18,9 @@ IDLE_HORIZON_S = 3600.0  # while no request waits for the transfers
 def create_step_scorer(target: Target) -> PlanScorer:
     """A step may cost some throughput if it frees memory that the target waits for."""
     snapshot, parameters = target.snapshot, target.snapshot.model.parameters
-    reservations = []
+    is_decode = snapshot.get_owner_masks(snapshot.plan)[0]  # held until the cutover has settled
+    running_bytes = snapshot.get_replica_bytes(is_decode, is_decode)
+    reservations = [Reservation(running_bytes, parameters.leaving_price)]
     if target.routes.decode and not target.is_outdated:
         claim = claim_plan(snapshot, target.plan, is_urgent=False, is_required=False)
         has_cache = claim.has_cache | snapshot.select_second_copies(0.5 * claim.has_cache)

@@ -1,4 +1,4 @@
-"""The planner's main tunable values. journal/any-layer-planner.md has the measurements."""
+"""The planner's main tunable values. journal/planner-tuning.md has the measurements."""
 
 from __future__ import annotations
 
@@ -14,10 +14,12 @@ class PlannerParameters:
     hop_round_trip_ratio: float = 0.5  # and so many round trips, since jitter grows with them
     throttle_stall_s: float = 0.08  # for which a throttled stage waits for its next quota period
     throttle_margin: float = 1.1  # on a throttled node's time, since traffic uses its quota too
-    contention_ratio: float = 0.2  # weight of the nodes that are nearly as busy as the busiest
+    contention_ratio: float = 0.3  # weight of the nodes that are nearly as busy as the busiest
     prompt_chunk_tokens: float = 150  # of a typical microbatch on the prompt route
     queued_prompt_count: float = 3  # streams that wait for a saturated prompt route
-    stage_price: float = 0.0035  # since each stage costs CPU time, and delays first tokens
+    collision_ratio: float = 0.4  # weight of the waits between several decode stages of one node
+    decode_stage_price: float = 0.0035  # since copies and jitter lengthen each hop
+    prompt_stage_price: float = 0.001  # since each stage costs CPU time, and delays first tokens
     link_share: float = 0.7  # of a link's measured rate that traffic can use
 
     # The cost of reaching a plan.

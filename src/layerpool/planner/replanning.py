@@ -118,7 +118,7 @@ class Replanner:
             if routes.decode
         ]
         step_factor = 1.0 if snapshot.view.stages else FIRST_PLAN_STEP_FACTOR
-        balanced_plans = create_balanced_plans(snapshot, snapshot.standby_mode == "warm")
+        balanced_plans = create_balanced_plans(snapshot)
         if target.mode is Mode.RECOVERING and not snapshot.lost_end_layer and starts:
             step_factor = FAILOVER_STEP_FACTOR
         elif self._search_count % 3 == 0 and not snapshot.has_throttled_owner:
@@ -150,7 +150,7 @@ class Replanner:
         step_count = step_factor * self._parameters.search_steps_per_node * len(snapshot.nodes)
         prefers_prompt_route = bool(snapshot.view.prompt_stages) or not snapshot.view.stages
         candidates = []
-        route_counts = [1, 2] if snapshot.standby_mode == "warm" else [1]
+        route_counts = [1, 2]
         if snapshot.has_throttled_owner and snapshot.view.prompt_stages:
             route_counts = [2]  # the chunks of a dropped route would stay on the throttled node
         for route_count in route_counts:

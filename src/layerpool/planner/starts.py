@@ -54,7 +54,7 @@ def apply_ready_moves(snapshot: Snapshot, target: IntArray) -> IntArray:
     return np.where(is_ready, target, snapshot.plan)
 
 
-def create_balanced_plans(snapshot: Snapshot, has_prompt_route: bool) -> list[IntArray]:
+def create_balanced_plans(snapshot: Snapshot) -> list[IntArray]:
     """Return plans with one stage for each node and route, with increasing decode node counts.
 
     The last plan only fills memory, and fits whenever the nodes can hold the model.
@@ -73,20 +73,18 @@ def create_balanced_plans(snapshot: Snapshot, has_prompt_route: bool) -> list[In
     for count in sorted({max(round(share * node_count), 1) for share in DECODE_NODE_SHARES}):
         capacities = memory_bytes // layer_bytes * (ranks < count)
         decode_counts = _divide_layers(snapshot, capacities, np.zeros(node_count))
-        prompt_counts = decode_counts
-        if has_prompt_route and decode_counts.any():
-            decode_s = count * model.cost.batch_s + model.load.stream_count * model.token_s
-            prompt_s = model.load.stream_count * model.load.prompt_ratio * model.prompt_token_s
-            capacities = memory_bytes - decode_counts * layer_bytes
-            capacities //= weight_bytes + snapshot.prompt_cache_bytes
-            loads = decode_counts * decode_s / max(prompt_s, 1e-9)
-            prompt_counts = _divide_layers(snapshot, capacities, loads)
-        if decode_counts.any():
-            plans.append(np.array([np.repeat(orders[0], decode_counts[orders[0]])] * 2))
-            if has_prompt_route and prompt_counts.any():
-                plans.append(
-                    np.array([plans[-1][0], np.repeat(orders[1], prompt_counts[orders[1]])])
-                )
+        if not decode_counts.any():
+            continue
+        decode_owners = np.repeat(orders[0], decode_counts[orders[0]])
+        plans.append(np.array([decode_owners] * 2))
+        decode_s = count * model.cost.batch_s + model.load.stream_count * model.token_s
+        prompt_s = model.load.stream_count * model.load.prompt_ratio * model.prompt_token_s
+        capacities = memory_bytes - decode_counts * layer_bytes
+        capacities //= weight_bytes + snapshot.prompt_cache_bytes
+        loads = decode_counts * decode_s / max(prompt_s, 1e-9)
+        prompt_counts = _divide_layers(snapshot, capacities, loads)
+        if prompt_counts.any():
+            plans.append(np.array([decode_owners, np.repeat(orders[1], prompt_counts[orders[1]])]))
     return [*plans, _fill_memory(snapshot)]
 
 

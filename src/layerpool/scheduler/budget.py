@@ -31,6 +31,7 @@ MAX_PREFILL_GAP_RATIO = 16
 """Prefill then has 94% of the time, so a longer gap would only slow the running streams."""
 MIN_GAP_RATIO, MAX_GAP_RATIO = 0.05, 3.0
 GAP_RATIO_ADAPTATION_S = 1.5
+MAX_COUNT_RATIO = 1.3  # of the microbatches over the count with the shortest predicted gap
 BATCH_GAP_RATIO = 0.9
 """What batch requests may add to the gap of interactive streams; both keep half of their speed."""
 MIN_BATCH_GAP_RATIO = 0.1
@@ -119,7 +120,7 @@ class BudgetPolicy:
         prefill_count = self._compute_prefill_count(timing, demand, elapsed_s, allows_prefill)
         token_count = running_count + prefill_count
         attended_count = demand.running_token_count + prefill_count * position
-        batch_count = 0.0
+        batch_count = batch_position = 0.0
         if max_count := batch_demand.running_count + batch_demand.prefill_token_count:
             batch_position = batch_demand.prefill_position
             if batch_demand.running_count:
@@ -136,13 +137,13 @@ class BudgetPolicy:
                 timing, token_count, attended_count, max_count, batch_position, gap_s
             )
             batch_count = max(batch_count, 1)
-            gap_s = self._minimize_gap_s(
-                timing, token_count + batch_count, attended_count + batch_count * batch_position
-            )
-        else:
-            gap_s = self._minimize_gap_s(timing, token_count, attended_count)
+        total_count = token_count + batch_count
+        total_attended_count = attended_count + batch_count * batch_position
+        self._minimize_gap_s(timing, total_count, total_attended_count)
 
-        count = self._microbatch_count
+        # What the timing misses is mostly latency, which further microbatches fill.
+        count = round(self._microbatch_count * min(max(self._gap_ratio, 1.0), MAX_COUNT_RATIO))
+        count = max(min(count, int(total_count)), 1)
         duration_s = timing.cost.predict_duration_s(token_count / count, attended_count / count)
         # Prefill evens out the microbatches, so with it a spare row keeps decodes from waiting.
         spare_count = int(prefill_count >= 4 * count)
@@ -150,7 +151,7 @@ class BudgetPolicy:
             count,
             max(1, math.ceil(running_count / count) + spare_count),
             duration_s if prefill_count else 0.0,
-            gap_s,
+            timing.predict_cycle_s(count, total_count, total_attended_count),
             batch_count / count if batch_count else None,
         )
 

@@ -13,7 +13,7 @@ from layerpool.scheduler.sequences import MAX_DECODE_ROW_TOKENS, Sequence
 MAX_CHUNK_COST_RATIO = 14.0
 """The token cost of the largest chunk over its fixed cost."""
 MIN_CHUNK_TOKENS, MAX_CHUNK_TOKENS = 32, 512
-MAX_LATENCY_S = 3.5
+MAX_LATENCY_S = 5.0
 """Of one chunk through the whole route. It delays first tokens and the settling of cutovers."""
 MAX_CHUNK_PROMPT_RATIO = 0.35
 """Of a typical prompt, unless the backlog is large: each prompt waits for one chunk's latency."""

@@ -42,6 +42,8 @@ so the excess microbatches of slow stages would persist, and none would carry pr
 REFRESH_INTERVAL_PER_SEQUENCE_S = 0.0002
 MAX_REFRESH_INTERVAL_S = 0.6
 DESIRED_CACHE_DECAY_S = 300.0
+MAX_QUEUED_CACHE_RATIO = 0.25
+"""Of the cache in use: the most that the planner is asked to add for waiting sequences."""
 EVICTION_RESERVE_RATIO, MAX_EVICTION_RESERVE_TOKENS = 0.1, 16_384
 """Of the capacity, for the entries that are computed before the workers learn of an eviction."""
 
@@ -415,7 +417,9 @@ class Scheduler:
         self.demand = demand
         self.progress.update_sequences(self.admitted, pending)
 
-        max_queued_count = max(self._manifest.max_context_tokens, self.cache_token_count // 50)
+        max_queued_count = max(
+            self._manifest.max_context_tokens, MAX_QUEUED_CACHE_RATIO * self.cache_token_count
+        )
         self.desired_cache_token_count = max(
             self._admission.reserved_token_count + min(queued_count, max_queued_count),
             self.desired_cache_token_count * math.exp(-min(elapsed_s, 1) / DESIRED_CACHE_DECAY_S),

@@ -18,7 +18,7 @@ from layerpool.protocol.messages import TrafficClass
 
 RATE_SHARES = {
     TrafficClass.LIVE: 0.9,
-    TrafficClass.URGENT: 1.5,  # the window limits it, since the measured rate may be far too low
+    TrafficClass.URGENT: 0.8,
     TrafficClass.REPAIR: 0.7,
     TrafficClass.PREFETCH: 0.35,
 }
@@ -29,6 +29,9 @@ DECODE_RATE_SHARES = RATE_SHARES | {TrafficClass.REPAIR: 0.35, TrafficClass.PREF
 
 THROTTLED_DECODE_RATE_SHARES = DECODE_RATE_SHARES | {TrafficClass.REPAIR: 0.15}
 """For such a node while it is throttled, since a copy also uses the quota of the next step."""
+
+QUEUEING_RATE_SHARES = {TrafficClass.URGENT: 1.5}
+"""Replace those while a queue is allowed. Only the window then limits an urgent copy."""
 
 CPU_LIMITED_COPY_BYTES_PER_S = 30e6
 """Takes about 0.07 cores. At the link's rate, a copy leaves a throttled node no time to compute."""
@@ -46,7 +49,7 @@ UNMEASURED_CHUNK_BYTES = 256 * 2**10
 CHUNK_DURATION_S = 0.004
 MAX_ROUND_TRIP_S = 0.02
 PROCESSING_S_PER_BYTE = 3e-9  # at both ends; a chunk in flight spends this time off the link
-BACKGROUND_CHUNK_DURATION_S = 0.012  # the kernel paces these chunks
+PACED_CHUNK_DURATION_S = 0.024  # the kernel spaces their packets
 # While no tokens flow, a queue delays nothing. A throttled source runs for a part of each scheduler
 # period, and its chunks in flight must keep the link busy for the rest.
 LONG_CHUNK_DURATION_S = 0.03
@@ -207,8 +210,9 @@ class Link:
         self._assigned_bytes_per_s = bytes_per_s
         self.set_carried_rate(self._carried_bytes_per_s)
         decode_shares = THROTTLED_DECODE_RATE_SHARES if is_throttled else DECODE_RATE_SHARES
+        shares = decode_shares if is_decoding else RATE_SHARES
         for scheduler in (self.ingress, self.egress):
-            scheduler.shares = decode_shares if is_decoding else RATE_SHARES
+            scheduler.shares = shares | QUEUEING_RATE_SHARES if allows_queueing else shares
             scheduler.credit_s = MAX_DEBT_S if allows_queueing else CHUNK_DURATION_S
 
     def set_carried_rate(self, bytes_per_s: float) -> None:
@@ -237,10 +241,10 @@ class Link:
         duration_s *= 1 + min(self.bytes_per_s * PROCESSING_S_PER_BYTE, 1)
         if is_source_throttled:  # each frame uses the CPU quota
             duration_s = LONG_CHUNK_DURATION_S
-        elif traffic_class > TrafficClass.URGENT:
-            duration_s = max(duration_s, BACKGROUND_CHUNK_DURATION_S)
-        elif self._is_stopped:
+        elif self._is_stopped and traffic_class <= TrafficClass.URGENT:
             duration_s = LONG_CHUNK_DURATION_S
+        elif traffic_class >= TrafficClass.URGENT:
+            duration_s = max(duration_s, PACED_CHUNK_DURATION_S)
         return int(min(max(self.bytes_per_s * duration_s, MIN_CHUNK_BYTES), MAX_CHUNK_BYTES))
 
     def get_pacing_rate(self, traffic_class: TrafficClass) -> float:

@@ -366,6 +366,14 @@ class WorkerNode:
         sender_layer = microbatch.next_layer - (0 if microbatch.is_relayed else 1)
         return self.validate_stamp(microbatch.stamp, [sender_layer], microbatch.route)
 
+    def _get_rank(self, microbatch: Microbatch) -> tuple[bool, int, int]:
+        """Decodes go first, and of those the ones at the shortest of this worker's stages."""
+        microbatch_id, layer = microbatch.microbatch_id, microbatch.next_layer
+        if microbatch.is_background:
+            return True, 0, microbatch_id
+        stage = epochs.find_stage(self.plans, microbatch_id, layer, microbatch.route)
+        return False, stage.end_layer - layer if stage else 0, microbatch_id
+
     def _process_queue(self) -> None:
         """Relay microbatches whose next layer has moved, and start the first runnable ones."""
         if not self.jobs and self.caches.movable_layers:
@@ -376,7 +384,7 @@ class WorkerNode:
             parts = [part for entry in self._queue.values() for part in defer_prompt_rows(*entry)]
             self._queue = {part[0].microbatch_id: part for part in parts}
             microbatches = [microbatch for microbatch, _ in parts]
-        for microbatch in sorted(microbatches, key=lambda m: (m.is_background, m.microbatch_id)):
+        for microbatch in sorted(microbatches, key=self._get_rank):
             microbatch_id, layer = microbatch.microbatch_id, microbatch.next_layer
             verdict = self._validate_microbatch(microbatch)
             if verdict is Verdict.WAIT:

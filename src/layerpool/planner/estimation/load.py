@@ -11,7 +11,7 @@ from layerpool.planner.interface import PipelineView
 from layerpool.planner.parameters import PlannerParameters
 
 MIN_MEASURED_S = 8.0  # of load, before the measured stream count replaces the nominal one
-PRIOR_RATIO = 0.02  # of `load_average_tokens`: the evidence for the nominal prompt ratio
+PRIOR_CONTEXT_COUNT = 4  # generated tokens, in contexts: the evidence for the nominal prompt ratio
 RISE_RATIO = 1.1  # of the streams over their last peak; no tokens count for a while after it
 CHANGE_RATIO = 1.25  # a smaller change of the stream count or the tokens per cycle is no event
 
@@ -75,7 +75,7 @@ class LoadEstimator:
         stream_count: float = parameters.nominal_streams_per_node * max(node_count, 1)
         if self.is_measured:
             stream_count = self._stream_counts.value
-        prior_count = PRIOR_RATIO * parameters.load_average_tokens
+        prior_count = PRIOR_CONTEXT_COUNT * max(self._context_tokens, 1.0)
         prompt_sum = max(self._prompt_sum, 0) + prior_count * parameters.nominal_prompt_ratio
         prompt_ratio = prompt_sum / (self._generated_sum + prior_count)
         return Load(stream_count, prompt_ratio, self._context_tokens)

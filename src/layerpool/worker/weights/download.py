@@ -160,7 +160,9 @@ class WeightClient:
         source_count = 1 if layer in self._single_source_layers else SOURCE_COUNTS[traffic_class]
         groups = [([peer for peer in peers if peer not in unreachable], source_count)]
         if traffic_class is not TrafficClass.PREFETCH:
-            groups += [(sources.fallbacks, 1), (unreachable, 1)]
+            idle_sources = [peer for peer in sources.fallbacks if peer[0] not in self.decode_nodes]
+            decoding_sources = [peer for peer in sources.fallbacks if peer not in idle_sources]
+            groups += [(idle_sources, source_count), (decoding_sources, 1), (unreachable, 1)]
         outcomes: set[Outcome] = set()
 
         async def try_sources(candidates: Iterator[tuple[str, Address]]) -> None:
