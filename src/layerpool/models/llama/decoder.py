@@ -8,7 +8,7 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
-from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout, ByteArray
+from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout, ByteArray, YieldCallback
 from layerpool.models.llama.blobs import Section
 from layerpool.models.llama.config import MAX_HEAD_SIZE, LlamaConfig
 from layerpool.models.llama.kernels import Kernels, get_address, read_address
@@ -30,7 +30,7 @@ class _NativeDecoder(ctypes.Structure):
     )
 
 
-@lru_cache(maxsize=1)  # the layers of a stage get the same layout
+@lru_cache(maxsize=2)  # the layers of a job get the same layout, and one job may preempt another
 def _convert_layout(layout: BatchLayout) -> tuple[tuple[int, ...], NDArray[np.int32]]:
     """Return the arguments of `run_decoder` from `token_rows` on, and an array that they need."""
     token_count = len(layout.token_rows)
@@ -83,7 +83,11 @@ class Decoder:
         self._buffer_size = sum(self._input_sizes) + max(output_sizes)  # per token
 
     def run_forward(
-        self, activations: ByteArray, layout: BatchLayout, cache: ByteArray
+        self,
+        activations: ByteArray,
+        layout: BatchLayout,
+        cache: ByteArray,
+        yield_thread: YieldCallback | None = None,
     ) -> tuple[ByteArray, FloatArray]:
         """Write `cache`, and return the new residual stream and the buffer of native/decoder.c.
 
@@ -97,8 +101,7 @@ class Decoder:
         shape = (token_count, self._activation_bytes)
         output = np.empty(shape, np.uint8)
         buffer = np.empty(token_count * self._buffer_size, np.float32)
-        self._kernels.call_kernel(
-            "run_decoder",
+        arguments = (
             ctypes.addressof(self._native),
             get_address(activations, np.uint8, *shape),
             read_address(output),
@@ -108,6 +111,12 @@ class Decoder:
             len(cache) // BLOCK_TOKEN_COUNT,
             arguments[4],
         )
+        if yield_thread:
+            self._kernels.call_preemptible_kernel(
+                "run_preemptible_decoder", yield_thread, *arguments
+            )
+        else:
+            self._kernels.call_kernel("run_decoder", *arguments)
         return output, buffer
 
     def split_inputs(self, buffer: FloatArray) -> dict[str, FloatArray]:

@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from layerpool.errors import LayerpoolError
+from layerpool.models.interface import YIELD_INTERVAL_S, YieldCallback
 from layerpool.models.llama.matrices import PackedMatrix
 from layerpool.models.llama.weights import BLOCK_SIZE, FloatArray
 
@@ -23,6 +24,7 @@ MAX_THREAD_COUNT = 1024
 
 _STATUS_OUT_OF_MEMORY = 1
 _STATUS_INVALID_BLOCK = 2
+_NativeCallback = ctypes.CFUNCTYPE(None)
 
 
 class KernelError(LayerpoolError):
@@ -59,6 +61,11 @@ def _declare_functions(library: ctypes.CDLL) -> None:
     library.gate_rows.argtypes = [pointer] * 3 + [integer] * 2
     library.attend_tokens.argtypes = [pointer] * 8 + [integer] * 6
     library.run_decoder.argtypes = [pointer] * 9 + [integer] * 3
+    library.run_preemptible_decoder.argtypes = [
+        *library.run_decoder.argtypes,
+        _NativeCallback,
+        integer,
+    ]
     library.fit_blocks.argtypes = [pointer] * 3 + [integer]
 
 
@@ -105,7 +112,7 @@ class Kernels:
         if not 1 <= thread_count <= MAX_THREAD_COUNT:
             raise KernelError(f"thread_count={thread_count} is outside 1..{MAX_THREAD_COUNT}")
         self._library = load_library()
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()  # a `YieldCallback` may call kernels
         self._context = self._library.create_context(self.instruction_set.encode(), thread_count)
         if not self._context:
             raise KernelError(f"cannot start {thread_count} kernel threads")
@@ -152,7 +159,25 @@ class Kernels:
         )
         return output
 
-    def call_kernel(self, name: str, *arguments: float | None) -> None:
+    def call_preemptible_kernel(
+        self, name: str, yield_thread: YieldCallback, *arguments: object
+    ) -> None:
+        """An exception cannot unwind C frames, so that of `yield_thread` is raised at the end."""
+        errors: list[BaseException] = []
+
+        def run_callback() -> None:
+            try:
+                if not errors:
+                    yield_thread()
+            except BaseException as error:
+                errors.append(error)
+
+        interval_ns = round(YIELD_INTERVAL_S * 1e9)
+        self.call_kernel(name, *arguments, _NativeCallback(run_callback), interval_ns)
+        if errors:
+            raise errors.pop()
+
+    def call_kernel(self, name: str, *arguments: object) -> None:
         with self._lock:
             status = getattr(self._library, name)(self._context, *arguments)
         if status == _STATUS_OUT_OF_MEMORY:

@@ -53,7 +53,7 @@ class LlamaLayer:
     ) -> ByteArray:
         if activations.base is not None:  # the output of a layer is contiguous and aligned
             activations = _view_as_floats(activations).view(np.uint8)
-        return self._decoder.run_forward(activations, layout, cache)[0]
+        return self._decoder.run_forward(activations, layout, cache, yield_thread)[0]
 
     def compute_logits(self, activations: ByteArray) -> FloatArray:
         """Return `[row, vocabulary]`. Only the last layer supports this."""

@@ -80,7 +80,7 @@ EXPORT Status run_decoder(Context *context, const Decoder *decoder, const float 
                        token_count));
     if (decoder->projection_bias || decoder->query_norm) {
         HeadJob job = {decoder, context->instruction_set->normalize_rows, projections};
-        run_tasks(context->pool, adjust_heads, &job, token_count);
+        run_preemptible_tasks(context, adjust_heads, &job, token_count);
     }
     CHECK(attend_tokens(context, projections, cache, decoder->frequencies, token_rows,
                         token_positions, block_tables, attention, token_count, block_count,
@@ -93,4 +93,18 @@ EXPORT Status run_decoder(Context *context, const Decoder *decoder, const float 
     CHECK(project_rows(context, mlp_input, decoder->gate_up, NULL, projections, token_count));
     CHECK(gate_rows(context, projections, gated, token_count, decoder->down->depth));
     return project_rows(context, gated, decoder->down, output, output, token_count);
+}
+
+/* As run_decoder, and calls yield_thread after each interval_ns of computation. */
+EXPORT Status run_preemptible_decoder(Context *context, const Decoder *decoder, const float *input,
+                                      float *output, float *buffer, uint16_t *cache,
+                                      const int64_t *token_rows, const int64_t *token_positions,
+                                      const int32_t *block_tables, int64_t token_count,
+                                      int64_t block_count, int64_t table_width,
+                                      YieldCallback yield_thread, int64_t interval_ns) {
+    context->preemption = (Preemption){yield_thread, interval_ns, interval_ns};
+    Status status = run_decoder(context, decoder, input, output, buffer, cache, token_rows,
+                                token_positions, block_tables, token_count, block_count, table_width);
+    context->preemption = (Preemption){0};
+    return status;
 }

@@ -7,15 +7,45 @@
 #define TASK_ELEMENT_COUNT 16384 /* of normalization and SiLU */
 #define TASK_TOKEN_COUNT 16      /* of attention */
 #define TASK_QUERY_COUNT 16      /* of attention, unless one key-value head has more */
+#define MAX_PREEMPTIBLE_TASK_DEPTH 8192 /* of multiplication, summed over a task's panels */
 
 static void *reserve_workspace(Context *context, size_t size_bytes) {
-    if (size_bytes > context->workspace_bytes) {
-        free(context->workspace);
-        context->workspace = malloc(size_bytes + WORKSPACE_ALIGNMENT_BYTES);
-        context->workspace_bytes = context->workspace ? size_bytes : 0;
+    Workspace *workspace = &context->workspace;
+    if (size_bytes > workspace->size_bytes) {
+        free(workspace->memory);
+        workspace->memory = malloc(size_bytes + WORKSPACE_ALIGNMENT_BYTES);
+        workspace->size_bytes = workspace->memory ? size_bytes : 0;
     }
-    if (!context->workspace) return NULL;
-    return (char *)context->workspace + -(uintptr_t)context->workspace % WORKSPACE_ALIGNMENT_BYTES;
+    if (!workspace->memory) return NULL;
+    return (char *)workspace->memory + -(uintptr_t)workspace->memory % WORKSPACE_ALIGNMENT_BYTES;
+}
+
+/* The workspace holds the packed input of the preempted multiplication, so it is set aside. */
+static void yield_context(Context *context) {
+    Workspace workspace = context->workspace;
+    Preemption preemption = context->preemption;
+    context->workspace = context->nested_workspace;
+    context->nested_workspace = (Workspace){0};
+    context->preemption = (Preemption){0};
+    preemption.yield_thread();
+    free(context->nested_workspace.memory); /* set only if a nested call was preempted too */
+    context->nested_workspace = context->workspace;
+    context->workspace = workspace;
+    context->preemption = preemption;
+    context->preemption.budget_ns = preemption.interval_ns;
+}
+
+void run_preemptible_tasks(Context *context, TaskFunction function, const void *job,
+                           int64_t task_count) {
+    if (!context->preemption.yield_thread) {
+        run_tasks(context->pool, function, job, task_count);
+        return;
+    }
+    for (int64_t pending_count = task_count; pending_count;) {
+        pending_count = run_tasks_with_budget(context->pool, function, job, task_count,
+                                              pending_count, &context->preemption.budget_ns);
+        if (context->preemption.budget_ns <= 0) yield_context(context);
+    }
 }
 
 EXPORT int supports_instruction_set(const char *name) { return find_instruction_set(name) != NULL; }
@@ -33,7 +63,8 @@ EXPORT Context *create_context(const char *instruction_set, int64_t thread_count
 
 EXPORT void destroy_context(Context *context) {
     destroy_thread_pool(context->pool);
-    free(context->workspace);
+    free(context->workspace.memory);
+    free(context->nested_workspace.memory);
     free(context);
 }
 
@@ -65,24 +96,31 @@ EXPORT Status multiply_matrix(Context *context, const float *input, const Matrix
     job.task_panel_count = get_minimum(
         MAX_TASK_PANEL_COUNT,
         get_maximum(1, job.panel_count * job.row_block_count / (4 * context->thread_count)));
+    bool is_preemptible = context->preemption.yield_thread != NULL;
+    if (is_preemptible && job.tile_count == 1)
+        job.task_panel_count = 1; /* one tile prefetches in address order */
+    else if (is_preemptible)
+        job.task_panel_count =
+            get_minimum(job.task_panel_count, get_maximum(1, MAX_PREEMPTIBLE_TASK_DEPTH / depth));
     int64_t task_count =
         job.row_block_count * divide_rounding_up(job.panel_count, job.task_panel_count);
-    if (job.tile_count == 1) {
+    if (job.tile_count == 1 && !is_preemptible) { /* these tasks last until the matrix's end */
         task_count = job.range_count = get_minimum(context->thread_count, job.panel_count);
         for (int64_t index = 0; index < task_count; index++) {
             ranges[index].next = index * job.panel_count / task_count;
             ranges[index].end = (index + 1) * job.panel_count / task_count;
         }
     }
-    run_tasks(context->pool, context->instruction_set->pack_input, &job,
-              job.tile_count * divide_rounding_up(depth, DEPTH_BLOCK_SIZE));
-    run_tasks(context->pool, context->instruction_set->multiply_panels, &job, task_count);
+    run_preemptible_tasks(context, context->instruction_set->pack_input, &job,
+                          job.tile_count * divide_rounding_up(depth, DEPTH_BLOCK_SIZE));
+    run_preemptible_tasks(context, context->instruction_set->multiply_panels, &job, task_count);
     return STATUS_OK;
 }
 
 static Status run_row_job(Context *context, TaskFunction function, RowJob job) {
     job.task_row_count = divide_rounding_up(TASK_ELEMENT_COUNT, job.column_count);
-    run_tasks(context->pool, function, &job, divide_rounding_up(job.row_count, job.task_row_count));
+    run_preemptible_tasks(context, function, &job,
+                          divide_rounding_up(job.row_count, job.task_row_count));
     return STATUS_OK;
 }
 
@@ -152,8 +190,8 @@ EXPORT Status attend_tokens(Context *context, float *projections, uint16_t *cach
         if (!job.scratch) status = STATUS_OUT_OF_MEMORY;
     }
     if (status == STATUS_OK) {
-        run_tasks(context->pool, context->instruction_set->store_token, &job, token_count);
-        run_tasks(context->pool, context->instruction_set->attend_tokens, &job, task_count);
+        run_preemptible_tasks(context, context->instruction_set->store_token, &job, token_count);
+        run_preemptible_tasks(context, context->instruction_set->attend_tokens, &job, task_count);
     }
     free(tasks);
     return status;

@@ -15,11 +15,24 @@
 typedef enum { STATUS_OK, STATUS_OUT_OF_MEMORY, STATUS_INVALID_BLOCK } Status;
 
 typedef struct {
+    void *memory;
+    size_t size_bytes;
+} Workspace;
+
+/* It runs while no task does, and may call any function of the library on the same context. */
+typedef void (*YieldCallback)(void);
+
+typedef struct {
+    YieldCallback yield_thread; /* NULL if the running call is not preemptible */
+    int64_t interval_ns, budget_ns;
+} Preemption;
+
+typedef struct {
     const InstructionSet *instruction_set;
     ThreadPool *pool;
     int64_t thread_count;
-    void *workspace;
-    size_t workspace_bytes;
+    Workspace workspace, nested_workspace; /* the second is for the calls from yield_thread */
+    Preemption preemption;
 } Context;
 
 /* As NativeMatrix in matrices.py. */
@@ -27,6 +40,10 @@ typedef struct {
     const uint8_t *panels;
     int64_t column_count, depth, stored_panel_count, format;
 } Matrix;
+
+/* As run_tasks, but calls the context's yield_thread between tasks, once in each interval. */
+void run_preemptible_tasks(Context *context, TaskFunction function, const void *job,
+                           int64_t task_count);
 
 /* Writes addend + input * matrix. Rows of addend and output are row_stride values apart. */
 EXPORT Status multiply_matrix(Context *context, const float *input, const Matrix *matrix,

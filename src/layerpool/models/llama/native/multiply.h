@@ -239,14 +239,14 @@ static void multiply_row_block(const MultiplyJob *job, int64_t row_block, int64_
 }
 
 /* With several tiles, which reuse their inputs across panels, one task computes task_panel_count
- * panels for one block of rows.
+ * panels for one block of rows. So does each task of a preemptible call.
  *
  * One tile is limited by memory. Each thread then reads its own range of panels in address order,
  * so that its prefetches are never wasted, and afterwards takes panels from the other ranges. */
 static void multiply_panels(const void *argument, int64_t task_index, int thread_index) {
     const MultiplyJob *job = argument;
     float *sums = job->scratch + thread_index * MULTIPLY_SCRATCH_SIZE;
-    if (job->tile_count > 1) {
+    if (!job->range_count) {
         int64_t first_panel = task_index / job->row_block_count * job->task_panel_count;
         multiply_row_block(job, task_index % job->row_block_count, first_panel,
                            get_minimum(job->task_panel_count, job->panel_count - first_panel), sums);

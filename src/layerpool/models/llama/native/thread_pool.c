@@ -9,6 +9,7 @@
 
 /* Spans the Python code between two kernels. Afterwards a thread blocks and uses no CPU. */
 #define SPIN_TIMEOUT_NS 200000
+#define NO_DEADLINE INT64_MAX
 
 struct ThreadPool {
     /* A thread reads these three only while it holds a claimed task, so they are stable. */
@@ -52,12 +53,13 @@ static void notify_waiters(ThreadPool *pool, Condition *event) {
     broadcast_condition(event);
 }
 
-static void run_unclaimed_tasks(ThreadPool *pool, int thread_index) {
+static void run_unclaimed_tasks(ThreadPool *pool, int thread_index, int64_t deadline_ns) {
     int64_t count;
     while ((count = pool->unclaimed_count) > 0) {
         if (!atomic_compare_exchange_weak(&pool->unclaimed_count, &count, count - 1)) continue;
         pool->function(pool->job, pool->task_count - count, thread_index);
         if (--pool->unfinished_count == 0) notify_waiters(pool, &pool->job_finished);
+        if (deadline_ns != NO_DEADLINE && get_time_ns() >= deadline_ns) return;
     }
 }
 
@@ -67,7 +69,7 @@ static ThreadResult run_thread(void *argument) {
     fesetenv(FE_DFL_ENV);
     while (!pool->is_stopping) {
         wait_until(pool, has_work, &pool->job_started);
-        run_unclaimed_tasks(pool, thread_index);
+        run_unclaimed_tasks(pool, thread_index, NO_DEADLINE);
     }
     return 0;
 }
@@ -98,22 +100,39 @@ void destroy_thread_pool(ThreadPool *pool) {
     free(pool);
 }
 
-void run_tasks(ThreadPool *pool, TaskFunction function, const void *job, int64_t task_count) {
+static int64_t run_tasks_until(ThreadPool *pool, TaskFunction function, const void *job,
+                               int64_t task_count, int64_t pending_count, int64_t deadline_ns) {
     /* Another library in the process may have changed the rounding or flush-to-zero mode. */
     fenv_t caller_environment;
     fegetenv(&caller_environment);
     fesetenv(FE_DFL_ENV);
-    if (task_count == 1) {
-        function(job, 0, 0);
+    if (pending_count == 1) {
+        function(job, task_count - 1, 0);
+        pending_count = 0;
     } else {
         pool->function = function;
         pool->job = job;
         pool->task_count = task_count;
-        pool->unfinished_count = task_count;
-        pool->unclaimed_count = task_count;
+        pool->unfinished_count = pending_count;
+        pool->unclaimed_count = pending_count;
         notify_waiters(pool, &pool->job_started);
-        run_unclaimed_tasks(pool, 0);
+        run_unclaimed_tasks(pool, 0, deadline_ns);
+        pending_count = deadline_ns == NO_DEADLINE ? 0 : atomic_exchange(&pool->unclaimed_count, 0);
+        if (pending_count) pool->unfinished_count -= pending_count;
         wait_until(pool, is_finished, &pool->job_finished);
     }
     fesetenv(&caller_environment);
+    return pending_count;
+}
+
+void run_tasks(ThreadPool *pool, TaskFunction function, const void *job, int64_t task_count) {
+    run_tasks_until(pool, function, job, task_count, task_count, NO_DEADLINE);
+}
+
+int64_t run_tasks_with_budget(ThreadPool *pool, TaskFunction function, const void *job,
+                              int64_t task_count, int64_t pending_count, int64_t *budget_ns) {
+    int64_t deadline_ns = get_time_ns() + *budget_ns;
+    pending_count = run_tasks_until(pool, function, job, task_count, pending_count, deadline_ns);
+    *budget_ns = deadline_ns - get_time_ns();
+    return pending_count;
 }

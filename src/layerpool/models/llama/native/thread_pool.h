@@ -14,4 +14,9 @@ void destroy_thread_pool(ThreadPool *pool);
 /* Returns when all tasks have finished. Calls on one pool must not overlap. */
 void run_tasks(ThreadPool *pool, TaskFunction function, const void *job, int64_t task_count);
 
+/* Starts the last pending_count tasks in order until *budget_ns has passed, and waits for those
+ * that have started. Subtracts the elapsed time from *budget_ns, and returns how many are pending. */
+int64_t run_tasks_with_budget(ThreadPool *pool, TaskFunction function, const void *job,
+                              int64_t task_count, int64_t pending_count, int64_t *budget_ns);
+
 #endif
