@@ -16,7 +16,7 @@ from pathlib import Path
 
 from layerpool.desktop.operating_system import run_event_loop
 from layerpool.environment import SYSTEM_ENVIRONMENT
-from layerpool.models.interface import Backend, ModelManifest
+from layerpool.models.interface import YIELD_INTERVAL_S, Backend, ModelManifest, YieldCallback
 from layerpool.models.synthetic.backend import SyntheticBackend
 from layerpool.models.synthetic.config import parse_config
 from layerpool.models.synthetic.cost import CpuBudget
@@ -41,9 +41,17 @@ class SleepingBudget(CpuBudget):
         super().__init__()
         self._speed = speed
 
-    def spend_time(self, cost_s: float, start_cpu_s: float) -> None:
-        if cost_s:
-            time.sleep(cost_s / self._speed)
+    def spend_time(
+        self, cost_s: float, start_cpu_s: float, yield_thread: YieldCallback | None = None
+    ) -> None:
+        remaining_s = cost_s / self._speed
+        while yield_thread and remaining_s > YIELD_INTERVAL_S:
+            start_s = time.monotonic()
+            time.sleep(YIELD_INTERVAL_S)
+            remaining_s -= time.monotonic() - start_s
+            yield_thread()
+        if remaining_s > 0:
+            time.sleep(remaining_s)
 
 
 class SharedProcessHost(Host):

@@ -24,7 +24,14 @@ import numpy as np
 from blake3 import blake3
 
 from layerpool.desktop.operating_system import run_event_loop
-from layerpool.models.interface import BatchLayout, ByteArray, IndexArray, LayerFile, ModelManifest
+from layerpool.models.interface import (
+    BatchLayout,
+    ByteArray,
+    IndexArray,
+    LayerFile,
+    ModelManifest,
+    YieldCallback,
+)
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.messages import (
     Assignment,
@@ -75,7 +82,13 @@ class BusyLayer:
     def embed(self, token_ids: IndexArray) -> ByteArray:
         return np.ones((len(token_ids), self._activation_bytes), np.uint8)
 
-    def forward(self, activations: ByteArray, layout: BatchLayout, cache: ByteArray) -> ByteArray:
+    def forward(
+        self,
+        activations: ByteArray,
+        layout: BatchLayout,
+        cache: ByteArray,
+        yield_thread: YieldCallback | None = None,
+    ) -> ByteArray:
         start_s = time.thread_time()
         cache[layout.token_slots] = 1
         hashlib.pbkdf2_hmac("sha256", b"", b"", self._iteration_count)

@@ -6,7 +6,7 @@ import pytest
 
 from layerpool.models.directory import open_model
 from layerpool.models.files import ModelError
-from layerpool.models.interface import BatchLayout
+from layerpool.models.interface import YIELD_INTERVAL_S, BatchLayout
 from layerpool.models.registry import create_backend
 from layerpool.models.synthetic import SyntheticConfig, create_model
 from layerpool.models.synthetic.cost import (
@@ -39,6 +39,22 @@ def test_layers_spend_the_cost_model_as_thread_cpu_time(tmp_path, monkeypatch):
     statistics = backend.get_statistics()
     assert statistics["cost_model_cpu_s"] == pytest.approx(expected_s)
     assert elapsed_cpu_s >= statistics["kernel_cpu_s"] >= expected_s - 0.001
+
+
+def test_preempting_calls_do_not_count_towards_the_preempted_cost():
+    budget, nested_costs_s = CpuBudget(), []
+
+    def spend_nested_time():
+        nested_costs_s.append(0.002)
+        budget.spend_time(0.002, time.thread_time())
+
+    start_cpu_s = time.thread_time()
+    budget.spend_time(0.1, start_cpu_s, spend_nested_time)
+    expected_s = 0.1 + sum(nested_costs_s)
+    assert len(nested_costs_s) >= 0.5 * 0.1 / YIELD_INTERVAL_S
+    assert budget.cost_model_cpu_s == pytest.approx(expected_s)
+    assert time.thread_time() - start_cpu_s >= budget.kernel_cpu_s >= expected_s - 0.001
+    assert budget.kernel_cpu_s < expected_s + 0.02
 
 
 def test_work_at_zero_cost_does_not_prepay_later_calls():

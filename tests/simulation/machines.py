@@ -31,18 +31,35 @@ class TimedLayer(Layer):
         super().__init__(weights)
         self._machine, self._index, self._true_checksum = machine, index, self.checksum
 
-    def forward(self, activations, layout, cache):
+    def forward(self, activations, layout, cache, yield_thread=None):
         machine, pool = self._machine, self._machine.pool
         job = next((job for job in machine.node.jobs if job.layout is layout), None)
         plan = job and machine.node.plans[-1]
         cpu_s = pool.layer_cost.predict_duration_s(len(activations), 0) / machine.base_speed
         cpu_s *= machine.generator.uniform(0.97, 1.03)
-        pool.world.thread.spend_cpu(cpu_s, cpu_s * (machine.base_speed / machine.speed - 1))
+        if yield_thread:
+            cpu_s /= 2
+            self._spend_cpu(cpu_s)
+            self._count_preemption(yield_thread)
+        self._spend_cpu(cpu_s)
         if self._index is None:  # the speed probe
             return activations
         self.checksum = self._true_checksum + pool.checker.is_stale(plan, job.microbatch)
         pool.checker.record_layer(machine, plan, job, self._index)
-        return super().forward(activations, layout, cache)
+        outputs = super().forward(activations, layout, cache)
+        if yield_thread:  # preempting jobs now see the entries that a replay has not restored
+            self._count_preemption(yield_thread)
+        return outputs
+
+    def _spend_cpu(self, cpu_s):
+        machine = self._machine
+        machine.pool.world.thread.spend_cpu(cpu_s, cpu_s * (machine.base_speed / machine.speed - 1))
+
+    def _count_preemption(self, yield_thread):
+        pool = self._machine.pool
+        start_cpu_s = pool.world.thread.cpu_s
+        yield_thread()
+        pool.counts["preempted_layer"] += pool.world.thread.cpu_s > start_cpu_s
 
 
 class ExactHost(machines.SimulatedHost):

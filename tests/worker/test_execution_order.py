@@ -14,7 +14,12 @@ from layerpool.protocol.routes import Route
 from layerpool.worker.cache.paged import PagedCache
 from layerpool.worker.deferral import SlowdownDetector
 from layerpool.worker.node import WorkerNode
-from layerpool.worker.route_sharing import MAX_DECODE_SLICE_S, MAX_QUEUED_DECODE_S, MIN_PROMPT_SHARE
+from layerpool.worker.route_sharing import (
+    BACKGROUND_SLICE_S,
+    MAX_DECODE_SLICE_S,
+    MAX_QUEUED_DECODE_S,
+    MIN_PROMPT_SHARE,
+)
 from tests.worker.test_fence import create_assignment
 
 LAYER_COUNT = 4
@@ -56,8 +61,8 @@ class Worker:
             )
         )
 
-    def finish_job(self, layer_duration_s):
-        job = self.node.jobs[0]
+    def finish_job(self, layer_duration_s, job_index=0):
+        job = self.node.jobs[job_index]
         job.layer_durations_s = [layer_duration_s] * len(job.layers)
         job.activations = np.zeros((len(job.layout.token_rows), 8), np.uint8)
         self.node.finish_job(job)
@@ -68,27 +73,79 @@ class Worker:
         return [message.microbatch_id for message in messages if hasattr(message, "end_layer")]
 
 
-def test_prompt_chunk_yields_to_a_decode_after_one_layer():
+def create_worker_with_running_chunk():
     worker = Worker((Stage("worker", 0, LAYER_COUNT),))
     worker.send_microbatch(0, prompt_start=0, route=Route.PROMPT)
+    return worker
+
+
+def test_decode_overtakes_a_running_prompt_chunk():
+    worker = create_worker_with_running_chunk()
     worker.send_microbatch(1)
-    assert len(worker.finish_job(0.05).layers) == 1
+    assert [job.min_thread_share for job in worker.node.jobs] == [MIN_PROMPT_SHARE, 1]
+    worker.finish_job(0.001, job_index=1)
+    assert worker.get_result_ids() == [2]
+    layer_counts = []
     while worker.node.jobs:
-        worker.finish_job(0.05)
-    assert worker.get_result_ids() == [2, 0]
+        layer_counts.append(len(worker.finish_job(0.4 * BACKGROUND_SLICE_S).layers))
+    assert (layer_counts, worker.get_result_ids()) == ([1, 2, 1], [2, 0])
 
 
-def test_prompt_route_keeps_its_share_beside_endless_decodes():
-    worker = Worker((Stage("worker", 0, LAYER_COUNT),))
-    for index in range(50):
+def test_exactly_one_prompt_job_exists_beside_endless_decodes():
+    worker = create_worker_with_running_chunk()
+    for index in range(1, 50):
         worker.send_microbatch(0, prompt_start=50 * index, route=Route.PROMPT)
-    layer_counts = dict.fromkeys(Route, 0)
-    for _ in range(200):
+    for _ in range(100):
+        for _ in range(2):
+            worker.send_microbatch(1, expected_gap_s=100)
+        worker.finish_job(0.02)
+        job_count = sum(job.is_preemptible for job in worker.node.jobs)
+        assert job_count == 1 or (job_count == 0 and worker.node.cache.needs_resize)
+
+
+def test_resize_waits_for_the_running_chunk_without_blocking_decodes():
+    worker = create_worker_with_running_chunk()
+    node = worker.node
+    node.cache.prepare_free_blocks(200)
+    for _ in range(5):
         worker.send_microbatch(1, expected_gap_s=100)
-        job = worker.finish_job(0.02)
-        layer_counts[job.microbatch.route] += len(job.layers)
-    share = layer_counts[Route.PROMPT] / sum(layer_counts.values())
-    assert abs(share - MIN_PROMPT_SHARE) < 0.02
+    assert node.cache.needs_resize
+    for expected_job_count in (3, 2, 1):
+        assert len(node.jobs) == expected_job_count
+        worker.finish_job(0.001)
+    assert (node.cache.needs_resize, len(node.jobs)) == (False, 3)
+
+
+def test_endless_decodes_do_not_starve_the_resize_of_the_prompt_cache():
+    worker = Worker()
+    for _ in range(5):
+        worker.send_microbatch(1, expected_gap_s=100)
+    worker.node.caches.prompts.prepare_free_blocks(200)
+    for _ in range(2):
+        assert worker.node.caches.prompts.needs_resize
+        worker.finish_job(0.001)
+    assert not worker.node.caches.prompts.needs_resize
+
+
+@pytest.mark.parametrize(
+    ("sequence_id", "start_position", "prefix", "is_preempting"),
+    [(1, 0, (), False), (1, 100, (), False), (2, 64, ((1, 64),), False), (2, 32, ((1, 32),), True)],
+)
+def test_job_does_not_preempt_a_chunk_that_writes_its_entries(
+    sequence_id, start_position, prefix, is_preempting
+):
+    """The chunk recomputes positions 50 to 99 of sequence 1."""
+    worker = create_worker_with_running_chunk()
+    worker.send_microbatch(0, prompt_start=50, route=Route.PROMPT)
+    while worker.node.jobs:
+        worker.finish_job(0.001)
+    worker.send_microbatch(0, prompt_start=50, route=Route.PROMPT)
+    row = Row(sequence_id, start_position, 1, LAYER_COUNT, None, 0, prefix)
+    worker.node.handle_leader_message(Microbatch(worker.stamp, 6, 0, [row], [0]))
+    assert len(worker.node.jobs) == 1 + is_preempting
+    assert not worker.node.get_progress(Route.DECODE).is_blocked
+    worker.finish_job(0.001)
+    assert [job.microbatch.microbatch_id for job in worker.node.jobs] == [6]
 
 
 def test_microbatch_from_the_owner_of_the_other_route_is_refused():
@@ -179,8 +236,9 @@ def run_mixed_microbatches(layer_duration_s):
     for index in range(8):
         worker.send_microbatch(1, prompt_start=50 * index, expected_gap_s=0.8)
     while worker.node.jobs:
-        is_prompt = worker.node.jobs[0].layout.token_counts.max() > 1
-        worker.finish_job(layer_duration_s if is_prompt else layer_duration_s / 10)
+        job_index = np.argmin([job.is_preemptible for job in worker.node.jobs])
+        is_prompt = worker.node.jobs[job_index].layout.token_counts.max() > 1
+        worker.finish_job(layer_duration_s if is_prompt else layer_duration_s / 10, job_index)
     return worker.get_result_ids()
 
 

@@ -24,6 +24,8 @@ from layerpool.worker.probes.speed import SpeedProbe
 GIL_SWITCH_INTERVAL_S = 0.0005
 MAX_PREEMPTION_S = 0.3
 """A preemptible job that has had more than its share may then wait for this long at a time."""
+MAX_QUEUE_DEBT_S = 0.6
+"""Short preemptible jobs cannot repay their waits, and a long one must not inherit all of them."""
 
 
 class Executor:
@@ -43,11 +45,14 @@ class Executor:
         self._loop = asyncio.get_running_loop()
         self._queue: BlockingQueue[Job | str] = create_queue()
         self._postponed: deque[Job | str] = deque()  # left `_queue` during a preemptible job
-        self._preemption_credit_s = MAX_PREEMPTION_S
+        self._preemption_credit_s = MAX_PREEMPTION_S  # jobs preempt another while it is positive
+        self._is_preemptible_job_queued = False
         sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
         start_thread(self._run_thread, "compute")
 
     def start_job(self, job: Job) -> None:
+        if job.is_preemptible:
+            self._is_preemptible_job_queued = True
         self._queue.put(job)
 
     def start_probe(self) -> None:
@@ -75,13 +80,25 @@ class Executor:
                 continue
             item = self._postponed.popleft() if self._postponed else self._queue.get()
             if isinstance(item, Job):
-                duration_s = self._run_timed_job(item)
+                duration_s = self._run_outermost_job(item)
                 del item  # it would keep the weights of released layers resident until the next job
                 self._yield_cpu(duration_s)
             elif item == "probe":
                 probe = probe or SpeedProbe(self._backend, self._manifest)
             else:
                 return
+
+    def _run_outermost_job(self, job: Job) -> float:
+        """A preemptible job's wait in the queue counts as preemption."""
+        if job.is_preemptible:
+            self._is_preemptible_job_queued = False
+        duration_s = self._run_timed_job(job)
+        if job.is_preemptible:
+            self._add_preemption_credit(job, duration_s)
+        elif self._is_preemptible_job_queued:
+            max_charge_s = max(self._preemption_credit_s + MAX_QUEUE_DEBT_S, 0.0)
+            self._preemption_credit_s -= min(duration_s, max_charge_s)
+        return duration_s
 
     def _run_timed_job(self, job: Job) -> float:
         """Run and report `job`, and return the time for which the CPU has not been yielded yet.
@@ -96,7 +113,8 @@ class Executor:
             elapsed_s, start_cpu_s = get_time_s() - resumed_s, get_thread_time_s()
             duration_s += elapsed_s
             self._yield_cpu(elapsed_s)
-            self._run_preempting_jobs(elapsed_s * (1 / job.min_thread_share - 1))
+            self._add_preemption_credit(job, elapsed_s)
+            self._run_preempting_jobs()
             preempted_cpu_s += get_thread_time_s() - start_cpu_s
             resumed_s = get_time_s()
 
@@ -112,17 +130,20 @@ class Executor:
         self._loop.call_soon_threadsafe(self._on_job_finished, job)
         return elapsed_s
 
-    def _run_preempting_jobs(self, added_credit_s: float) -> None:
-        credit_s = min(self._preemption_credit_s + added_credit_s, MAX_PREEMPTION_S)
-        while credit_s > 0 and not self._queue.empty():
+    def _add_preemption_credit(self, job: Job, duration_s: float) -> None:
+        credit_s = self._preemption_credit_s + duration_s * (1 / job.min_thread_share - 1)
+        self._preemption_credit_s = min(credit_s, MAX_PREEMPTION_S)
+
+    def _run_preempting_jobs(self) -> None:
+        while self._preemption_credit_s > 0 and not self._queue.empty():
             item = self._queue.get()
             if isinstance(item, Job) and not item.is_preemptible:
                 duration_s = self._run_timed_job(item)
+                del item
                 self._yield_cpu(duration_s)
-                credit_s -= duration_s
+                self._preemption_credit_s -= duration_s
             else:
                 self._postponed.append(item)
-        self._preemption_credit_s = credit_s
 
     def _yield_cpu(self, busy_s: float) -> None:
         if self.cpu_fraction < 1:

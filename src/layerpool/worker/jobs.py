@@ -48,6 +48,20 @@ class Job:
     def end_layer(self) -> int:
         return self.microbatch.next_layer + len(self.layers)
 
+    def writes_entries_of(self, microbatch: Microbatch, end_layer: int) -> bool:
+        """Whether it writes cache entries that `microbatch` reads or writes before `end_layer`."""
+        if end_layer <= self.microbatch.next_layer or self.end_layer <= microbatch.next_layer:
+            return False
+        starts = {
+            row.sequence_id: row.extent_lengths[-1][1] - row.token_count
+            for row in self.microbatch.rows
+        }
+        return any(
+            row.sequence_id in starts
+            or (row.prefix and any(length > starts.get(key, length) for key, length in row.prefix))
+            for row in microbatch.rows
+        )
+
 
 def run_job(job: Job, get_time_s: Callable[[], float], yield_thread: YieldCallback | None) -> None:
     layout = job.layout
@@ -55,6 +69,8 @@ def run_job(job: Job, get_time_s: Callable[[], float], yield_thread: YieldCallba
     if job.microbatch.next_layer == 0:
         job.activations = job.layers[0][0].embed(np.array(job.microbatch.token_ids, np.int64))
     for offset, (layer, cache) in enumerate(job.layers):
+        if yield_thread:  # a layer shorter than `YIELD_INTERVAL_S` need not call it
+            yield_thread()
         if job.is_cancelled:
             return
         if (lengths := job.present_lengths[offset]) is None:

@@ -389,12 +389,11 @@ class WorkerNode:
             elif verdict is Verdict.ACCEPT and stage:
                 if microbatch.route is Route.PROMPT:
                     self.caches.demand.record_microbatch(microbatch)
-                is_revoked = any(job.is_cancelled for job in self.jobs)
                 # A job ends where a row exits or the cache changes; the next job continues there.
                 exit_layer = min(stage.end_layer, *(row.exit_layer for row in microbatch.rows))
                 exit_layer = self.caches.find_run_end(layer, exit_layer)
                 end_layer = self._sharing.select_end_layer(microbatch, exit_layer, self.jobs)
-                if is_revoked or end_layer is None or self.caches.movable_layers:
+                if end_layer is None or self._must_wait_for_jobs(microbatch, end_layer):
                     continue
                 if not (job := self._create_job(microbatch_id, end_layer)):
                     self._blocked_ids.add(microbatch_id)
@@ -405,6 +404,14 @@ class WorkerNode:
             self._blocked_ids.discard(microbatch_id)
         if self.is_prompt_route_blocked:
             self._port.pull_prompt_entries()
+
+    def _must_wait_for_jobs(self, microbatch: Microbatch, end_layer: int) -> bool:
+        if self.caches.movable_layers or any(job.is_cancelled for job in self.jobs):
+            return True
+        if preemptible := next((job for job in self.jobs if job.is_preemptible), None):
+            # A resize must wait for that job anyway, so decodes use the spare blocks meanwhile.
+            return preemptible.writes_entries_of(microbatch, end_layer)
+        return bool(self.jobs) and any(cache.needs_resize for cache in self.caches)
 
     def _create_job(self, microbatch_id: int, end_layer: int) -> Job | None:
         """Return None while a layer lacks its weights or a row's contiguous prefix."""
@@ -435,9 +442,8 @@ class WorkerNode:
         if (lengths < starts).any():
             return None
         counts = np.array([row.token_count for row in rows], np.int64)
-        cache.resize_memory()
-        if cache.needs_resize:
-            return None
+        for resizable_cache in self.caches:
+            resizable_cache.resize_memory()
         try:
             layout = cache.create_layout(indexes, starts - prefix_lengths, counts)
         except CacheInUseError:
