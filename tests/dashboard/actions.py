@@ -5,6 +5,7 @@ import pytest
 expect = pytest.importorskip("playwright.async_api").expect
 
 MARKUP = "<img src=x onerror=alert(1)>"
+SAMPLING = {"seed": 5, "ignore_eos": True}
 
 
 async def submit_key(page, key):
@@ -32,6 +33,15 @@ async def read_copied_secret(page):
     secret = await page.evaluate("navigator.clipboard.readText()")
     await click_button(page, "Close")
     return secret
+
+
+async def set_chat_sampling(page):
+    """Add `SAMPLING` to the page's chat requests, which otherwise get a random seed."""
+
+    async def add_sampling(route):
+        await route.continue_(post_data=route.request.post_data_json | SAMPLING)
+
+    await page.route("**/chat/completions", add_sampling)
 
 
 async def send_message(page, text, token_limit):

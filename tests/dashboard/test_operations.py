@@ -17,6 +17,7 @@ from tests.dashboard.actions import (
     get_node_row,
     read_copied_secret,
     send_message,
+    set_chat_sampling,
     sign_in,
     submit_key,
 )
@@ -133,6 +134,7 @@ async def test_keys_with_limits_and_a_users_chat(local_pool, page):
     await submit_key(page, secret)
     await expect(page.locator("#health")).to_have_text("Ready")
     await expect(page.get_by_role("link")).to_have_count(0)
+    await set_chat_sampling(page)
     await send_message(page, MARKUP, 100)
     await expect(page.locator("#chat-log")).to_contain_text(MARKUP)
     await expect(page.locator("#chat-log .assistant p")).not_to_be_empty()

@@ -4,27 +4,24 @@ import re
 
 from layerpool.client import AsyncClient
 from tests.dashboard.actions import (
+    SAMPLING,
     click_button,
     expect,
     get_node_row,
     send_message,
+    set_chat_sampling,
     sign_in,
     wait_for_refresh,
 )
 from tests.gateway.proxy import needs_nginx, run_proxy
 
 DISCONNECTED = re.compile(r"^Disconnected, retrying\. Last data at \d\d:\d\d:\d\d$")
-SAMPLING = {"seed": 5, "ignore_eos": True}
 TOKEN_COUNT = 400
 
 
 async def start_reproducible_chat(page):
-    """Add `SAMPLING` to the page's request, and return once its answer has begun."""
-
-    async def add_sampling(route):
-        await route.continue_(post_data=route.request.post_data_json | SAMPLING)
-
-    await page.route("**/chat/completions", add_sampling)
+    """Send a request with `SAMPLING`, and return once its answer has begun."""
+    await set_chat_sampling(page)
     await page.get_by_role("link", name="Chat").click()
     await click_button(page, "New conversation")
     await send_message(page, "Hello", TOKEN_COUNT)

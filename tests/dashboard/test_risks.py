@@ -4,7 +4,14 @@ import re
 import urllib.request
 
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
-from tests.dashboard.actions import click_button, expect, get_node_row, send_message, sign_in
+from tests.dashboard.actions import (
+    click_button,
+    expect,
+    get_node_row,
+    send_message,
+    set_chat_sampling,
+    sign_in,
+)
 from tests.desktop.pool_helpers import BackgroundLoad, list_owners
 from tests.pool.test_outages import run_admin_command
 
@@ -108,6 +115,7 @@ async def test_refusal_loading_and_history_of_a_restart(start_pool, page):
     await expect(banners.last).to_contain_text("New requests are accepted, and wait.")
     assert "new requests wait" in run_admin_command(pool, "status")
     await page.get_by_role("link", name="Chat").click()
+    await set_chat_sampling(page)
     await send_message(page, "Hello", 3)
     await expect(page.locator("#chat-log")).to_contain_text("Waiting for the pool")
     pool.resume_host("origin")
