@@ -7,6 +7,7 @@ real. Every token is checked.
 """
 
 import asyncio
+import contextlib
 import itertools
 import multiprocessing
 import resource
@@ -29,6 +30,7 @@ from tests.gateway.fakes import FakeBackend, find_free_port, wait_until
 from tests.gateway.test_trust import create_settings
 
 BATCH_SIZE = 50
+CONNECTIONS_PER_KEY = 100  # below the gateway's limit on one key's concurrent admissions
 DURATION_S = 20
 PROMPT = [100 + index % 100 for index in range(1000)]
 
@@ -37,15 +39,20 @@ def get_token(seed, index):
     return 97 + (seed + index) % 26
 
 
-async def read_streams(url, key, connection_count, token_count):
+async def read_streams(url, keys, connection_count, token_count):
     async def read_stream(seed):
         body = {"prompt": PROMPT, "seed": seed, "max_tokens": token_count, "ignore_eos": True}
+        client = clients[seed // CONNECTIONS_PER_KEY]
         stream = client.stream_completion(body | {"return_token_ids": True})
         token_ids = [chunk["choices"][0]["token_ids"][0] async for chunk in stream]
         assert token_ids == [get_token(seed, index) for index in range(token_count)]
         assert stream.resume_count == 0
 
-    async with AsyncClient(url, key, silence_timeout_s=10) as client:
+    async with contextlib.AsyncExitStack() as stack:
+        clients = [
+            await stack.enter_async_context(AsyncClient(url, key, silence_timeout_s=10))
+            for key in keys
+        ]
         await asyncio.gather(*map(read_stream, range(connection_count)))
 
 
@@ -90,7 +97,10 @@ async def measure(directory, connection_count, tokens_per_s, scheme):
     token_count = DURATION_S * tokens_per_s // connection_count
     arguments = (
         f"{scheme}://{address}",
-        await api_keys.create_key("a"),
+        [
+            await api_keys.create_key(str(i))
+            for i in range(0, connection_count, CONNECTIONS_PER_KEY)
+        ],
         connection_count,
         token_count,
     )
