@@ -62,6 +62,44 @@ a limit pay for it: two reads and one write for each request. Simultaneous reque
 A sequential client was refused by the reservation of its previous request, so a request that another gateway's count would
 limit now waits 0.5 s and reads again.
 
+## Resumes and the daily limit
+
+A disconnection released a reservation, and a resume was never checked. Six requests of 70 tokens, each closed and then
+resumed, all completed under a limit of 100. Nothing bounded their number.
+
+| Option | Result |
+| --- | --- |
+| Keep the reservation until the request expires | Not built: each stopped chat would block a context's worth of tokens for an hour. |
+| Refuse a resume whose remainder does not fit | Not built: a dead coordinator still reserves that remainder, and a request without `max_tokens` would not fit after any other request. |
+| End a resumed stream at the limit | Not built: exact, but it cuts running streams, and needs reservations by request in the store. |
+| Start a resume only while usage and the other reservations are within the limit | Chosen. Two of the six complete. The excess is at most one choice on each coordinator. |
+
+Admissions keep usage and reservations within the limit, so a failure alone refuses no resume. A refusal needs saved usage
+above the limit: the key spent a released reservation and resumed another request, or its limit was lowered. This narrows P2.
+
+## Each token once
+
+Each gateway counted the tokens that it saw beyond the checkpoint. A stream that two coordinators served counted twice, and so
+did a save whose reply was lost.
+
+| Option | Result |
+| --- | --- |
+| Count at the leader | Not built: after a takeover or a closed sequence, the leader does not know what was counted. |
+| Count a background response with its outcome | Not built: it covers no other request. |
+| Store each request's counts in the commit that adds to its key's | Chosen. A save adds only the excess over the stored counts, so it is idempotent, and a resume restores what a dead gateway had not saved. |
+
+It costs two store keys for each active request every 10 s. Three runs each, on three cores of a busy machine:
+
+| Measurement | Before | After |
+| --- | --- | --- |
+| Gateway cores in `measure_throughput 5000 10000`, alternately | 0.53, 0.51, 0.44 | 0.54, 0.57, 0.67 |
+| Its delay at p99 | 11, 10, 1,039 ms | 9, 15, 13 ms |
+| One save of 300 requests and 30 keys on one etcd member | | 0.14 to 0.17 s; 0.04 to 0.05 s of CPU |
+| The same with 5,000 requests and 300 keys | | 2.6 to 4.1 s; 0.8 to 1.2 s of CPU |
+
+The last save of a stopping coordinator has 2 s, which is enough for about 2,500 requests. Records of 0.2.0 and earlier have no stored
+counts, and are counted as before. `measure_throughput` had been failing on the limit of 1,024 admissions for each key; it now uses 50 keys.
+
 ## Unique names
 
 A 409 for a name in use would break scripts that create their keys at each run, as this project's own promise

@@ -68,6 +68,17 @@ The first coordinator's token may name only its own address. Coordinators theref
 a UDP datagram every 0.3 s. A returning one enrolls with a sender, and one that lacks `--join`
 refuses to found a second pool. That adds 1 s to the creation of a replicated pool.
 
+## A first coordinator with a disk from before the joins
+
+Such a disk is identical to that of a pool that never had a second coordinator. While no other coordinator reaches it, no
+rule can tell the two apart, so it runs alone. This stays a documented limit.
+
+| Option | Result |
+| --- | --- |
+| A replicated coordinator without peers restarts only with a flag | Not built: that pool would need an operator after each power loss, and a flag in a service unit is rolled back with the disk. |
+| Declare the number of coordinators at the pool's creation | Not built: it covers neither existing pools nor an image from before `--replicated`. |
+| Workers report the coordinators that they know | Not built: it needs a protocol change and an exception for restored backups, and keys can be changed before a worker connects. |
+
 ## The client
 
 - **Hedged attempts instead of short timeouts.** A timeout short enough for a frozen member would

@@ -31,7 +31,7 @@ async def test_key_and_usage_of_release_0_1_open(store):
     api_keys = ApiKeys(store)
     key = await api_keys.authenticate_key(secret)
     assert (key.priority, key.cache_scope, key.max_tokens_per_day) == ("interactive", key_id, None)
-    api_keys.add_usage(key_id, "prompt_token_count", 5)
+    api_keys.usage.add_usage(key_id, "cmpl-00", "prompt_token_count", 5, 5)
     await api_keys.usage.save_usage()
     [row] = await ApiKeys(store).list_keys()
     expected = fields | counters | {"prompt_token_count": 35, "today_token_count": 5}
@@ -269,7 +269,8 @@ async def test_old_days_are_deleted_and_totals_stay(store, monkeypatch):
     for day_index in (20_000, 20_001, 20_001 + usage.RETENTION_DAY_COUNT):
         monkeypatch.setattr(usage, "get_day_index", lambda day_index=day_index: day_index)
         for key_index in range(100):
-            counters.add_usage(f"key-{key_index}", "request_count", 1)
+            request_id = f"cmpl-{day_index}-{key_index}"
+            counters.add_usage(f"key-{key_index}", request_id, "request_count", 1, 1)
         await counters.save_usage()
     assert not await counters.read_usage(20_000)
     assert len(await counters.read_usage(20_001)) == 100

@@ -6,6 +6,7 @@ import pytest
 
 from layerpool.gateway.keys import usage
 from layerpool.gateway.keys.api_keys import ApiKeys
+from layerpool.gateway.keys.shared_document import LEASE_TTL_S
 from tests.gateway.conftest import create_session
 from tests.gateway.events import read_json
 from tests.gateway.fakes import wait_until
@@ -89,3 +90,54 @@ async def test_gateways_share_the_limit(start_gateway, store, clock):
             answer = await read_json(send_prompt(gateway, max_tokens=60))
             token_counts.append(answer["usage"]["total_tokens"])
     assert token_counts[1:] == [63, 37 - token_counts[0]]
+
+
+@pytest.mark.parametrize("is_concurrent", [False, True])
+async def test_resumes_exceed_the_limit_by_at_most_one_request(
+    start_gateway, store, clock, monkeypatch, is_concurrent
+):
+    monkeypatch.setattr(usage, "SAVE_INTERVAL_S", 0.1)
+    gateway, request_ids = await start_gateway(), []
+    gateway.backend.token_limit = 0
+    secret = await ApiKeys(store).create_key("ana", max_tokens_per_day=100)
+    async with create_session(secret) as session:
+        for _ in range(6):  # a disconnection releases the reservation
+            body = {"prompt": "abc", "max_tokens": 70, "stream": True}
+            response = await session.post(f"{gateway.url}/v1/completions", json=body)
+            request_ids.append(response.headers["X-Request-Id"])
+            response.close()
+            await wait_until(lambda: gateway.backend.streams[-1].is_closed)
+        gateway.backend.token_limit = 1000
+        semaphore = asyncio.Semaphore(6 if is_concurrent else 1)
+
+        async def resume_stream(request_id):
+            async with semaphore, session.get(f"{gateway.url}/v1/streams/{request_id}") as response:
+                return await response.text()
+
+        bodies = await asyncio.gather(*map(resume_stream, request_ids))
+        assert sum(len(stream.token_ids) for stream in gateway.backend.streams) == 2 * 70
+        assert sum("daily_token_limit_exceeded" in body for body in bodies) == 4
+        clock[0] += 1
+        bodies = await asyncio.gather(*map(resume_stream, request_ids))
+        assert sum("[DONE]" in body for body in bodies) == 4
+
+
+@pytest.mark.parametrize("is_same_gateway", [False, True])
+async def test_request_that_reserves_the_whole_limit_resumes_after_a_failure(
+    start_gateway, store, clock, is_same_gateway
+):
+    first = await start_gateway()
+    second = first if is_same_gateway else await start_gateway()
+    first.backend.token_limit = 20
+    secret = await ApiKeys(store).create_key("ana", max_tokens_per_day=100)
+    async with create_session(secret) as session:
+        body = {"prompt": "abc", "max_tokens": 500, "stream": True}
+        response = await session.post(f"{first.url}/v1/completions", json=body)
+        first.store.is_down = True  # its reservation stays in the store
+        response.close()
+        await wait_until(lambda: first.backend.streams[0].is_closed)
+        second.backend.token_limit = 1000
+        async with asyncio.timeout(LEASE_TTL_S / 2):
+            url = f"{second.url}/v1/streams/{response.headers['X-Request-Id']}"
+            assert "[DONE]" in await (await session.get(url)).text()
+    assert len(second.backend.streams[-1].token_ids) == 97

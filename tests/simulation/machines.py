@@ -111,11 +111,11 @@ class CoordinatorMachine(machines.CoordinatorMachine):
     def _start_gateway(self, service, store):
         recorder, requests = NullRecorder(), RequestStore(store)
         api_keys = SimpleNamespace(
-            add_usage=recorder.add_usage,
             concurrency=recorder,
             loop_shares=LoopShares(),
             store=None,  # no key has a daily limit
-            usage=None,
+            get_daily_limit=lambda key_id: None,
+            usage=recorder,
             is_revoked=lambda key_id: False,
             reserve_request=lambda *_: contextlib.nullcontext(),
         )

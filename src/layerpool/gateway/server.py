@@ -39,7 +39,7 @@ from layerpool.settings import Address
 from layerpool.store.interface import Store
 
 SHUTDOWN_TIMEOUT_S = 0.1  # open streams are cut, and their clients resume elsewhere
-FINAL_USAGE_TIMEOUT_S = 1.0
+FINAL_USAGE_TIMEOUT_S = 2.0
 # SQLite's thread takes the GIL once per row. At Python's 5 ms, a busy event loop starves it.
 GIL_SWITCH_INTERVAL_S = 0.0001
 

@@ -197,8 +197,9 @@ class ApiKeys:
         finally:
             self.concurrency.remove_requests(key.id, choice_ids)
 
-    def add_usage(self, key_id: str, counter: str, amount: int) -> None:
-        self.usage.add_usage(key_id, counter, amount)
+    def get_daily_limit(self, key_id: str) -> int | None:
+        key = self._keys.get(key_id)
+        return None if key is None else key.max_tokens_per_day
 
     async def synchronize_forever(self) -> None:
         """Exchange keys, usage and request counts with the store."""

@@ -6,22 +6,21 @@ import asyncio
 import contextlib
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Callable
+from typing import TYPE_CHECKING
 
 import msgspec
 from msgspec.structs import replace
 
 from layerpool.gateway.http import ApiError
-from layerpool.gateway.keys.api_keys import ApiKey
+from layerpool.gateway.keys.api_keys import ApiKey, ApiKeys
+from layerpool.gateway.keys.concurrency import RESUME_STORE_TIMEOUT_S
 from layerpool.gateway.keys.shared_document import SharedDocument
-from layerpool.gateway.keys.usage import (
-    UsageCounters,
-    count_tokens,
-    get_day_index,
-    get_day_remainder_s,
-)
-from layerpool.gateway.requests.generation import Generation
+from layerpool.gateway.keys.usage import count_tokens, get_day_index, get_day_remainder_s
 from layerpool.gateway.requests.request_store import RequestRecord
-from layerpool.store.interface import Store, StoreUnavailableError
+from layerpool.store.interface import StoreUnavailableError
+
+if TYPE_CHECKING:
+    from layerpool.gateway.requests.generation import Generation
 
 RESERVATION_PREFIX = "token-reservations/"
 PUBLICATION_INTERVAL_S = 0.25
@@ -32,8 +31,8 @@ class _StoredReservations(msgspec.Struct, frozen=True, kw_only=True):
     token_counts: dict[str, int] = {}  # by key id: reserved, or used and not yet saved
 
 
-def _describe_usage(key: ApiKey, used_count: int) -> str:
-    return f"this API key has used {used_count} of its {key.max_tokens_per_day} tokens a day"
+def _describe_usage(limit: int, used_count: int) -> str:
+    return f"this API key has used {used_count} of its {limit} tokens a day"
 
 
 def _create_limit_error(cause: str) -> ApiError:
@@ -62,15 +61,14 @@ class TokenBudgets:
     """A running request is never cut, so all that it may still generate is reserved for it."""
 
     def __init__(
-        self,
-        store: Store,
-        usage: UsageCounters,
-        get_active_generation: Callable[[str], Generation | None],
+        self, api_keys: ApiKeys, get_active_generation: Callable[[str], Generation | None]
     ) -> None:
-        self._usage = usage
+        self._api_keys = api_keys
+        self._usage = api_keys.usage
         self._document = SharedDocument(
-            store, RESERVATION_PREFIX, _StoredReservations(), self._create_document
+            api_keys.store, RESERVATION_PREFIX, _StoredReservations(), self._create_document
         )
+        self._resume_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._get_active_generation = get_active_generation
         self._unstarted_counts: defaultdict[str, int] = defaultdict(int)  # by key id
         self._request_ids: defaultdict[str, set[str]] = defaultdict(set)  # by key id
@@ -78,9 +76,9 @@ class TokenBudgets:
     async def check_limit(self, key: ApiKey) -> None:
         """Raise a 429 if `key` has no token left, so that its prompt is not tokenized."""
         if key.max_tokens_per_day is not None:
-            used_count = await self._read_used_count(key)
+            used_count = await self._read_used_count(key.id)
             if used_count >= key.max_tokens_per_day:
-                raise _create_limit_error(_describe_usage(key, used_count))
+                raise _create_limit_error(_describe_usage(key.max_tokens_per_day, used_count))
 
     @contextlib.asynccontextmanager
     async def reserve_tokens(
@@ -95,13 +93,13 @@ class TokenBudgets:
             return
         prompt_count = sum(len(x.request.prompt_token_ids) for x in records if x.is_first_of_prompt)
         requested_count = prompt_count + sum(record.request.max_tokens for record in records)
-        remote_counts, used_count = await self._read_counts(key)
+        remote_counts, used_count = await self._read_counts(key.id)
         is_limited = used_count + remote_counts.total() + requested_count > key.max_tokens_per_day
         if is_limited and remote_counts.total():  # a request may just have ended on another gateway
             await asyncio.sleep(2 * PUBLICATION_INTERVAL_S)
-            remote_counts, used_count = await self._read_counts(key)
+            remote_counts, used_count = await self._read_counts(key.id)
         free_count = key.max_tokens_per_day - used_count - prompt_count
-        usage = _describe_usage(key, used_count)
+        usage = _describe_usage(key.max_tokens_per_day, used_count)
         if free_count < len(records):
             raise _create_limit_error(f"{usage}, and the prompt has {prompt_count}")
         free_count -= self._count_reserved_tokens(key.id)
@@ -116,6 +114,18 @@ class TokenBudgets:
             self._unstarted_counts[key.id] -= token_count
             self._request_ids[key.id].update(record.request.request_id for record in records)
 
+    async def wait_for_resume(self, key_id: str, request_id: str) -> None:
+        """Wait until the key's usage and reservations are within its limit, or raise a 429.
+
+        The request's own remainder is not part of the condition, because a failed gateway may
+        still reserve it. The caller must start to count that remainder without an `await`.
+        """
+        if not await self._is_within_limit(key_id):
+            async with self._resume_locks[key_id]:  # one resume of each key polls the store
+                while not await self._is_within_limit(key_id):
+                    await asyncio.sleep(2 * PUBLICATION_INTERVAL_S)
+        self._request_ids[key_id].add(request_id)
+
     async def publish_forever(self) -> None:
         while True:
             await asyncio.sleep(PUBLICATION_INTERVAL_S)
@@ -125,9 +135,23 @@ class TokenBudgets:
         with contextlib.suppress(StoreUnavailableError):
             await self._document.publish_document()
 
-    async def _read_counts(self, key: ApiKey) -> tuple[Counter[str], int]:
+    async def _is_within_limit(self, key_id: str) -> bool:
+        """Return True without the store, so that an admitted request continues."""
+        try:
+            async with asyncio.timeout(RESUME_STORE_TIMEOUT_S):
+                remote_counts, used_count = await self._read_counts(key_id)
+        except (StoreUnavailableError, TimeoutError):
+            return True
+        if (limit := self._api_keys.get_daily_limit(key_id)) is None:
+            return True
+        # Another gateway may have counted unsaved tokens too, so they cause no refusal.
+        if used_count - self._usage.count_unsaved_tokens(key_id) > limit:
+            raise _create_limit_error(_describe_usage(limit, used_count))
+        return used_count + remote_counts.total() + self._count_reserved_tokens(key_id) <= limit
+
+    async def _read_counts(self, key_id: str) -> tuple[Counter[str], int]:
         """A gateway saves its usage before it lowers its count, so this order misses no token."""
-        return await self._read_remote_counts(key.id), await self._read_used_count(key)
+        return await self._read_remote_counts(key_id), await self._read_used_count(key_id)
 
     async def _read_remote_counts(self, key_id: str) -> Counter[str]:
         documents = await self._document.read_other_documents()
@@ -140,8 +164,8 @@ class TokenBudgets:
         }
         return _StoredReservations(token_counts={k: count for k, count in counts.items() if count})
 
-    async def _read_used_count(self, key: ApiKey) -> int:
-        return count_tokens(await self._usage.read_key_usage(key.id, get_day_index()))
+    async def _read_used_count(self, key_id: str) -> int:
+        return count_tokens(await self._usage.read_key_usage(key_id, get_day_index()))
 
     def _count_reserved_tokens(self, key_id: str) -> int:
         generations = list(

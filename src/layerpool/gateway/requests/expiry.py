@@ -20,6 +20,7 @@ from layerpool.gateway.requests.request_store import (
     MAX_COMMIT_OPERATIONS,
     OUTCOME_PREFIX,
     REQUEST_PREFIX,
+    REQUEST_USAGE_PREFIX,
     WRITE_INDEX_PREFIX,
 )
 from layerpool.store.interface import Store, StoreUnavailableError
@@ -36,6 +37,7 @@ _DATA_PREFIXES = (
     OUTCOME_PREFIX,
     CANCELLATION_PREFIX,
     DELETION_PREFIX,
+    REQUEST_USAGE_PREFIX,
 )
 _DELETE_BATCH_SIZE = MAX_COMMIT_OPERATIONS // (len(_DATA_PREFIXES) + 2)
 

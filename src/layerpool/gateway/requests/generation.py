@@ -14,6 +14,7 @@ from layerpool.gateway.backend import PoolBackend, TokenStream
 from layerpool.gateway.http import ApiError
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.loop_share import REQUEST_COST, VALUES_PER_COST_UNIT
+from layerpool.gateway.keys.token_budget import TokenBudgets
 from layerpool.gateway.lazy_json import LazyArray
 from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.openai.logprobs import create_logprob_entry
@@ -43,6 +44,7 @@ class Generation:
         model: Model,
         api_keys: ApiKeys,
         metrics: Metrics,
+        token_budgets: TokenBudgets,
     ) -> None:
         self.record = record
         self.request_id = record.request.request_id
@@ -59,9 +61,10 @@ class Generation:
         self._model = model
         self._api_keys = api_keys
         self._metrics = metrics
+        self._token_budgets = token_budgets
         self._created_s = self.progress_s
         self._stream: TokenStream | None = None
-        self._slot_task: asyncio.Task[None] | None = None  # waits for the key's concurrency limit
+        self._slot_task: asyncio.Task[None] | None = None  # waits for the key's limits
         self._token_ids: list[int] = []  # valid while there is no stream
         self._pipeline_id: int | None = record.pipeline_id
         self._cached_token_count = 0
@@ -70,6 +73,8 @@ class Generation:
         self._is_stopped = False  # by a stop string
         self._observed_count = 0
         self._accounted_count = 0
+        self._has_prompt_usage = False
+        self._is_waiting_for_budget = False
 
     @property
     def token_ids(self) -> list[int]:
@@ -88,7 +93,9 @@ class Generation:
     @property
     def unaccounted_token_count(self) -> int:
         """The most that the running computation can still add to its key's usage."""
-        return self.record.request.max_tokens - self._accounted_count if self.is_running else 0
+        if not self.is_running or self._is_waiting_for_budget:
+            return 0
+        return self.record.request.max_tokens - self._accounted_count
 
     @property
     def pipeline_id(self) -> int | None:
@@ -172,26 +179,38 @@ class Generation:
             # The gateway that saved these tokens has counted them as usage.
             self._observed_count = self._accounted_count = len(self._token_ids)
 
+    def add_prompt_usage(self, is_admission: bool) -> None:
+        """A resume repeats the totals, which the admitting gateway may have failed to save."""
+        self._has_prompt_usage = True
+        record, token_count = self.record, len(self.record.request.prompt_token_ids)
+        if record.choice_index == 0:
+            self._add_usage("request_count", int(is_admission), 1)
+        if record.is_first_of_prompt:
+            self._add_usage("prompt_token_count", token_count if is_admission else 0, token_count)
+
     def start_computation(self, has_reserved_slot: bool = False) -> None:
         """Start the computation, unless it is running or unnecessary.
 
-        Without `has_reserved_slot`, it first waits until its key is below its concurrency limit.
+        Without `has_reserved_slot`, it first waits until its key is within its limits.
         """
         if self.is_running or self.error is not None or self.is_complete:
             return
         self.progress_s = get_time_s()
         concurrency, key_id = self._api_keys.concurrency, self.record.request.api_key_id
-        if has_reserved_slot or not concurrency.is_limited(key_id):
+        # A client cannot release the reservation of a background response by disconnecting.
+        daily_limit = None if self.record.is_background else self._api_keys.get_daily_limit(key_id)
+        if has_reserved_slot or not (daily_limit or concurrency.is_limited(key_id)):
             concurrency.add_requests(key_id, [self.request_id])
             self._open_stream(is_new=has_reserved_slot)
         else:
-            self._slot_task = asyncio.create_task(self._open_stream_within_limit())
+            self._is_waiting_for_budget = daily_limit is not None
+            self._slot_task = asyncio.create_task(self._open_stream_within_limits())
 
     def stop(self) -> None:
         """Stop the computation. The tokens stay, and `start_computation` continues from them."""
         if self._slot_task is not None:
             self._slot_task.cancel()
-            self._slot_task = None
+            self._slot_task, self._is_waiting_for_budget = None, False
         if self._stream is not None:
             self._observe_tokens()
             self._get_logprobs()
@@ -290,8 +309,18 @@ class Generation:
         token_ids = list(self._token_ids)
         self._stream = self._backend.open_stream(request, token_ids, self._pipeline_id, is_new)
 
-    async def _open_stream_within_limit(self) -> None:
+    async def _open_stream_within_limits(self) -> None:
         key_id = self.record.request.api_key_id
+        if self._is_waiting_for_budget:
+            try:
+                await self._token_budgets.wait_for_resume(key_id, self.request_id)
+            except ApiError as error:
+                self._slot_task = None
+                self._is_waiting_for_budget = False
+                if not self.is_complete:
+                    self.fail(error)
+                return
+            self._is_waiting_for_budget = False
         await self._api_keys.concurrency.add_resumed_request(key_id, self.request_id)
         self._slot_task = None
         if self.is_complete:  # by a checkpoint that was restored during the wait
@@ -334,9 +363,9 @@ class Generation:
             self._metrics.record_tokens(
                 new_count, now_s - self.progress_s, is_first=self._accounted_count == 0
             )
-            self._api_keys.add_usage(
-                self.record.request.api_key_id, "completion_token_count", new_count
-            )
+            self._add_usage("completion_token_count", new_count, token_count)
+            if not self._has_prompt_usage:
+                self.add_prompt_usage(is_admission=False)
             if self._accounted_count == 0:
                 self._record_prefix_lookup()
             self._accounted_count = token_count
@@ -346,4 +375,9 @@ class Generation:
         request, cached_count = self.record.request, self.cached_token_count
         self._metrics.record_prefix_lookup(len(request.prompt_token_ids), cached_count)
         if cached_count and self.record.is_first_of_prompt:
-            self._api_keys.add_usage(request.api_key_id, "cached_token_count", cached_count)
+            self._add_usage("cached_token_count", cached_count, cached_count)
+
+    def _add_usage(self, counter: str, amount: int, total: int) -> None:
+        key_id = self.record.request.api_key_id
+        known_total = total if self.record.has_stored_usage else None
+        self._api_keys.usage.add_usage(key_id, self.request_id, counter, amount, known_total)

@@ -83,7 +83,7 @@ class GenerationRegistry:
         self._active: dict[str, Generation] = {}
         self._idle: OrderedDict[str, tuple[Generation, float, int]] = OrderedDict()
         self._idle_value_count = 0
-        self.token_budgets = TokenBudgets(api_keys.store, api_keys.usage, self._active.get)
+        self.token_budgets = TokenBudgets(api_keys, self._active.get)
         self._model_change_error: ApiError | None = None
         self._admission_threads = FairExecutor(
             ADMISSION_THREAD_COUNT, "admission", KEY_ADMISSION_THREAD_COUNT
@@ -130,7 +130,6 @@ class GenerationRegistry:
                 self._metrics.record_rejection()
                 raise
             self._check_model()
-            self._api_keys.add_usage(key.id, "request_count", 1)
             generations = list(map(self._start_generation, records))
         return generations[0]
 
@@ -357,10 +356,9 @@ class GenerationRegistry:
 
     def _start_generation(self, record: RequestRecord) -> Generation:
         if record.is_first_of_prompt:
-            token_count = len(record.request.prompt_token_ids)
-            self._metrics.record_prompt(token_count)
-            self._api_keys.add_usage(record.request.api_key_id, "prompt_token_count", token_count)
+            self._metrics.record_prompt(len(record.request.prompt_token_ids))
         generation = self._activate_generation(record)
+        generation.add_prompt_usage(is_admission=True)
         generation.saved_s = get_time_s()
         generation.start_computation(has_reserved_slot=True)
         return generation
@@ -386,7 +384,7 @@ class GenerationRegistry:
     def _activate_generation(self, record: RequestRecord) -> Generation:
         request_id = record.request.request_id
         generation = self._get_cached_generation(request_id) or Generation(
-            record, self._backend, self._model, self._api_keys, self._metrics
+            record, self._backend, self._model, self._api_keys, self._metrics, self.token_budgets
         )
         if request_id not in self._active:
             self._key_value_counts[record.request.api_key_id] += generation.value_count

@@ -30,6 +30,7 @@ CHECKPOINT_PREFIX = "checkpoints/"
 OUTCOME_PREFIX = "requests/outcomes/"
 CANCELLATION_PREFIX = "requests/cancelled/"  # an index of the cancelled outcomes, without tokens
 DELETION_PREFIX = "requests/deleted/"  # for gateways that still have the request in memory
+REQUEST_USAGE_PREFIX = "requests/usage/"  # what a request has added to the usage of its key
 WRITE_INDEX_PREFIX = "requests/written/"
 MODEL_CHANGE_KEY = "requests/model-changed"  # written by the first change of the pool's model
 # Both fit etcd's defaults: 128 operations, of which the store's marker takes 2, and 1.5 MiB.
@@ -108,6 +109,11 @@ class RequestRecord(msgspec.Struct, frozen=True, kw_only=True):
     def is_first_of_prompt(self) -> bool:
         """Usage counts a prompt once for all of its choices."""
         return self.choice_index % self.choices_per_prompt == 0
+
+    @property
+    def has_stored_usage(self) -> bool:
+        """Releases up to 0.2.0 counted usage without an entry under `REQUEST_USAGE_PREFIX`."""
+        return self.format_version > 2
 
     @property
     def has_opening_chunk(self) -> bool:

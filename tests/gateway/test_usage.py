@@ -1,0 +1,108 @@
+"""The stored usage counts each token once, whichever gateways serve it."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from layerpool.gateway.keys import usage
+from layerpool.gateway.requests.request_store import REQUEST_PREFIX, RequestStore
+from layerpool.security.key_digests import get_key_id
+from layerpool.store.interface import StoreUnavailableError
+from tests.gateway.events import read_events, read_json
+from tests.gateway.fakes import wait_until
+
+BODY = {"prompt": "abc", "max_tokens": 50}
+EXPECTED_USAGE = {"request_count": 1, "prompt_token_count": 3, "completion_token_count": 50}
+
+
+async def read_final_usage(store, api_key, *gateways):
+    """Stop `gateways`, which saves their usage in that order."""
+    for gateway in gateways:
+        await gateway.stop()
+    return (await usage.UsageCounters(store).read_usage())[get_key_id(api_key)]
+
+
+async def start_stream(session, gateway, token_count):
+    """Return a stream that pauses after `token_count` tokens."""
+    gateway.backend.token_limit = token_count
+    response = await session.post(f"{gateway.url}/v1/completions", json=BODY | {"stream": True})
+    await wait_until(lambda: len(gateway.backend.streams[0].token_ids) == token_count)
+    return response, response.headers["X-Request-Id"]
+
+
+@pytest.mark.parametrize("save_order", [1, -1])
+async def test_tokens_that_two_gateways_serve_count_once(
+    start_gateway, store, session, api_key, save_order
+):
+    first, second = gateways = [await start_gateway(), await start_gateway()]
+    first.backend.cached_token_count = second.backend.cached_token_count = 2
+    response, request_id = await start_stream(session, first, 0)
+    await read_events(await session.get(f"{second.url}/v1/streams/{request_id}"))
+    first.backend.token_limit = 50
+    await read_events(response)
+    actual = await read_final_usage(store, api_key, *gateways[::save_order])
+    assert actual == EXPECTED_USAGE | {"cached_token_count": 2}
+
+
+async def test_resume_restores_usage_that_a_failed_gateway_did_not_save(
+    start_gateway, store, session, api_key
+):
+    first, second = await start_gateway(), await start_gateway()
+    response, request_id = await start_stream(session, first, 20)
+    first.store.is_down = True
+    response.close()
+    await read_events(await session.get(f"{second.url}/v1/streams/{request_id}"))
+    assert await read_final_usage(store, api_key, first, second) == EXPECTED_USAGE
+
+
+async def test_save_whose_reply_is_lost_counts_once(
+    start_gateway, store, session, api_key, monkeypatch
+):
+    monkeypatch.setattr(usage, "SAVE_INTERVAL_S", 0.05)
+    gateway, lost_revisions = await start_gateway(), []
+
+    async def commit_and_lose_reply(puts, *arguments, **options):
+        revision = await store.commit(puts, *arguments, **options)
+        if usage.TOTAL_PREFIX + get_key_id(api_key) in puts and not lost_revisions:
+            lost_revisions.append(revision)
+            raise StoreUnavailableError("the reply was lost")
+        return revision
+
+    gateway.store.commit = commit_and_lose_reply
+    await read_json(session.post(f"{gateway.url}/v1/completions", json=BODY))
+    await wait_until(lambda: lost_revisions)
+    assert await read_final_usage(store, api_key, gateway) == EXPECTED_USAGE
+
+
+async def test_concurrent_saves_of_many_requests(
+    start_gateway, store, session, api_key, monkeypatch
+):
+    monkeypatch.setattr(usage, "SAVE_INTERVAL_S", 0.01)
+    gateways, request_count = [await start_gateway() for _ in range(3)], 150
+
+    async def read_on_all_gateways():
+        url = f"{gateways[0].url}/v1/completions"
+        responses = [await session.post(url, json=BODY | {"stream": True})]
+        path = f"/v1/streams/{responses[0].headers['X-Request-Id']}"
+        responses += [await session.get(gateway.url + path) for gateway in gateways[1:]]
+        await asyncio.gather(*map(read_events, responses))
+
+    await asyncio.gather(*(read_on_all_gateways() for _ in range(request_count)))
+    expected = {name: request_count * count for name, count in EXPECTED_USAGE.items()}
+    assert await read_final_usage(store, api_key, *gateways) == expected
+
+
+async def test_request_of_release_0_2_is_not_counted_again(start_gateway, store, session, api_key):
+    first, second = await start_gateway(), await start_gateway()
+    response, request_id = await start_stream(session, first, 20)
+    response.close()
+    async with asyncio.timeout(15):
+        while len((await RequestStore(store).load_checkpoint(request_id)).token_ids) < 20:
+            await asyncio.sleep(0.05)
+    await first.stop()
+    record = msgspec.msgpack.decode((await store.get(REQUEST_PREFIX + request_id)).value)
+    puts = {REQUEST_PREFIX + request_id: msgspec.msgpack.encode(record | {"format_version": 2})}
+    await store.commit(puts, deletes=[f"requests/usage/{request_id}"])
+    await read_events(await session.get(f"{second.url}/v1/streams/{request_id}"))
+    assert await read_final_usage(store, api_key, second) == EXPECTED_USAGE
