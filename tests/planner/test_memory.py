@@ -14,5 +14,5 @@ def test_reserve_grows_for_a_prompt_slightly_above_the_running_capacity():
     }
     view = PipelineView(nodes, (Stage("a", 0, 4),), False, {}, 0, 4100, 0, True, waiting_count=1)
     reserve = CacheReserve(manifest, PlannerParameters())
-    reserve.record_view(0, view, is_load_measured=True)
+    reserve.record_view(0, view, predicted_count=0)
     assert limit_token_count(manifest, view, list(nodes), reserve.token_count) >= 4100

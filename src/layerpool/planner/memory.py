@@ -6,7 +6,6 @@ from bisect import bisect_left
 from collections.abc import Collection, Iterable
 
 from layerpool.models.interface import ModelManifest
-from layerpool.planner.estimation.layer_costs import ATTENDED_TOKEN_COUNT
 from layerpool.planner.estimation.window import WindowMaximum
 from layerpool.planner.interface import PipelineView
 from layerpool.planner.parameters import PlannerParameters
@@ -94,7 +93,7 @@ class CacheReserve:
         self._desired_counts = WindowMaximum(parameters.load_window_s)
         self._reserved_count = 0.0
 
-    def record_view(self, now_s: float, view: PipelineView, is_load_measured: bool) -> None:
+    def record_view(self, now_s: float, view: PipelineView, predicted_count: int) -> None:
         manifest, parameters = self._manifest, self._parameters
         desired_count = max(view.desired_cache_token_count, view.cache_token_count)
         peak_count = self._desired_counts.record_value(now_s, desired_count)
@@ -102,11 +101,8 @@ class CacheReserve:
         headroom = parameters.cache_headroom
         if not 1 + headroom / 4 <= self._reserved_count / max(peak_count, 1) <= 1 + 3 * headroom:
             self._reserved_count = peak_count * (1 + headroom)
-        # Beyond that, one context and the nominal load get what two copies of the model leave.
-        idle_count = manifest.max_context_tokens
-        if not is_load_measured:
-            stream_count = parameters.nominal_streams_per_node * len(view.nodes)
-            idle_count = max(idle_count, stream_count * ATTENDED_TOKEN_COUNT)
+        # Beyond that, one context and `predicted_count` get what two copies of the model leave.
+        idle_count = max(manifest.max_context_tokens, predicted_count)
         spare_bytes = sum(node.memory_bytes for node in view.nodes.values()) // 2
         spare_bytes -= manifest.weight_bytes
         token_bytes = max(manifest.cache_bytes_per_token * manifest.layer_count, 1)

@@ -63,6 +63,7 @@ class PlannerParameters:
 
     # The load.
     nominal_streams_per_node: int = 16  # assumed until the load is measured
+    nominal_context_tokens: int = 1200  # cache entries of a stream, likewise
     nominal_prompt_ratio: float = 0.85  # prompt tokens per generated token, likewise
     load_average_tokens: float = 200_000  # generated tokens over which that ratio is averaged
     load_window_s: float = 60.0  # for the peaks of the streams, the cache and the network's delays

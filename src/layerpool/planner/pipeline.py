@@ -134,7 +134,8 @@ class PipelinePlanner:
         self._estimator.update_scale(now_s)
         self._load.record_view(now_s, view)
         self._network.record_view(now_s, view)
-        self._reserve.record_view(now_s, view, self._load.is_measured)
+        predicted_count = self._load.predict_cache_token_count(len(view.nodes))
+        self._reserve.record_view(now_s, view, predicted_count)
         members = {name: (node.memory_bytes, node.is_leaving) for name, node in view.nodes.items()}
         view_key = (
             members,

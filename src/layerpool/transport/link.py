@@ -239,9 +239,7 @@ class Link:
             return UNMEASURED_CHUNK_BYTES
         duration_s = CHUNK_DURATION_S + min(self.round_trip_s, MAX_ROUND_TRIP_S) / 3
         duration_s *= 1 + min(self.bytes_per_s * PROCESSING_S_PER_BYTE, 1)
-        if is_source_throttled:  # each frame uses the CPU quota
-            duration_s = LONG_CHUNK_DURATION_S
-        elif self._is_stopped and traffic_class <= TrafficClass.URGENT:
+        if is_source_throttled or (self._is_stopped and traffic_class <= TrafficClass.URGENT):
             duration_s = LONG_CHUNK_DURATION_S
         elif traffic_class >= TrafficClass.URGENT:
             duration_s = max(duration_s, PACED_CHUNK_DURATION_S)

@@ -11,7 +11,11 @@ from layerpool.planner.interface import PipelineView
 from layerpool.planner.parameters import PlannerParameters
 
 MIN_MEASURED_S = 8.0  # of load, before the measured stream count replaces the nominal one
-PRIOR_CONTEXT_COUNT = 4  # generated tokens, in contexts: the evidence for the nominal prompt ratio
+PRIOR_WEIGHT = 4
+"""The evidence for the nominal prompt ratio, in contexts and in tokens of each stream."""
+MIN_GENERATED_TOKENS = (
+    500  # by each stream, before the contexts are assumed to have stopped growing
+)
 RISE_RATIO = 1.1  # of the streams over their last peak; no tokens count for a while after it
 CHANGE_RATIO = 1.25  # a smaller change of the stream count or the tokens per cycle is no event
 
@@ -32,6 +36,7 @@ class LoadEstimator:
         self._risen_at_s = self._peak_count = 0.0
         self._stream_counts = WindowMaximum(parameters.load_window_s)
         self._prompt_sum = self._generated_sum = 0.0
+        self._generated_count = 0
         self._context_tokens = float(ATTENDED_TOKEN_COUNT)
         self._reported_load: Load | None = None
 
@@ -66,6 +71,7 @@ class LoadEstimator:
         generated_count = view.generated_token_count - previous.generated_token_count
         freed_count = view.computed_token_count - previous.computed_token_count
         freed_count -= view.cache_token_count - previous.cache_token_count
+        self._generated_count += generated_count
         decay = math.exp(-generated_count / self._parameters.load_average_tokens)
         self._generated_sum = self._generated_sum * decay + generated_count
         self._prompt_sum = self._prompt_sum * decay + freed_count - generated_count
@@ -75,10 +81,17 @@ class LoadEstimator:
         stream_count: float = parameters.nominal_streams_per_node * max(node_count, 1)
         if self.is_measured:
             stream_count = self._stream_counts.value
-        prior_count = PRIOR_CONTEXT_COUNT * max(self._context_tokens, 1.0)
+        prior_count = PRIOR_WEIGHT * (self._context_tokens + stream_count)
         prompt_sum = max(self._prompt_sum, 0) + prior_count * parameters.nominal_prompt_ratio
         prompt_ratio = prompt_sum / (self._generated_sum + prior_count)
         return Load(stream_count, prompt_ratio, self._context_tokens)
+
+    def predict_cache_token_count(self, node_count: int) -> int:
+        """Return the entries per layer that young streams will grow to, or 0 once they have."""
+        stream_count = self.get_load(node_count).stream_count
+        if self._generated_count > MIN_GENERATED_TOKENS * stream_count:
+            return 0
+        return round(stream_count * self._parameters.nominal_context_tokens)
 
     def pop_change(self) -> str:
         """Describe the load if it differs much from the one that this method last described."""
