@@ -33,10 +33,10 @@ def test_the_fastest_nodes_decode_and_the_others_prefill():
 
 
 @pytest.mark.parametrize("standby_mode", ["weights", "off"])
-def test_without_warm_standbys_there_is_one_route(standby_mode):
+def test_without_warm_standbys_each_layer_has_one_owner(standby_mode):
     pool = Pool(EIGHT_NODES, 24, 128, standby_mode).run(20)
     assert pool.routes.decode
-    assert not pool.routes.prompt
+    assert pool.routes.prompt in ((), pool.routes.decode)
 
 
 @pytest.mark.parametrize("index", range(8))

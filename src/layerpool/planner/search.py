@@ -34,10 +34,11 @@ def search_plan(
     model = scorer.snapshot.model
     receivers = 1 / (1 + scorer.ready_s / RECEIVER_DELAY_S) / (1 + 1000 * scorer.prices**2)
     receivers = receivers.cumsum(axis=1).transpose(0, 2, 1)
+    route_count = 1 + (has_prompt_route and scorer.snapshot.standby_mode == "warm")  # that differ
     plans = np.array(starts)
     best_plan, best_score = plans[0], -math.inf
     for step in range(step_count + 1):
-        if not has_prompt_route:
+        if route_count == 1:
             plans[:, 1] = plans[:, 0]
         scores, smooth_scores = scorer.score_plans(plans, has_prompt_route)
         if scores.max() > best_score:
@@ -50,7 +51,7 @@ def search_plan(
         for other in plans[ranking[1:COMBINED_MOVE_COUNT]] if step else ():
             combined.append(np.where(other != plans[0], other, combined[-1]))
         yield
-        plans = _draw_neighbours(scorer, combined[0], 1 + has_prompt_route, receivers, generator)
+        plans = _draw_neighbours(scorer, combined[0], route_count, receivers, generator)
         plans = np.concatenate([combined, plans[(plans != combined[0]).any(axis=(1, 2))]])
     return Candidate(best_score, model.decode_plan(best_plan, has_prompt_route))
 
