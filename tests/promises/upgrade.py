@@ -107,6 +107,7 @@ class UpgradeCheck:
             body = {"input": "Hi", "max_output_tokens": 30, "metadata": {"job": "é"}}
             self.response = pool.send_request("/v1/responses", self.key, body)
             time.sleep(USAGE_SAVE_TIME_S)
+            self.epoch = self.wait_for_pool(len(self.coordinator_names))["pipelines"][0]["epoch"]
             self.keys, self.backup_stream_count = self.get_keys(), len(self.streams)
             pool.run_command(
                 "backup", pool.directory / "backup", "--data-directory", pool.directory / "c0"
@@ -116,7 +117,11 @@ class UpgradeCheck:
                 executor.submit(self.record_stream, x, self.options.max_tokens) for x in seeds
             ]
             pool.wait_until(lambda: sum(len(x[2]) > 40 for x in self.streams) == STREAM_COUNT)
-            self.stop_nodes([*self.coordinator_names, *WORKER_NAMES])
+            self.stop_nodes(WORKER_NAMES)
+            time.sleep(USAGE_SAVE_TIME_S)
+            open_count = sum(not future.done() for future in futures)
+            self.compare_values("open streams at the stop", open_count, STREAM_COUNT)
+            self.stop_nodes(self.coordinator_names)
             for future in futures:
                 future.result()
         print("tokens before the upgrade:", [len(chunks) for _, _, chunks in self.streams])
@@ -127,7 +132,15 @@ class UpgradeCheck:
 
     def check_stored_state(self, coordinator_count, stream_count):
         pool = self.pool
-        states = {x["name"]: x["state"] for x in self.wait_for_pool(coordinator_count)["nodes"]}
+        status = self.wait_for_pool(coordinator_count)
+        self.compare_values(
+            "the epoch has grown", status["pipelines"][0]["epoch"] > self.epoch, True
+        )
+        logs = "".join(map(pool.read_log, self.coordinator_names[:coordinator_count]))
+        self.compare_values(
+            "a first plan replaced the stored one", "first plan" in logs.lower(), False
+        )
+        states = {x["name"]: x["state"] for x in status["nodes"]}
         for name in (DRAINED_NAME, PAUSED_NAME):
             self.compare_values(f"{name} is drained", states[name] in ("draining", "drained"), True)
         keys = self.get_keys()
@@ -158,6 +171,17 @@ class UpgradeCheck:
             token_ids = [token_id for token_id, _ in read_chunks(response)]
         self.compare_values("a new request with an old seed", token_ids, self.references[0])
 
+    def check_usage(self):
+        """The key has the stored streams, the response and one repetition of the first stream."""
+        (key,) = (key for key in self.get_keys().values() if key["name"] == "a")
+        token_count = sum(map(len, [*self.references, self.references[0]]))
+        token_count += self.response["usage"]["output_tokens"]
+        self.compare_values("requests in the usage", key["request_count"], len(self.streams) + 2)
+        # Up to 0.2.0, requests have no stored usage: tokens after a checkpoint count again.
+        excess_count = key["completion_token_count"] - token_count
+        print(f"output tokens in the usage: {token_count} {excess_count:+}")
+        self.compare_values("the usage has every output token", excess_count >= 0, True)
+
     def check_old_worker(self):
         """A worker of the release is refused, and both sides say why."""
         pool, name = self.pool, "desk-old"
@@ -182,7 +206,8 @@ class UpgradeCheck:
         for name in WORKER_NAMES:
             pool.start_worker(name, "--name", name)
         self.check_stored_state(coordinator_count, len(self.streams))
-        self.check_old_worker()
+        self.check_old_worker()  # waits for `USAGE_SAVE_TIME_S`
+        self.check_usage()
         self.stop_nodes(self.coordinator_names)
         print("restoring the release's backup")
         (pool.directory / "c0").rename(pool.directory / "c0-upgraded")
@@ -214,7 +239,9 @@ def main():
     parser.add_argument("--release", required=True, help="the release's layerpool command")
     parser.add_argument("--coordinators", type=int, choices=(1, 3), default=3)
     parser.add_argument("--model", help="a checkpoint; default: a synthetic model")
-    parser.add_argument("--max-tokens", type=int, default=1000)
+    parser.add_argument(
+        "--max-tokens", type=int, default=4000, help="must outlast the workers' stop"
+    )
     options = parser.parse_args()
     options.output_directory.mkdir(parents=True)
     with CommandPool(options.output_directory, (options.release,)) as pool:
