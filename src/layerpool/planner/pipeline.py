@@ -79,7 +79,7 @@ class PipelinePlanner:
         """Return the timing of each route; nothing if one of their nodes is absent."""
         if not routes.decode or not routes.get_layers().keys() <= self._estimator.nodes.keys():
             return []
-        layer_s = {node: estimate.layer_s for node, estimate in self._estimator.nodes.items()}
+        layer_s = {node: e.sustained_layer_s for node, e in self._estimator.nodes.items()}
         return self._create_model(layer_s, lost_end_layer=0).get_timings(routes)
 
     def predict_duration_s(self, node: str, sample: StageSample) -> float:

@@ -42,7 +42,7 @@ so the excess microbatches of slow stages would persist, and none would carry pr
 REFRESH_INTERVAL_PER_SEQUENCE_S = 0.0002
 MAX_REFRESH_INTERVAL_S = 0.6
 DESIRED_CACHE_DECAY_S = 300.0
-MAX_QUEUED_CACHE_RATIO = 0.25
+MAX_QUEUED_CACHE_RATIO = 0.12
 """Of the cache in use: the most that the planner is asked to add for waiting sequences."""
 EVICTION_RESERVE_RATIO, MAX_EVICTION_RESERVE_TOKENS = 0.1, 16_384
 """Of the capacity, for the entries that are computed before the workers learn of an eviction."""

@@ -89,9 +89,11 @@ class LoadEstimator:
     def predict_cache_token_count(self, node_count: int) -> int:
         """Return the entries per layer that young streams will grow to, or 0 once they have."""
         stream_count = self.get_load(node_count).stream_count
-        if self._generated_count > MIN_GENERATED_TOKENS * stream_count:
+        nominal_count = self._parameters.nominal_context_tokens
+        has_long_contexts = self.is_measured and self._context_tokens > nominal_count / 2
+        if has_long_contexts or self._generated_count > MIN_GENERATED_TOKENS * stream_count:
             return 0
-        return round(stream_count * self._parameters.nominal_context_tokens)
+        return round(stream_count * nominal_count)
 
     def pop_change(self) -> str:
         """Describe the load if it differs much from the one that this method last described."""

@@ -87,6 +87,13 @@ class NodeEstimate:
     def slowdown(self) -> float:
         return self.layer_s / (self.healthy_layer_s or self.layer_s)
 
+    @property
+    def sustained_layer_s(self) -> float:
+        """Of consecutive jobs. One stall of a throttle makes a short job seem much slower."""
+        if self.healthy_layer_s is None or not self.is_confirmed:
+            return self.layer_s
+        return min(self.layer_s, self.healthy_layer_s * self.probe_slowdown * SPEED_TOLERANCE)
+
     def predict_probe_s(self, sample: StageSample) -> float:
         cost = self.reference_cost
         return max(cost.predict_duration_s(sample.token_count, sample.attended_token_count), 1e-9)
