@@ -1,7 +1,7 @@
 # Tuning the any-layer planner
 
 The first version (any-layer-planner.md) did not beat the planner of 92e4259. This entry has the changes with which it returned,
-and their evidence. Only the random days 0 to 99 were used for tuning. The final figures are in figures-any-layer.md.
+and their evidence. Only the random days 0 to 99 were used for tuning. preemption.md has the later changes, and figures-0.3.0.md the figures.
 
 ## Method
 
@@ -37,7 +37,7 @@ The changes up to the middle of this work gave +5 in the mean and +2 at the medi
 | Five times the search steps | 0 (fluid) |
 | Two copies only | -0.9 at the median, and more replays (fluid) |
 | No evictions | -0.9 (fluid) |
-| New third copies under load (21631d8) | office-day at 82% on real processes, with other work beside it, and crash pauses of 9 s in the simulated real-size runs |
+| New third copies under load (21631d8) | office-day at 82% on real processes, with other work beside it |
 | Leaving the time that prompts block out of a node's speed | Within the noise, and a test of one victim fails |
 | Other repair shares, margins, costs of standbys, and prices for the prompt cache and for concentration | Within the noise (fluid) |
 

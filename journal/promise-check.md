@@ -459,6 +459,22 @@ These runs left out separate machines, power losses, clock jumps, P5's throughpu
 pool's memory. A client cannot see whether a former prompt owner keeps its cache until the new one has it; the simulation's invariant
 requires only that some live owner has it.
 
+## Any layer on any node (21631d8)
+
+One machine with 14 cores, before decodes could preempt a chunk. No rule broke in 132 faults and 470,527 tokens. The aimed faults were scratch code, and are not in the repository.
+
+| Seed, workers | Aimed at | Faults | Tokens | Longest pause |
+| --- | --- | --- | --- | --- |
+| 9205, 6 | `--fault-count 40` | 41 | 75,149 | 16.2 s, at a restart of the pool |
+| 31701, 7 | Nodes with several stages, a standby's failure in a failover, returning frozen nodes, drains | 18 | 74,309 | 8.7 s |
+| 31702, 6 | Prompt owners, with `--memory-share 0.8` | 14 | 92,268 | 1.5 s |
+| 31703, 5 | Single processes of a coordinator | 10 | 29,703 | 5.4 s |
+| 31704, 5 | `--cache-bytes-per-token 2048` | 31 | 88,123 | 24.7 s, at a restart of the pool. A drain paused for 1.8 s with 150 preemptions; not traced. |
+| 31705, 6 | Layers of 80 MB, with `--memory-share 0.4` | 12 | 30,602 | 14.6 s, after two overlapping kills |
+| 31706, 6 | `--persistent` | 6 | 80,373 | 10.3 s |
+
+No run proved that a standby was reading its weights when it failed.
+
 ## Not covered
 
 - Throughput after a throttle (P5), and the order of a handover (P6): a client cannot see the latter.
