@@ -72,6 +72,11 @@ class CostModel:
     is_degraded: BoolArray
     round_trip_s: float
     standby_count: int  # that receive each cache entry
+    replay_end_layer: int = 0
+
+    @property
+    def is_replay(self) -> bool:
+        return self.replay_end_layer > 0
 
     @cached_property
     def token_s(self) -> float:
@@ -201,7 +206,7 @@ class CostModel:
             )
             shares = 1 - prediction.busy_s[1 - route] / prediction.cycle_s
             shares = np.maximum(shares, MIN_ROUTE_SHARES[route])
-            if not route:
+            if not (route or self.is_replay):
                 shares = np.clip(shares * prediction.cycle_s / MAX_SHARED_CYCLE_S, shares, 1.0)
             links_s = self.manifest.activation_bytes / self.link_rates[indexes]
             hops_s = [max(pair) for pair in pairwise(links_s.tolist())]

@@ -61,9 +61,8 @@ def create_target_scorer(target: Target) -> PlanScorer:
                 (is_decode | is_prompt, has_copy, parameters.relocation_price),
             )
         ]
-    is_replay = snapshot.model.layer_factors[1, -1] < snapshot.model.layer_factors[0, -1]
     if (
-        is_replay
+        snapshot.model.is_replay
         or target.mode is Mode.VACATING
         or snapshot.lost_end_layer
         or snapshot.has_throttled_owner

@@ -191,6 +191,7 @@ class PipelinePlanner:
             is_degraded=np.array([self.is_degraded(node) for node in nodes]),
             round_trip_s=self._network.round_trip_s,
             standby_count=int(self._standby_mode == "warm" and len(nodes) > 1),
+            replay_end_layer=replay_end_layer,
         )
 
     def _describe_event(self, members: dict[str, tuple[int, bool]]) -> str:
