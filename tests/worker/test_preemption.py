@@ -118,6 +118,17 @@ def test_preemption_credit_is_bounded(thread):
     assert end_times_s[0] <= 10.01 + MAX_PREEMPTION_S + 0.03 / MIN_PROMPT_SHARE
 
 
+def test_decodes_preempt_again_after_a_freeze_in_a_preempting_job(thread):
+    end_times_s = {}
+    thread.on_job_finished = lambda job: end_times_s.update({job.is_preemptible: thread.now_s})
+    thread.start_job([5.0], MIN_PROMPT_SHARE)
+    thread.timers.append((0.01, lambda: thread.start_job([0.05])))
+    thread.timers.append((0.03, lambda: thread.advance_clock(60.0)))
+    thread.timers.append((61.0, lambda: thread.start_job([0.01])))
+    thread.run_until_idle()
+    assert end_times_s[False] - 61.01 <= YIELD_INTERVAL_S
+
+
 @pytest.mark.parametrize("cpu_fraction", [1.0, 0.25])
 def test_durations_exclude_preempting_jobs_and_follow_cpu_fraction(thread, cpu_fraction):
     jobs = []

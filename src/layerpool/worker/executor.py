@@ -24,8 +24,8 @@ from layerpool.worker.probes.speed import SpeedProbe
 GIL_SWITCH_INTERVAL_S = 0.0005
 MAX_PREEMPTION_S = 0.3
 """A preemptible job that has had more than its share may then wait for this long at a time."""
-MAX_QUEUE_DEBT_S = 0.6
-"""Short preemptible jobs cannot repay their waits, and a long one must not inherit all of them."""
+MAX_PREEMPTION_DEBT_S = 0.6
+"""Bounds a negative credit: short jobs cannot repay their waits, and a wait may span a freeze."""
 
 
 class Executor:
@@ -96,8 +96,7 @@ class Executor:
         if job.is_preemptible:
             self._add_preemption_credit(job, duration_s)
         elif self._is_preemptible_job_queued:
-            max_charge_s = max(self._preemption_credit_s + MAX_QUEUE_DEBT_S, 0.0)
-            self._preemption_credit_s -= min(duration_s, max_charge_s)
+            self._spend_preemption_credit(duration_s)
         return duration_s
 
     def _run_timed_job(self, job: Job) -> float:
@@ -134,6 +133,10 @@ class Executor:
         credit_s = self._preemption_credit_s + duration_s * (1 / job.min_thread_share - 1)
         self._preemption_credit_s = min(credit_s, MAX_PREEMPTION_S)
 
+    def _spend_preemption_credit(self, duration_s: float) -> None:
+        credit_s = self._preemption_credit_s - duration_s
+        self._preemption_credit_s = max(credit_s, -MAX_PREEMPTION_DEBT_S)
+
     def _run_preempting_jobs(self) -> None:
         while self._preemption_credit_s > 0 and not self._queue.empty():
             item = self._queue.get()
@@ -141,7 +144,7 @@ class Executor:
                 duration_s = self._run_timed_job(item)
                 del item
                 self._yield_cpu(duration_s)
-                self._preemption_credit_s -= duration_s
+                self._spend_preemption_credit(duration_s)
             else:
                 self._postponed.append(item)
 
