@@ -158,6 +158,21 @@ def test_microbatch_from_the_owner_of_the_other_route_is_refused():
     assert len(worker.node.jobs) == 1
 
 
+def test_shorter_stage_of_a_new_plan_does_not_overtake_the_previous_plan():
+    worker = Worker()
+    for _ in range(3):
+        worker.send_microbatch(1)
+    node, stages = worker.node, (Stage("worker", 0, 1), Stage("other", 1, LAYER_COUNT))
+    plans = (*node.plans, replace(node.plans[0], epoch=2, first_microbatch_id=6, stages=stages))
+    worker.stamp = replace(worker.stamp, epoch=2)
+    node.handle_leader_message(
+        replace(node.assignment, stamp=worker.stamp, live_plans=plans, fence=None)
+    )
+    worker.send_microbatch(1)
+    jobs = [worker.finish_job(0.001) for _ in range(4)]
+    assert [job.microbatch.microbatch_id for job in jobs] == [0, 2, 4, 6]
+
+
 def create_measured_worker(layer_duration_s):
     """The worker has finished microbatch 0, as one job, because its speed was unknown."""
     worker = Worker()

@@ -366,13 +366,17 @@ class WorkerNode:
         sender_layer = microbatch.next_layer - (0 if microbatch.is_relayed else 1)
         return self.validate_stamp(microbatch.stamp, [sender_layer], microbatch.route)
 
-    def _get_rank(self, microbatch: Microbatch) -> tuple[bool, int, int]:
-        """Decodes go first, and of those the ones at the shortest of this worker's stages."""
+    def _get_rank(self, microbatch: Microbatch) -> tuple[bool, int, int, int]:
+        """Decodes go first: those of the oldest plan, and then those at the shortest stage.
+
+        Microbatches of one plan pass the same stages, so a short stage cannot starve a long one.
+        """
         microbatch_id, layer = microbatch.microbatch_id, microbatch.next_layer
         if microbatch.is_background:
-            return True, 0, microbatch_id
+            return True, 0, 0, microbatch_id
         stage = epochs.find_stage(self.plans, microbatch_id, layer, microbatch.route)
-        return False, stage.end_layer - layer if stage else 0, microbatch_id
+        plan_count = sum(plan.first_microbatch_id <= microbatch_id for plan in self.plans)
+        return False, plan_count, stage.end_layer - layer if stage else 0, microbatch_id
 
     def _process_queue(self) -> None:
         """Relay microbatches whose next layer has moved, and start the first runnable ones."""
