@@ -160,7 +160,7 @@ class TokenBudgets:
     def _create_document(self) -> _StoredReservations:
         counts = {
             key_id: self._count_reserved_tokens(key_id) + self._usage.count_unsaved_tokens(key_id)
-            for key_id in list(self._unstarted_counts)
+            for key_id in list(self._request_ids)
         }
         return _StoredReservations(token_counts={k: count for k, count in counts.items() if count})
 
