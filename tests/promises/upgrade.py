@@ -117,11 +117,13 @@ class UpgradeCheck:
                 executor.submit(self.record_stream, x, self.options.max_tokens) for x in seeds
             ]
             pool.wait_until(lambda: sum(len(x[2]) > 40 for x in self.streams) == STREAM_COUNT)
-            self.stop_nodes(WORKER_NAMES)
-            time.sleep(USAGE_SAVE_TIME_S)
+            if not self.options.simultaneous_stop:
+                self.stop_nodes(WORKER_NAMES)
+                time.sleep(USAGE_SAVE_TIME_S)
             open_count = sum(not future.done() for future in futures)
             self.compare_values("open streams at the stop", open_count, STREAM_COUNT)
-            self.stop_nodes(self.coordinator_names)
+            worker_names = WORKER_NAMES if self.options.simultaneous_stop else []
+            self.stop_nodes([*self.coordinator_names, *worker_names])
             for future in futures:
                 future.result()
         print("tokens before the upgrade:", [len(chunks) for _, _, chunks in self.streams])
@@ -207,7 +209,8 @@ class UpgradeCheck:
             pool.start_worker(name, "--name", name)
         self.check_stored_state(coordinator_count, len(self.streams))
         self.check_old_worker()  # waits for `USAGE_SAVE_TIME_S`
-        self.check_usage()
+        if coordinator_count == 1 or not self.options.simultaneous_stop:
+            self.check_usage()  # otherwise the last save may have had no majority
         self.stop_nodes(self.coordinator_names)
         print("restoring the release's backup")
         (pool.directory / "c0").rename(pool.directory / "c0-upgraded")
@@ -241,6 +244,9 @@ def main():
     parser.add_argument("--model", help="a checkpoint; default: a synthetic model")
     parser.add_argument(
         "--max-tokens", type=int, default=4000, help="must outlast the workers' stop"
+    )
+    parser.add_argument(
+        "--simultaneous-stop", action="store_true", help="stop all nodes while tokens flow"
     )
     options = parser.parse_args()
     options.output_directory.mkdir(parents=True)
