@@ -74,8 +74,9 @@ resumed, all completed under a limit of 100. Nothing bounded their number.
 | End a resumed stream at the limit | Not built: exact, but it cuts running streams, and needs reservations by request in the store. |
 | Start a resume only while usage and the other reservations are within the limit | Chosen. Two of the six complete. The excess is at most one choice on each coordinator. |
 
-Admissions keep usage and reservations within the limit, so a failure alone refuses no resume. A refusal needs saved usage
-above the limit: the key spent a released reservation and resumed another request, or its limit was lowered. This narrows P2.
+A refusal needs saved usage above the limit: the key spent a released reservation and resumed another request, or its limit
+was lowered. A coordinator's stop releases its reservations too, and its death does after 10 s. A new request that is admitted
+before the resumes can therefore cause the refusal of streams whose client never disconnected. This narrows P2.
 
 ## Each token once
 

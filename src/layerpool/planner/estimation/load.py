@@ -13,9 +13,8 @@ from layerpool.planner.parameters import PlannerParameters
 MIN_MEASURED_S = 8.0  # of load, before the measured stream count replaces the nominal one
 PRIOR_WEIGHT = 4
 """The evidence for the nominal prompt ratio, in contexts and in tokens of each stream."""
-MIN_GENERATED_TOKENS = (
-    500  # by each stream, before the contexts are assumed to have stopped growing
-)
+MIN_GENERATED_TOKENS = 500
+"""By each stream, before the contexts are assumed to have stopped growing."""
 RISE_RATIO = 1.1  # of the streams over their last peak; no tokens count for a while after it
 CHANGE_RATIO = 1.25  # a smaller change of the stream count or the tokens per cycle is no event
 
