@@ -1,6 +1,8 @@
 """What the page, `layerpool status` and the metrics say is at risk, in pools of real processes."""
 
+import hashlib
 import re
+import time
 import urllib.request
 
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
@@ -22,6 +24,13 @@ def read_metric(pool, name):
         return float(re.search(rf"^layerpool_{name}\S* (\S+)$", response.read().decode(), re.M)[1])
 
 
+def measure_cpu_share():
+    """Return the fraction of a core that a busy thread gets now. PBKDF2 releases the GIL."""
+    start_s, start_cpu_s = time.monotonic(), time.thread_time()
+    hashlib.pbkdf2_hmac("sha256", b"layerpool", bytes(16), 4_000_000)
+    return (time.thread_time() - start_cpu_s) / (time.monotonic() - start_s)
+
+
 async def check_plain_words(page):
     text = await page.locator("#diagnoses").inner_text()
     assert not re.search(r"`|\d{5}|layerpool (status|drain|remove|token)", text), text
@@ -41,9 +50,10 @@ async def test_throttled_owner_of_only_prompt_layers_is_slow(start_pool, page, t
     with BackgroundLoad(pool.urls, pool.api_key, tiny_model_path, 8, prompt_length=2000) as load:
         for _ in range(2):  # a slowdown is measured against the node's earlier samples
             load.wait_for_new_request()
+        cpu_share = measure_cpu_share()  # a quota is absolute, and the cores may be shared
         pool.wait_until(find_prompt_only_owners, "an owner of only prompt layers")
         name = names[0]
-        pool.throttle_host(name, 0.3)
+        pool.throttle_host(name, 0.3 * cpu_share)
         await expect(get_node_row(page, name).locator(".state .warning")).to_contain_text(", slow")
         assert re.search(rf"{name} +\w+, slow", run_admin_command(pool, "status"))
 
