@@ -72,11 +72,16 @@ resumed, all completed under a limit of 100. Nothing bounded their number.
 | Keep the reservation until the request expires | Not built: each stopped chat would block a context's worth of tokens for an hour. |
 | Refuse a resume whose remainder does not fit | Not built: a dead coordinator still reserves that remainder, and a request without `max_tokens` would not fit after any other request. |
 | End a resumed stream at the limit | Not built: exact, but it cuts running streams, and needs reservations by request in the store. |
-| Start a resume only while usage and the other reservations are within the limit | Chosen. Two of the six complete. The excess is at most one choice on each coordinator. |
+| Start a resume only while usage and the other reservations are within the limit | Built in f1b5974 and removed: it breaks P2. Two of the six completed, and the excess was at most one choice on each coordinator. |
+| Keep the reservation for a short time after a disconnection | Not built: a cancel is a disconnection, so it would block the key for that time. A client that waits gets the same excess, because a request resumes for at least an hour. |
+| Refuse new requests while the interrupted remainders exceed a second limit | Not built: a true bound, but it needs those remainders by key in the store, and a few stopped chats without `max_tokens` would block the key for an hour. |
+| Never check a resume; count and reserve its tokens | Chosen. All six complete, the usage shows 438, and new requests are refused. |
 
-A refusal needs saved usage above the limit: the key spent a released reservation and resumed another request, or its limit
-was lowered. A coordinator's stop releases its reservations too, and its death does after 10 s. A new request that is admitted
-before the resumes can therefore cause the refusal of streams whose client never disconnected. This narrows P2.
+The wrong guess behind f1b5974 was that a failure alone refuses no resume. A coordinator's stop releases its reservations too,
+and its death does after 10 s. With a limit of 100 and three open streams of 20 tokens, their gateway was stopped and a new
+request used the rest of the limit. Two of the three resumes then ended with `daily_token_limit_exceeded`. Exempting only
+coordinator failures would not do: a broken connection is a failure too, and is indistinguishable from a deliberate one.
+P2 is a fixed promise and the daily limit is not, so the excess is a documented limit.
 
 ## Each token once
 

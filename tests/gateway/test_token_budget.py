@@ -7,6 +7,8 @@ import pytest
 from layerpool.gateway.keys import usage
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.shared_document import LEASE_TTL_S
+from layerpool.gateway.keys.token_budget import PUBLICATION_INTERVAL_S
+from layerpool.security.key_digests import get_key_id
 from tests.gateway.conftest import create_session
 from tests.gateway.events import read_json
 from tests.gateway.fakes import wait_until
@@ -93,7 +95,7 @@ async def test_gateways_share_the_limit(start_gateway, store, clock):
 
 
 @pytest.mark.parametrize("is_concurrent", [False, True])
-async def test_resumes_exceed_the_limit_by_at_most_one_request(
+async def test_disconnected_requests_resume_above_the_limit(
     start_gateway, store, clock, monkeypatch, is_concurrent
 ):
     monkeypatch.setattr(usage, "SAVE_INTERVAL_S", 0.1)
@@ -115,11 +117,58 @@ async def test_resumes_exceed_the_limit_by_at_most_one_request(
                 return await response.text()
 
         bodies = await asyncio.gather(*map(resume_stream, request_ids))
-        assert sum(len(stream.token_ids) for stream in gateway.backend.streams) == 2 * 70
-        assert sum("daily_token_limit_exceeded" in body for body in bodies) == 4
-        clock[0] += 1
-        bodies = await asyncio.gather(*map(resume_stream, request_ids))
-        assert sum("[DONE]" in body for body in bodies) == 4
+        assert all("[DONE]" in body and '"error"' not in body for body in bodies)
+        assert sum(len(stream.token_ids) for stream in gateway.backend.streams) == 6 * 70
+        answer = await read_json(session.post(f"{gateway.url}/v1/completions", json=body), 429)
+        assert f"used {6 * 73} of its 100" in answer["error"]["message"]
+
+
+async def test_streams_of_a_stopped_gateway_resume_above_the_limit(
+    start_gateway, store, clock, monkeypatch
+):
+    monkeypatch.setattr(usage, "SAVE_INTERVAL_S", 0.05)
+    first, second = await start_gateway(), await start_gateway()
+    first.backend.token_limit = 0
+    secret = await ApiKeys(store).create_key("ana", max_tokens_per_day=100)
+
+    async def wait_for_saved_usage(expected_count):
+        counters, key_id = usage.UsageCounters(store), get_key_id(secret)
+        async with asyncio.timeout(10):
+            while usage.count_tokens((await counters.read_usage())[key_id]) != expected_count:
+                await asyncio.sleep(0.02)
+
+    async with create_session(secret) as session:
+        body = {"prompt": "abc", "max_tokens": 20, "stream": True}
+        responses = [await session.post(f"{first.url}/v1/completions", json=body) for _ in range(3)]
+        await first.stop()  # releases the reservations
+        url, body = f"{second.url}/v1/completions", {"prompt": "abc", "max_tokens": 500}
+        await read_json(session.post(url, json=body))
+        await wait_for_saved_usage(100)
+        for resume_count, response in enumerate(responses, 1):
+            stream_url = f"{second.url}/v1/streams/{response.headers['X-Request-Id']}"
+            text = await (await session.get(stream_url)).text()
+            assert '"error"' not in text and "[DONE]" in text
+            assert len(second.backend.streams[-1].token_ids) == 20
+            await wait_for_saved_usage(100 + 20 * resume_count)
+        answer = await read_json(session.post(url, json=body), 429)
+        assert answer["error"]["code"] == "daily_token_limit_exceeded"
+
+
+async def test_resume_reserves_its_tokens_on_all_gateways(start_gateway, store, clock):
+    first, second, third = [await start_gateway() for _ in range(3)]
+    first.backend.token_limit = second.backend.token_limit = 0
+    secret = await ApiKeys(store).create_key("ana", max_tokens_per_day=100)
+    async with create_session(secret) as session:
+        body = {"prompt": "abc", "max_tokens": 500, "stream": True}
+        response = await session.post(f"{first.url}/v1/completions", json=body)
+        await first.stop()
+        async with session.get(f"{second.url}/v1/streams/{response.headers['X-Request-Id']}"):
+            await wait_until(lambda: second.backend.streams)
+            await asyncio.sleep(4 * PUBLICATION_INTERVAL_S)
+            for gateway in (second, third):
+                url = f"{gateway.url}/v1/completions"
+                answer = await read_json(session.post(url, json=body), 429)
+                assert answer["error"]["code"] == "daily_tokens_reserved"
 
 
 @pytest.mark.parametrize("is_same_gateway", [False, True])

@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from layerpool.gateway.http import ApiError
 from layerpool.gateway.keys.api_keys import ApiKey, ApiKeys
-from layerpool.gateway.keys.concurrency import RESUME_STORE_TIMEOUT_S
 from layerpool.gateway.keys.shared_document import SharedDocument
 from layerpool.gateway.keys.usage import count_tokens, get_day_index, get_day_remainder_s
 from layerpool.gateway.requests.request_store import RequestRecord
@@ -68,7 +67,6 @@ class TokenBudgets:
         self._document = SharedDocument(
             api_keys.store, RESERVATION_PREFIX, _StoredReservations(), self._create_document
         )
-        self._resume_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._get_active_generation = get_active_generation
         self._unstarted_counts: defaultdict[str, int] = defaultdict(int)  # by key id
         self._request_ids: defaultdict[str, set[str]] = defaultdict(set)  # by key id
@@ -114,17 +112,13 @@ class TokenBudgets:
             self._unstarted_counts[key.id] -= token_count
             self._request_ids[key.id].update(record.request.request_id for record in records)
 
-    async def wait_for_resume(self, key_id: str, request_id: str) -> None:
-        """Wait until the key's usage and reservations are within its limit, or raise a 429.
+    def reserve_resumed_tokens(self, key_id: str, request_id: str) -> None:
+        """Count the request's remainder against new requests of its key while it runs.
 
-        The request's own remainder is not part of the condition, because a failed gateway may
-        still reserve it. The caller must start to count that remainder without an `await`.
+        P2 forbids a refusal, so the key may exceed `max_tokens_per_day` (journal/api-keys.md).
         """
-        if not await self._is_within_limit(key_id):
-            async with self._resume_locks[key_id]:  # one resume of each key polls the store
-                while not await self._is_within_limit(key_id):
-                    await asyncio.sleep(2 * PUBLICATION_INTERVAL_S)
-        self._request_ids[key_id].add(request_id)
+        if self._api_keys.get_daily_limit(key_id) is not None:
+            self._request_ids[key_id].add(request_id)
 
     async def publish_forever(self) -> None:
         while True:
@@ -134,20 +128,6 @@ class TokenBudgets:
     async def publish_reservations(self) -> None:
         with contextlib.suppress(StoreUnavailableError):
             await self._document.publish_document()
-
-    async def _is_within_limit(self, key_id: str) -> bool:
-        """Return True without the store, so that an admitted request continues."""
-        try:
-            async with asyncio.timeout(RESUME_STORE_TIMEOUT_S):
-                remote_counts, used_count = await self._read_counts(key_id)
-        except (StoreUnavailableError, TimeoutError):
-            return True
-        if (limit := self._api_keys.get_daily_limit(key_id)) is None:
-            return True
-        # Another gateway may have counted unsaved tokens too, so they cause no refusal.
-        if used_count - self._usage.count_unsaved_tokens(key_id) > limit:
-            raise _create_limit_error(_describe_usage(limit, used_count))
-        return used_count + remote_counts.total() + self._count_reserved_tokens(key_id) <= limit
 
     async def _read_counts(self, key_id: str) -> tuple[Counter[str], int]:
         """A gateway saves its usage before it lowers its count, so this order misses no token."""

@@ -64,7 +64,7 @@ class Generation:
         self._token_budgets = token_budgets
         self._created_s = self.progress_s
         self._stream: TokenStream | None = None
-        self._slot_task: asyncio.Task[None] | None = None  # waits for the key's limits
+        self._slot_task: asyncio.Task[None] | None = None  # waits for a concurrency slot
         self._token_ids: list[int] = []  # valid while there is no stream
         self._pipeline_id: int | None = record.pipeline_id
         self._cached_token_count = 0
@@ -74,7 +74,6 @@ class Generation:
         self._observed_count = 0
         self._accounted_count = 0
         self._has_prompt_usage = False
-        self._is_waiting_for_budget = False
 
     @property
     def token_ids(self) -> list[int]:
@@ -93,7 +92,7 @@ class Generation:
     @property
     def unaccounted_token_count(self) -> int:
         """The most that the running computation can still add to its key's usage."""
-        if not self.is_running or self._is_waiting_for_budget:
+        if not self.is_running:
             return 0
         return self.record.request.max_tokens - self._accounted_count
 
@@ -191,26 +190,26 @@ class Generation:
     def start_computation(self, has_reserved_slot: bool = False) -> None:
         """Start the computation, unless it is running or unnecessary.
 
-        Without `has_reserved_slot`, it first waits until its key is within its limits.
+        Without `has_reserved_slot`, it first waits for a concurrency slot of its key.
         """
         if self.is_running or self.error is not None or self.is_complete:
             return
         self.progress_s = get_time_s()
         concurrency, key_id = self._api_keys.concurrency, self.record.request.api_key_id
-        # A client cannot release the reservation of a background response by disconnecting.
-        daily_limit = None if self.record.is_background else self._api_keys.get_daily_limit(key_id)
-        if has_reserved_slot or not (daily_limit or concurrency.is_limited(key_id)):
+        # Each gateway that is polled runs a background response, and would reserve it again.
+        if not has_reserved_slot and not self.record.is_background:
+            self._token_budgets.reserve_resumed_tokens(key_id, self.request_id)
+        if has_reserved_slot or not concurrency.is_limited(key_id):
             concurrency.add_requests(key_id, [self.request_id])
             self._open_stream(is_new=has_reserved_slot)
         else:
-            self._is_waiting_for_budget = daily_limit is not None
-            self._slot_task = asyncio.create_task(self._open_stream_within_limits())
+            self._slot_task = asyncio.create_task(self._open_stream_with_slot())
 
     def stop(self) -> None:
         """Stop the computation. The tokens stay, and `start_computation` continues from them."""
         if self._slot_task is not None:
             self._slot_task.cancel()
-            self._slot_task, self._is_waiting_for_budget = None, False
+            self._slot_task = None
         if self._stream is not None:
             self._observe_tokens()
             self._get_logprobs()
@@ -309,18 +308,8 @@ class Generation:
         token_ids = list(self._token_ids)
         self._stream = self._backend.open_stream(request, token_ids, self._pipeline_id, is_new)
 
-    async def _open_stream_within_limits(self) -> None:
+    async def _open_stream_with_slot(self) -> None:
         key_id = self.record.request.api_key_id
-        if self._is_waiting_for_budget:
-            try:
-                await self._token_budgets.wait_for_resume(key_id, self.request_id)
-            except ApiError as error:
-                self._slot_task = None
-                self._is_waiting_for_budget = False
-                if not self.is_complete:
-                    self.fail(error)
-                return
-            self._is_waiting_for_budget = False
         await self._api_keys.concurrency.add_resumed_request(key_id, self.request_id)
         self._slot_task = None
         if self.is_complete:  # by a checkpoint that was restored during the wait
