@@ -90,7 +90,9 @@ def check_seeds(history):
 
 def compute_expected_output(body, chunks, model):
     """Return the token count, the finish reason and the text that `chunks` imply."""
-    detokenizer, text = model.tokenizer.create_detokenizer(), ""
+    # The output may complete a character that a prompt of token ids began.
+    prompt_token_ids = body["prompt"] if isinstance(body.get("prompt"), list) else ()
+    detokenizer, text = model.tokenizer.create_detokenizer(prompt_token_ids), ""
     for token_count, chunk in enumerate(chunks, 1):
         if not body["ignore_eos"] and chunk.token_id in model.manifest.end_token_ids:
             return token_count, "stop", text + detokenizer.decode_pending()
