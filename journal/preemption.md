@@ -24,7 +24,7 @@ Simulated tuning days, in points of `work_ratio`, paired by day, with the standa
 | Change | Effect |
 | --- | --- |
 | Preemption | +5.6 ± 3.1 on six days; one of them lost 5. one-copy.toml from 76 to 89%. |
-| Urgent copies paced at 80%, in chunks of 20 ms | +2.5 on four days. Their window had kept a queue of 16 ms in front of each hop. |
+| Urgent copies paced at 80%, in chunks of 20 ms | +2.4 ± 1.3 on five days. Their window had kept a queue of 16 ms in front of each hop. |
 | Together: a price for several decode stages on one node, the shortest stage first, more microbatches while the gap is longer than predicted, and evictions for a throttled node's prompt layers | +2.1 on seven days, most of it on one |
 | A cache reserve for the growth of young streams, with the rest of that commit | real-size.toml from 82 to 89%. The plan had been made for short contexts, and their growth then split off one layer from each full node: 17 decode stages instead of 12. |
 | A cache reserve of 25% for waiting streams, instead of 2% | Day 3 began with 175 of 192 streams running, not 65. With a lasting queue, a third of the reserve stayed unused, so it is 12%. |
@@ -38,6 +38,8 @@ A queue model of 441 logged decode routes gave the price: with three or more rep
 - **Merging the microbatches that wait at a stage:** no gain in that queue model, and 1% worse with repeated visits. It was not built.
 - **A microbatch count that follows the prompt queue:** -0.8 ± 0.7. First tokens came 10% sooner, and pauses were 8% longer.
   Raising it only while that queue is short, or lowering it when the gap is shorter than predicted, gained nothing either.
+- **More microbatches while the gap is longer than predicted** gave -0.1 ± 0.8 by itself, on ten days. The held-out days had started by then,
+  so the rule is still there. It should be deleted.
 - **Parameters.** 124 runs of 20 days each drew one of two values for 26 factors, and a regression separated them, each to about ± 0.7.
   Only a lower cost for a standby's hop mattered: 0.1 instead of 0.4 loses 2.6. Overflow in the planner's model gained 0.5, and was deleted.
   Among the rest are the stage prices, the repair share, third copies under load, the prefetch distance and the horizons.

@@ -475,6 +475,21 @@ One machine with 14 cores, before decodes could preempt a chunk. No rule broke i
 
 No run proved that a standby was reading its weights when it failed.
 
+## Preemption (c2133e2)
+
+| Seed, workers | Aimed at | Faults | Tokens | Longest pause | Broken rules |
+| --- | --- | --- | --- | --- | --- |
+| 55101, 5 | Random faults, three coordinators | 19 | 26,785 | 14.0 s | None |
+| 55102, 4 | Owners of both routes, with prompts of up to 5,000 tokens | 10 | 34,296 | 15.5 s | None |
+| 55104, 4 | The same without standbys | 4 | 12,951 | 3.9 s | None |
+| 55103, 3 | SmolLM2-135M; run by the change's author | 5 | 24,507 | 9.3 s | 133, then 1 |
+
+In the last run no token was wrong. 132 violations were the checker's: a random prompt ended inside a character, the output completed it, and the
+checker decoded without the prompt. With that corrected, the same history has one: a drain did not end in 60 s. That pool had no room for the loss of another, smaller
+owner either, so the drain was probably impossible. It was not run again.
+
+2,999 of 3,000 simulation seeds passed on 11d3c1f. In seed 2175 a worker had not reconnected when the rule expected it, and still held a prompt cache.
+
 ## Not covered
 
 - Throughput after a throttle (P5), and the order of a handover (P6): a client cannot see the latter.

@@ -17,6 +17,7 @@ import pytest
 from layerpool.client import AsyncClient
 from layerpool.models.directory import open_model
 from layerpool.models.llama.kernels import INSTRUCTION_SET_VARIABLE, list_instruction_sets
+from layerpool.models.parallel import get_core_count
 from layerpool.models.reference import generate_reference
 from layerpool.protocol.plans import get_owners
 from layerpool.testbed.admin import AdminClient
@@ -28,6 +29,7 @@ MODEL_NAME = "HuggingFaceTB/SmolLM2-135M-Instruct"
 LAYERPOOL = [sys.executable, "-m", "layerpool"]
 MEMORY_BYTES = 2_000_000_000
 STREAM_COUNT = 64
+REFERENCE_THREAD_COUNT = 7  # that one `layerpool reference` uses for this model
 MIGRATION_COUNT = 20
 CRASHES = [(2, "empty"), (9, "keep"), (16, "keep")]  # preceding migrations, and the disk afterwards
 SAMPLING_SETTINGS = [
@@ -153,8 +155,16 @@ def assert_equal_to_reference(streams, model):
         json.dumps(request | {"max_tokens": len(token_ids)})
         for request, token_ids in zip(streams.requests, streams.token_ids, strict=True)
     ]
-    output = run_command("reference", model.path, input_text="\n".join(lines))
-    expected = [json.loads(line)["token_ids"] for line in output.splitlines()]
+    process_count = max(get_core_count() // REFERENCE_THREAD_COUNT, 1)
+    line_count = -(-len(lines) // process_count)
+
+    def run_reference(start):
+        input_text = "\n".join(lines[start : start + line_count])
+        return run_command("reference", model.path, input_text=input_text).splitlines()
+
+    with ThreadPoolExecutor(process_count) as executor:
+        outputs = executor.map(run_reference, range(0, len(lines), line_count))
+        expected = [json.loads(line)["token_ids"] for output in outputs for line in output]
     assert streams.token_ids == expected
     assert streams.texts == [decode_tokens(model, token_ids) for token_ids in expected]
 
