@@ -58,7 +58,7 @@ def summarize_response(response):
 
 @pytest.mark.parametrize("is_restored", [False, True], ids=["data-directory", "backup"])
 @pytest.mark.parametrize("store_name", ["sqlite", "etcd"])
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
 def test_stored_pool_opens_whole(tmp_path, release, store_name, is_restored):
     with CommandPool(tmp_path) as pool:
         expected = extract_fixture(pool, store_name, release)
