@@ -20,6 +20,10 @@ class PromptTooLargeError(LayerpoolError):
 class ModelChangedError(LayerpoolError):
     """Ends a `Worker`, which runs one model; its caller starts another one."""
 
+    def __init__(self, model_name: str, model_digest: str) -> None:
+        super().__init__(f"the pool's model is now {model_name!r}; loading it")
+        self.model_digest = model_digest
+
 
 class NodeConnectedError(LayerpoolError):
     """The operation needs a node that is not connected."""

@@ -13,8 +13,8 @@ REQUEST = {"prompt": [5, 6, 7], "seed": 1, "max_tokens": 20, "temperature": 1.0,
 BODY = REQUEST | {"model": "default", "stream": True, "return_token_ids": True}
 
 
-def create_model(pool, name, layer_count):
-    options = ("--layer-count", layer_count, "--seed", layer_count, "--batch-cost-ms", 2)
+def create_model(pool, name, layer_count, *options):
+    options += ("--layer-count", layer_count, "--seed", layer_count, "--batch-cost-ms", 2)
     options += ("--name", name, "--layer-weight-bytes", 4096)
     pool.run_command("model", "create", pool.directory / name, *options)
     return pool.directory / name
@@ -85,8 +85,12 @@ def test_worker_follows_a_raised_context_limit(tmp_path):
         check_served_model(pool, access, model_path)
         pool.kill_nodes("c0")
         pool.start_coordinator(0, model_path)
-        pool.wait_for_log("desk", "with a context of 8192 tokens")
         check_served_model(pool, access, model_path)
+        request = REQUEST | {"max_tokens": 200}
+        with pool.open_request("/v1/completions", access["api_key"], BODY | request) as response:
+            token_ids = read_token_ids(response)
+        assert len(token_ids) == 200
+        assert verify_streams(model_path, [request | {"token_ids": token_ids}], 1) == [None]
 
 
 def test_policy_refuses_another_tokenizer_and_names_the_revision():

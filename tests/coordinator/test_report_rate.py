@@ -16,7 +16,7 @@ DURATION_S = 100
 def test_reports_of_foreign_workers_are_bounded_and_keep_them_responsive(worker_count, monkeypatch):
     now_s = 0.0
     monkeypatch.setattr(workers, "get_time_s", lambda: now_s)
-    registry, schedules = workers.WorkerRegistry(None, None, None, None), {}
+    registry, schedules = workers.WorkerRegistry(None, None, None, None, None), {}
     for name in map(str, range(worker_count)):
         schedule = schedules[name] = FollowerSchedule()
         connection = mock.Mock(send=lambda message, s=schedule: s.set_interval(message.interval_s))

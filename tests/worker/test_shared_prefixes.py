@@ -46,6 +46,22 @@ def test_late_entries_do_not_extend_a_truncated_sequence():
     assert (cache.count_entries(0), cache.count_entries(1), cache.used_block_count) == (64, 64, 2)
 
 
+def test_late_entries_free_no_block_of_a_running_job():
+    """The leader has discarded the microbatch, but the plan that says so waits for the store."""
+    worker = Worker()
+    node, cache = worker.node, worker.node.cache
+    store_entries(cache, range(LAYER_COUNT), 0, 64)
+    node.handle_leader_message(LiveSequences(worker.stamp, [PARENT_ID], 2, {PARENT_ID: 64}))
+    row = Row(PARENT_ID, 64, 40, LAYER_COUNT, None, 0)
+    node.handle_leader_message(Microbatch(worker.stamp, 0, 0, [row], [0] * 40))
+    [job] = node.jobs
+    store_entries(cache, [0], 32, 64)
+    layout = cache.create_layout(cache.get_indexes([CHILD_ID]), np.array([0]), np.array([64]))
+    assert set(layout.token_slots).isdisjoint(job.layout.token_slots)
+    worker.finish_job(0.01)
+    assert (cache.count_entries(0), cache.used_block_count) == (64, 4)
+
+
 def test_push_that_was_queued_before_a_truncation_carries_the_remaining_entries():
     cache = PagedCache(8, 4096, 2**20)
     cache.add_layer(0)

@@ -69,13 +69,22 @@ async def _serve_worker(config: WorkerConfig) -> None:
         "worker %s of pool %s uses %s", settings.name, credentials.pool_id, config.data_directory
     )
 
+    model_digest = ""
     with handle_termination_signals() as shutdown:
         while not shutdown.requested.is_set():
             settings = dataclasses.replace(settings, coordinator_addresses=tuple(addresses))
             try:
-                await _serve_model(config, settings, credentials, addresses, sampler, shutdown)
+                await _serve_model(
+                    config, settings, credentials, addresses, sampler, shutdown, model_digest
+                )
             except* ModelChangedError as errors:
-                logger.info("%s", errors.exceptions[0])
+                error: Exception = errors
+                while isinstance(error, ExceptionGroup):
+                    error = error.exceptions[0]
+                assert isinstance(error, ModelChangedError)
+                logger.info("%s", error)
+                model_digest = error.model_digest
+                del error  # its traceback refers to the previous model's weights
             gc.collect()  # frees the previous model's weights and caches
 
 
@@ -86,9 +95,10 @@ async def _serve_model(
     addresses: CoordinatorAddresses,
     sampler: LimitSampler,
     shutdown: ShutdownRequest,
+    model_digest: str,
 ) -> None:
     """Return after a shutdown, or raise `ModelChangedError`."""
-    worker = Worker(settings, credentials, sampler.sample_limits(), create_host())
+    worker = Worker(settings, credentials, sampler.sample_limits(), create_host(), model_digest)
 
     def add_address(address: Address) -> None:
         if address not in addresses:

@@ -2,7 +2,7 @@
 
 The policy names the new model and marks the plans as stale. Each coordinator then stops serving,
 which ends its lease, but keeps its etcd member. When no lease is left, the plans are deleted and
-the coordinators serve the new model.
+the coordinators serve the new model. Only a coordinator with the pool's model gets a new lease.
 """
 
 from __future__ import annotations
@@ -28,7 +28,8 @@ from layerpool.coordinator.policy import POLICY_KEY, ModelIdentity, PolicyCache,
 from layerpool.coordinator.state import POLICY_FILE_NAME, SQLITE_FILE_NAME, read_coordinator_state
 from layerpool.errors import LayerpoolError
 from layerpool.gateway.requests.request_store import INDEX_VALUE, MODEL_CHANGE_KEY
-from layerpool.models.interface import Model
+from layerpool.models.directory import ModelDirectory
+from layerpool.models.interface import Model, ModelManifest
 from layerpool.protocol.plans import PoolLayout
 from layerpool.security.files import decode_document
 from layerpool.security.rpc import CoordinatorUnavailableError
@@ -43,7 +44,13 @@ logger = logging.getLogger(__name__)
 
 def identify_model(model: Model) -> ModelIdentity:
     manifest = model.manifest
-    return ModelIdentity(manifest.name, manifest.digest, model.tokenizer_digest, manifest.revision)
+    return ModelIdentity(
+        manifest.name,
+        manifest.digest,
+        model.tokenizer_digest,
+        manifest.revision,
+        manifest.max_context_tokens,
+    )
 
 
 async def request_model_change(data_directory: Path, source: str) -> ModelIdentity:
@@ -62,15 +69,27 @@ async def request_model_change(data_directory: Path, source: str) -> ModelIdenti
     return model
 
 
-async def wait_for_model_change(policies: PolicyCache, model: Model) -> None:
+async def read_lease_condition(store: Store, model: Model) -> dict[str, int] | None:
+    """Implements `LeaseCondition`: the stored policy names `model`, and has not changed since."""
+    if (entry := await store.get(POLICY_KEY)) is None:
+        return None
+    policy = decode_document(entry.value, PoolPolicy, POLICY_KEY)
+    return {POLICY_KEY: entry.revision} if policy.can_serve(identify_model(model)) else None
+
+
+async def wait_for_model_change(
+    config: CoordinatorConfig, policies: PolicyCache, model: Model
+) -> None:
     identity = identify_model(model)
-    while policies.current is None or policies.current.can_serve(identity):
+    while (policy := policies.current) is None or (
+        policy.can_serve(identity) and _get_pool_manifest(config, policy, model) == model.manifest
+    ):
         await asyncio.sleep(POLL_INTERVAL_S)
 
 
 async def prepare_pool_model(
-    config: CoordinatorConfig, store: Store, policies: PolicyCache, model: Model
-) -> Model:
+    config: CoordinatorConfig, store: Store, policies: PolicyCache, model: ModelDirectory
+) -> ModelDirectory:
     """Return the pool's model once it can be served; that is `model` unless it was replaced."""
     identity = identify_model(model)
     while (policy := policies.current) is not None and not policy.can_serve(identity):
@@ -97,15 +116,31 @@ async def prepare_pool_model(
                 policy.model_source,
             )
             await asyncio.sleep(LOAD_RETRY_DELAY_S)
+    if policy and (manifest := _get_pool_manifest(config, policy, model)) != model.manifest:
+        logger.warning(
+            "serving %s as %s with a context of %d tokens; `layerpool change-model` changes both",
+            model.path,
+            manifest.name,
+            manifest.max_context_tokens,
+        )
+        model.manifest = manifest
     return model
 
 
-def _load_model(config: CoordinatorConfig, policy: PoolPolicy) -> Model:
-    source, data_directory = policy.model_source, Path(config.data_directory)
-    model = open_or_import_model(source, data_directory)
-    limit = config.max_context_tokens
-    if limit is not None and limit < model.manifest.max_context_tokens:  # it may have a lower one
-        model = open_or_import_model(source, data_directory, limit)
+def _get_pool_manifest(
+    config: CoordinatorConfig, policy: PoolPolicy, model: Model
+) -> ModelManifest:
+    """Give `model` the pool's name and context, neither of which affects a token."""
+    manifest = model.manifest
+    name = policy.model_name if policy.model_context_tokens else manifest.name
+    token_count = policy.model_context_tokens or manifest.max_context_tokens
+    token_count = min(token_count, config.max_context_tokens or token_count)
+    return msgspec.structs.replace(manifest, name=name, max_context_tokens=token_count)
+
+
+def _load_model(config: CoordinatorConfig, policy: PoolPolicy) -> ModelDirectory:
+    source = policy.model_source
+    model = open_or_import_model(source, Path(config.data_directory))
     if not policy.model.is_same_model(identify_model(model)):
         raise LayerpoolError(f"{source} has other weights or another tokenizer on this machine")
     return model

@@ -12,12 +12,13 @@ from layerpool.gateway.router import Router
 from layerpool.protocol.messages import (
     CoordinatorReport,
     RequestFailure,
+    ServedModel,
     StatusReply,
     StatusRequest,
     Tokens,
 )
 from layerpool.settings import Address
-from layerpool.transport.connection import CONNECTION_ERRORS, Connection
+from layerpool.transport.connection import CONNECTION_ERRORS, Connection, PeerRefusedError
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.tasks import TaskSet
 
@@ -39,7 +40,10 @@ class Peer:
 
 
 class PeerLinks:
-    def __init__(self, endpoint: Endpoint, router: Router, tasks: TaskSet) -> None:
+    def __init__(
+        self, endpoint: Endpoint, router: Router, tasks: TaskSet, model: ServedModel
+    ) -> None:
+        self._model = model
         self._endpoint = endpoint
         self._router = router
         self._tasks = tasks
@@ -90,6 +94,8 @@ class PeerLinks:
             await asyncio.sleep(RECONNECT_DELAY_S)
 
     async def _receive_messages(self, peer: Peer, connection: Connection) -> None:
+        if (await connection.receive_expected(ServedModel))[0] != self._model:
+            raise PeerRefusedError(f"{connection.peer.name!r} serves another model")
         peer.connection = connection
         try:
             while True:

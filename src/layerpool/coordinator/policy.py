@@ -44,6 +44,7 @@ class ModelIdentity(msgspec.Struct, frozen=True):
     digest: str
     tokenizer_digest: str = ""  # includes the chat template; empty in a policy of release 0.1.0
     revision: str = ""  # of its Hugging Face repository
+    max_context_tokens: int = 0  # 0 if unknown
 
     def is_same_model(self, other: ModelIdentity) -> bool:
         """`self` is the stored identity, whose tokenizer may be unknown."""
@@ -64,6 +65,8 @@ class PoolPolicy(Document):
     has_stale_plans: bool = False  # the stored plans are those of a previous model
     # By coordinator: its names and public addresses, which the HTTPS authority permits.
     https_hosts: dict[str, list[str]] = msgspec.field(default_factory=dict)
+    # Set by `layerpool change-model`. Until then, each --model gives the name and the context.
+    model_context_tokens: int = 0
 
     @property
     def model(self) -> ModelIdentity:
@@ -79,8 +82,8 @@ class PoolPolicy(Document):
         if not self.model.is_same_model(model):
             self.previous_models = [*dict.fromkeys([*self.previous_models, self.model])]
             self.has_stale_plans = True
-            self.set_model(model)
-        self.model_source = source
+        self.set_model(model)
+        self.model_source, self.model_context_tokens = source, model.max_context_tokens
 
     def can_serve(self, model: ModelIdentity) -> bool:
         return self.model.is_same_model(model) and not self.has_stale_plans

@@ -19,6 +19,7 @@ from layerpool.coordinator.https import HttpsPort, get_api_url, load_office_cont
 from layerpool.coordinator.model_change import (
     identify_model,
     prepare_pool_model,
+    read_lease_condition,
     wait_for_model_change,
 )
 from layerpool.coordinator.model_source import open_or_import_model
@@ -40,6 +41,7 @@ from layerpool.errors import LayerpoolError
 from layerpool.gateway.https import HttpsSettings
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.server import serve_gateway
+from layerpool.models.directory import ModelDirectory
 from layerpool.models.interface import Model
 from layerpool.security.files import write_document
 from layerpool.security.interface import Role
@@ -80,7 +82,7 @@ def run_coordinator_process(config: CoordinatorConfig, report_ready: ReadyCallba
 
 async def serve_pool(
     config: CoordinatorConfig,
-    model: Model,
+    model: ModelDirectory,
     office_context: ssl.SSLContext | None,
     report_ready: ReadyCallback,
 ) -> None:
@@ -126,6 +128,8 @@ async def _serve_model(
         model,
         node.policies.get_revoked_certificates,
         node.member.is_voting if node.member else None,
+        lambda: read_lease_condition(node.store, model),
+        lambda: node.policies.current.coordinators.values() if node.policies.current else (),
     )
     api_keys = ApiKeys(node.store)
     coordinator.is_key_revoked = api_keys.is_revoked
@@ -143,7 +147,7 @@ async def _serve_model(
     )
     access_file = _maintain_access_file(config, node, api_keys, report_ready)
     async with run_in_background(coordinator.run(), gateway, access_file):
-        await wait_for_model_change(node.policies, model)
+        await wait_for_model_change(config, node.policies, model)
         model_changed.set()
         await asyncio.sleep(MODEL_CHANGE_DELAY_S)
 

@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from layerpool.coordinator.control_state import (
     COORDINATOR_PREFIX,
@@ -20,7 +20,7 @@ from layerpool.coordinator.control_state import (
 from layerpool.coordinator.diagnosis import USABLE_STATES
 from layerpool.coordinator.division import LayoutManager
 from layerpool.coordinator.leadership import Gateway, PipelineLeader
-from layerpool.coordinator.lease import Lease
+from layerpool.coordinator.lease import Lease, LeaseCondition
 from layerpool.coordinator.monitor import PoolMonitor, get_isolated_names, refine_pipeline_state
 from layerpool.coordinator.node_directory import NodeDirectory
 from layerpool.coordinator.peers import PeerLinks
@@ -49,6 +49,7 @@ from layerpool.protocol.messages import (
     Release,
     RequestFailure,
     RevokedCertificates,
+    ServedModel,
     StatusReply,
     StatusRequest,
     Submit,
@@ -92,10 +93,13 @@ class Coordinator:
         model: Model,
         get_revoked_certificates: Callable[[], RevokedCertificates],
         is_voting: Callable[[], bool] | None = None,
+        read_lease_condition: LeaseCondition | None = None,
+        list_enrolled_addresses: Callable[[], Iterable[Address]] = tuple,
     ) -> None:
         """`is_voting` is for a coordinator that runs a member of the store."""
         self.is_key_revoked: Callable[[str], bool] = lambda api_key_id: False
         self._is_voting = is_voting
+        self._list_enrolled_addresses = list_enrolled_addresses
         self._settings = settings
         self._store = store
         self._model = model
@@ -103,16 +107,20 @@ class Coordinator:
         self._endpoint = Endpoint(settings.name, credentials)
         self._address = Address(settings.advertised_host, settings.listen_address.port)
         self._tasks = TaskSet()
-        self._lease = Lease(store, COORDINATOR_PREFIX + settings.name, self._address)
+        self._lease = Lease(
+            store, COORDINATOR_PREFIX + settings.name, self._address, read_lease_condition
+        )
         self._state = ControlState()
         self._router = Router(model.manifest, settings.pool.max_waiting_requests)
-        self._peers = PeerLinks(self._endpoint, self._router, self._tasks)
+        self._served_model = ServedModel(model.manifest.digest, model.tokenizer_digest)
+        self._peers = PeerLinks(self._endpoint, self._router, self._tasks, self._served_model)
         self._directory = NodeDirectory(store)
         self._workers = WorkerRegistry(
             model.manifest,
             self._handle_worker_message,
             self._handle_disconnect,
             self._directory.record_incompatibility,
+            lambda: self._lease.is_valid(self._lease.lease_id),
         )
         self._monitor = PoolMonitor(
             model.manifest,
@@ -328,6 +336,7 @@ class Coordinator:
     async def _serve_gateway(self, connection: Connection) -> None:
         if connection.peer.role != "coordinator":
             raise PeerRefusedError(f"{connection.peer.name!r} is not a coordinator of this pool")
+        connection.send(self._served_model)
         self._gateways.add(connection.send)
         try:
             connection.send(self._create_report())
@@ -425,7 +434,9 @@ class Coordinator:
         self._pipeline_ids = state.layout.get_pipeline_ids()
         self._peers.update_peers(state.coordinators, state.registration_revisions)
         self._has_peers |= bool(state.coordinators.keys() - {self._settings.name})
-        self._workers.announce_coordinators(state.coordinators.values())
+        self._workers.announce_coordinators(
+            {*state.coordinators.values(), *self._list_enrolled_addresses()}
+        )
         self._limit_report_rate(state)
         if pipelines and get_time_s() - self._layout_changed_s > RELEASE_DELAY_S:
             for name, session in self._workers.sessions.items():

@@ -75,12 +75,14 @@ class WorkerRegistry:
         on_message: Callable[[WorkerSession, Message], None],
         on_disconnect: Callable[[WorkerSession], None],
         on_incompatibility: Callable[[str, str], None],
+        has_lease: Callable[[], bool],
     ) -> None:
         self.sessions: dict[str, WorkerSession] = {}
         self._manifest = manifest
         self._on_message = on_message
         self._on_disconnect = on_disconnect
         self._on_incompatibility = on_incompatibility
+        self._has_lease = has_lease
         self._coordinator_list = CoordinatorList([])
 
     def count_responsive_sessions(self) -> int:
@@ -128,7 +130,7 @@ class WorkerRegistry:
 
     async def serve_worker(self, connection: Connection) -> None:
         name = connection.peer.name
-        connection.send(Welcome(self._manifest))
+        connection.send(Welcome(self._manifest, self._has_lease()))
         registration, _ = await connection.receive_expected(Registration)
         self._validate_registration(connection, registration)
         if previous := self.sessions.get(name):

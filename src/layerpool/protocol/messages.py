@@ -17,7 +17,7 @@ from layerpool.protocol.routes import Route
 from layerpool.protocol.status import PipelineLoad, PipelineStatus, Transfer
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, Address, PauseReason
 
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 
 MAX_SEQUENCE_COUNT = 8192
 """Sequences that one pipeline's workers can hold cache for."""
@@ -83,6 +83,7 @@ class Refusal(Message, frozen=True):
 
 class Welcome(Message, frozen=True):
     manifest: ModelManifest
+    has_lease: bool = False  # which proves that `manifest` is of the pool's current model
 
 
 class RevokedCertificates(Record, frozen=True):
@@ -453,6 +454,13 @@ class Echo(Message, frozen=True):
 
 
 # Between a gateway and a leader.
+
+
+class ServedModel(Message, frozen=True):
+    """Opens the connection. It names all that determines the tokens of the sender's leaders."""
+
+    model_digest: str
+    tokenizer_digest: str
 
 
 class Submit(Message, frozen=True):

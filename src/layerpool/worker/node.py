@@ -94,6 +94,7 @@ class WorkerNode:
         self.samples: deque[StageSample] = deque(maxlen=MAX_SAMPLE_COUNT)
         self.jobs: list[Job] = []  # handed to the compute thread
         cache.is_in_use = self.caches.prompts.is_in_use = lambda: bool(self.jobs)
+        cache.is_written = lambda sequence_id: sequence_id in self._get_written_ids()
         self.rejected_frame_count = 0
         self._pool_id = pool_id
         self._incarnation = incarnation
@@ -258,12 +259,15 @@ class WorkerNode:
                     lengths[sequence_id] = int(min(table[index] for table in tables))
         self._port.send_to_leader(PrefixReport(self.stamp, query.stage, lengths))
 
+    def _get_written_ids(self) -> set[int]:
+        return {row.sequence_id for job in self.jobs for row in job.microbatch.rows}
+
     def _release_sequences(self, message: LiveSequences) -> None:
         self._live_sequences, self._live_sequence_ids = message, set(message.sequence_ids)
         self._next_sequence_id = message.next_sequence_id
         finished_ids = {key for key in self.cache.indexes if not self.is_sequence_live(key)}
         # A job of a discarded microbatch still writes to its blocks, so they are freed later.
-        busy_ids = {row.sequence_id for job in self.jobs for row in job.microbatch.rows}
+        busy_ids = self._get_written_ids()
         self.cache.release_sequences(sorted(finished_ids - busy_ids))
         max_lengths = message.max_lengths
         self.cache.set_max_lengths({k: n for k, n in max_lengths.items() if k not in busy_ids})
@@ -357,6 +361,7 @@ class WorkerNode:
                 )
             )
             self._port.publish_entries(job)
+            self.cache.enforce_max_lengths(row.sequence_id for row in job.microbatch.rows)
             queued = [microbatch for microbatch, _ in self._queue.values()]
             self._slowdown.record_job(job)
             self._sharing.record_job(job, queued, self._slowdown.estimate_backlog_s(queued))

@@ -57,7 +57,9 @@ class Worker:
         credentials: Credentials,
         limits: WorkerLimits,
         host: Host | None = None,
+        expected_model_digest: str = "",
     ) -> None:
+        """`expected_model_digest` is from the `ModelChangedError` of the previous `Worker`."""
         self._host = host or Host()
         self._settings = settings
         self._limits = limits
@@ -72,7 +74,7 @@ class Worker:
         self._runtime: WorkerRuntime | None = None
         self._runtime_lock = asyncio.Lock()
         self._model_digest = ""
-        self._max_context_tokens = 0
+        self._expected_model_digest = expected_model_digest
         self._known_answer = ""
         self._port = 0
         self._addresses = dict.fromkeys(settings.coordinator_addresses)
@@ -185,6 +187,7 @@ class Worker:
             host = self._settings.advertised_host or connection.local_host
             address, is_origin = Address(host, self._port), self._origin_model is not None
             async with self._runtime_lock:
+                self._check_model(connection, welcome)
                 try:
                     if not self._model_digest:
                         await self._start_model(welcome.manifest)
@@ -193,7 +196,6 @@ class Worker:
                     with contextlib.suppress(*CONNECTION_ERRORS):
                         await connection.receive()  # the refusal: the coordinator has the cause
                     raise
-            self._check_model(welcome.manifest)
             connection.send(
                 Registration(address, is_origin, self._model_digest, self._known_answer)
             )
@@ -205,18 +207,14 @@ class Worker:
             del self._connections[connection.peer_incarnation]
             self._registered_incarnations.pop(connection.peer_incarnation, None)
 
-    def _check_model(self, manifest: ModelManifest) -> None:
-        """Keep the model while a coordinator serves it: another one may have a stale policy."""
-        self._max_context_tokens = self._max_context_tokens or manifest.max_context_tokens
-        is_changed = (
-            manifest.digest != self._model_digest
-            or manifest.max_context_tokens != self._max_context_tokens
-        )
-        if is_changed and not self._origin_model and not self._registered_incarnations:
-            raise ModelChangedError(
-                f"the pool's model is now {manifest.name!r}, with a context of "
-                f"{manifest.max_context_tokens} tokens; loading it"
-            )
+    def _check_model(self, connection: Connection, welcome: Welcome) -> None:
+        """Only a coordinator with a lease changes the model: any other may have a stale policy."""
+        manifest, digest = welcome.manifest, self._model_digest or self._expected_model_digest
+        if self._origin_model or digest in ("", manifest.digest):
+            return
+        if welcome.has_lease:
+            raise ModelChangedError(manifest.name, manifest.digest)
+        raise ProtocolError(f"{connection.peer.name!r} has model {manifest.name!r}, but no lease")
 
     async def _start_model(self, manifest: ModelManifest) -> None:
         if self._origin_model:

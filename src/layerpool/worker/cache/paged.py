@@ -46,6 +46,8 @@ class PagedCache:
     """All layers share one block table, so a microbatch is laid out once for a whole stage.
 
     Each layer maps memory for the blocks in use and a margin, up to `max_layer_bytes`.
+    `max_context_tokens` only sizes the first block table: another coordinator, or an earlier one,
+    may have admitted a longer sequence.
     """
 
     def __init__(
@@ -56,6 +58,7 @@ class PagedCache:
         create_memory: Callable[[int, int], CacheMemory] = create_cache_memory,
     ) -> None:
         self.is_in_use: Callable[[], bool] = lambda: False  # whether a job may access the entries
+        self.is_written: Callable[[int], bool] = lambda sequence_id: False  # by a running job
         self._create_memory = create_memory
         self._limits = (max_context_tokens, max_layer_bytes)
         self.entry_bytes = entry_bytes
@@ -64,9 +67,7 @@ class PagedCache:
         self.max_lengths: dict[int, int] = {}  # by sequence id; whole blocks
         blocks_per_sequence = -(-max_context_tokens // BLOCK_TOKEN_COUNT)
         self._block_bytes = entry_bytes * BLOCK_TOKEN_COUNT
-        self._max_block_count = min(
-            max_layer_bytes // self._block_bytes, MAX_SEQUENCE_COUNT * blocks_per_sequence
-        )
+        self._max_block_count = max_layer_bytes // self._block_bytes
         self._block_tables = np.zeros((MAX_SEQUENCE_COUNT, blocks_per_sequence), np.int32)
         self._block_counts = create_length_table()
         self._free_indexes = list(range(MAX_SEQUENCE_COUNT))
@@ -159,6 +160,7 @@ class PagedCache:
         rows = (missing_counts > 0).nonzero()[0]
         if len(rows):
             self._reserve_blocks(int(missing_counts[rows].sum()))
+            self._reserve_columns(int(block_counts.max()))
         for row in rows.tolist():
             index = indexes[row]
             for column in range(self._block_counts[index], block_counts[row]):
@@ -221,9 +223,12 @@ class PagedCache:
                 self.truncate_extent(sequence_id, self.max_lengths[sequence_id])
 
     def truncate_extent(self, sequence_id: int, kept_length: int) -> None:
-        """Free the blocks that hold none of the sequence's first `kept_length` entries."""
+        """Free the blocks that hold none of the sequence's first `kept_length` entries.
+
+        A sequence that `is_written` keeps them, since another sequence would get them at once.
+        """
         index, block_count = self.indexes[sequence_id], -(-kept_length // BLOCK_TOKEN_COUNT)
-        if self._block_counts[index] <= block_count:
+        if self._block_counts[index] <= block_count or self.is_written(sequence_id):
             return
         self._free_last_blocks(index, block_count)
         max_length = block_count * BLOCK_TOKEN_COUNT
@@ -328,6 +333,12 @@ class PagedCache:
     def _get_target_block_count(self) -> int:
         block_count = int(GROWTH_RATIO * max(self._next_block, self._required_block_count))
         return min(block_count + 2 * MIN_SPARE_BLOCK_COUNT, self._max_block_count)
+
+    def _reserve_columns(self, column_count: int) -> None:
+        tables = self._block_tables[: self.index_limit]
+        if column_count > tables.shape[1]:
+            self._block_tables = np.zeros((MAX_SEQUENCE_COUNT, 2 * column_count), np.int32)
+            self._block_tables[: len(tables), : tables.shape[1]] = tables
 
     def _reserve_blocks(self, block_count: int) -> None:
         required_count = self.used_block_count + block_count
