@@ -177,6 +177,7 @@ def run_reference(model_path: ModelPath) -> None:
     response_format and tools. After the end of the input, writes a JSON line with token_ids for
     each, and with logprobs if it asks for them.
     """
+    from layerpool.models.exact_json import parse_number
     from layerpool.models.files import read_manifest
     from layerpool.models.reference import generate_results
 
@@ -185,7 +186,7 @@ def run_reference(model_path: ModelPath) -> None:
     for line_number, line in enumerate(sys.stdin.buffer, start=1):
         if line.strip():
             try:
-                requests.append(json.loads(line))
+                requests.append(json.loads(line, parse_float=parse_number))
             except ValueError as error:
                 raise LayerpoolError(f"line {line_number} is not valid JSON: {error}") from error
     for result in generate_results(model_path, requests):

@@ -11,6 +11,7 @@ import codecs
 import contextlib
 from collections import Counter
 from collections.abc import AsyncIterator
+from decimal import Decimal
 from typing import Any, TypeVar
 
 import msgspec
@@ -20,9 +21,11 @@ from aiohttp import hdrs, web
 from layerpool.environment import get_time_s
 from layerpool.gateway.http import ApiError, ParameterError, convert_fields
 from layerpool.gateway.keys.authentication import API_KEY
+from layerpool.models.exact_json import parse_number
 
 MAX_BODY_BYTES = 4 * 2**20
 MAX_STRUCTURE_COUNT = 131_072  # arrays, objects and object members; each decodes to about 100 bytes
+MAX_FLOAT_COUNT = 32_768  # numbers with a fraction or an exponent; each takes up to 2 µs
 SMALL_BODY_BYTES = 16 * 2**10
 KEY_BUDGET_BYTES = 2 * MAX_BODY_BYTES  # so that the slow uploads of one key delay no other key
 TOTAL_BUDGET_BYTES = 8 * MAX_BODY_BYTES
@@ -121,8 +124,18 @@ def _decode_object(body: bytes) -> dict[str, Any]:
     if len(body) > MAX_STRUCTURE_COUNT and count_structures(body) > MAX_STRUCTURE_COUNT:
         problem = f"has more than {MAX_STRUCTURE_COUNT} arrays, objects and object members"
         raise ParameterError("body", problem, "request_too_large")
+    float_count = 0
+
+    def parse_float(text: str) -> float | Decimal:
+        nonlocal float_count
+        float_count += 1
+        if float_count > MAX_FLOAT_COUNT:
+            problem = f"has more than {MAX_FLOAT_COUNT} numbers with a fraction or an exponent"
+            raise ParameterError("body", problem, "request_too_large")
+        return parse_number(text)
+
     try:
-        return msgspec.json.decode(body, type=dict[str, Any])
+        return msgspec.json.Decoder(dict[str, Any], float_hook=parse_float).decode(body)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise ParameterError("body", f"not a JSON object: {error}", "invalid_json") from None
 

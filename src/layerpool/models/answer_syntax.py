@@ -7,6 +7,7 @@ from collections.abc import Iterable, Mapping
 
 import msgspec
 
+from layerpool.models.exact_json import encode_exact_json
 from layerpool.models.interface import JsonObject, Tokenizer
 from layerpool.models.output_grammar import AnswerRules
 from layerpool.models.tool_formats import (
@@ -37,9 +38,11 @@ class AnswerSyntax(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     head_after_text: str = ""
     head_after_call: str = ""
     name_after_arguments: str = ""
-    # These are set if a call can look like an instance of the response format.
-    argument_schemas: dict[str, JsonObject] = {}
-    preferred_answer_schema: JsonObject | None = None  # an instance of it is never a call
+    text_stop_strings: list[str] = []  # the checkpoint's, which end free text but never JSON
+    # These are set if a call can look like an instance of the response format. A schema is JSON
+    # text, as MessagePack lacks long numbers. Requests of format version 3 have it decoded.
+    argument_schemas: dict[str, str | JsonObject] = {}
+    preferred_answer_schema: str | JsonObject | None = None  # an instance of it is never a call
 
 
 def get_marker(index: int) -> str:
@@ -61,6 +64,7 @@ def create_answer_syntax(tokenizer: Tokenizer, rules: AnswerRules) -> AnswerSynt
         fields["initial_head"] = builder.format_lexemes([SPACE]) + builder.format_heads(forms)
         if rules.allows_text:
             fields["head_after_text"] = builder.format_heads(f for f in forms if f.is_reserved)
+            fields["text_stop_strings"] = tokenizer.stop_strings
         fields["head_after_call"] = builder.format_alternatives(
             split_call(separator, call)[0] for form, call in calls for separator in form.separators
         )
@@ -69,11 +73,15 @@ def create_answer_syntax(tokenizer: Tokenizer, rules: AnswerRules) -> AnswerSynt
             suffix for suffix in suffixes if NAME in "".join(suffix)
         )
         if rules.answer_schema and rules.has_ambiguous_calls(forms):
-            fields["argument_schemas"] = {name: item.schema for name, item in tools.schemas.items()}
+            fields["argument_schemas"] = {
+                name: encode_exact_json(item.schema).decode()
+                for name, item in tools.schemas.items()
+            }
             # A schema that only tolerates the members of a call, as `json_object` does, would
             # otherwise turn every call into an answer.
-            if b'"parameters"' in msgspec.json.encode(rules.answer_schema.schema):
-                fields["preferred_answer_schema"] = rules.answer_schema.schema
+            schema_text = encode_exact_json(rules.answer_schema.schema).decode()
+            if '"parameters"' in schema_text:
+                fields["preferred_answer_schema"] = schema_text
     return AnswerSyntax(marker_token_ids=builder.marker_token_ids, **fields)
 
 

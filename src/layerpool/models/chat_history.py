@@ -3,9 +3,9 @@
 from __future__ import annotations
 
 import itertools
-import json
 import re
 
+from layerpool.models.exact_json import format_exact_json
 from layerpool.models.interface import JsonObject
 
 Messages = list[JsonObject]
@@ -170,4 +170,4 @@ def _join_messages(first: JsonObject, second: JsonObject) -> JsonObject:
 
 
 def _format_function(tool_or_call: JsonObject) -> str:
-    return json.dumps(tool_or_call["function"], ensure_ascii=False)
+    return format_exact_json(tool_or_call["function"])

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import json
 import time
 from functools import cached_property, partial
 from typing import Any, NoReturn
@@ -16,6 +15,7 @@ from layerpool.environment import get_unix_time_s
 from layerpool.models import chat_history
 from layerpool.models.chat_history import Messages
 from layerpool.models.control_tokens import TokenizationError, create_secret
+from layerpool.models.exact_json import format_exact_json
 from layerpool.models.interface import JsonObject
 from layerpool.models.template_traits import TOOL_DEFAULTS, TemplateTraits, probe_template
 from layerpool.models.tool_formats import TOOL_CALL_FORMATS, split_pattern
@@ -105,7 +105,7 @@ class ChatTemplate:
             environment = ImmutableSandboxedEnvironment(
                 trim_blocks=True, lstrip_blocks=True, extensions=[loopcontrols, _GenerationTag]
             )
-            environment.filters["tojson"] = _format_json
+            environment.filters["tojson"] = format_exact_json  # Jinja's escapes HTML
             functions = {"raise_exception": _raise_template_error, "strftime_now": _format_now}
             self._templates[has_tools] = environment.from_string(
                 self._sources[has_tools], self._special_tokens | functions
@@ -141,11 +141,6 @@ def _adapt_roles(messages: Messages, traits: TemplateTraits) -> Messages:
     if not traits.writes_system_after_answer and messages[-1]["role"] != "user":
         return chat_history.move_system_to_user(messages, -1)
     return messages
-
-
-def _format_json(value: Any, ensure_ascii: bool = False, **options: Any) -> str:
-    """Replace Jinja's `tojson`, which escapes HTML characters."""
-    return json.dumps(value, ensure_ascii=ensure_ascii, **options)
 
 
 def _format_now(time_format: str) -> str:

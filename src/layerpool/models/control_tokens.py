@@ -10,6 +10,7 @@ import itertools
 import re
 import secrets
 from collections.abc import Collection
+from decimal import Decimal
 from functools import cached_property
 from typing import Any
 
@@ -17,6 +18,7 @@ import msgspec
 import tokenizers
 
 from layerpool.errors import LayerpoolError
+from layerpool.models.exact_json import LiteralDecimal
 
 
 class TokenizationError(LayerpoolError):
@@ -73,7 +75,7 @@ class ControlTokens:
         if isinstance(value, list):
             return list(map(self.mark_value, value))
         if not isinstance(value, str):
-            return value
+            return LiteralDecimal(value) if isinstance(value, Decimal) else value
         # The text that the template puts next could complete a token that this string begins.
         end = len(value.rstrip())
         for start in range(end - 1, max(end - self._max_length, -1), -1):

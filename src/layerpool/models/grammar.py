@@ -12,14 +12,16 @@ from numpy.typing import NDArray
 
 from layerpool.errors import LayerpoolError
 from layerpool.models.json_grammar import (
-    ValueValidator,
+    ExpandedGrammar,
     create_library_matcher,
     expand_grammar,
     name_tool,
     split_grammar,
 )
+from layerpool.models.replaying_matcher import ReplayingMatcher
 from layerpool.models.schemas.python_syntax import convert_keywords
-from layerpool.models.schemas.validation import InvalidSchemaError, find_violation
+from layerpool.models.schemas.validation import InvalidSchemaError
+from layerpool.models.schemas.validator_process import ValidationAbortedError, find_violation
 
 CACHED_GRAMMAR_COUNT = 32
 MAX_ERROR_LENGTH = 2000
@@ -34,15 +36,16 @@ class GrammarMatcher:
 
     def __init__(
         self,
-        matcher: llguidance.LLMatcher,
-        validators: dict[str, ValueValidator],
+        state: ReplayingMatcher,
+        grammar: ExpandedGrammar,
         vocabulary_size: int,
         final_token_ids: Sequence[int],
         unescaped_mask: NDArray[np.uint8] | None,
     ) -> None:
         self._unescaped_mask = unescaped_mask
-        self._matcher = matcher
-        self._validators = validators
+        self._state = state
+        self._validators = validators = grammar.validators
+        self._closing_candidate_ids = final_token_ids if grammar.version > 1 else ()
         self._validated_count = 0
         # Only the end of the output finishes a number that is the whole answer.
         self._may_end_in_number = any(item.tool_name is None for item in validators.values())
@@ -50,30 +53,34 @@ class GrammarMatcher:
         self._final_token_ids = final_token_ids
 
     def consume_tokens(self, token_ids: list[int]) -> None:
-        self._matcher.consume_tokens(token_ids)
-        _check_matcher(self._matcher)
+        self._state.consume_tokens(token_ids)
+        _check_matcher(self._state.matcher)
 
     def compute_mask(self) -> NDArray[np.uint8]:
         """Return one bit for each token id. A final token is allowed where the output may end.
 
+        That includes a final token that closes a complete call, such as `</tool_call>`.
         Raises `GrammarError` once a finished value violates its schema, so no output ends with one.
         """
-        captures = self._matcher.get_captures()
+        captures = self._state.matcher.get_captures()
         if violation := self._find_violation(captures[self._validated_count :]):
             raise GrammarError(violation)
         self._validated_count = len(captures)
-        mask = np.frombuffer(bytearray(self._matcher.compute_bitmask()), np.uint8)
-        _check_matcher(self._matcher)
+        candidate_ids = self._closing_candidate_ids if captures else ()
+        bitmask, closing_ids = self._state.compute_bitmask(candidate_ids)
+        matcher = self._state.matcher
+        _check_matcher(matcher)
+        mask = np.frombuffer(bytearray(bitmask), np.uint8)
         mask[self._vocabulary_size // 8] &= (1 << self._vocabulary_size % 8) - 1
-        is_accepting = self._matcher.is_accepting()
+        is_accepting = matcher.is_accepting()
         if is_accepting and not captures and self._may_end_in_number:
-            ended = self._matcher.deep_copy()
+            ended = matcher.deep_copy()
             ended.consume_token(self._vocabulary_size)
             violation = self._find_violation(ended.get_captures())
             is_accepting = violation is None
         for token_id in self._final_token_ids:
-            bit = 1 << token_id % 8
-            mask[token_id // 8] = mask[token_id // 8] & (0xFF ^ bit) | bit * is_accepting
+            bit, is_allowed = 1 << token_id % 8, is_accepting or token_id in closing_ids
+            mask[token_id // 8] = mask[token_id // 8] & (0xFF ^ bit) | bit * is_allowed
         if not mask.any():
             raise GrammarError(violation or "no token of the vocabulary can continue the output")
         return mask
@@ -92,9 +99,13 @@ class GrammarMatcher:
     def _find_violation(self, captures: list[tuple[str, bytes]]) -> str | None:
         for name, text in captures:
             if name in self._validators:
-                tool_name, validator, is_keywords = self._validators[name]
-                value = convert_keywords(text.decode()).encode() if is_keywords else text
-                if violation := find_violation(validator, value):
+                tool_name, schema_text, is_keywords = self._validators[name]
+                value = convert_keywords(text.decode()) if is_keywords else text.decode()
+                try:
+                    violation = find_violation(schema_text, value)
+                except ValidationAbortedError as error:
+                    raise GrammarError(name_tool(tool_name, str(error))) from None
+                if violation:
                     return name_tool(tool_name, f"invalid answer: {violation}"[:MAX_ERROR_LENGTH])
         return None
 
@@ -122,19 +133,19 @@ class GrammarCompiler:
     def create_matcher(self, grammar: str, final_token_ids: Sequence[int]) -> GrammarMatcher:
         """Compile anew: copies of a matcher share one lexer, and its limit on states."""
         try:
-            source, validators = self._expand_grammar(grammar)
+            expanded = self._expand_grammar(grammar)
         except InvalidSchemaError as error:
             raise GrammarError(str(error)) from None
-        matcher = create_library_matcher(self._tokenizer, source)
-        if matcher.is_error():
+        state = ReplayingMatcher(self._tokenizer, expanded.source)
+        if state.matcher.is_error():
             for tool_name, part in split_grammar(grammar):
                 part_source = expand_grammar(part).source
                 _check_matcher(create_library_matcher(self._tokenizer, part_source), tool_name)
-        _check_matcher(matcher)
-        # A stored grammar of 0.2.0 has no validator, and must keep its tokens.
-        unescaped_mask = self._unescaped_mask if validators else None
+        _check_matcher(state.matcher)
+        # The fallback mask removes valid tokens. Only stored requests of 0.3.0 must keep it.
+        unescaped_mask = self._unescaped_mask if expanded.version == 1 else None
         return GrammarMatcher(
-            matcher, validators, self._vocabulary_size, final_token_ids, unescaped_mask
+            state, expanded, self._vocabulary_size, final_token_ids, unescaped_mask
         )
 
 

@@ -18,6 +18,7 @@ from functools import lru_cache
 
 import llguidance
 
+from layerpool.errors import PoolUnavailableError
 from layerpool.models.json_grammar import (
     create_library_matcher,
     expand_grammar,
@@ -29,13 +30,19 @@ from layerpool.models.schemas.validation import InvalidSchemaError
 MAX_COMPILE_CPU_S = 1.0
 POLL_INTERVAL_S = 0.05
 CACHED_RESULT_COUNT = 256
+EXIT_TIMEOUT_S = 15.0  # for a suspended child
+MAX_ATTEMPT_COUNT = 2
 
+_TIMEOUT_EXIT_CODE = 3  # an exception and Windows' `TerminateProcess` give 1
 _EACH_SCHEMA_OPTION = "--each-schema"
 
 
 @lru_cache(CACHED_RESULT_COUNT)
 def describe_timeout(grammar: str) -> str | None:
-    """Return None if `grammar` compiles in time. Otherwise name the schema that does not."""
+    """Return None if `grammar` compiles in time. Otherwise name the schema that does not.
+
+    Raises `PoolUnavailableError`, which is not cached, if no child gives a verdict.
+    """
     if _run_child(grammar).returncode == 0:
         return None
     problem = f"does not compile within {MAX_COMPILE_CPU_S:g} s of CPU time"
@@ -50,7 +57,23 @@ def describe_timeout(grammar: str) -> str | None:
 
 def _run_child(grammar: str, *options: str) -> subprocess.CompletedProcess[bytes]:
     command = [sys.executable, "-P", "-m", __name__, *options]
-    return subprocess.run(command, input=grammar.encode(), stdout=subprocess.PIPE, check=False)
+    verdict_codes = [0, _TIMEOUT_EXIT_CODE]
+    if sys.platform != "win32":
+        verdict_codes.append(-signal.SIGPROF)
+    for _ in range(MAX_ATTEMPT_COUNT):
+        try:
+            child = subprocess.run(
+                command, input=grammar.encode(), stdout=subprocess.PIPE, timeout=EXIT_TIMEOUT_S
+            )
+        except subprocess.TimeoutExpired:
+            cause = f"did not exit within {EXIT_TIMEOUT_S:g} s"
+        except OSError as error:
+            cause = f"cannot start: {error.strerror}"
+        else:
+            if child.returncode in verdict_codes:
+                return child
+            cause = f"ended ({child.returncode})"
+    raise PoolUnavailableError(f"the process that checks the request's schemas {cause}")
 
 
 def _compile_grammars(grammars: list[str]) -> None:
@@ -75,7 +98,7 @@ def run_probe() -> None:
     thread.start()
     while thread.is_alive() and time.process_time() < deadline_s:
         thread.join(POLL_INTERVAL_S)
-    os._exit(time.process_time() >= deadline_s)
+    os._exit(_TIMEOUT_EXIT_CODE if time.process_time() >= deadline_s else 0)
 
 
 if __name__ == "__main__":

@@ -6,14 +6,14 @@ has llguidance's `%json` instead, which `expand_grammar` leaves unchanged, and s
 
 from __future__ import annotations
 
-import json
-from collections.abc import Iterator
+import re
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import llguidance
-from jsonschema_rs import JsonTextValidator
 
+from layerpool.models.exact_json import decode_exact_json, encode_exact_json
 from layerpool.models.schemas.containers import PUNCTUATION
 from layerpool.models.schemas.documents import Schema, SchemaError, normalize_schema
 from layerpool.models.schemas.rules import SchemaTranslator
@@ -21,14 +21,18 @@ from layerpool.models.schemas.terminals import Definitions
 from layerpool.models.schemas.validation import InvalidSchemaError, create_validator
 
 MAX_SCHEMA_BYTES = 65_536  # of all schemas in one request, without their annotations
+# Rules that allow other tokens need a new version, as stored requests must keep theirs.
+SCHEMA_VERSION = 2
+
+INITIAL_LEXER_FUEL = 1_000_000
+MASK_LEXER_FUEL = 20_000_000  # about 1 s of CPU time
+MAX_MASK_STATE_COUNT = 250_000  # lexer states, of about 500 bytes each
+MAX_ROW_ITEM_COUNT = 10_000  # an object's keys, in any order, take one item each
 
 # Forcing a tokenization costs time in proportion to the forced text, without a limit.
 _GRAMMAR_OPTIONS = '%llguidance {"no_forcing": true}'
-# Rules that allow other tokens need a new version, as stored requests must keep theirs.
-_SCHEMA_DIRECTIVE = ": %schema_v1 "
+_SCHEMA_LINE_PATTERN = re.compile(r"^(?P<name>\w+): %schema_v(?P<version>[12]) ", re.MULTILINE)
 _KEYWORDS_DIRECTIVE = ": %keywords_v1 "  # followed by the name of a schema's rule
-# An object's keys, in any order, take one item each.
-_PARSER_LIMITS = llguidance.LLParserLimits(max_items_in_row=10_000, verbose_errors=False)
 
 
 @dataclass(frozen=True)
@@ -56,8 +60,8 @@ class GrammarBuilder:
                 fields = [schema.tool_name, normalize_schema(schema.schema)]
             except SchemaError as error:
                 raise SchemaError(name_tool(schema.tool_name, str(error))) from None
-            text = json.dumps(fields, ensure_ascii=False, separators=(",", ":"))
-            self._lines.append(name + _SCHEMA_DIRECTIVE + text)
+            text = encode_exact_json(fields).decode()
+            self._lines.append(f"{name}: %schema_v{SCHEMA_VERSION} {text}")
         return name
 
     def add_keywords(self, schema: OutputSchema) -> str:
@@ -79,20 +83,23 @@ class GrammarBuilder:
 
 class ValueValidator(NamedTuple):
     tool_name: str | None
-    validator: JsonTextValidator
+    schema_text: str
     is_keywords: bool = False  # the text needs `convert_keywords`
 
 
 class ExpandedGrammar(NamedTuple):
     source: str  # in llguidance's Lark syntax
     validators: dict[str, ValueValidator]  # by the name of the capture that has the value's text
+    version: int  # of the schemas' directive; 0 for `%json`
 
 
 def expand_grammar(grammar: str) -> ExpandedGrammar:
     """Raises `InvalidSchemaError`."""
-    definitions = Definitions()
+    first_schema = _SCHEMA_LINE_PATTERN.search(grammar)
+    version = int(first_schema["version"]) if first_schema else 0
+    definitions = Definitions(version)
     validators: dict[str, ValueValidator] = {}
-    python_definitions = Definitions(is_python=True)
+    python_definitions = Definitions(version, is_python=True)
     schemas: dict[str, Schema] = {}  # by rule name
     lines = []
     for line in grammar.split("\n"):
@@ -110,21 +117,35 @@ def expand_grammar(grammar: str) -> ExpandedGrammar:
         name, schema = embedded
         schemas[name], capture_name = schema.schema, f"{name}_value"
         try:
-            validator = create_validator(schema.schema)
+            create_validator(schema.schema)  # checks it against the meta-schema
             expression = SchemaTranslator(definitions, schema.schema).add_rules()
         except InvalidSchemaError as error:
             raise InvalidSchemaError(name_tool(schema.tool_name, str(error))) from None
-        validators[capture_name] = ValueValidator(schema.tool_name, validator)
+        schema_text = encode_exact_json(schema.schema).decode()
+        validators[capture_name] = ValueValidator(schema.tool_name, schema_text)
         padding = "JSON_PADDING?" if schema.tool_name is None else ""
         lines.append(f"{name}: {padding} {capture_name} {padding}")
         lines.append(f"{capture_name}[capture]: {expression}")
     if validators:
         lines += PUNCTUATION + definitions.lines + python_definitions.lines
-    return ExpandedGrammar("\n".join(lines), validators)
+    return ExpandedGrammar("\n".join(lines), validators, version)
 
 
-def create_library_matcher(tokenizer: llguidance.LLTokenizer, source: str) -> llguidance.LLMatcher:
-    return llguidance.LLMatcher(tokenizer, source, log_level=0, limits=_PARSER_LIMITS)
+def create_library_matcher(
+    tokenizer: llguidance.LLTokenizer, source: str, token_ids: Sequence[int] = ()
+) -> llguidance.LLMatcher:
+    """Return the state after `token_ids`. The limits grow by what those tokens can need."""
+    limits = llguidance.LLParserLimits(
+        max_items_in_row=MAX_ROW_ITEM_COUNT,
+        initial_lexer_fuel=INITIAL_LEXER_FUEL + MASK_LEXER_FUEL * len(token_ids),
+        step_lexer_fuel=MASK_LEXER_FUEL,
+        max_lexer_states=MAX_MASK_STATE_COUNT + len(tokenizer.decode_bytes(list(token_ids))),
+        verbose_errors=False,
+    )
+    matcher = llguidance.LLMatcher(tokenizer, source, log_level=0, limits=limits)
+    if token_ids:
+        matcher.consume_tokens(list(token_ids))
+    return matcher
 
 
 def split_grammar(grammar: str) -> Iterator[tuple[str | None, str]]:
@@ -140,8 +161,7 @@ def name_tool(tool_name: str | None, problem: str) -> str:
 
 
 def _parse_schema_line(line: str) -> tuple[str, OutputSchema] | None:
-    name, directive, text = line.partition(_SCHEMA_DIRECTIVE)
-    if not directive or not name.isidentifier():
+    if (match := _SCHEMA_LINE_PATTERN.match(line)) is None:
         return None
-    tool_name, schema = json.loads(text)
-    return name, OutputSchema(schema, tool_name)
+    tool_name, schema = decode_exact_json(line[match.end() :])
+    return match["name"], OutputSchema(schema, tool_name)

@@ -12,15 +12,18 @@ from layerpool.errors import LayerpoolError
 from layerpool.models.grammar import GrammarError
 from layerpool.models.grammar_probe import describe_timeout
 from layerpool.models.interface import JsonObject, Model, SamplingOptions
-from layerpool.models.json_grammar import OutputSchema
+from layerpool.models.json_grammar import OutputSchema, name_tool
 from layerpool.models.output_grammar import AnswerRules, ToolRules, build_grammar
 from layerpool.models.reasoning import Reasoning
 from layerpool.models.schemas.documents import SchemaError
+from layerpool.models.tool_formats import split_pattern
 
 MAX_LOGIT_BIAS_COUNT = 1024
 MAX_STOP_TOKEN_COUNT = 64
 MAX_TOOL_COUNT = 128
 MAX_TOP_LOGPROB_COUNT = 20
+
+_TAG_PATTERN = re.compile(r"<[^<>]+>|\[[A-Z_/]+\]")
 
 Penalty = Annotated[float, Meta(ge=-2, le=2)]
 Probability = Annotated[float, Meta(ge=0, le=1)]
@@ -47,10 +50,17 @@ class ResponseFormat(JsonSchemaFormat, kw_only=True):
     json_schema: JsonSchemaFormat | None = None
 
     def get_schema(self) -> JsonObject | None:
-        if self.type != "json_schema":
-            return {"type": "object"} if self.type == "json_object" else None
-        if (schema := (self.json_schema or self).schema) is None:
+        schema = self.json_schema.schema if self.json_schema else None
+        if schema is None:
+            schema = self.schema
+        elif self.schema not in (None, schema):
+            raise FieldError("response_format", "schema and json_schema.schema differ")
+        if self.type == "json_object":
+            return _restrict_to_objects(schema or {}, "response_format", "a json_object's schema")
+        if self.type == "json_schema" and schema is None:
             raise FieldError("response_format", "the type json_schema requires a schema")
+        if self.type == "text" and schema is not None:
+            raise FieldError("response_format", "the type text takes no schema")
         return schema
 
 
@@ -67,6 +77,8 @@ class Tool(Function, kw_only=True):
     function: Function | None = None
 
     def get_function(self) -> Function:
+        if self.function and self.parameters not in (None, self.function.parameters):
+            raise FieldError("tools", "parameters must be inside function, not beside it")
         return self.function or Function(self.name, self.description, self.parameters)
 
 
@@ -148,6 +160,7 @@ class SamplingFields(msgspec.Struct, kw_only=True):
         final_token_ids = manifest.end_token_ids + self.list_stop_token_ids(model)
         if self.ignore_eos or not final_token_ids:
             raise FieldError(name, "needs an end token, so it cannot be used with ignore_eos")
+        self._check_stop_tokens(model, rules, name)
         try:
             grammar = build_grammar(tokenizer, rules)
             if (problem := describe_timeout(grammar)) is not None:
@@ -160,13 +173,36 @@ class SamplingFields(msgspec.Struct, kw_only=True):
             raise FieldError(name, f"unsupported schema: {error}", "unsupported_schema") from None
         return grammar
 
+    def _check_stop_tokens(self, model: Model, rules: AnswerRules, parameter: str) -> None:
+        """Refuse a stop token that the grammar would have to mask to keep the answer valid."""
+        tokenizer = model.tokenizer
+        leading_tags: list[str] = []  # precede a value that the answer must have
+        if rules.reasoning and not rules.allows_text:
+            leading_tags += rules.reasoning.start_tag, rules.reasoning.end_tag
+        for form in rules.tools.select_forms(tokenizer.tool_format) if rules.tools else ():
+            leading_tags += split_pattern("" if rules.allows_text else form.opening, *form.calls)
+        contents = {token_id: text for text, token_id in tokenizer.special_token_ids.items()}
+        end_token_ids = {*model.manifest.end_token_ids, *tokenizer.end_token_ids}
+        for token_id in sorted({*self.stop_token_ids} - end_token_ids):
+            text = contents.get(token_id, tokenizer.decode_bytes(token_id).decode(errors="replace"))
+            is_plain_text = text and token_id not in contents and not _TAG_PATTERN.fullmatch(text)
+            if is_plain_text or text in leading_tags:
+                problem = (
+                    f"token {token_id} ({text!r}) can end the answer before its JSON is complete, "
+                    f"so it cannot be used with {parameter}"
+                )
+                raise FieldError("stop_token_ids", problem)
+
     def _create_tool_rules(self) -> ToolRules | None:
         schemas = {}
         for function in map(Tool.get_function, self.tools):
             if function.name is None or function.name in schemas:
                 raise FieldError("tools", "each function needs a name of its own")
             schema = function.parameters or {"additionalProperties": False}
-            schemas[function.name] = OutputSchema(schema | {"type": "object"}, function.name)
+            if self.allows_tool_calls:
+                subject = name_tool(function.name, "parameters")
+                schema = _restrict_to_objects(schema, "tools", subject)
+            schemas[function.name] = OutputSchema(schema, function.name)
         choice = self.tool_choice
         if isinstance(choice, Tool):
             if (name := choice.get_function().name) is None or name not in schemas:
@@ -177,6 +213,14 @@ class SamplingFields(msgspec.Struct, kw_only=True):
         if not self.allows_tool_calls:
             return None
         return ToolRules(schemas, choice == "required", self.parallel_tool_calls)
+
+
+def _restrict_to_objects(schema: JsonObject, parameter: str, subject: str) -> JsonObject:
+    types = schema.get("type")
+    if types is not None and "object" not in (types if isinstance(types, list) else [types]):
+        problem = f"unsupported schema: {subject} must have the type 'object', not {types!r:.100}"
+        raise FieldError(parameter, problem, "unsupported_schema")
+    return schema | {"type": "object"}
 
 
 def check_token_ids(parameter: str, token_ids: list[int], vocabulary_size: int) -> None:

@@ -4,19 +4,26 @@ from __future__ import annotations
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from typing import NamedTuple
 
 import regex
 from blake3 import blake3
 
+from layerpool.gateway.http import ApiError
 from layerpool.gateway.openai.text import remove_markers
 from layerpool.models.answer_syntax import AnswerSyntax
+from layerpool.models.exact_json import decode_exact_json, encode_exact_json
 from layerpool.models.interface import JsonObject
 from layerpool.models.schemas.documents import normalize_schema
 from layerpool.models.schemas.python_syntax import convert_keywords
-from layerpool.models.schemas.validation import create_validator, find_violation
+from layerpool.models.schemas.validator_process import ValidationAbortedError, find_violation
+from layerpool.transport.fair_executor import FairExecutor
 
 CALL_ID_LENGTH = 9  # Mistral's templates reject any other length
+CLASSIFIER_THREAD_COUNT = 4
+
+_classifier_threads = FairExecutor(CLASSIFIER_THREAD_COUNT, "call-classifier")
 
 
 @dataclass
@@ -40,14 +47,44 @@ class AnswerDelta:
     calls: list[CallDelta] = field(default_factory=list)
 
 
+class CallClassifier:
+    """Decides once, for all parsers of an answer, whether a JSON object is a call or content."""
+
+    def __init__(self, syntax: AnswerSyntax) -> None:
+        self._syntax = syntax
+        self._verdict: bool | None = None
+
+    @property
+    def needs_text(self) -> bool:
+        return bool(self._syntax.argument_schemas) and self._verdict is None
+
+    async def classify_answer(self, text: str, key_id: str) -> None:
+        """Await this with the whole `text` before a parser gets its end. Raises `ApiError`."""
+        parser = AnswerParser("", self._syntax, self)
+        try:
+            await _classifier_threads.run_call(key_id, partial(parser.parse_next, text, True))
+        except ValidationAbortedError as error:
+            raise ApiError(503, "generation_failed", str(error)) from None
+
+    def is_call(self, text: str, head: regex.Match[str]) -> bool:
+        """Blocks, unless `classify_answer` has run."""
+        if self._verdict is None:
+            self._verdict = _is_call(text, head, self._syntax)
+        return self._verdict
+
+
 class AnswerParser:
     """The request's grammar guarantees the syntax of everything after a first call's head.
 
     Each state is a method that consumes `_text`, and returns whether the next state should run.
     """
 
-    def __init__(self, request_id: str, syntax: AnswerSyntax) -> None:
+    def __init__(
+        self, request_id: str, syntax: AnswerSyntax, classifier: CallClassifier | None = None
+    ) -> None:
         self.calls: list[ToolCall] = []
+        self.has_call_head = False  # `calls` lacks a call until its name is known
+        self._classifier = classifier or CallClassifier(syntax)
         self.has_reasoning = syntax.is_reasoning_open
         self.reasoning_token_count = 0
         self._request_id = request_id
@@ -115,7 +152,7 @@ class AnswerParser:
             return False
         match = self._find_match(self._syntax.initial_head, is_anchored=True)
         assert match is not None
-        if _is_call(self._text, match, self._syntax):
+        if self._classifier.is_call(self._text, match):
             self._start_call(match)
         else:
             self._state = self._parse_content
@@ -177,6 +214,7 @@ class AnswerParser:
     def _start_call(self, head: regex.Match[str]) -> None:
         """`_text` starts with `head`."""
         self._take_text(len(head[0]))
+        self.has_call_head = True
         self._scanner = _BracketScanner()
         if not (name := _get_name(head)):
             self._state = self._parse_unnamed_call
@@ -236,6 +274,13 @@ class _BracketScanner:
         return len(text)
 
 
+def contains_call(syntax: AnswerSyntax, text: str) -> bool:
+    """Return whether a call's arguments have started in `text`, which is a prefix of an answer."""
+    parser = AnswerParser("", syntax)
+    parser.parse_next(text, is_last=False)
+    return parser.has_call_head
+
+
 def _get_name(head: regex.Match[str]) -> str:
     """Return "" for a head whose name follows the arguments."""
     return head.groupdict().get("name") or ""
@@ -253,5 +298,6 @@ def _is_call(text: str, head: regex.Match[str], syntax: AnswerSyntax) -> bool:
     return _is_instance(text[head.end() : end], syntax.argument_schemas[_get_name(head)])
 
 
-def _is_instance(text: str, schema: JsonObject) -> bool:
-    return find_violation(create_validator(normalize_schema(schema)), text.encode()) is None
+def _is_instance(text: str, schema: str | JsonObject) -> bool:
+    document = normalize_schema(decode_exact_json(schema) if isinstance(schema, str) else schema)
+    return find_violation(encode_exact_json(document).decode(), text) is None

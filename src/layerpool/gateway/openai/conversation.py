@@ -10,6 +10,7 @@ from msgspec import Meta
 
 from layerpool.gateway.http import ParameterError
 from layerpool.gateway.openai.answer_parser import ToolCall
+from layerpool.models.exact_json import decode_exact_json
 from layerpool.models.interface import JsonObject
 
 MAX_MESSAGE_COUNT = 4096
@@ -117,7 +118,7 @@ def _join_parts(content: str | list[ContentPart] | None) -> str:
 def _create_call(call_id: str, name: str, arguments: Any) -> JsonObject:
     """Templates expect decoded arguments. Those of a call that was cut short stay text."""
     with contextlib.suppress(msgspec.DecodeError, RecursionError):
-        arguments = msgspec.json.decode(arguments or "{}")
+        arguments = decode_exact_json(arguments or "{}")
     return {"id": call_id, "type": "function", "function": {"name": name, "arguments": arguments}}
 
 

@@ -168,6 +168,8 @@ class ResponseBody(GenerationBody, kw_only=True):
     def get_response_format(self) -> tuple[str, ResponseFormat | None]:
         if self.text.format is None:
             return super().get_response_format()
+        if self.response_format not in (None, self.text.format):
+            raise ParameterError("response_format", "cannot be combined with text.format")
         return "text.format", self.text.format
 
     def list_messages(self) -> list[JsonObject]:

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Literal
 
 from layerpool.models.answer_syntax import get_marker
@@ -31,17 +31,20 @@ class OutputDecoder:
         stop_strings: list[str],
         stop_special_token_ids: Mapping[str, int] = {},
         marker_token_ids: Sequence[int] = (),
+        text_stop_strings: Sequence[str] = (),
+        contains_call: Callable[[str], bool] = lambda text: False,
     ) -> None:
         """`stop_special_token_ids` has, by content, the special tokens inside `stop_strings`.
 
         Each special token of `marker_token_ids` appears in the text as its marker.
+        `text_stop_strings` apply unless `contains_call` is true for the text before their match.
         """
         self._detokenizer = detokenizer
         self._max_tokens = max_tokens
         self._end_token_ids = end_token_ids
         self._placeholders = {item: get_marker(i) for i, item in enumerate(marker_token_ids)}
         self._removals: dict[int, None] = {}
-        token_stops = stop_strings
+        token_stops = [*stop_strings, *text_stop_strings]
         contents = sorted(stop_special_token_ids, key=len, reverse=True)
         for content, placeholder in zip(contents, map(chr, _STOP_PLACEHOLDERS), strict=False):
             self._removals[ord(placeholder)] = None
@@ -49,7 +52,11 @@ class OutputDecoder:
                 stop_special_token_ids[content], placeholder
             )
             token_stops = [stop.replace(content, placeholder) for stop in token_stops]
-        self._stop_strings = {*stop_strings, *token_stops}
+        self._stop_strings = {*stop_strings, *text_stop_strings, *token_stops}
+        request_stops = {*stop_strings, *token_stops[: len(stop_strings)]}
+        self._text_stop_strings = self._stop_strings - request_stops
+        self._contains_call = contains_call
+        self._released_texts: list[str] = []  # while `_text_stop_strings` apply
         self._held_text = ""
         self._pending_placeholders: list[tuple[int, str]] = []  # by offset in the pending text
         self.token_count = 0
@@ -87,19 +94,30 @@ class OutputDecoder:
     def _apply_stop_strings(self, new_text: str, pending_text: str) -> str:
         text = self._held_text + new_text
         final_text = text + pending_text  # if the output ends at this token
-        offsets = [offset for stop in self._stop_strings if (offset := final_text.find(stop)) >= 0]
-        if offsets:
+        if self._text_stop_strings and (offsets := _find_matches(final_text, self._stop_strings)):
+            answer = "".join(self._released_texts) + final_text[: min(offsets)]
+            if self._contains_call(answer.translate(self._removals)):
+                self._stop_strings -= self._text_stop_strings
+                self._text_stop_strings = set()
+        if offsets := _find_matches(final_text, self._stop_strings):
             self.finish_reason = "stop"
             return final_text[: min(offsets)]
         if self.finish_reason is not None:
             return final_text
         held_offset = _find_partial_match(text, self._stop_strings)
         self._held_text = text[held_offset:]
+        if self._text_stop_strings:
+            self._released_texts.append(text[:held_offset])
         return text[:held_offset]
 
 
 def remove_markers(text: str) -> str:
     return text.translate(_SURROGATE_REMOVAL)
+
+
+def _find_matches(text: str, patterns: Iterable[str]) -> list[int]:
+    """Return the offset of the first match of each pattern that occurs in `text`."""
+    return [offset for pattern in patterns if (offset := text.find(pattern)) >= 0]
 
 
 def _find_partial_match(text: str, patterns: Iterable[str]) -> int:

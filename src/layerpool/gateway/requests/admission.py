@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from decimal import Decimal
 from typing import Any
 
 import msgspec
@@ -22,6 +23,7 @@ from layerpool.gateway.requests.request_store import (
     get_choice_id,
 )
 from layerpool.models.answer_syntax import AnswerSyntax, create_answer_syntax
+from layerpool.models.exact_json import encode_exact_json
 from layerpool.models.interface import JsonObject, Model, SamplingOptions, SamplingParameters
 from layerpool.models.reasoning import Reasoning
 from layerpool.models.sampling_fields import FieldError, check_token_ids
@@ -63,6 +65,8 @@ def _create_records(admission: Admission, model: Model) -> list[RequestRecord]:
         for content, token_id in tokenizer.special_token_ids.items()
         if content in stop
     }
+    if body.needs_grammar:  # see `AnswerSyntax.text_stop_strings`
+        stop_strings = body.get_stop_strings()
     is_raw_text = admission.api == "completion" and not body.needs_grammar
     reasonings = [None if is_raw_text else tokenizer.detect_reasoning(item) for item in prompts]
     settings = {item: _create_answer_settings(body, model, item) for item in set(reasonings)}
@@ -134,8 +138,8 @@ def _encode_prompts(
         system = [{"role": "system", "content": body.instructions}] if body.instructions else []
         name, prompts = "input", [_encode_chat("input", system + messages, body, model)]
         details = ResponseDetails(
-            echoed_fields=msgspec.json.encode(admission.echoed_fields),
-            messages=msgspec.json.encode(messages) if body.store else None,
+            echoed_fields=encode_exact_json(admission.echoed_fields),
+            messages=encode_exact_json(messages) if body.store else None,
         )
     for token_ids in prompts:
         _check_token_count(name, len(token_ids), model)
@@ -167,9 +171,10 @@ def _encode_raw_prompt(prompt: Any, model: Model) -> list[int]:
 def _encode_chat(
     name: str, messages: list[JsonObject], body: ChatBody | ResponseBody, model: Model
 ) -> list[int]:
+    functions = [tool.get_function() for tool in body.tools if body.allows_tool_calls]
     tools = [
-        {"type": "function", "function": msgspec.to_builtins(tool.get_function())}
-        for tool in (body.tools if body.allows_tool_calls else ())
+        {"type": "function", "function": function}
+        for function in msgspec.to_builtins(functions, builtin_types=[Decimal])
     ]
     others = [*tools, *body.chat_template_kwargs.items()]
     for field_name in ("tool_calls", "reasoning_content"):

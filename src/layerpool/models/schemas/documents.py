@@ -14,6 +14,7 @@ from layerpool.models.schemas.formats import FORMAT_PATTERNS
 
 MAX_SCHEMA_DEPTH = 32
 MAX_PATTERN_LENGTH = 1024
+MAX_FRACTION_DIGIT_COUNT = 400  # a float has up to 324
 MAX_REFERENCE_DEPTH = 600
 """llguidance expands rules recursively; a chain of 1,500 overflows a stack of 8 MiB."""
 
@@ -40,6 +41,12 @@ _POSIX_CLASSES = {
 _BRACE_PATTERN = re.compile(
     r"\\[pPux]\{[^}]*\}|\\.|\[(?:\\.|[^\]\\])*\]|\{(?:\d+,?\d*|,\d+)\}|(?P<literal>[{}\]])"
 )
+# The validator's `\w` is that of ECMA-262, but its `\b` follows Unicode.
+_WORD_BOUNDARIES = {
+    r"\b": r"(?:(?<=\w)(?!\w)|(?<!\w)(?=\w))",
+    r"\B": r"(?:(?<=\w)(?=\w)|(?<!\w)(?!\w))",
+}
+_ESCAPE_OR_CLASS_PATTERN = re.compile(r"\\.|\[(?:\\.|[^\]\\])*\]")
 
 
 class SchemaError(LayerpoolError):
@@ -49,8 +56,7 @@ class SchemaError(LayerpoolError):
 def normalize_schema(document: Schema) -> Schema:
     """Return an equivalent schema without annotations. Raises `SchemaError`."""
     normalized: Schema = _copy_value(document, depth=1)
-    targets = [normalized, *_resolve_pointers(normalized)]
-    for schema in iterate_subschemas(targets):
+    for schema in iterate_subschemas([normalized, *_resolve_pointers(normalized)]):
         _normalize_keywords(schema)
     reference_depths: dict[str, int] = {}
     for value, depth in _iterate_objects(normalized, depth=1):
@@ -62,6 +68,11 @@ def normalize_schema(document: Schema) -> Schema:
             f"the limit is {MAX_REFERENCE_DEPTH}"
         )
     return normalized
+
+
+def list_subschemas(document: Schema) -> list[Schema]:
+    """Include those that only a `$ref` identifies as schemas."""
+    return list(iterate_subschemas([document, *_resolve_pointers(document)]))
 
 
 def iterate_subschemas(roots: list[Schema]) -> Iterator[Schema]:
@@ -91,6 +102,8 @@ def _copy_value(value: Any, depth: int) -> Any:
         return {key: _copy_value(item, depth + 1) for key, item in value.items()}
     if isinstance(value, float) and 2**53 < abs(value) < math.inf:
         return int(Decimal(repr(value)))  # the request has 1e23, not 99999999999999991611392
+    if isinstance(value, Decimal) and int(value.as_tuple().exponent) < -MAX_FRACTION_DIGIT_COUNT:
+        raise SchemaError(f"a number has more than {MAX_FRACTION_DIGIT_COUNT} fractional digits")
     return value
 
 
@@ -176,4 +189,5 @@ def _normalize_pattern(pattern: str) -> str:
     for name, characters in _POSIX_CLASSES.items():
         pattern = pattern.replace(f"[:{name}:]", characters)
     pattern = _BRACE_PATTERN.sub(rewrite_brace, pattern)
+    pattern = _ESCAPE_OR_CLASS_PATTERN.sub(lambda m: _WORD_BOUNDARIES.get(m[0], m[0]), pattern)
     return re.sub(r"\\[dswDSW]-|\\.", rewrite_escape, pattern).replace("(?P<", "(?<")

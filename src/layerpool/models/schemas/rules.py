@@ -41,7 +41,7 @@ class SchemaTranslator:
         self._declared_keys = [
             list(schema["properties"])
             for schema in iterate_subschemas([document])
-            if "properties" in schema
+            if isinstance(schema.get("properties"), dict)
         ]
 
     def add_rules(self) -> str:

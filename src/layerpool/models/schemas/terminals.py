@@ -30,7 +30,8 @@ def format_repeat(min_count: int, max_count: int | None) -> str:
 class Definitions:
     """Equal terminals share a name. With `is_python`, Python's literals match too."""
 
-    def __init__(self, is_python: bool = False) -> None:
+    def __init__(self, version: int, is_python: bool = False) -> None:
+        self.version = version  # see `SCHEMA_VERSION`
         self.lines: list[str] = []
         self._is_python = is_python
         self._prefix = "python" if is_python else "json"

@@ -1,10 +1,11 @@
-"""Validates finished JSON values, and reduces schemas to a canonical form, with jsonschema-rs."""
+"""Creates validators, and reduces schemas to a canonical form, with jsonschema-rs."""
 
 from __future__ import annotations
 
 import copy
 import json
 from collections import Counter
+from collections.abc import Sized
 from typing import Any
 
 import jsonschema_rs
@@ -35,14 +36,13 @@ def create_validator(schema: Any) -> jsonschema_rs.JsonTextValidator:
         raise InvalidSchemaError(_describe_error(error)) from None
 
 
-def find_violation(validator: jsonschema_rs.JsonTextValidator, text: bytes) -> str | None:
-    """Return why the JSON `text` is invalid, or None. An object must not repeat a key."""
-    try:
-        validator.validate(text)
-        json.loads(text, object_pairs_hook=_check_keys, parse_int=str, parse_float=str)
-    except ValueError as error:
-        return _describe_error(error)
-    return None
+def check_unique_keys(text: str) -> None:
+    """Raise `ValueError` if an object of the JSON `text` repeats a key."""
+    json.loads(text, object_pairs_hook=_check_keys, parse_int=str, parse_float=str)
+
+
+def format_location(error: jsonschema_rs.ValidationError) -> str:
+    return f"at #{''.join(f'/{part}' for part in error.instance_path)}"
 
 
 def canonicalize_schema(schema: Schema) -> CanonicalSchema:
@@ -68,10 +68,12 @@ def canonicalize_schema(schema: Schema) -> CanonicalSchema:
 
 def _count_conditions(schema: Schema) -> int:
     dependencies = ("dependencies", "dependentRequired", "dependentSchemas")
-    return sum(
-        ("if" in subschema) + sum(len(subschema.get(keyword, ())) for keyword in dependencies)
-        for subschema in iterate_subschemas([schema])
-    )
+    count = 0
+    for subschema in iterate_subschemas([schema]):
+        # The meta-schema does not check what is under `additionalItems`.
+        values = (subschema.get(keyword) for keyword in dependencies)
+        count += ("if" in subschema) + sum(len(v) for v in values if isinstance(v, Sized))
+    return count
 
 
 def _remove_conditions(schema: Schema) -> Schema:
@@ -93,4 +95,4 @@ def _check_keys(members: list[tuple[str, Any]]) -> None:
 def _describe_error(error: Exception) -> str:
     if not isinstance(error, jsonschema_rs.ValidationError):
         return str(error)
-    return f"at #{''.join(f'/{part}' for part in error.instance_path)}: {error.message}"
+    return f"{format_location(error)}: {error.message}"
