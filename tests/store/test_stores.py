@@ -100,7 +100,7 @@ async def test_sqlite_is_private_exclusive_and_versioned(tmp_path):
     connection = sqlite3.connect(path)
     connection.execute("PRAGMA user_version = 9")
     connection.close()
-    with pytest.raises(LayerpoolError, match="version is 9; expected 1"):
+    with pytest.raises(LayerpoolError, match="version is 9; expected 2"):
         SqliteStore(path)
 
 

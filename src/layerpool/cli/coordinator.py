@@ -270,7 +270,11 @@ def revoke_node(
     from layerpool.coordinator.commands import call_local_coordinator
 
     path = _find_data_directory(config_path, data_directory, cluster)
-    asyncio.run(call_local_coordinator(path, RevokeNode(name), object))
+    if not asyncio.run(call_local_coordinator(path, RevokeNode(name), bool)):
+        typer.echo(
+            f"The pool has no record of {name}. Check the spelling, unless it enrolled after the "
+            "restored backup was taken."
+        )
     typer.echo(f"Revoked node {name}. Revoke its token too, or it can enroll under another name.")
 
 

@@ -13,6 +13,7 @@ from collections.abc import Iterator
 import msgspec
 
 from layerpool import __version__
+from layerpool.coordinator.node_directory import NodeDirectory
 from layerpool.coordinator.policy import (
     ModelIdentity,
     PolicyCache,
@@ -27,6 +28,7 @@ from layerpool.coordinator.state import CoordinatorState, StoreKind
 from layerpool.errors import LayerpoolError, UnknownNodeError
 from layerpool.protocol.messages import PROTOCOL_VERSION
 from layerpool.security.authority import PoolAuthority, create_identity, read_token_expiry
+from layerpool.security.certificates import validate_node_name
 from layerpool.security.credentials import NodeCredentials
 from layerpool.security.enrollment import EnrollWorker, GetAuthorityCertificate, RenewCertificate
 from layerpool.security.interface import PeerIdentity, Role
@@ -36,6 +38,8 @@ from layerpool.settings import Address
 from layerpool.store.interface import Store, StoreUnavailableError
 
 NODE_PREFIX = "security/nodes/"
+COORDINATOR_PREFIX = "security/coordinators/"  # includes those that never finished their join
+RESTORE_KEY = "security/restored"  # present if valid certificates may lack a record
 PROBE_TIMEOUT_S = 1.0
 
 logger = logging.getLogger(__name__)
@@ -84,6 +88,8 @@ class RevokeToken(Request):
 
 
 class RevokeNode(Request):
+    """Returns whether the pool knows the name. Only a restored pool revokes an unknown one."""
+
     name: str
 
 
@@ -153,10 +159,10 @@ class AccessService:
         identity, policy = await self._authorize_enrollment(request, "worker")
         if identity.name in policy.coordinators and not request.is_name_flexible:
             raise LayerpoolError(f"{identity.name} is a coordinator's name; pass another --name")
-        enrolled_keys = await self._store.get_prefix(NODE_PREFIX + request.name)
+        workers = await self._load_workers(request.name)
         for name in _generate_names(request.name):
             key, identity = NODE_PREFIX + name, identity._replace(name=name)
-            is_taken = key in enrolled_keys or name in policy.coordinators
+            is_taken = name in workers or name in policy.coordinators
             if request.is_name_flexible and (is_taken or policy.is_revoked(identity)):
                 continue
             certificate_pem = self._authority.issue_node_certificate(
@@ -199,6 +205,11 @@ class AccessService:
                 )
         logger.info("enrolled coordinator %s with token %s", identity.name, request.token_id)
         self._granted_addresses[identity.name] = request.address
+        # The store may need this very coordinator to regain its quorum.
+        with contextlib.suppress(StoreUnavailableError, TimeoutError):
+            async with asyncio.timeout(2 * PROBE_TIMEOUT_S):
+                value = msgspec.json.encode(identity)
+                await self._store.commit({COORDINATOR_PREFIX + identity.name: value})
         addresses = list(policy.coordinators.values())
         return CoordinatorGrant(self._authority, identity, self._store_kind, addresses)
 
@@ -252,9 +263,17 @@ class AccessService:
         )
         return format_pool_token(self._authority, policy, record)
 
+    async def _load_workers(self, name_prefix: str = "") -> dict[str, PeerIdentity]:
+        """A worker that enrolled after a restored backup is known only once it has connected."""
+        names = await NodeDirectory(self._store).load_names()
+        workers = {n: PeerIdentity(n, "worker", "") for n in names if n.startswith(name_prefix)}
+        for value, _ in (await self._store.get_prefix(NODE_PREFIX + name_prefix)).values():
+            identity = msgspec.json.decode(value, type=PeerIdentity)
+            workers[identity.name] = identity
+        return workers
+
     async def _list_access(self, _: Request, peer: object) -> AccessListing:
-        entries = await self._store.get_prefix(NODE_PREFIX)
-        workers = [msgspec.json.decode(value, type=PeerIdentity) for value, _ in entries.values()]
+        workers = sorted((await self._load_workers()).values())
         return AccessListing(await self._policies.refresh_policy(self._store), workers)
 
     async def _change_model(self, request: ChangeModel, peer: object) -> None:
@@ -271,17 +290,27 @@ class AccessService:
 
         await self._policies.update_policy(self._store, mark_revoked)
 
-    async def _revoke_node(self, request: RevokeNode, peer: object) -> None:
+    async def _revoke_node(self, request: RevokeNode, peer: object) -> bool:
         name = request.name
         if name == self._credentials.identity.name:
             raise LayerpoolError(f"revoke coordinator {name} from another coordinator")
-        is_worker = await self._store.get(NODE_PREFIX + name) is not None
+        if not (is_known := await self._is_known_node(name)):
+            if await self._store.get(RESTORE_KEY) is None:
+                raise UnknownNodeError(f"no node named {name!r} has enrolled in this pool")
+            validate_node_name(name)
 
         def mark_revoked(policy: PoolPolicy) -> None:
-            is_coordinator = policy.coordinators.pop(name, None) is not None
+            policy.coordinators.pop(name, None)
             policy.https_hosts.pop(name, None)
-            if not (is_worker or is_coordinator or name in policy.revoked_nodes):
-                raise UnknownNodeError(f"no node named {name!r} has enrolled in this pool")
             policy.revoked_nodes[name] = len(policy.tokens)
 
         await self._policies.update_policy(self._store, mark_revoked)
+        return is_known
+
+    async def _is_known_node(self, name: str) -> bool:
+        policy = await self._policies.refresh_policy(self._store)
+        return (
+            name in {*policy.coordinators, *policy.revoked_nodes, *self._granted_addresses}
+            or name in await self._load_workers(name)
+            or await self._store.get(COORDINATOR_PREFIX + name) is not None
+        )

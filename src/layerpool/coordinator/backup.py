@@ -2,18 +2,32 @@
 
 from __future__ import annotations
 
+import asyncio
 import contextlib
 import os
+import secrets
 import shutil
+import sys
 import tempfile
-from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 
+from layerpool.coordinator.access import RESTORE_KEY
 from layerpool.coordinator.commands import call_local_coordinator
+from layerpool.coordinator.migration import copy_entries
 from layerpool.coordinator.policy import POLICY_KEY, PoolPolicy
+from layerpool.coordinator.pool_store import (
+    NEW_STORE_FILE_NAME,
+    RESTORED_STORE_FILE_NAME,
+    commit_staged_store,
+    list_store_files,
+    open_pool_store,
+)
 from layerpool.coordinator.state import (
+    ACCESS_FILE_NAME,
+    POLICY_FILE_NAME,
     SQLITE_FILE_NAME,
     STATE_FILE_NAME,
     CoordinatorState,
@@ -22,95 +36,172 @@ from layerpool.coordinator.state import (
 from layerpool.desktop.operating_system import lock_data_directory
 from layerpool.errors import LayerpoolError
 from layerpool.security.authority import PoolAuthority
-from layerpool.security.files import decode_document, sync_directory, write_document
+from layerpool.security.files import decode_document, sync_directory
 from layerpool.security.rpc import CoordinatorUnavailableError, Request
-from layerpool.store.interface import Store
-from layerpool.store.sqlite import SqliteStore
-from layerpool.store.validation import MAX_COMMIT_BYTES, MAX_OPERATION_COUNT
+from layerpool.store.etcd import EtcdStore
+from layerpool.store.interface import StoreUnavailableError
+from layerpool.store.sqlite import SqliteStore, delete_database
 
 AUTHORITY_KEY = "backup/authority"
+SNAPSHOT_PREFIX = "snapshot-"
+SNAPSHOT_MARGIN_BYTES = 50_000_000
 SNAPSHOT_TIMEOUT_S = 3600.0
+SNAPSHOT_TTL_S = 10.0  # in which the command must open the coordinator's snapshot
 
 
-class WriteSnapshot(Request):
-    """Writes a consistent copy of the store, and returns its path on the coordinator's machine."""
+class PrepareBackup(Request):
+    """Writes a verified backup into the data directory, and returns its file name."""
 
 
-async def copy_entries(pages: AsyncIterator[dict[str, bytes]], target: Store) -> None:
-    """Write the policy last, so that its presence marks a complete copy."""
-    policy: dict[str, bytes] = {}
-    puts: dict[str, bytes] = {}
-    async for page in pages:
-        for key, value in page.items():
-            size_bytes = len(value) + sum(map(len, puts.values()))
-            if puts and (len(puts) == MAX_OPERATION_COUNT or size_bytes > MAX_COMMIT_BYTES // 16):
-                await target.commit(puts)
-                puts = {}
-            (policy if key == POLICY_KEY else puts)[key] = value
-    await target.commit(puts)
-    await target.commit(policy)
+async def prepare_backup(
+    store: SqliteStore | EtcdStore, authority: PoolAuthority, data_directory: Path
+) -> str:
+    """Handle `PrepareBackup`. The file is deleted even if the command has been killed."""
+    path = await _write_snapshot(store, authority, data_directory)
+    asyncio.get_running_loop().call_later(SNAPSHOT_TTL_S, _delete_snapshot, path)
+    return path.name
+
+
+def delete_stale_snapshots(data_directory: Path) -> None:
+    for path in data_directory.glob(f"{SNAPSHOT_PREFIX}{'[0-9a-f]' * 8}.sqlite*"):
+        path.unlink(missing_ok=True)
 
 
 async def write_backup(data_directory: Path, backup_path: Path) -> None:
     """Back up a running coordinator's pool, or that of a stopped one that uses SQLite."""
-    state = read_coordinator_state(data_directory)
     if backup_path.exists():
         raise LayerpoolError(f"{backup_path} exists; name a new file")
-    with _stage_file(backup_path) as staged_path:
+    try:
+        path = await _request_snapshot(data_directory, backup_path.parent)
         try:
-            snapshot_path = await call_local_coordinator(
-                data_directory, WriteSnapshot(), str, SNAPSHOT_TIMEOUT_S
-            )
-            shutil.move(snapshot_path, staged_path)
-        except CoordinatorUnavailableError:
-            if state.store_kind != "sqlite":
-                raise
-            async with SqliteStore(data_directory / SQLITE_FILE_NAME) as store:
-                await store.write_snapshot(staged_path)
-        async with SqliteStore(staged_path) as backup:
-            await backup.commit({AUTHORITY_KEY: msgspec.json.encode(state.authority)})
+            with path.open("rb") as snapshot:
+                _delete_snapshot(path)  # except on Windows
+                _publish_file(snapshot, backup_path)
+        finally:
+            _delete_snapshot(path)
+    except OSError as error:
+        raise LayerpoolError(f"cannot write {backup_path}: {error}") from error
 
 
 async def restore_backup(backup_path: Path, data_directory: Path) -> PoolPolicy:
     """Make `data_directory` the first coordinator of the pool in `backup_path`."""
     with lock_data_directory(data_directory):
-        if (data_directory / STATE_FILE_NAME).exists():
-            raise LayerpoolError(f"{data_directory} holds a pool; restore into an empty directory")
-        with _stage_file(data_directory / SQLITE_FILE_NAME) as staged_path:
+        staged_path = data_directory / RESTORED_STORE_FILE_NAME
+        names = list_store_files(data_directory)
+        names += [n for n in (POLICY_FILE_NAME, ACCESS_FILE_NAME) if (data_directory / n).exists()]
+        if (data_directory / STATE_FILE_NAME).exists() and not staged_path.exists():
+            names.append(STATE_FILE_NAME)
+        if names:
+            raise LayerpoolError(
+                f"{data_directory} holds a pool's files ({', '.join(names)}); restore into an "
+                "empty directory"
+            )
+        (data_directory / STATE_FILE_NAME).unlink(missing_ok=True)  # of an interrupted restore
+        sync_directory(data_directory)
+        delete_database(data_directory / NEW_STORE_FILE_NAME)
+        delete_database(staged_path)
+        try:
+            staged_path.touch(mode=0o600)
             shutil.copyfile(backup_path, staged_path)
-            staged_path.chmod(0o600)
-            try:
-                authority, policy = await _convert_backup_to_store(staged_path)
-            except LayerpoolError as error:
-                raise LayerpoolError(f"{backup_path} is not a valid backup: {error}") from error
-        state = CoordinatorState(authority, "sqlite", is_creator=True)
-        write_document(data_directory / STATE_FILE_NAME, state)
+            async with SqliteStore(staged_path) as store:
+                authority, policy = await _verify_backup(store)
+                policy.coordinators = {}
+                puts = {POLICY_KEY: msgspec.json.encode(policy), RESTORE_KEY: b"1"}
+                await store.commit(puts, [AUTHORITY_KEY])
+                await store.checkpoint_wal()
+        except (LayerpoolError, OSError) as error:
+            delete_database(staged_path)
+            if isinstance(error, OSError | StoreUnavailableError):
+                raise LayerpoolError(f"cannot restore into {data_directory}: {error}") from error
+            raise LayerpoolError(f"{backup_path} is not a valid backup: {error}") from error
+        commit_staged_store(data_directory, CoordinatorState(authority, "sqlite", is_creator=True))
     return policy
 
 
-async def _convert_backup_to_store(path: Path) -> tuple[PoolAuthority, PoolPolicy]:
-    async with SqliteStore(path) as store:
-        await store.check_integrity()
-        authority_entry, policy_entry = await store.get(AUTHORITY_KEY), await store.get(POLICY_KEY)
-        if authority_entry is None or policy_entry is None:
-            raise LayerpoolError(f"key {AUTHORITY_KEY} or {POLICY_KEY} is missing")
-        authority = decode_document(authority_entry.value, PoolAuthority, AUTHORITY_KEY)
-        policy = decode_document(policy_entry.value, PoolPolicy, POLICY_KEY)
-        policy.coordinators = {}
-        await store.commit({POLICY_KEY: msgspec.json.encode(policy)}, [AUTHORITY_KEY])
-    return authority, policy
-
-
-@contextlib.contextmanager
-def _stage_file(path: Path) -> Iterator[Path]:
-    """Yield a temporary path, which replaces `path` if the block succeeds."""
+async def _request_snapshot(data_directory: Path, backup_directory: Path) -> Path:
+    state = read_coordinator_state(data_directory)
+    store_path = data_directory / SQLITE_FILE_NAME
     try:
-        with tempfile.TemporaryDirectory(dir=path.parent, prefix=f".{path.name}.") as directory:
-            staged_path = Path(directory) / path.name
-            yield staged_path
-            with staged_path.open("r+b") as file:
-                os.fsync(file.fileno())
-            staged_path.replace(path)
-        sync_directory(path.parent)
-    except OSError as error:
-        raise LayerpoolError(f"cannot write {path}: {error}") from error
+        return data_directory / await call_local_coordinator(
+            data_directory, PrepareBackup(), str, SNAPSHOT_TIMEOUT_S
+        )
+    except CoordinatorUnavailableError:
+        if state.store_kind != "sqlite" and not store_path.exists():
+            raise
+    async with open_pool_store(data_directory) as store:
+        # The next start deletes what a killed command leaves in the data directory.
+        required_bytes = store_path.stat().st_size + SNAPSHOT_MARGIN_BYTES
+        has_space = shutil.disk_usage(data_directory).free > required_bytes
+        directory = data_directory if has_space else backup_directory
+        return await _write_snapshot(store, state.authority, directory)
+
+
+async def _write_snapshot(
+    store: SqliteStore | EtcdStore, authority: PoolAuthority, directory: Path
+) -> Path:
+    path = directory / f"{SNAPSHOT_PREFIX}{secrets.token_hex(4)}.sqlite"
+    try:
+        if isinstance(store, SqliteStore):
+            await store.write_snapshot(path)
+        else:
+            path.touch(mode=0o600)  # unlike `SqliteStore`, this creates no missing `directory`
+        async with SqliteStore(path) as snapshot:
+            if isinstance(store, EtcdStore):
+                await copy_entries(store.read_pages(), snapshot)
+            await snapshot.commit({AUTHORITY_KEY: msgspec.json.encode(authority)})
+            await snapshot.checkpoint_wal()
+            await _verify_backup(snapshot)
+    except BaseException as error:
+        _delete_snapshot(path)
+        if isinstance(error, OSError | LayerpoolError):
+            raise LayerpoolError(f"cannot back up the store: {error}") from error
+        raise
+    return path
+
+
+def _delete_snapshot(path: Path) -> None:
+    with contextlib.suppress(OSError):  # the next start tries again
+        delete_database(path)
+
+
+async def _verify_backup(store: SqliteStore) -> tuple[PoolAuthority, PoolPolicy]:
+    """The only check of a backup's content, both when it is written and when it is restored."""
+    await store.check_integrity()
+    authority_entry, policy_entry = await store.get(AUTHORITY_KEY), await store.get(POLICY_KEY)
+    if authority_entry is None or policy_entry is None:
+        raise LayerpoolError(f"key {AUTHORITY_KEY} or {POLICY_KEY} is missing")
+    authority = decode_document(authority_entry.value, PoolAuthority, AUTHORITY_KEY)
+    return authority, decode_document(policy_entry.value, PoolPolicy, POLICY_KEY)
+
+
+def _publish_file(source: BinaryIO, path: Path) -> None:
+    """Copy `source` to the new file `path`, which appears only when it is complete and durable."""
+
+    def copy_content(descriptor: int) -> None:
+        with open(descriptor, "wb", closefd=False) as file:
+            shutil.copyfileobj(source, file)
+        os.fsync(descriptor)
+
+    with contextlib.ExitStack() as stack:
+        if (descriptor := _open_anonymous_file(path.parent)) is not None:
+            stack.callback(os.close, descriptor)
+            copy_content(descriptor)
+            # With a directory descriptor, Python calls linkat, which follows the symbolic link.
+            os.link(f"/proc/self/fd/{descriptor}", path, src_dir_fd=descriptor)
+        else:
+            descriptor, name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
+            stack.callback(Path(name).unlink, missing_ok=True)
+            try:
+                copy_content(descriptor)
+            finally:
+                os.close(descriptor)
+            os.replace(name, path)
+    sync_directory(path.parent)
+
+
+def _open_anonymous_file(directory: Path) -> int | None:
+    """Return a file that a kill deletes, or None if the file system has no such files."""
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError):
+            return os.open(directory, os.O_TMPFILE | os.O_WRONLY, 0o600)
+    return None

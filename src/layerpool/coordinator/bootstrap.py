@@ -4,13 +4,30 @@ from __future__ import annotations
 
 from pathlib import Path
 
+import msgspec
+
 from layerpool import __version__
 from layerpool.coordinator.access import CoordinatorGrant, EnrollCoordinator
 from layerpool.coordinator.beacon import Beacon
 from layerpool.coordinator.config import CoordinatorConfig
-from layerpool.coordinator.policy import ModelIdentity
+from layerpool.coordinator.policy import (
+    INITIAL_TOKEN_LABEL,
+    POLICY_KEY,
+    ModelIdentity,
+    PolicyCache,
+    PoolPolicy,
+    create_token_record,
+)
+from layerpool.coordinator.pool_store import (
+    NEW_STORE_FILE_NAME,
+    RESTORED_STORE_FILE_NAME,
+    commit_staged_store,
+    list_store_files,
+    open_pool_store,
+)
 from layerpool.coordinator.state import (
     ACCESS_FILE_NAME,
+    POLICY_FILE_NAME,
     RESTORE_REMEDY,
     SQLITE_FILE_NAME,
     STATE_FILE_NAME,
@@ -26,6 +43,7 @@ from layerpool.security.authority import create_identity, create_pool_authority
 from layerpool.security.enrollment import call_with_token
 from layerpool.security.tokens import JoinToken, parse_join_token
 from layerpool.settings import Address
+from layerpool.store.sqlite import SqliteStore, delete_database
 
 CREATOR_TOKEN_ID = "founder"  # stored in the certificate id of a pool's first coordinator
 
@@ -35,7 +53,7 @@ async def resolve_state(
 ) -> tuple[CoordinatorState, list[Address]]:
     """Return the stored or new state, and addresses at which other coordinators may listen.
 
-    A new pool starts as an empty SQLite pool; `select_store_kind` may then convert it.
+    A new pool starts as a SQLite pool; `select_store_kind` may then convert it.
     """
     data_directory = Path(config.data_directory)
     token = None if config.join is None else parse_join_token(config.join)
@@ -45,20 +63,20 @@ async def resolve_state(
     addresses += token.addresses if token else ()
     state = read_state_file(data_directory)
     if state is None:
-        if (data_directory / SQLITE_FILE_NAME).exists() or (data_directory / "etcd").exists():
-            raise LayerpoolError(
-                f"{data_directory} has a store but no {STATE_FILE_NAME}; {RESTORE_REMEDY}"
-            )
+        _check_no_pool(data_directory, is_joining=token is not None)
         if token is None:
-            state = await _create_pool(config, beacon)
+            state = await _create_pool(config, model, beacon)
         else:
             grant = await _enroll_coordinator(config, token, model, addresses, beacon)
             addresses += grant.addresses
             state = CoordinatorState(grant.authority, grant.store_kind, False, grant.identity)
-    elif (data_directory / ACCESS_FILE_NAME).exists():  # the pool has served
-        is_store_lost = not (data_directory / SQLITE_FILE_NAME).exists()
-        if state.store_kind == "sqlite" and is_store_lost:
-            raise LayerpoolError(f"{data_directory} has lost {SQLITE_FILE_NAME}; {RESTORE_REMEDY}")
+            state.is_joining = True
+    elif (
+        state.store_kind == "external"
+        and not config.etcd_endpoints
+        and (data_directory / SQLITE_FILE_NAME).exists()
+    ):
+        state.store_kind = "sqlite"  # the operator has abandoned an unfinished move
     if token is not None and token.pool_id != state.authority.pool_id:
         raise LayerpoolError(
             f"{data_directory} belongs to pool {state.authority.pool_id}, but --join names pool "
@@ -66,7 +84,8 @@ async def resolve_state(
         )
     if state.identity is None:
         name = config.name or get_default_name("coordinator")
-        state.identity = create_identity(name, "coordinator", CREATOR_TOKEN_ID)
+        token_id = await _select_creator_token_id(data_directory, name)
+        state.identity = create_identity(name, "coordinator", token_id)
     if config.name not in (None, state.identity.name):
         raise LayerpoolError(
             f"{data_directory} belongs to coordinator {state.identity.name}, not to {config.name}; "
@@ -89,13 +108,56 @@ def select_store_kind(config: CoordinatorConfig, current_kind: StoreKind) -> Sto
     return current_kind
 
 
-async def _create_pool(config: CoordinatorConfig, beacon: Beacon) -> CoordinatorState:
+def _check_no_pool(data_directory: Path, is_joining: bool) -> None:
+    """A directory without coordinator.json must not replace its pool by an empty one."""
+    if (data_directory / RESTORED_STORE_FILE_NAME).exists():
+        raise LayerpoolError(
+            f"the restore into {data_directory} was interrupted; run `layerpool restore` again"
+        )
+    if list_store_files(data_directory):
+        raise LayerpoolError(
+            f"{data_directory} has a store but no {STATE_FILE_NAME}; {RESTORE_REMEDY}"
+        )
+    for name in () if is_joining else (POLICY_FILE_NAME, ACCESS_FILE_NAME):
+        if (data_directory / name).exists():
+            raise LayerpoolError(
+                f"{data_directory} has {name} but no {STATE_FILE_NAME}; {RESTORE_REMEDY}"
+            )
+    delete_database(data_directory / NEW_STORE_FILE_NAME)  # of an interrupted first start
+
+
+async def _select_creator_token_id(data_directory: Path, name: str) -> str:
+    """If a backup has revoked `name`, only the id of a later token gives a valid certificate."""
+
+    def add_later_token(policy: PoolPolicy) -> None:
+        if policy.revoked_nodes.get(name) == len(policy.tokens):
+            policy.tokens.append(create_token_record("coordinator", "restore"))
+            policy.tokens[-1].is_revoked = True  # it enrolls no other node
+
+    async with open_pool_store(data_directory) as store:
+        policies = PolicyCache(data_directory / POLICY_FILE_NAME)
+        policy = await policies.update_policy(store, add_later_token)
+    return policy.tokens[-1].token_id if name in policy.revoked_nodes else CREATOR_TOKEN_ID
+
+
+async def _create_pool(
+    config: CoordinatorConfig, model: ModelIdentity, beacon: Beacon
+) -> CoordinatorState:
     if config.replicated and (senders := await beacon.wait_for_senders()):
         raise LayerpoolError(
             f"the coordinator at {senders[0]} has this address in its pool; pass --join with a "
             "coordinator token to rejoin, or stop that coordinator to create a new pool"
         )
-    return CoordinatorState(create_pool_authority(), "sqlite", is_creator=True)
+    tokens = [create_token_record(role, INITIAL_TOKEN_LABEL) for role in ("worker", "coordinator")]
+    policy = PoolPolicy(model.name, model.digest, tokens)
+    policy.set_model(model)
+    data_directory = Path(config.data_directory)
+    async with SqliteStore(data_directory / NEW_STORE_FILE_NAME) as store:
+        await store.commit({POLICY_KEY: msgspec.json.encode(policy)})
+        await store.checkpoint_wal()
+    state = CoordinatorState(create_pool_authority(), "sqlite", is_creator=True)
+    commit_staged_store(data_directory, state)
+    return state
 
 
 async def _enroll_coordinator(

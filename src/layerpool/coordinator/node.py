@@ -5,36 +5,35 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
-import secrets
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 
-import msgspec
-
 from layerpool.coordinator.access import AccessService
-from layerpool.coordinator.backup import WriteSnapshot, copy_entries
+from layerpool.coordinator.backup import PrepareBackup, delete_stale_snapshots, prepare_backup
 from layerpool.coordinator.beacon import open_beacon
 from layerpool.coordinator.bootstrap import resolve_state, select_store_kind
+from layerpool.coordinator.commands import GetDirectoryId, get_directory_id
 from layerpool.coordinator.config import CoordinatorConfig
 from layerpool.coordinator.etcd.member import EtcdMember
 from layerpool.coordinator.https import list_declared_hosts
+from layerpool.coordinator.migration import copy_to_etcd
 from layerpool.coordinator.policy import (
-    INITIAL_TOKEN_LABEL,
     POLICY_KEY,
     ModelIdentity,
     PolicyCache,
     PoolPolicy,
-    create_token_record,
 )
+from layerpool.coordinator.pool_store import open_pool_store
 from layerpool.coordinator.rpc_server import RpcServer
 from layerpool.coordinator.state import (
     POLICY_FILE_NAME,
     SQLITE_FILE_NAME,
     STATE_FILE_NAME,
     CoordinatorState,
+    StoreKind,
 )
 from layerpool.desktop.disk import DiskError, check_directory
 from layerpool.errors import LayerpoolError
@@ -44,7 +43,7 @@ from layerpool.settings import Address
 from layerpool.store.etcd import EtcdStore
 from layerpool.store.etcd_client import create_external_client
 from layerpool.store.interface import StoreUnavailableError
-from layerpool.store.sqlite import SqliteStore
+from layerpool.store.sqlite import SqliteStore, delete_database
 from layerpool.transport.tasks import run_in_background
 
 DISK_CHECK_INTERVAL_S = 2.0
@@ -65,6 +64,7 @@ class CoordinatorNode:
     store: SqliteStore | EtcdStore
     policies: PolicyCache
     member: EtcdMember | None
+    is_joining: bool  # this is its first start in an existing pool, so it creates no API keys
 
 
 async def retry_until_available(operation: Callable[[], Awaitable[T]]) -> T:
@@ -98,6 +98,9 @@ async def open_node(
 
         member = None
         store: SqliteStore | EtcdStore
+        sqlite_store = None
+        if state.store_kind == "sqlite" or (data_directory / SQLITE_FILE_NAME).exists():
+            store = sqlite_store = await stack.enter_async_context(open_pool_store(data_directory))
         if store_kind == "replicated":
             member = EtcdMember(
                 config, address, state.authority, credentials, policies, beacon, seed_addresses
@@ -114,26 +117,19 @@ async def open_node(
                 config.etcd_key,
             )
             store = EtcdStore(client, state.authority.pool_id)
-        state.store_kind = store_kind
         write_document(data_directory / STATE_FILE_NAME, state)
-        sqlite_path = data_directory / SQLITE_FILE_NAME
-        if store_kind == "sqlite":
-            store = SqliteStore(sqlite_path)
         stack.push_async_callback(store.close)
-        node = CoordinatorNode(state, address, credentials, store, policies, member)
+        node = CoordinatorNode(
+            state, address, credentials, store, policies, member, state.is_joining
+        )
 
-        for path in data_directory.glob("snapshot-*"):  # left by an interrupted backup
-            path.unlink()
-
-        async def write_snapshot(_: WriteSnapshot, peer: object) -> str:
-            return str(await _write_snapshot(store, data_directory))
-
-        server.add_handler(WriteSnapshot, "coordinator", write_snapshot)
-        AccessService(state, credentials, store, policies).register_handlers(server)
+        delete_stale_snapshots(data_directory)
         if member is not None:
             await stack.enter_async_context(run_in_background(member.run()))
-        if isinstance(store, EtcdStore) and sqlite_path.exists():
-            await retry_until_available(lambda: _import_sqlite_store(sqlite_path, store))
+        if isinstance(store, EtcdStore) and sqlite_store is not None:
+            await _move_to_etcd(node, sqlite_store, store, store_kind, data_directory)
+        _register_local_handlers(server, node, data_directory)
+        AccessService(state, credentials, store, policies).register_handlers(server)
         stack.callback((await server.start_listener(listen_address)).close)
 
         async def register_node() -> None:
@@ -153,9 +149,27 @@ async def open_node(
             await register_node()
             if member is not None:
                 await member.wait_until_voting()
+        if state.is_joining:
+            state.is_joining = False
+            write_document(data_directory / STATE_FILE_NAME, state)
         disk_monitor = _monitor_disk(data_directory)
         async with run_in_background(maintain_node(), credentials.renew_forever(), disk_monitor):
             yield node
+
+
+def _register_local_handlers(
+    server: RpcServer, node: CoordinatorNode, data_directory: Path
+) -> None:
+    directory_id = get_directory_id(data_directory)
+
+    async def handle_id_request(_: GetDirectoryId, peer: object) -> str:
+        return directory_id
+
+    async def handle_backup_request(_: PrepareBackup, peer: object) -> str:
+        return await prepare_backup(node.store, node.state.authority, data_directory)
+
+    server.add_handler(GetDirectoryId, "coordinator", handle_id_request)
+    server.add_handler(PrepareBackup, "coordinator", handle_backup_request)
 
 
 async def _monitor_disk(data_directory: Path) -> None:
@@ -172,14 +186,8 @@ async def _monitor_disk(data_directory: Path) -> None:
 async def _register_node(
     node: CoordinatorNode, model: ModelIdentity, https_hosts: list[str]
 ) -> None:
-    """Create the policy of a new pool, and record this coordinator's address in it."""
+    """Record this coordinator's address in the policy."""
     identity = node.credentials.identity
-    if node.state.is_creator and node.policies.current is None:
-        tokens = [
-            create_token_record(role, INITIAL_TOKEN_LABEL) for role in ("worker", "coordinator")
-        ]
-        value = msgspec.json.encode(PoolPolicy(model.name, model.digest, tokens))
-        await node.store.commit({POLICY_KEY: value}, expected_revisions={POLICY_KEY: 0})
 
     def add_address(policy: PoolPolicy) -> None:
         policy.check_model(model)
@@ -194,29 +202,25 @@ async def _register_node(
     await node.policies.update_policy(node.store, add_address)
 
 
-async def _import_sqlite_store(path: Path, target: SqliteStore | EtcdStore) -> None:
-    """Move the state of a restored pool, or of one that ran without etcd, into etcd."""
-    async with SqliteStore(path) as source:
-        source_policy, target_policy = await source.get(POLICY_KEY), await target.get(POLICY_KEY)
-        if target_policy is None:
-            await copy_entries(source.read_pages(), target)
-        elif source_policy is None or source_policy.value != target_policy.value:
-            raise LayerpoolError(
-                f"both etcd and {path} hold the state of this pool; delete the one to discard"
-            )
-    path.unlink()
-    sync_directory(path.parent)
-
-
-async def _write_snapshot(store: SqliteStore | EtcdStore, data_directory: Path) -> Path:
-    path = data_directory.resolve() / f"snapshot-{secrets.token_hex(4)}.sqlite"
-    try:
-        if isinstance(store, SqliteStore):
-            await store.write_snapshot(path)
-        else:
-            async with SqliteStore(path) as snapshot:
-                await copy_entries(store.read_pages(), snapshot)
-    except BaseException:
-        path.unlink(missing_ok=True)
-        raise
-    return path
+async def _move_to_etcd(
+    node: CoordinatorNode,
+    source: SqliteStore,
+    target: EtcdStore,
+    store_kind: StoreKind,
+    data_directory: Path,
+) -> None:
+    """Move the state of a new or restored pool, or of one that ran without etcd."""
+    path = data_directory / SQLITE_FILE_NAME
+    if node.state.store_kind == "sqlite":  # it stays so until etcd has worked
+        if node.member is not None:
+            await node.member.wait_until_voting()
+        await retry_until_available(lambda: target.get(POLICY_KEY))
+        node.state.store_kind = store_kind
+        write_document(data_directory / STATE_FILE_NAME, node.state)
+    await retry_until_available(lambda: copy_to_etcd(source, path, target))
+    if node.member is not None:
+        await node.member.wait_until_voting()  # until then, a restart may discard its data
+    await source.checkpoint_wal()
+    await source.close()
+    delete_database(path)
+    sync_directory(data_directory)

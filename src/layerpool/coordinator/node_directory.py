@@ -46,6 +46,10 @@ class NodeDirectory:
     def records(self) -> dict[str, NodeRecord]:
         return self._stored | self._unsaved
 
+    async def load_names(self) -> list[str]:
+        await self._read_records()
+        return list(self.records)
+
     def record_session(self, session: WorkerSession) -> None:
         report = session.report
         self._unsaved[session.name] = NodeRecord(

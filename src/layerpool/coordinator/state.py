@@ -29,10 +29,11 @@ StoreKind = Literal["sqlite", "replicated", "external"]
 class CoordinatorState(Document):
     authority: PoolAuthority
     store_kind: StoreKind
-    # Created or restored the pool, and therefore creates the first API keys.
+    # Created or restored the pool.
     is_creator: bool = msgspec.field(name="is_founder")
     identity: PeerIdentity | None = None  # None between a restore and the first start
     local_address: Address | None = None  # for commands on this machine
+    is_joining: bool = False  # has enrolled, but has not yet finished a start
 
 
 class AccessFile(Document):
@@ -62,7 +63,7 @@ def read_state_file(data_directory: Path) -> CoordinatorState | None:
 
 
 def read_access_file(data_directory: Path) -> AccessFile | None:
-    remedy = "delete it and restart; existing keys stay valid, and the first coordinator adds two"
+    remedy = "delete it and restart; existing keys stay valid, and the coordinator adds two"
     return read_coordinator_file(data_directory / ACCESS_FILE_NAME, AccessFile, remedy)
 
 

@@ -49,6 +49,10 @@ class PoolAuthority(Document):
     etcd: CertificateAuthority
     token_key: bytes  # derives the secrets of join tokens, so that the store holds none
 
+    def __post_init__(self) -> None:
+        for authority in (self.nodes, self.etcd):
+            certificates.validate_authority(authority.certificate_pem, authority.key_pem)
+
     def __repr__(self) -> str:
         return f"PoolAuthority({self.pool_id})"
 

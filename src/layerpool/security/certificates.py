@@ -8,6 +8,7 @@ import re
 from datetime import UTC, datetime, timedelta
 
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
@@ -55,6 +56,28 @@ def _format_key(key: ec.EllipticCurvePrivateKey) -> tuple[str, str]:
 
 def load_certificate(certificate_pem: str) -> x509.Certificate:
     return x509.load_pem_x509_certificate(certificate_pem.encode())
+
+
+def validate_authority(certificate_pem: str, key_pem: str) -> None:
+    """Raise `ValueError` unless `certificate_pem` is intact and `key_pem` is its private key."""
+    try:
+        certificate = load_certificate(certificate_pem)
+        certificate.verify_directly_issued_by(certificate)
+        key = serialization.load_pem_private_key(key_pem.encode(), None)
+        if not isinstance(key, ec.EllipticCurvePrivateKey):
+            raise ValueError("expected an elliptic curve key")
+        # The PEM also states a public key, which need not belong to its private value.
+        derived_key = ec.derive_private_key(key.private_numbers().private_value, key.curve)
+        if derived_key.public_key() != certificate.public_key():
+            raise ValueError("the key is not that of the certificate")
+    except (
+        ValueError,
+        TypeError,
+        InvalidSignature,
+        UnsupportedAlgorithm,
+        x509.InvalidVersion,
+    ) as error:
+        raise ValueError("an authority has a damaged certificate_pem or key_pem") from error
 
 
 def format_certificate(certificate: x509.Certificate) -> str:

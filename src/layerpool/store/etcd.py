@@ -17,7 +17,7 @@ from layerpool.store.etcd_client import (
     Json,
     encode_base64,
 )
-from layerpool.store.interface import Entry, StoreUnavailableError
+from layerpool.store.interface import Entry, Page, StoreUnavailableError
 from layerpool.store.validation import (
     EMPTY_MAPPING,
     CommitTooLargeError,
@@ -46,8 +46,9 @@ class EtcdStore:
 
     def __init__(self, client: EtcdClient, namespace: str) -> None:
         self._client = client
-        self._data_prefix = f"layerpool/{namespace}/data/"
-        self._marker_prefix = f"layerpool/{namespace}/commits/"
+        self.key_prefix = f"layerpool/{namespace}/"
+        self._data_prefix = f"{self.key_prefix}data/"
+        self._marker_prefix = f"{self.key_prefix}commits/"
         self._sequence_numbers = itertools.count(1)
         self._free_markers: asyncio.LifoQueue[str] = asyncio.LifoQueue()
         self._queued_reads: dict[asyncio.Future[Entry | None], str] = {}
@@ -75,7 +76,7 @@ class EtcdStore:
             entries.update(self._decode_entries(items))
         return entries
 
-    async def read_pages(self) -> AsyncIterator[dict[str, bytes]]:
+    async def read_pages(self) -> AsyncIterator[Page]:
         """Yield all values without a lease, as of one revision."""
         async for items in self._read_range_pages("", 0):
             entries = self._decode_entries([item for item in items if "lease" not in item])

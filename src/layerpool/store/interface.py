@@ -7,6 +7,9 @@ from typing import NamedTuple, Protocol
 
 from layerpool.errors import LayerpoolError
 
+Page = dict[str, bytes | None]
+"""A part of a copy of a store. It overrides the earlier pages, and None deletes a key."""
+
 
 class StoreUnavailableError(LayerpoolError):
     """The store did not answer in time. A write may or may not have been applied."""

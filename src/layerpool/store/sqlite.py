@@ -8,7 +8,9 @@ import itertools
 import logging
 import os
 import sqlite3
+import sys
 import time
+import zlib
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -16,7 +18,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from layerpool.errors import LayerpoolError
-from layerpool.store.interface import Entry, StoreUnavailableError
+from layerpool.store.interface import Entry, Page, StoreUnavailableError
 from layerpool.store.validation import (
     EMPTY_MAPPING,
     MAX_OPERATION_COUNT,
@@ -24,7 +26,8 @@ from layerpool.store.validation import (
     validate_commit,
 )
 
-SCHEMA_VERSION = 1
+SCHEMA_VERSION = 2
+MAX_PAGE_BYTES = 2**22
 OPERATION_TIMEOUT_S = 5.0
 WAL_TRUNCATION_INTERVAL_S = 60.0
 ERROR_LOG_INTERVAL_S = 10.0
@@ -32,12 +35,20 @@ ERROR_LOG_INTERVAL_S = 10.0
 _SCHEMA = f"""
 BEGIN;
 CREATE TABLE entries (
-    key BLOB PRIMARY KEY, revision INTEGER NOT NULL, lease_id INTEGER NOT NULL, value BLOB NOT NULL
+    key BLOB PRIMARY KEY, revision INTEGER NOT NULL, lease_id INTEGER NOT NULL, value BLOB NOT NULL,
+    checksum INTEGER NOT NULL DEFAULT 0
 );
 CREATE INDEX leased_entries ON entries (lease_id) WHERE lease_id != 0;
 CREATE TABLE counters (revision INTEGER NOT NULL);
 INSERT INTO counters VALUES (0);
 PRAGMA user_version = {SCHEMA_VERSION};
+COMMIT;
+"""
+_MIGRATION_FROM_VERSION_1 = """
+BEGIN;
+ALTER TABLE entries ADD COLUMN checksum INTEGER NOT NULL DEFAULT 0;
+UPDATE entries SET checksum = compute_checksum(key, value, revision);
+PRAGMA user_version = 2;
 COMMIT;
 """
 
@@ -105,10 +116,10 @@ class SqliteStore:
     async def get_prefix(self, prefix: str, limit: int = 0) -> dict[str, Entry]:
         return await self._read_range(prefix.encode(), get_prefix_end(prefix), limit)
 
-    async def read_pages(self) -> AsyncIterator[dict[str, bytes]]:
+    async def read_pages(self) -> AsyncIterator[Page]:
         """Yield all values. The pages are consistent only if there are no concurrent commits."""
-        start = b""
-        while page := await self._read_range(start, get_prefix_end(""), MAX_OPERATION_COUNT):
+        start, end = b"", get_prefix_end("")
+        while page := await self._read_range(start, end, MAX_OPERATION_COUNT, MAX_PAGE_BYTES):
             yield {key: entry.value for key, entry in page.items()}
             start = next(reversed(page)).encode() + b"\0"
 
@@ -127,14 +138,22 @@ class SqliteStore:
             raise LayerpoolError(f"cannot copy store {self._path} to {path}: {error}") from error
 
     async def check_integrity(self) -> None:
-        def run_check() -> str:
-            try:
-                return str(self._connection.execute("PRAGMA quick_check(1)").fetchone()[0])
-            except sqlite3.Error as error:
-                return str(error)
+        """Read the whole file. SQLite verifies its structure, and the checksums its values."""
 
-        if (result := await asyncio.wrap_future(self._executor.submit(run_check))) != "ok":
-            raise LayerpoolError(f"store {self._path} is corrupt: {result}")
+        def check_database() -> None:
+            _check_structure(self._connection)
+            query = "SELECT key, value, revision, checksum FROM entries"
+            for row in self._connection.execute(query):
+                _check_row(*row)
+
+        await self._run_without_timeout(check_database, "is corrupt")
+
+    async def checkpoint_wal(self) -> None:
+        """Make the main file complete and durable. `close` would ignore a failure to do so."""
+        statement = "PRAGMA wal_checkpoint(TRUNCATE)"
+        await self._run_without_timeout(
+            lambda: self._connection.execute(statement).fetchall(), "failed"
+        )
 
     async def commit(
         self,
@@ -159,10 +178,14 @@ class SqliteStore:
             execute("UPDATE counters SET revision = revision + 1")
             revision: int = execute("SELECT revision FROM counters").fetchone()[0]
             if encoded_puts:  # one statement, because each one waits for the GIL
-                placeholders = ", ".join(["(?, ?, ?, ?)"] * len(encoded_puts))
+                placeholders = ", ".join(["(?, ?, ?, ?, ?)"] * len(encoded_puts))
+                rows = (
+                    (key, revision, lease_id, value, _compute_checksum(key, value, revision))
+                    for key, value in encoded_puts
+                )
                 execute(
                     f"INSERT OR REPLACE INTO entries VALUES {placeholders}",
-                    [v for key, value in encoded_puts for v in (key, revision, lease_id, value)],
+                    [column for row in rows for column in row],
                 )
             self._connection.executemany("DELETE FROM entries WHERE key = ?", encoded_deletes)
             return revision
@@ -195,14 +218,32 @@ class SqliteStore:
         await asyncio.wrap_future(self._executor.submit(self._connection.close))
         self._executor.shutdown()
 
-    async def _read_range(self, start: bytes, end: bytes, limit: int) -> dict[str, Entry]:
+    async def _run_without_timeout(self, function: Callable[[], object], failure: str) -> None:
+        try:
+            await asyncio.wrap_future(self._executor.submit(function))
+        except sqlite3.Error as error:
+            message = f"store {self._path} {failure}: {_describe_error(error)}"
+            raise LayerpoolError(message) from error
+
+    async def _read_range(
+        self, start: bytes, end: bytes, limit: int, max_bytes: int = sys.maxsize
+    ) -> dict[str, Entry]:
+        """Stop after the entry that reaches `max_bytes`."""
+
         def read_entries() -> dict[str, Entry]:
-            rows = self._connection.execute(
-                "SELECT key, value, revision FROM entries "
+            cursor = self._connection.execute(
+                "SELECT key, value, revision, checksum FROM entries "
                 "WHERE key >= ? AND key < ? ORDER BY key LIMIT ?",
                 (start, end, limit or -1),
             )
-            return {key.decode(): Entry(value, revision) for key, value, revision in rows}
+            entries, size_bytes = {}, 0
+            with contextlib.closing(cursor):
+                for key, value, revision, checksum in cursor:
+                    _check_row(key, value, revision, checksum)
+                    entries[key.decode()] = Entry(value, revision)
+                    if (size_bytes := size_bytes + len(value)) >= max_bytes:
+                        break
+            return entries
 
         return await self._submit_operation(read_entries, is_write=False)
 
@@ -294,6 +335,29 @@ class SqliteStore:
             self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
 
 
+def delete_database(path: Path) -> None:
+    """Delete the logs first: SQLite would replay them into a later file of that name."""
+    for suffix in ("-wal", "-shm", "-journal", ""):
+        path.with_name(path.name + suffix).unlink(missing_ok=True)
+
+
+def _compute_checksum(key: bytes, value: bytes, revision: int) -> int:
+    return zlib.crc32(value, zlib.crc32(b"%d %d %b" % (revision, len(key), key)))
+
+
+def _check_row(key: bytes, value: bytes, revision: int, checksum: int) -> None:
+    with contextlib.suppress(TypeError):  # corruption can change the type of a column
+        if _compute_checksum(key, value, revision) == checksum:
+            return
+    raise sqlite3.DatabaseError(f"an entry does not match its checksum; {_RESTORE_REMEDY}")
+
+
+def _check_structure(connection: sqlite3.Connection) -> None:
+    [(result,)] = connection.execute("PRAGMA integrity_check(1)").fetchall()
+    if result != "ok":
+        raise sqlite3.DatabaseError(f"{' '.join(result.split())}; {_RESTORE_REMEDY}")
+
+
 def _describe_error(error: Exception) -> str:
     remedy = _REMEDIES.get(getattr(error, "sqlite_errorcode", 0) & 0xFF)
     return f"{error}; {remedy}" if remedy else str(error)
@@ -318,6 +382,10 @@ def _open_database(path: Path) -> sqlite3.Connection:
         version = connection.execute("PRAGMA user_version").fetchone()[0]
         if version == 0:
             connection.executescript(_SCHEMA)
+        elif version == 1:
+            _check_structure(connection)
+            connection.create_function("compute_checksum", 3, _compute_checksum)
+            connection.executescript(_MIGRATION_FROM_VERSION_1)
         elif version != SCHEMA_VERSION:
             raise sqlite3.DatabaseError(f"schema version is {version}; expected {SCHEMA_VERSION}")
         connection.execute("DELETE FROM entries WHERE lease_id != 0")

@@ -1,0 +1,207 @@
+"""Starts, moves, backups and restores never accept a damaged, missing or foreign store."""
+
+import asyncio
+import json
+import shutil
+import time
+
+import pytest
+
+from layerpool.coordinator.access import (
+    AccessListing,
+    CreateToken,
+    ListAccess,
+    RevokeNode,
+)
+from layerpool.coordinator.backup import restore_backup, write_backup
+from layerpool.coordinator.commands import call_local_coordinator
+from layerpool.coordinator.etcd import peer_list
+from layerpool.coordinator.state import read_coordinator_state
+from layerpool.errors import LayerpoolError
+from layerpool.security.enrollment import load_or_enroll
+from layerpool.security.files import write_document
+from layerpool.store.etcd_client import encode_base64
+from layerpool.store.validation import get_prefix_end
+from tests.coordinator.cluster import wait_until
+from tests.coordinator.local_node import PROMPT, LocalNode, list_files_containing
+
+PAGE_BYTES = 4096
+
+
+@pytest.fixture
+async def local(tmp_path):
+    local = LocalNode(tmp_path / "pool")
+    await local.create_pool()
+    yield local
+    shutil.rmtree(local.directory, ignore_errors=True)
+
+
+def damage_store(path, damage):
+    content = bytearray(path.read_bytes())
+    offset = content.index(PROMPT * 50)
+    if damage == "missing":
+        path.unlink()
+        return
+    if damage == "empty":
+        content.clear()
+    elif damage == "bit":
+        content[offset] ^= 1
+    else:
+        start = offset - offset % PAGE_BYTES
+        content[start : start + PAGE_BYTES] = bytes(PAGE_BYTES)
+    path.write_bytes(content)
+
+
+async def replace_with_backup(local, backup_path):
+    shutil.rmtree(local.directory)
+    await restore_backup(backup_path, local.directory)
+
+
+async def test_sqlite_store_is_kept_until_etcd_survives_a_restart(local, monkeypatch):
+    has_store_by_write = []
+
+    def write_slowly(path, document):
+        if not document.is_new_cluster and not has_store_by_write:
+            time.sleep(2)
+            has_store_by_write.append((local.directory / "store.sqlite").exists())
+        write_document(path, document)
+
+    monkeypatch.setattr(peer_list, "write_document", write_slowly)
+    async with local.open_node(replicated=True):
+        await wait_until(lambda: has_store_by_write)
+    assert has_store_by_write == [True]
+    await local.check_entries()
+
+
+async def test_pool_stays_on_sqlite_if_etcd_never_answers(local, tmp_path, caplog):
+    endpoints = [f"http://127.0.0.1:{local.config.port + 2}"]
+    start = asyncio.create_task(local.check_entries(etcd_endpoints=endpoints))
+    await wait_until(lambda: "waiting for the store" in caplog.text)
+    start.cancel()
+    await asyncio.wait([start])
+    await write_backup(local.directory, tmp_path / "pool.backup")
+    await local.check_entries()
+
+
+async def test_restore_into_own_etcd_keeps_both_states_until_one_is_deleted(
+    local, cluster, tmp_path
+):
+    await cluster.create_pool(1)
+    options = {
+        "etcd_endpoints": [cluster.get_url(0)],
+        "etcd_authority": str(cluster.get_directory(0) / "etcd-ca.pem"),
+        "etcd_certificate": str(cluster.get_directory(0) / "etcd.pem"),
+    }
+    async with local.open_node(**options) as node:
+        await write_backup(local.directory, tmp_path / "pool.backup")
+        await node.store.commit({"test/later": b"1"}, ["test/001"])
+    await replace_with_backup(local, tmp_path / "pool.backup")
+    prefix = f"layerpool/{node.state.authority.pool_id}/"
+    with pytest.raises(LayerpoolError, match=f"etcdctl del --prefix {prefix}"):
+        await local.check_entries(**options)
+    await local.check_entries()
+
+    # Without its policy, the rest is what an interrupted move leaves.
+    prefix += "data/security/policy"
+    keys = {"key": prefix.encode(), "range_end": get_prefix_end(prefix)}
+    await cluster.client.call("kv/deleterange", {k: encode_base64(v) for k, v in keys.items()})
+    await local.check_entries(**options)
+    assert not (local.directory / "store.sqlite").exists()
+
+
+@pytest.mark.parametrize("damage", ["page", "bit", "empty", "missing"])
+async def test_damaged_store_neither_starts_nor_backs_up(local, tmp_path, damage):
+    damage_store(local.directory / "store.sqlite", damage)
+    (local.directory / "policy.json").unlink()
+    with pytest.raises(LayerpoolError, match=r"store\.sqlite.*layerpool restore"):
+        await write_backup(local.directory, tmp_path / "pool.backup")
+    assert not (tmp_path / "pool.backup").exists()
+    with pytest.raises(LayerpoolError, match=r"store\.sqlite.*layerpool restore"):
+        async with local.open_node():
+            pass
+
+
+async def test_backup_detects_damage_since_the_start(local, tmp_path):
+    async with local.open_node() as node:
+        await node.store.commit({"evicts the page cache": bytes(6_000_000)})
+        damage_store(local.directory / "store.sqlite", "page")
+        with pytest.raises(LayerpoolError, match="cannot back up"):
+            await write_backup(local.directory, tmp_path / "pool.backup")
+    assert list_files_containing(tmp_path, PROMPT) == ["store.sqlite"]
+
+
+async def test_restore_refuses_a_flipped_bit(local, tmp_path):
+    await write_backup(local.directory, tmp_path / "pool.backup")
+    damage_store(tmp_path / "pool.backup", "bit")
+    with pytest.raises(LayerpoolError, match="not a valid backup"):
+        await restore_backup(tmp_path / "pool.backup", tmp_path / "restored")
+
+
+@pytest.mark.parametrize("name", ["store.sqlite", "store.sqlite-wal", "etcd", "policy.json"])
+async def test_restore_refuses_files_of_another_store(local, tmp_path, name):
+    await write_backup(local.directory, tmp_path / "pool.backup")
+    path = tmp_path / "restored" / name
+    path.parent.mkdir()
+    path.write_bytes(b"previous")
+    with pytest.raises(LayerpoolError, match=f"{name}.*empty directory"):
+        await restore_backup(tmp_path / "pool.backup", path.parent)
+    assert path.read_bytes() == b"previous"
+
+
+async def test_commands_on_a_moved_directory_do_not_reach_its_successor(local, tmp_path):
+    await write_backup(local.directory, tmp_path / "first.backup")
+    moved_directory = local.directory.rename(tmp_path / "moved")
+    await restore_backup(tmp_path / "first.backup", local.directory)
+    async with local.open_node() as node:
+        await node.store.commit(deletes=["test/001"])
+        await write_backup(moved_directory, tmp_path / "moved.backup")
+        with pytest.raises(LayerpoolError, match="has another data directory"):
+            await call_local_coordinator(moved_directory, CreateToken("worker", ""), str)
+    await replace_with_backup(local, tmp_path / "moved.backup")
+    await local.check_entries()
+
+
+async def test_workers_that_enrolled_after_the_backup_can_be_revoked(local, tmp_path):
+    await write_backup(local.directory, tmp_path / "pool.backup")
+    async with local.open_node():
+        token = await call_local_coordinator(local.directory, CreateToken("worker", ""), str)
+        workers = [await load_or_enroll(tmp_path / n, n, token) for n in ("connected", "offline")]
+    await replace_with_backup(local, tmp_path / "pool.backup")
+    async with local.open_node() as node:
+        await node.store.commit({"nodes": b'{"nodes": {"connected": {}}}'})
+        for worker in workers:
+            await call_local_coordinator(local.directory, RevokeNode(worker.identity.name), object)
+            assert node.policies.is_revoked(worker.identity)
+        listing = await call_local_coordinator(local.directory, ListAccess(), AccessListing)
+        assert [worker.name for worker in listing.workers] == ["connected"]
+
+
+@pytest.mark.parametrize("has_later_token", [False, True])
+async def test_backup_restores_under_a_name_that_it_has_revoked(local, tmp_path, has_later_token):
+    async with local.open_node() as node:
+        await node.policies.update_policy(node.store, lambda p: p.revoked_nodes.update(c1=2))
+        if has_later_token:
+            await call_local_coordinator(local.directory, CreateToken("coordinator", ""), str)
+        previous_policy = node.policies.current
+        await write_backup(local.directory, tmp_path / "pool.backup")
+    await replace_with_backup(local, tmp_path / "pool.backup")
+    async with local.open_node(name="c1") as node:
+        assert node.policies.current.revoked_nodes == {"c1": 2}
+        assert sum(not t.is_revoked for t in node.policies.current.tokens) == 2 + has_later_token
+        # Workers that kept running have that policy.
+        assert previous_policy.is_revoked(node.credentials.identity) != has_later_token
+
+
+@pytest.mark.parametrize("authority", ["nodes", "etcd"])
+@pytest.mark.parametrize("field", ["certificate_pem", "key_pem"])
+async def test_damaged_pem_is_named_with_its_remedy(local, authority, field):
+    path = local.directory / "coordinator.json"
+    state = json.loads(path.read_text())
+    pem = state["authority"][authority][field]
+    # The first characters hold a version that parsers ignore, and the last ones padding bits.
+    for index in range(pem.index("\n") + 10, pem.index("\n-----END") - 5):
+        damaged_pem = pem[:index] + ("A" if pem[index] != "A" else "z") + pem[index + 1 :]
+        state["authority"][authority][field] = damaged_pem
+        path.write_text(json.dumps(state))
+        with pytest.raises(LayerpoolError, match=r"coordinator\.json is corrupt.*restore"):
+            read_coordinator_state(local.directory)
