@@ -4,10 +4,13 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import logging
 import sys
 from collections.abc import Callable
 
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
+from aiohttp.log import server_logger
 
 from layerpool.environment import get_unix_time_s
 from layerpool.gateway.admin import AdminApi
@@ -15,6 +18,7 @@ from layerpool.gateway.backend import PoolBackend
 from layerpool.gateway.bodies import BODY_BUDGET, BodyBudget
 from layerpool.gateway.cors import add_cors_headers, answer_preflight
 from layerpool.gateway.dashboard import get_dashboard_routes
+from layerpool.gateway.delayed_response import WRITE_TIMEOUT_S
 from layerpool.gateway.event_stream import EventStreams
 from layerpool.gateway.http import convert_errors, create_json_response
 from layerpool.gateway.https import (
@@ -83,6 +87,7 @@ async def serve_gateway(
     )
     application.on_response_prepare.append(add_cors_headers)
     application[BODY_BUDGET] = BodyBudget()
+    application[WRITE_TIMEOUT_S] = stall_timeout_s
     application.add_routes(
         [
             *CompletionsApi(registry, event_streams, model_name).get_routes(),
@@ -92,6 +97,7 @@ async def serve_gateway(
             *public_routes,
         ]
     )
+    server_logger.addFilter(_redact_parser_error)
     runner = web.AppRunner(
         application, handler_cancellation=True, access_log=None, shutdown_timeout=SHUTDOWN_TIMEOUT_S
     )
@@ -119,6 +125,15 @@ async def serve_gateway(
             async with asyncio.timeout(FINAL_USAGE_TIMEOUT_S):
                 await api_keys.usage.save_usage()
                 await registry.token_budgets.publish_reservations()
+
+
+def _redact_parser_error(record: logging.LogRecord) -> bool:
+    """The errors of aiohttp's parser quote the request, with its API key or its prompt."""
+    error = record.exc_info[1] if record.exc_info else None
+    if isinstance(error, HttpProcessingError | web.RequestPayloadError):
+        record.msg = f"{record.getMessage()}: malformed HTTP request ({type(error).__name__})"
+        record.args = record.exc_info = None
+    return True
 
 
 def _get_model_routes(manifest: ModelManifest) -> list[web.RouteDef]:

@@ -16,9 +16,9 @@ from typing import Any
 import msgspec
 
 from layerpool.environment import get_unix_time_s
+from layerpool.gateway.requests.batch_writer import MAX_COMMIT_OPERATIONS
 from layerpool.gateway.requests.request_store import (
     INDEX_VALUE,
-    MAX_COMMIT_OPERATIONS,
     REQUEST_USAGE_PREFIX,
     get_write_index_key,
 )

@@ -321,7 +321,8 @@ class CompletionsApi:
         )
         choice_count = first_choice.record.choice_count
         cursors = parse_cursors(request.query.get("starting_after"), choice_count)
-        async with self._registry.attach_choices(first_choice, request[API_KEY]) as choices:
+        key = request[API_KEY]
+        async with self._registry.attach_choices(first_choice, key, is_resume=True) as choices:
             max_tokens = max(choice.record.request.max_tokens for choice in choices)
             if max(cursors) >= max_tokens:
                 problem = f"is {max(cursors)}, but max_tokens is {max_tokens}"

@@ -208,7 +208,7 @@ def _get_item_id(call: ToolCall) -> str:
 
 
 def _create_item(item: _TextItem | ToolCall, status: str) -> JsonObject:
-    status = "incomplete" if status == "cancelled" else status
+    status = "incomplete" if status in ("cancelled", "failed") else status
     if isinstance(item, _TextItem):
         return item.create_object(status)
     return {

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import AsyncGenerator, AsyncIterator
 
 import msgspec
@@ -32,19 +33,30 @@ _ECHOED_DEFAULTS: JsonObject = {
 _ECHOED_PARAMETERS = (*_ECHOED_DEFAULTS, "parallel_tool_calls", "tool_choice", "tools")
 
 
-async def _read_output(generation: Generation, is_waiting: bool) -> ResponseBuilder:
+async def _read_output(
+    generation: Generation, is_waiting: bool, max_token_count: float = math.inf
+) -> ResponseBuilder:
     builder = ResponseBuilder(generation)
     async for tokens in generation.read_tokens(is_waiting):
         for token in tokens:
-            builder.add_token(token)
+            if token[0] < max_token_count:
+                builder.add_token(token)
     return builder
 
 
 async def _collect_response(generation: Generation, is_waiting: bool) -> JsonObject:
     outcome = generation.outcome  # an outcome that arrives during the read may not match its tokens
-    builder = await _read_output(generation, is_waiting)
-    status = builder.status if outcome or is_waiting else "in_progress"
-    body = builder.create_response("cancelled" if outcome and outcome.is_cancelled else status)
+    if outcome or is_waiting:
+        builder = await _read_output(generation, is_waiting)
+        is_cancelled = outcome and outcome.is_cancelled
+        body = builder.create_response("cancelled" if is_cancelled else builder.status)
+    else:
+        failure = generation.failure
+        token_count = max(generation.sent_token_count, generation.bypassed_token_count)
+        builder = await _read_output(generation, is_waiting, token_count)
+        body = builder.create_response("failed" if failure else "in_progress")
+        if failure:
+            body["error"] = {"code": failure.code, "message": failure.message}
     if generation.record.returns_token_ids:
         body["token_ids"] = builder.token_ids
     return body
@@ -72,10 +84,16 @@ async def _generate_events(
         yield data
     try:
         async for tokens in generation.read_tokens():
+            if generation.record.is_background:
+                await registry.background.confirm_tokens(generation, tokens[-1][0] + 1)
+                token_count = len(generation.token_ids)  # a cancellation may have lowered it
+                tokens = [token for token in tokens if token[0] < token_count]
             async for data in encode_events([e for t in tokens for e in builder.add_token(t)]):
                 yield data
         if generation.record.is_background:
-            await registry.confirm_completion(generation)
+            await registry.background.wait_for_outcome(generation)
+            if generation.error is not None:
+                raise generation.error
     except ApiError as error:
         # The event repeats the last sequence number, so that a resume after it skips no token.
         # The openai SDKs raise an exception only for the nested `error` object.
@@ -135,8 +153,11 @@ class ResponsesApi:
         if record.response_details is None or record.response_details.messages is None:
             raise ParameterError(name, f"the conversation of {response_id} was not stored", code)
         if record.is_background and not (generation.outcome or generation.is_complete):
-            raise ParameterError(name, f"{response_id} is still in progress")
+            state = "has failed" if generation.failure else "is still in progress"
+            raise ParameterError(name, f"{response_id} {state}")
         with self._registry.attach_reader(generation):
+            if record.is_background:  # a later cancellation must not shorten this answer
+                await self._registry.background.decide_outcome(generation)
             builder = await _read_output(generation, is_waiting=not record.is_background)
         messages = msgspec.json.decode(record.response_details.messages, type=list[JsonObject])
         return [
@@ -159,7 +180,7 @@ class ResponsesApi:
         if not generation.record.is_background:
             raise ApiError(400, "not_background", "only background responses can be cancelled")
         with self._registry.attach_reader(generation):
-            await self._registry.decide_outcome(generation)
+            await self._registry.background.decide_outcome(generation)
             return await self._send_object(request, generation, is_waiting=False)
 
     async def _delete_response(self, request: web.Request) -> web.StreamResponse:
@@ -177,7 +198,9 @@ class ResponsesApi:
     ) -> web.StreamResponse:
         with self._registry.attach_reader(generation):
             if generation.record.is_background and generation.is_complete:
-                await self._registry.decide_outcome(generation)
+                await self._registry.background.decide_outcome(generation)
+            elif generation.record.is_background:
+                await self._registry.background.save_tokens(generation, len(generation.token_ids))
             body = _collect_response(generation, is_waiting)
             return await send_json_when_ready(request, generation.request_id, body)
 

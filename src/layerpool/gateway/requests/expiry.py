@@ -11,15 +11,13 @@ import asyncio
 import contextlib
 
 from layerpool.environment import get_time_s
-from layerpool.gateway.requests.recent_tokens import RECENT_TOKENS_PREFIX
+from layerpool.gateway.requests.batch_writer import MAX_COMMIT_OPERATIONS
+from layerpool.gateway.requests.recent_tokens import RECENT_TOKENS_PREFIX, RecentTokens
 from layerpool.gateway.requests.request_store import (
     CANCELLATION_PREFIX,
-    CHECKPOINT_PREFIX,
+    CONTENT_PREFIXES,
     DELETION_PREFIX,
     FORMAT_VERSION,
-    MAX_COMMIT_OPERATIONS,
-    OUTCOME_PREFIX,
-    REQUEST_PREFIX,
     REQUEST_USAGE_PREFIX,
     WRITE_INDEX_PREFIX,
 )
@@ -31,14 +29,7 @@ POLLS_PER_INTERVAL = 20
 MARK_PREFIX = "requests/marks/"
 MARK_COUNT = INTERVALS_PER_RETENTION + 1  # an active request is written only once per interval
 
-_DATA_PREFIXES = (
-    REQUEST_PREFIX,
-    CHECKPOINT_PREFIX,
-    OUTCOME_PREFIX,
-    CANCELLATION_PREFIX,
-    DELETION_PREFIX,
-    REQUEST_USAGE_PREFIX,
-)
+_DATA_PREFIXES = (*CONTENT_PREFIXES, CANCELLATION_PREFIX, DELETION_PREFIX, REQUEST_USAGE_PREFIX)
 _DELETE_BATCH_SIZE = MAX_COMMIT_OPERATIONS // (len(_DATA_PREFIXES) + 2)
 
 
@@ -73,6 +64,7 @@ async def _delete_requests(store: Store, min_revision: int) -> None:
     for key, entry in (await store.get_prefix(RECENT_TOKENS_PREFIX)).items():
         if entry.revision < min_revision:  # its gateway process has ended
             await store.commit(deletes=[key])
+    deleted_ids: set[str] = set()
     for shard in range(256):
         prefix = f"{WRITE_INDEX_PREFIX}{shard:02x}/"
         entries = await store.get_prefix(prefix)
@@ -81,4 +73,7 @@ async def _delete_requests(store: Store, min_revision: int) -> None:
             revisions = dict(expired[start : start + _DELETE_BATCH_SIZE])
             keys = [data + key.removeprefix(prefix) for key in revisions for data in _DATA_PREFIXES]
             # If one of them was resumed meanwhile, the next pass deletes the others.
-            await store.commit(deletes=[*revisions, *keys], expected_revisions=revisions)
+            if await store.commit(deletes=[*revisions, *keys], expected_revisions=revisions):
+                deleted_ids.update(key.removeprefix(prefix) for key in revisions)
+    # The deletion of one response gives the other runs in its value a new revision.
+    await RecentTokens(store).remove_runs(deleted_ids)

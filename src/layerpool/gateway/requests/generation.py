@@ -23,12 +23,16 @@ from layerpool.gateway.requests.recent_tokens import MAX_RUN_TOKEN_COUNT, Recent
 from layerpool.gateway.requests.request_store import (
     Checkpoint,
     EncodedLogprobs,
+    Failure,
     Outcome,
     RequestRecord,
+    SentTokens,
+    StoredProgress,
 )
 from layerpool.models.interface import JsonObject, Model, TokenLogprobs
 
 MAX_BATCH_VALUE_COUNT = 256  # tokens and log probabilities that a reader takes at once
+MAX_SCAN_TOKEN_COUNT = 1024  # that one call searches for stop strings
 
 _LOGPROBS_DECODER = msgspec.msgpack.Decoder(TokenLogprobs)
 
@@ -57,6 +61,14 @@ class Generation:
         self.saved_pipeline_id: int | None = record.pipeline_id
         self.is_saving = False
         self.is_deleted = False
+        # The state of a background response's `SentTokens`.
+        self.sent_token_count = 0  # these tokens are part of any outcome
+        self.sent_save_s = -math.inf  # the start of the last write, or of a scheduled one
+        self.saved_failure: Failure | None = None
+        self.is_save_refused = False
+        self.is_store_bypassed = False  # streams do not wait until the next write has succeeded
+        self.bypassed_token_count = 0  # the most that such a stream has sent
+        self._failure: Failure | None = None
         self._backend = backend
         self._model = model
         self._api_keys = api_keys
@@ -70,7 +82,8 @@ class Generation:
         self._cached_token_count = 0
         self._logprobs: list[EncodedLogprobs] = []  # lags behind the stream until `_get_logprobs`
         self._values_per_token = record.request.values_per_token
-        self._is_stopped = False  # by a stop string
+        self._stop_decoder: OutputDecoder | None = None  # finds stop strings without a reader
+        self._final_token_count: int | None = None  # once a decoder has reached the output's end
         self._observed_count = 0
         self._accounted_count = 0
         self._has_prompt_usage = False
@@ -81,9 +94,20 @@ class Generation:
 
     @property
     def is_complete(self) -> bool:
-        return self._is_stopped or self.record.request.is_finished(
-            self.token_ids, self._model.manifest.end_token_ids
-        )
+        if self._final_token_count is not None:
+            return len(self.token_ids) >= self._final_token_count
+        return self.record.request.is_finished(self.token_ids, self._model.manifest.end_token_ids)
+
+    @property
+    def failure(self) -> Failure | None:
+        """The last error of a background response, unless a later attempt has made progress."""
+        if self._failure is None or self.outcome or len(self.token_ids) > self._failure.token_count:
+            return None
+        return self._failure
+
+    @property
+    def has_unsaved_failure(self) -> bool:
+        return self.failure not in (None, self.saved_failure)
 
     @property
     def is_running(self) -> bool:
@@ -107,7 +131,10 @@ class Generation:
 
     @property
     def cached_token_count(self) -> int:
-        return self._cached_token_count or (self._stream.cached_token_count if self._stream else 0)
+        """The value of the computation that generated the first token."""
+        if self._token_ids or self._stream is None:
+            return self._cached_token_count
+        return self._stream.cached_token_count
 
     @property
     def value_count(self) -> int:
@@ -129,6 +156,22 @@ class Generation:
         if not token_ids or self.record.request.has_logprobs:
             return None
         return RecentRun(start, token_ids, self.pipeline_id, self.cached_token_count)
+
+    def create_sent_tokens(self) -> SentTokens:
+        start = min(self.saved_token_count, len(self.token_ids))
+        return SentTokens(
+            first_token_index=start,
+            token_ids=self.token_ids[start:],
+            pipeline_id=self.pipeline_id,
+            cached_token_count=self.cached_token_count,
+            logprobs=self._get_logprobs()[start:],
+            failure=self.failure,
+        )
+
+    def is_sendable(self, token_count: int) -> bool:
+        """Whether the store has the outcome, or `token_count` tokens and any failure."""
+        has_tokens = min(token_count, len(self.token_ids)) <= self.sent_token_count
+        return (has_tokens and not self.has_unsaved_failure) or self.outcome is not None
 
     def propose_outcome(self) -> Outcome:
         return Outcome(
@@ -164,19 +207,30 @@ class Generation:
         """Call this before work of `cost` for a reader, in the units of `loop_share`."""
         await self._api_keys.loop_shares.wait_for_time(self.record.request.api_key_id, cost)
 
-    def restore_checkpoint(self, checkpoint: Checkpoint) -> None:
-        """Adopt a stored checkpoint if it is ahead and no computation is running."""
-        if self._stream is not None:
+    def restore_checkpoint(self, checkpoint: StoredProgress) -> None:
+        """Adopt the stored tokens if they are ahead. A running computation continues from them."""
+        if self.outcome is not None:
             return
-        if not self._token_ids and checkpoint.pipeline_id is not None:
+        self.poll_stream()
+        self.saved_token_count = max(self.saved_token_count, checkpoint.checkpoint_token_count)
+        self.sent_token_count = max(self.sent_token_count, checkpoint.sent_token_count)
+        if self._stream is None and not self._token_ids and checkpoint.pipeline_id is not None:
             self._pipeline_id = self.saved_pipeline_id = checkpoint.pipeline_id
-        if len(checkpoint.token_ids) > len(self._token_ids):
+        if len(checkpoint.token_ids) > len(self.token_ids) and not self.is_complete:
+            stream, self._stream = self._stream, None
             self._token_ids = checkpoint.token_ids
             self._pipeline_id = self.saved_pipeline_id = checkpoint.pipeline_id
             self._cached_token_count = checkpoint.cached_token_count
             self._logprobs = list(checkpoint.logprobs)
             # The gateway that saved these tokens has counted them as usage.
             self._observed_count = self._accounted_count = len(self._token_ids)
+            self.progress_s = get_time_s()
+            self._scan_stop_strings()
+            if stream is not None:
+                stream.close()
+                self._continue_in_slot()
+        if checkpoint.failure and checkpoint.failure.token_count >= len(self.token_ids):
+            self._failure = self.saved_failure = checkpoint.failure
 
     def add_prompt_usage(self, is_admission: bool) -> None:
         """A resume repeats the totals, which the admitting gateway may have failed to save."""
@@ -211,12 +265,14 @@ class Generation:
             self._slot_task.cancel()
             self._slot_task = None
         if self._stream is not None:
-            self._observe_tokens()
+            self._observe_tokens(is_last=True)
             self._get_logprobs()
             self._cached_token_count = self.cached_token_count
             stream, self._stream = self._stream, None
             self._release_slot()
-            self._token_ids, self._pipeline_id = list(stream.token_ids), stream.pipeline_id
+            self._token_ids = stream.token_ids[: self._final_token_count]
+            self._logprobs = self._logprobs[: self._final_token_count]
+            self._pipeline_id = stream.pipeline_id
             stream.close()
             if self.is_complete:
                 self._metrics.record_completion(get_time_s() - self._created_s)
@@ -224,11 +280,15 @@ class Generation:
     def fail(self, error: ApiError) -> None:
         """End every reader with `error`, after the tokens that exist."""
         self.error = error
-        self._metrics.record_stream_error(error.code)
         self.stop()
+        if self.record.is_background and error.status == 503:
+            # Several gateways may run it. The one that stores the failure counts it.
+            self._failure = Failure(error.code, str(error), len(self.token_ids))
+        else:
+            self._metrics.record_stream_error(error.code)
 
     def apply_outcome(self, outcome: Outcome) -> None:
-        """Replace the local state with the stored `outcome`, which may have fewer tokens."""
+        """Replace the local state with the stored `outcome`, which may lack unsent tokens."""
         if self.outcome is not None:
             return
         self.stop()
@@ -236,7 +296,7 @@ class Generation:
         self._cached_token_count, self._logprobs = outcome.cached_token_count, outcome.logprobs
         self.saved_token_count = len(outcome.token_ids)
         if outcome.is_cancelled:
-            self.fail(ApiError(400, "cancelled", f"{self.request_id} was cancelled"))
+            self.error = ApiError(400, "cancelled", f"{self.request_id} was cancelled")
 
     def poll_stream(self) -> None:
         """Account for new tokens, and release the stream if it has ended."""
@@ -246,7 +306,9 @@ class Generation:
         self._observe_tokens()
         if stream.logprobs:
             self._get_logprobs()
-        if stream.is_finished:
+        if self._accounted_count < len(stream.token_ids) and self._final_token_count is None:
+            return  # the remaining tokens may contain a stop string
+        if stream.is_finished or self._final_token_count is not None:
             if self.is_complete:
                 self.stop()
             else:
@@ -295,7 +357,7 @@ class Generation:
                 text = decoder.decode_next(token_id)
                 batch.append((index, token_id, text, decoder.finish_reason))
                 if decoder.finish_reason is not None:
-                    self._is_stopped = True
+                    self._final_token_count = decoder.token_count
                     self.stop()
                     break
             yield batch
@@ -312,7 +374,10 @@ class Generation:
         key_id = self.record.request.api_key_id
         await self._api_keys.concurrency.add_resumed_request(key_id, self.request_id)
         self._slot_task = None
-        if self.is_complete:  # by a checkpoint that was restored during the wait
+        self._continue_in_slot()
+
+    def _continue_in_slot(self) -> None:
+        if self.is_complete:  # by a restored checkpoint
             self._release_slot()
         else:
             self._open_stream()
@@ -322,6 +387,8 @@ class Generation:
         self._api_keys.concurrency.remove_requests(key_id, [self.request_id])
 
     async def _start_stream(self) -> None:
+        if self.reader_count == 0:  # the task of a closed connection, before its cancellation
+            raise asyncio.CancelledError
         self.start_computation()
         if (task := self._slot_task) is not None:
             await asyncio.wait([task])
@@ -342,10 +409,26 @@ class Generation:
                 self._logprobs.append(EncodedLogprobs(encoded))
         return self._logprobs
 
-    def _observe_tokens(self) -> None:
-        token_count = len(self.token_ids)
-        if token_count <= self._observed_count:
+    def _scan_stop_strings(self) -> int:
+        """Return the number of tokens that are known not to follow a stop string."""
+        if self._final_token_count is not None or not self.record.stop_strings:
+            return self._final_token_count or len(self.token_ids)
+        decoder = self._stop_decoder = self._stop_decoder or self.create_decoder()
+        start = decoder.token_count
+        for token_id in self.token_ids[start : start + MAX_SCAN_TOKEN_COUNT]:
+            decoder.decode_next(token_id)
+            if decoder.finish_reason is not None:
+                self._final_token_count = decoder.token_count
+                break
+        return decoder.token_count
+
+    def _observe_tokens(self, is_last: bool = False) -> None:
+        received_count = len(self.token_ids)
+        if received_count <= self._accounted_count:
             return
+        token_count = self._scan_stop_strings()
+        if is_last:
+            token_count = self._final_token_count or received_count
         now_s = get_time_s()
         new_count = token_count - self._accounted_count
         if new_count > 0:
@@ -358,7 +441,8 @@ class Generation:
             if self._accounted_count == 0:
                 self._record_prefix_lookup()
             self._accounted_count = token_count
-        self._observed_count, self.progress_s = token_count, now_s
+        if received_count > self._observed_count:
+            self._observed_count, self.progress_s = received_count, now_s
 
     def _record_prefix_lookup(self) -> None:
         request, cached_count = self.record.request, self.cached_token_count

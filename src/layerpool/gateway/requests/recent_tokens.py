@@ -11,11 +11,11 @@ from __future__ import annotations
 import asyncio
 import contextlib
 from collections.abc import Callable
-from itertools import islice
 
 import msgspec
 
 from layerpool.environment import get_random
+from layerpool.gateway.requests.batch_writer import MAX_COMMIT_OPERATIONS, read_entries
 from layerpool.store.interface import Store, StoreUnavailableError
 from layerpool.store.validation import CommitTooLargeError
 
@@ -35,10 +35,32 @@ class RecentRun(msgspec.Struct, frozen=True, array_like=True, gc=False):
     cached_token_count: int
 
 
+def _decode_runs(value: bytes) -> dict[str, msgspec.Raw]:
+    return msgspec.msgpack.decode(value, type=dict[str, msgspec.Raw])
+
+
+def _group_runs(
+    runs: dict[str, RecentRun], list_deletion_keys: Callable[[str], list[str]]
+) -> list[dict[str, RecentRun]]:
+    groups: list[dict[str, RecentRun]] = []
+    condition_count = 0
+    for request_id, run in runs.items():
+        if (
+            not groups
+            or len(groups[-1]) == MAX_VALUE_STREAM_COUNT
+            or condition_count == MAX_COMMIT_OPERATIONS
+        ):
+            groups.append({})
+            condition_count = 0
+        groups[-1][request_id] = run
+        condition_count += len(list_deletion_keys(request_id))
+    return groups
+
+
 class RecentTokens:
     def __init__(self, store: Store) -> None:
         self._store = store
-        self._read: asyncio.Task[list[dict[str, msgspec.Raw]]] | None = None
+        self._read: asyncio.Task[list[dict[str, msgspec.Raw]] | StoreUnavailableError] | None = None
 
     async def load_runs(self, request_id: str) -> list[RecentRun]:
         """Return at most one run for each gateway process that has served the request.
@@ -46,45 +68,81 @@ class RecentTokens:
         Raises `StoreUnavailableError`: without its run, a stream would generate those tokens again.
         """
         self._read = self._read or asyncio.create_task(self._read_values())
+        values = await asyncio.shield(self._read)
+        if isinstance(values, StoreUnavailableError):
+            raise StoreUnavailableError(str(values))
         return [
             msgspec.msgpack.decode(value[request_id], type=RecentRun)
-            for value in await asyncio.shield(self._read)
+            for value in values
             if request_id in value
         ]
 
-    async def save_forever(self, get_runs: Callable[[], dict[str, RecentRun]]) -> None:
-        """`get_runs` returns the unsaved tokens by request id."""
+    async def remove_runs(self, request_ids: set[str]) -> None:
+        """Remove the requests from the values of all gateway processes, running or not."""
+        has_conflict = bool(request_ids)
+        while has_conflict:
+            has_conflict = False
+            for key, entry in (await self._store.get_prefix(RECENT_TOKENS_PREFIX)).items():
+                runs = _decode_runs(entry.value)
+                other_runs = {k: run for k, run in runs.items() if k not in request_ids}
+                if len(other_runs) < len(runs):
+                    puts = {key: msgspec.msgpack.encode(other_runs)}
+                    has_conflict |= not await self._store.commit(puts, [], {key: entry.revision})
+
+    async def save_forever(
+        self,
+        get_runs: Callable[[], dict[str, RecentRun]],
+        list_deletion_keys: Callable[[str], list[str]] = lambda request_id: [],
+    ) -> None:
+        """`get_runs` returns the unsaved tokens by request id.
+
+        A run is not written if one of the keys from `list_deletion_keys` exists.
+        """
         key_prefix = f"{RECENT_TOKENS_PREFIX}{get_random().randbytes(8).hex()}/"
-        saved_values: dict[str, bytes] = {}
+        saved_groups: dict[str, dict[str, RecentRun]] = {}
         written_bytes = 0
         while True:
             await asyncio.sleep(max(MIN_WRITE_INTERVAL_S, written_bytes / MAX_WRITE_BYTES_PER_S))
-            runs = iter(get_runs().items())
-            values: dict[str, bytes] = {}
-            while group := dict(islice(runs, MAX_VALUE_STREAM_COUNT)):
-                values[f"{key_prefix}{len(values)}"] = msgspec.msgpack.encode(group)
+            groups = {
+                f"{key_prefix}{index}": group
+                for index, group in enumerate(_group_runs(get_runs(), list_deletion_keys))
+            }
             written_bytes = 0
             with contextlib.suppress(StoreUnavailableError, CommitTooLargeError):
-                for key, value in values.items():
-                    if saved_values.get(key) != value:
-                        written_bytes += len(value)
-                        await self._store.commit({key: value})
-                        saved_values[key] = value
-                if unused_keys := sorted(saved_values.keys() - values.keys()):
-                    await self._store.commit({}, unused_keys)
-                saved_values = values
+                for key, group in groups.items():
+                    if saved_groups.get(key) != group:
+                        written_bytes += await self._save_group(key, group, list_deletion_keys)
+                        saved_groups[key] = group
+                if unused_keys := sorted(saved_groups.keys() - groups.keys()):
+                    await self._store.commit({}, unused_keys[:MAX_COMMIT_OPERATIONS])
+                    for key in unused_keys[:MAX_COMMIT_OPERATIONS]:
+                        del saved_groups[key]
 
-    async def _read_values(self) -> list[dict[str, msgspec.Raw]]:
+    async def _save_group(
+        self, key: str, runs: dict[str, RecentRun], list_deletion_keys: Callable[[str], list[str]]
+    ) -> int:
+        """Write the runs of the requests that are not deleted, and return their size in bytes."""
+        while True:
+            value = msgspec.msgpack.encode(runs)
+            revisions = {name: 0 for request_id in runs for name in list_deletion_keys(request_id)}
+            if await self._store.commit({key: value}, expected_revisions=revisions):
+                return len(value)
+            deletions = await read_entries(self._store, list(revisions))
+            runs = {
+                k: run for k, run in runs.items() if not deletions.keys() & list_deletion_keys(k)
+            }
+
+    async def _read_values(self) -> list[dict[str, msgspec.Raw]] | StoreUnavailableError:
+        """Return the error: asyncio logs a raised one if all callers were cancelled."""
         cache_time_s = 0.0
         try:
             entries = await self._store.get_prefix(RECENT_TOKENS_PREFIX)
             cache_time_s = READ_CACHE_TIME_S
+        except StoreUnavailableError as error:
+            return error
         finally:
             asyncio.get_running_loop().call_later(cache_time_s, self._clear_read_cache)
-        return [
-            msgspec.msgpack.decode(entry.value, type=dict[str, msgspec.Raw])
-            for entry in entries.values()
-        ]
+        return [_decode_runs(entry.value) for entry in entries.values()]
 
     def _clear_read_cache(self) -> None:
         self._read = None

@@ -21,16 +21,20 @@ from layerpool.gateway.keys.token_budget import TokenBudgets
 from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.openai.parameters import GenerationBody
 from layerpool.gateway.requests.admission import Admission, create_records
+from layerpool.gateway.requests.background import BackgroundResponses
+from layerpool.gateway.requests.batch_writer import WriteResult
 from layerpool.gateway.requests.expiry import get_mark_interval_s
 from layerpool.gateway.requests.generation import Generation
 from layerpool.gateway.requests.recent_tokens import RecentRun
 from layerpool.gateway.requests.request_store import (
+    RESPONSE_ID_PREFIX,
     Api,
-    Checkpoint,
     RequestNotFoundError,
     RequestRecord,
     RequestStore,
+    StoredProgress,
     get_choice_id,
+    list_deletion_keys,
 )
 from layerpool.models.interface import JsonObject, Model
 from layerpool.store.interface import StoreUnavailableError
@@ -40,8 +44,6 @@ CHECKPOINT_TOKEN_COUNT = 128
 SUPERVISION_INTERVAL_S = 0.5
 SUPERVISION_BATCH_SIZE = 256  # generations between yields to the event loop
 CANCELLATION_INTERVAL_S = 1.0
-OUTCOME_RETRY_INTERVAL_S = 0.5
-SAVE_POLL_INTERVAL_S = 0.02
 IDLE_CACHE_TIME_S = 300.0
 IDLE_CACHE_VALUE_COUNT = 1_000_000
 ADMISSION_THREAD_COUNT, KEY_ADMISSION_THREAD_COUNT = 8, 2
@@ -50,7 +52,11 @@ MAX_KEY_LOOKUP_COUNT = 32  # requests of one key that are read from the store at
 MAX_KEY_VALUE_COUNT = 32 * 2**20  # by `Generation.value_count`: about 500 MB
 MAX_READER_COUNT = 32  # of one request
 
-_ID_PREFIXES: dict[Api, str] = {"completion": "cmpl-", "chat": "chatcmpl-", "response": "resp_"}
+_ID_PREFIXES: dict[Api, str] = {
+    "completion": "cmpl-",
+    "chat": "chatcmpl-",
+    "response": RESPONSE_ID_PREFIX,
+}
 _ID_PATTERN = re.compile(f"({'|'.join(_ID_PREFIXES.values())})[0-9a-f]{{32}}(-[0-9a-f]{{2}})?")
 
 
@@ -84,6 +90,7 @@ class GenerationRegistry:
         self._idle: OrderedDict[str, tuple[Generation, float, int]] = OrderedDict()
         self._idle_value_count = 0
         self.token_budgets = TokenBudgets(api_keys, self._active.get)
+        self.background = BackgroundResponses(requests, metrics, stall_timeout_s)
         self._model_change_error: ApiError | None = None
         self._admission_threads = FairExecutor(
             ADMISSION_THREAD_COUNT, "admission", KEY_ADMISSION_THREAD_COUNT
@@ -116,19 +123,16 @@ class GenerationRegistry:
             echoed_fields=echoed_fields or {},
         )
         choice_ids = [get_choice_id(admission.request_id, i) for i in range(body.count_choices())]
-        await self.token_budgets.check_limit(key)
         async with contextlib.AsyncExitStack() as reservations:
+            reservations.enter_context(self._count_rejection())
+            await self.token_budgets.check_limit(key)
             await reservations.enter_async_context(self._api_keys.reserve_request(key, choice_ids))
-            try:
-                records = await self._create_records(admission)
-                records = await reservations.enter_async_context(
-                    self.token_budgets.reserve_tokens(key, records)
-                )
-                self._check_model()
-                records = await self._reserve_and_save(records, key)
-            except (PoolUnavailableError, PoolOverloadedError, StoreUnavailableError):
-                self._metrics.record_rejection()
-                raise
+            records = await self._create_records(admission)
+            records = await reservations.enter_async_context(
+                self.token_budgets.reserve_tokens(key, records)
+            )
+            self._check_model()
+            records = await self._reserve_and_save(records, key)
             self._check_model()
             generations = list(map(self._start_generation, records))
         return generations[0]
@@ -141,9 +145,6 @@ class GenerationRegistry:
         Without `is_streamed`, a background response has any outcome that was stored before the
         call. A stream needs the outcome only at its end, so it can resume without the store.
         """
-        is_cached_response = "response" in apis and self._get_cached_generation(request_id)
-        if is_cached_response and await self._requests.is_deleted(request_id):
-            await self._discard_generation(request_id)
         generation = self._get_cached_generation(request_id)
         checkpoint, outcome = None, None
         record = None if generation is None else generation.record
@@ -153,13 +154,22 @@ class GenerationRegistry:
             raise RequestNotFoundError(request_id)
         if generation is None:
             await self._requests.check_model(record, self._model)
-        if record.is_background and not (generation and generation.outcome):
+        if not (generation and generation.outcome):
             # Another gateway may have continued, finished or cancelled it.
             is_local = generation and (generation.is_running or generation.is_complete)
-            if not (is_local and is_streamed):
+            needs_store = record.is_background and not (is_local and is_streamed)
+            if needs_store:
                 outcome = await self._requests.load_outcome(request_id)
-            if not (is_local or outcome or checkpoint):
-                checkpoint = await self._requests.load_checkpoint(request_id)
+            if generation and not (generation.is_complete or outcome):
+                requests = self._requests
+                load = requests.load_checkpoint if needs_store else requests.try_load_checkpoint
+                checkpoint = await load(request_id)
+        # As the last read, this detects a deletion between the others.
+        if record.api == "response" and (
+            await self._requests.is_deleted(request_id) or (generation and generation.is_deleted)
+        ):
+            self._discard_generation(request_id)
+            raise RequestNotFoundError(request_id)
         self._check_model()
         generation = self._activate_generation(record)
         if generation.reader_count >= MAX_READER_COUNT:
@@ -184,30 +194,7 @@ class GenerationRegistry:
         token_ids = (known or await self._requests.load_checkpoint(request_id)).token_ids
         is_finished = record.request.is_finished(token_ids, self._model.manifest.end_token_ids)
         await self._requests.delete_request(request_id, is_finished)
-        await self._discard_generation(request_id)
-
-    async def decide_outcome(self, generation: Generation) -> None:
-        """End a background response: as finished if it is complete, otherwise as cancelled.
-
-        An outcome that any gateway has stored earlier takes precedence.
-        """
-        if generation.outcome is None:
-            proposal = generation.propose_outcome()
-            outcome = await self._requests.propose_outcome(generation.request_id, proposal)
-            generation.apply_outcome(outcome)
-
-    async def confirm_completion(self, generation: Generation) -> None:
-        """Wait until a complete background response is stored as finished, or raise `ApiError`."""
-        deadline_s = get_time_s() + self._stall_timeout_s
-        while generation.outcome is None:
-            try:
-                await self.decide_outcome(generation)
-            except StoreUnavailableError as error:
-                if get_time_s() > deadline_s:
-                    raise ApiError(503, "store_unavailable", str(error)) from None
-                await asyncio.sleep(OUTCOME_RETRY_INTERVAL_S)
-        if generation.error is not None:
-            raise generation.error
+        self._discard_generation(request_id)
 
     @contextlib.contextmanager
     def attach_reader(self, generation: Generation) -> Iterator[None]:
@@ -222,7 +209,7 @@ class GenerationRegistry:
 
     @contextlib.asynccontextmanager
     async def attach_choices(
-        self, first_choice: Generation, key: ApiKey
+        self, first_choice: Generation, key: ApiKey, is_resume: bool = False
     ) -> AsyncIterator[list[Generation]]:
         """Attach a reader to every choice of a request, as `attach_reader` does to one."""
         record, choices = first_choice.record, [first_choice]
@@ -232,13 +219,20 @@ class GenerationRegistry:
             readers.enter_context(self.attach_reader(first_choice))
             for index in range(1, record.choice_count):
                 choice_id = get_choice_id(first_choice.request_id, index)
-                choices.append(await self.find_generation(choice_id, key, (record.api,)))
+                admitted = None if is_resume else self._active.get(choice_id)
+                choices.append(
+                    admitted or await self.find_generation(choice_id, key, (record.api,))
+                )
                 readers.enter_context(self.attach_reader(choices[-1]))
             yield choices
 
     async def supervise_forever(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._requests.recent_tokens.save_forever(self._collect_recent_runs))
+            tasks.create_task(
+                self._requests.recent_tokens.save_forever(
+                    self._collect_recent_runs, list_deletion_keys
+                )
+            )
             while True:
                 await asyncio.sleep(SUPERVISION_INTERVAL_S)
                 value_counts: Counter[str] = Counter()
@@ -272,15 +266,30 @@ class GenerationRegistry:
                         if outcome := await self._requests.load_outcome(request_id):
                             generation.apply_outcome(outcome)
                         elif await self._requests.is_deleted(request_id):
-                            await self._discard_generation(request_id)
+                            self._discard_generation(request_id)
 
     def close(self) -> None:
         for generation in self._active.values():
             generation.stop()
+        self.background.close()
         self._admission_threads.close()
 
-    async def _discard_generation(self, request_id: str) -> None:
-        """End and forget a deleted request, and delete any checkpoint that was saved since."""
+    @contextlib.contextmanager
+    def _count_rejection(self) -> Iterator[None]:
+        try:
+            yield
+        except (
+            ApiError,
+            PoolUnavailableError,
+            PoolOverloadedError,
+            StoreUnavailableError,
+        ) as error:
+            if not isinstance(error, ApiError) or error.status in (429, 503):
+                self._metrics.record_rejection()
+            raise
+
+    def _discard_generation(self, request_id: str) -> None:
+        """End and forget a deleted request."""
         if request_id in self._idle:
             generation, _, value_count = self._idle.pop(request_id)
             self._idle_value_count -= value_count
@@ -291,9 +300,6 @@ class GenerationRegistry:
         generation.is_deleted = True
         if not generation.is_complete:
             generation.fail(RequestNotFoundError(request_id))
-        while generation.is_saving:
-            await asyncio.sleep(SAVE_POLL_INTERVAL_S)
-        await self._requests.delete_request(request_id, is_finished=True)
 
     def _check_model(self) -> None:
         if (error := self._model_change_error) is not None:
@@ -321,7 +327,7 @@ class GenerationRegistry:
 
     async def _load_request(
         self, request_id: str, key: ApiKey
-    ) -> tuple[RequestRecord | None, Checkpoint]:
+    ) -> tuple[RequestRecord | None, StoredProgress]:
         async with self._lookup_semaphores[key.id]:
             self._check_memory(key)
             record, checkpoint = await asyncio.gather(
@@ -371,10 +377,7 @@ class GenerationRegistry:
         }
 
     async def _save_now(self, record: RequestRecord) -> None:
-        if not await self._requests.save_request(
-            record.request.request_id, record=record, is_urgent=True
-        ):
-            raise StoreUnavailableError(f"the request cannot be saved: {self._requests.last_error}")
+        await self._requests.save_record(record)
 
     def _get_cached_generation(self, request_id: str) -> Generation | None:
         if request_id in self._idle:
@@ -404,9 +407,14 @@ class GenerationRegistry:
                 generation.fail(ApiError(401, "invalid_api_key", "the API key was revoked"))
         if generation.is_saving or generation.is_deleted:
             return
+        if generation.has_unsaved_failure:
+            self.background.start_save(generation)
         unsaved_count = len(generation.token_ids) - generation.saved_token_count
+        # With log probabilities, no recent run stores the cached token count.
+        has_no_run = generation.record.request.has_logprobs and not generation.saved_token_count
         if (
             unsaved_count >= (CHECKPOINT_TOKEN_COUNT if generation.is_running else 1)
+            or (has_no_run and unsaved_count and generation.cached_token_count)
             or generation.has_moved
             or now_s - generation.saved_s > self._renewal_interval_s
         ):
@@ -420,10 +428,13 @@ class GenerationRegistry:
         checkpoint = generation.create_checkpoint()
         token_count, now_s = len(checkpoint.token_ids), get_time_s()
 
-        def finish_write(is_saved: asyncio.Future[bool]) -> None:
+        def finish_write(write: asyncio.Future[WriteResult]) -> None:
             generation.is_saving = False
-            if is_saved.result():
-                generation.saved_token_count, generation.saved_s = token_count, now_s
+            if write.result() == "refused":
+                self._discard_generation(generation.request_id)
+            elif write.result() != "failed":
+                generation.saved_token_count = max(generation.saved_token_count, token_count)
+                generation.saved_s = now_s
                 if has_changed:
                     generation.saved_pipeline_id = checkpoint.pipeline_id
 

@@ -4,42 +4,39 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import logging
-from collections import deque
-from dataclasses import dataclass
-from itertools import islice
+import math
+from functools import reduce
 from typing import Literal, TypeVar
 
 import msgspec
 
+from layerpool.environment import get_time_s
 from layerpool.gateway.http import ApiError, ParameterError
-from layerpool.gateway.requests.recent_tokens import RecentTokens
+from layerpool.gateway.requests.batch_writer import BatchWriter, OutputValue, Write, WriteResult
+from layerpool.gateway.requests.recent_tokens import RecentRun, RecentTokens
 from layerpool.models.answer_syntax import AnswerSyntax, convert_call_heads
 from layerpool.models.interface import Model
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.store.interface import Store, StoreUnavailableError
-from layerpool.store.validation import MAX_OPERATION_COUNT, CommitTooLargeError
-
-logger = logging.getLogger(__name__)
+from layerpool.store.validation import CommitTooLargeError
 
 FORMAT_VERSION = 1
 RECORD_FORMAT_VERSION = 3  # earlier versions lack fields with defaults
 INDEX_VALUE = b"%d" % FORMAT_VERSION
+RESPONSE_ID_PREFIX = "resp_"
 REQUEST_PREFIX = "requests/"
 CHECKPOINT_PREFIX = "checkpoints/"
+SENT_TOKENS_PREFIX = "requests/sent/"
 OUTCOME_PREFIX = "requests/outcomes/"
-CANCELLATION_PREFIX = "requests/cancelled/"  # an index of the cancelled outcomes, without tokens
+CANCELLATION_PREFIX = "requests/cancelled/"  # an index of the responses that must stop
 DELETION_PREFIX = "requests/deleted/"  # for gateways that still have the request in memory
 REQUEST_USAGE_PREFIX = "requests/usage/"  # what a request has added to the usage of its key
 WRITE_INDEX_PREFIX = "requests/written/"
 MODEL_CHANGE_KEY = "requests/model-changed"  # written by the first change of the pool's model
-# Both fit etcd's defaults: 128 operations, of which the store's marker takes 2, and 1.5 MiB.
-MAX_COMMIT_OPERATIONS = MAX_OPERATION_COUNT - 2
-MAX_CONCURRENT_COMMIT_COUNT = 16
-MAX_BATCH_BYTES = 500_000  # one larger request is committed alone
+CONTENT_PREFIXES = (REQUEST_PREFIX, CHECKPOINT_PREFIX, SENT_TOKENS_PREFIX, OUTCOME_PREFIX)
 MAX_CONCURRENT_OUTCOME_COUNT = 8  # leaves half of the etcd store's concurrent commits to others
 OUTCOME_TIMEOUT_S = 10.0  # includes the wait behind other outcomes
-DELETION_LOOKUP_TIMEOUT_S = 1.0
+OPTIONAL_READ_TIMEOUT_S = 1.0  # for a request that can resume from memory
 
 Api = Literal["completion", "chat", "response"]
 T = TypeVar("T")
@@ -131,13 +128,41 @@ class RequestRecord(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Checkpoint(msgspec.Struct, frozen=True, kw_only=True):
-    """A prefix of the output. It only shortens recovery, so any version of it is valid."""
+    """A prefix of the output. A write never replaces it with a shorter one."""
 
     format_version: int = FORMAT_VERSION
     token_ids: list[int]
     pipeline_id: int | None
     cached_token_count: int = 0
     logprobs: list[EncodedLogprobs] = []  # one for each token, if the request has logprobs
+
+
+class Failure(msgspec.Struct, frozen=True):
+    """The error of a background response. It applies until the output exceeds `token_count`."""
+
+    code: str
+    message: str
+    token_count: int
+
+
+class SentTokens(Checkpoint, frozen=True, kw_only=True):
+    """The tokens of a background response, after its checkpoint, that a client may have."""
+
+    first_token_index: int
+    failure: Failure | None = None
+
+    @property
+    def token_count(self) -> int:
+        return self.first_token_index + len(self.token_ids)
+
+
+class StoredProgress(Checkpoint, frozen=True, kw_only=True):
+    """The stored checkpoint, extended by the sent and the recent tokens."""
+
+    checkpoint_token_count: int
+    sent_token_count: int
+    sent_revision: int
+    failure: Failure | None
 
 
 class Outcome(msgspec.Struct, frozen=True, kw_only=True):
@@ -154,13 +179,6 @@ class _Versioned(msgspec.Struct):
     format_version: int
 
 
-@dataclass
-class _Write:
-    request_id: str
-    puts: dict[str, bytes]
-    is_saved: asyncio.Future[bool]
-
-
 def get_choice_id(request_id: str, choice_index: int) -> str:
     """Each choice is stored and computed as a request of its own."""
     return f"{request_id}-{choice_index:02x}" if choice_index else request_id
@@ -171,60 +189,108 @@ def get_write_index_key(request_id: str) -> str:
     return f"{WRITE_INDEX_PREFIX}{request_id[-2:]}/{request_id}"
 
 
+def list_deletion_keys(request_id: str) -> list[str]:
+    """Return the keys that must be absent in each commit that writes the request's tokens."""
+    return [DELETION_PREFIX + request_id] if request_id.startswith(RESPONSE_ID_PREFIX) else []
+
+
 def _decode_version(value: bytes) -> int:
     return msgspec.msgpack.decode(value, type=_Versioned).format_version
 
 
-def _create_size_error(parameter: str, error: CommitTooLargeError) -> ParameterError:
-    return ParameterError(parameter, f"too large for the state store: {error}", "request_too_large")
+def _decode_checkpoint(value: bytes | None) -> Checkpoint:
+    if value is None or _decode_version(value) != FORMAT_VERSION:
+        return Checkpoint(token_ids=[], pipeline_id=None)
+    return msgspec.msgpack.decode(value, type=Checkpoint)
+
+
+def _extend_checkpoint(checkpoint: Checkpoint, run: RecentRun | SentTokens) -> Checkpoint:
+    offset = len(checkpoint.token_ids) - run.first_token_index
+    if not 0 <= offset < len(run.token_ids):
+        return checkpoint
+    return Checkpoint(
+        token_ids=checkpoint.token_ids + run.token_ids[offset:],
+        pipeline_id=run.pipeline_id,
+        cached_token_count=(checkpoint if checkpoint.token_ids else run).cached_token_count,
+        logprobs=checkpoint.logprobs + run.logprobs[offset:] if isinstance(run, SentTokens) else [],
+    )
+
+
+def _create_size_error(parameter: str, cause: str) -> ParameterError:
+    return ParameterError(parameter, f"too large for the state store: {cause}", "request_too_large")
 
 
 class RequestStore:
     def __init__(self, store: Store) -> None:
         self.recent_tokens = RecentTokens(store)
-        self.last_error = "the store is unavailable"  # of the last write that failed
         self._store = store
-        self._urgent_writes: deque[_Write] = deque()
-        self._background_writes: deque[_Write] = deque()
-        self._has_writes = asyncio.Event()
+        self._writer = BatchWriter(store)
         self._outcome_semaphore = asyncio.Semaphore(MAX_CONCURRENT_OUTCOME_COUNT)
+        self._read_timeout_s = -math.inf  # when `try_load_checkpoint` last timed out
+
+    async def save_record(self, record: RequestRecord) -> None:
+        """Raises `StoreUnavailableError`, or `ParameterError` if `record` is too large."""
+        request_id = record.request.request_id
+        puts = {
+            get_write_index_key(request_id): INDEX_VALUE,
+            REQUEST_PREFIX + request_id: msgspec.msgpack.encode(record),
+        }
+        result = await self._writer.queue_write(Write(puts), is_urgent=True)
+        if result == "too_large":
+            raise _create_size_error("body", self._writer.last_error)
+        if result != "saved":
+            raise StoreUnavailableError(f"the request cannot be saved: {self._writer.last_error}")
 
     def save_request(
-        self,
-        request_id: str,
-        *,
-        record: RequestRecord | None = None,
-        checkpoint: Checkpoint | None = None,
-        is_urgent: bool = False,
-    ) -> asyncio.Future[bool]:
-        """Queue an atomic write, which also restarts the request's retention time.
-
-        The future raises `ParameterError` if `record` is too large for the store.
-        """
-        puts = {get_write_index_key(request_id): INDEX_VALUE}
-        if record is not None:
-            puts[REQUEST_PREFIX + request_id] = msgspec.msgpack.encode(record)
+        self, request_id: str, *, checkpoint: Checkpoint | None = None
+    ) -> asyncio.Future[WriteResult]:
+        """Queue a write that restarts the request's retention time, unless it was deleted."""
+        output = None
         if checkpoint is not None:
-            puts[CHECKPOINT_PREFIX + request_id] = msgspec.msgpack.encode(checkpoint)
-        write = _Write(request_id, puts, asyncio.get_running_loop().create_future())
-        (self._urgent_writes if is_urgent else self._background_writes).append(write)
-        self._has_writes.set()
-        return write.is_saved
+            token_count = len(checkpoint.token_ids)
+            output = OutputValue(
+                CHECKPOINT_PREFIX + request_id,
+                msgspec.msgpack.encode(checkpoint),
+                lambda value: token_count >= len(_decode_checkpoint(value).token_ids),
+            )
+        puts = {get_write_index_key(request_id): INDEX_VALUE}
+        return self._writer.queue_write(Write(puts, list_deletion_keys(request_id), output))
 
-    async def propose_outcome(self, request_id: str, proposal: Outcome) -> Outcome:
-        """Store `proposal` unless the request has an outcome, and return the stored outcome."""
+    def save_sent_tokens(self, request_id: str, sent: SentTokens) -> asyncio.Future[WriteResult]:
+        """Queue a write that is refused after the response's cancellation or deletion."""
+
+        def should_replace(value: bytes) -> bool:
+            old = msgspec.msgpack.decode(value, type=SentTokens)
+            return (sent.token_count, bool(sent.failure)) > (old.token_count, bool(old.failure))
+
+        value = msgspec.msgpack.encode(sent)
+        output = OutputValue(SENT_TOKENS_PREFIX + request_id, value, should_replace)
+        absent_keys = [*list_deletion_keys(request_id), CANCELLATION_PREFIX + request_id]
+        puts = {get_write_index_key(request_id): INDEX_VALUE}
+        return self._writer.queue_write(Write(puts, absent_keys, output))
+
+    async def block_sent_tokens(self, request_id: str) -> None:
+        """Refuse each later `save_sent_tokens`, so that a stream cannot starve a cancellation."""
+        keys = [get_write_index_key(request_id), CANCELLATION_PREFIX + request_id]
+        await self._store.commit(dict.fromkeys(keys, INDEX_VALUE))
+
+    async def propose_outcome(
+        self, request_id: str, proposal: Outcome, sent_revision: int
+    ) -> Outcome | None:
+        """Store `proposal` unless the request has an outcome, and return the stored outcome.
+
+        Returns None for a cancellation if the sent tokens have changed since `sent_revision`.
+        """
         try:
             async with asyncio.timeout(OUTCOME_TIMEOUT_S), self._outcome_semaphore:
-                if await self._commit_outcome(request_id, proposal):
+                if await self._commit_outcome(request_id, proposal, sent_revision):
                     return proposal
         except TimeoutError:
             message = f"the outcome of {request_id} was not saved within {OUTCOME_TIMEOUT_S:g} s"
             raise StoreUnavailableError(message) from None
         except CommitTooLargeError as error:
-            raise _create_size_error("max_output_tokens", error) from None
-        if (outcome := await self.load_outcome(request_id)) is None:
-            raise RequestNotFoundError(request_id)
-        return outcome
+            raise _create_size_error("max_output_tokens", str(error)) from None
+        return await self.load_outcome(request_id)
 
     async def load_record(self, request_id: str) -> RequestRecord | None:
         record = await self._load_value(
@@ -246,39 +312,54 @@ class RequestStore:
     async def load_outcome(self, request_id: str) -> Outcome | None:
         return await self._load_value(OUTCOME_PREFIX, request_id, Outcome, FORMAT_VERSION)
 
-    async def load_checkpoint(self, request_id: str) -> Checkpoint:
+    async def load_checkpoint(self, request_id: str) -> StoredProgress:
         """Return the longest prefix of the output that the store has."""
-        entry, runs = await asyncio.gather(
+        sent, sent_revision = SentTokens(first_token_index=0, token_ids=[], pipeline_id=None), 0
+        # In this order, the checkpoint reaches the first of the sent tokens.
+        is_response = request_id.startswith(RESPONSE_ID_PREFIX)
+        if is_response and (entry := await self._store.get(SENT_TOKENS_PREFIX + request_id)):
+            sent = msgspec.msgpack.decode(entry.value, type=SentTokens)
+            sent_revision = entry.revision
+        entry, recent_runs = await asyncio.gather(
             self._store.get(CHECKPOINT_PREFIX + request_id),
             self.recent_tokens.load_runs(request_id),
         )
-        checkpoint = Checkpoint(token_ids=[], pipeline_id=None)
-        if entry is not None and _decode_version(entry.value) == FORMAT_VERSION:
-            checkpoint = msgspec.msgpack.decode(entry.value, type=Checkpoint)
-        for run in sorted(runs, key=lambda run: run.first_token_index):
-            if (
-                0
-                <= (offset := len(checkpoint.token_ids) - run.first_token_index)
-                < len(run.token_ids)
-            ):
-                checkpoint = Checkpoint(
-                    token_ids=checkpoint.token_ids + run.token_ids[offset:],
-                    pipeline_id=run.pipeline_id,
-                    cached_token_count=run.cached_token_count,
-                )
-        return checkpoint
+        checkpoint = _decode_checkpoint(entry.value if entry else None)
+        runs: list[RecentRun | SentTokens] = [sent, *recent_runs]
+        runs.sort(key=lambda run: run.first_token_index)
+        return StoredProgress(
+            **msgspec.structs.asdict(reduce(_extend_checkpoint, runs, checkpoint)),
+            checkpoint_token_count=len(checkpoint.token_ids),
+            sent_token_count=sent.token_count,
+            sent_revision=sent_revision,
+            failure=sent.failure,
+        )
+
+    async def try_load_checkpoint(self, request_id: str) -> StoredProgress | None:
+        """Return None if the store does not answer. The choices of a request share one timeout."""
+        if get_time_s() - self._read_timeout_s > OPTIONAL_READ_TIMEOUT_S:
+            try:
+                with contextlib.suppress(StoreUnavailableError):
+                    async with asyncio.timeout(OPTIONAL_READ_TIMEOUT_S):
+                        return await self.load_checkpoint(request_id)
+            except TimeoutError:
+                self._read_timeout_s = get_time_s()
+        return None
 
     async def delete_request(self, request_id: str, is_finished: bool) -> None:
         """Unless `is_finished`, the cancellation index makes every gateway stop the request."""
         prefixes = [DELETION_PREFIX] if is_finished else [DELETION_PREFIX, CANCELLATION_PREFIX]
         keys = [get_write_index_key(request_id), *(prefix + request_id for prefix in prefixes)]
-        deletes = [p + request_id for p in (REQUEST_PREFIX, CHECKPOINT_PREFIX, OUTCOME_PREFIX)]
+        deletes = [prefix + request_id for prefix in CONTENT_PREFIXES]
+        # A deletion cannot be repeated after its commit, and a gateway can add a run until then.
+        await self.recent_tokens.remove_runs({request_id})
         await self._store.commit(dict.fromkeys(keys, INDEX_VALUE), deletes)
+        await self.recent_tokens.remove_runs({request_id})
 
     async def is_deleted(self, request_id: str) -> bool:
         """Return False if the store does not answer, so that a cached request still resumes."""
         with contextlib.suppress(StoreUnavailableError, TimeoutError):
-            async with asyncio.timeout(DELETION_LOOKUP_TIMEOUT_S):
+            async with asyncio.timeout(OPTIONAL_READ_TIMEOUT_S):
                 return await self._store.get(DELETION_PREFIX + request_id) is not None
         return False
 
@@ -287,14 +368,7 @@ class RequestStore:
         return {key.removeprefix(CANCELLATION_PREFIX) for key in entries}
 
     async def write_forever(self) -> None:
-        """Commit queued writes in groups, so that a burst of requests shares its disk flushes."""
-        while True:
-            await self._has_writes.wait()
-            # A commit spans several iterations of the event loop, which are long under load.
-            if batches := list(islice(iter(self._take_batch, []), MAX_CONCURRENT_COMMIT_COUNT)):
-                await asyncio.gather(*map(self._commit_batch, batches))
-            else:
-                self._has_writes.clear()
+        await self._writer.write_forever()
 
     async def _load_value(
         self, prefix: str, request_id: str, value_type: type[T], max_version: int
@@ -307,56 +381,17 @@ class RequestStore:
             raise ApiError(503, "version_mismatch", message)
         return msgspec.msgpack.decode(entry.value, type=value_type)
 
-    async def _commit_outcome(self, request_id: str, outcome: Outcome) -> bool:
+    async def _commit_outcome(self, request_id: str, outcome: Outcome, sent_revision: int) -> bool:
         record_key, outcome_key = REQUEST_PREFIX + request_id, OUTCOME_PREFIX + request_id
         # Expiry deletes the outcome with the record, and must not permit a second outcome.
         if (record_entry := await self._store.get(record_key)) is None:
-            return False
+            raise RequestNotFoundError(request_id)
         puts = {
             get_write_index_key(request_id): INDEX_VALUE,
             outcome_key: msgspec.msgpack.encode(outcome),
         }
+        revisions = {record_key: record_entry.revision, outcome_key: 0}
         if outcome.is_cancelled:
             puts[CANCELLATION_PREFIX + request_id] = INDEX_VALUE
-        revisions = {record_key: record_entry.revision, outcome_key: 0}
+            revisions[SENT_TOKENS_PREFIX + request_id] = sent_revision
         return await self._store.commit(puts, expected_revisions=revisions) is not None
-
-    async def _commit_batch(self, batch: list[_Write]) -> None:
-        try:
-            await self._store.commit({k: v for write in batch for k, v in write.puts.items()})
-            is_saved = True
-        except (StoreUnavailableError, CommitTooLargeError) as error:
-            if isinstance(error, CommitTooLargeError) and len(batch) == 1:
-                self._handle_oversized_write(batch[0], error)
-                return
-            logger.warning("cannot save %d requests or checkpoints: %s", len(batch), error)
-            is_saved, self.last_error = False, str(error)
-            # The queued requests are refused now instead of after one timeout per batch.
-            batch.extend(self._urgent_writes)
-            self._urgent_writes.clear()
-        for write in batch:
-            if not write.is_saved.done():
-                write.is_saved.set_result(is_saved)
-
-    def _handle_oversized_write(self, write: _Write, error: CommitTooLargeError) -> None:
-        if write.puts.pop(CHECKPOINT_PREFIX + write.request_id, None) is not None:
-            self._background_writes.append(write)  # it must still restart the retention time
-        elif write.is_saved.done():
-            return
-        elif REQUEST_PREFIX + write.request_id in write.puts:
-            write.is_saved.set_exception(_create_size_error("body", error))
-        else:
-            write.is_saved.set_result(False)
-
-    def _take_batch(self) -> list[_Write]:
-        batch: list[_Write] = []
-        operation_count = size_bytes = 0
-        for queue in (self._urgent_writes, self._background_writes):
-            while queue:
-                operation_count += len(queue[0].puts)
-                size_bytes += sum(map(len, queue[0].puts.values()))
-                is_full = operation_count > MAX_COMMIT_OPERATIONS or size_bytes > MAX_BATCH_BYTES
-                if batch and is_full:
-                    return batch
-                batch.append(queue.popleft())
-        return batch

@@ -1,0 +1,141 @@
+"""What a gateway stores of a background response before a client sees it.
+
+Any other request can be computed again up to its end. A cancelled response ends with the tokens
+that the cancelling gateway finds, so each token is stored before it is sent.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import math
+
+from layerpool.environment import get_time_s
+from layerpool.gateway.http import ApiError
+from layerpool.gateway.metrics import Metrics
+from layerpool.gateway.requests.generation import Generation
+from layerpool.gateway.requests.request_store import RequestStore
+from layerpool.store.interface import StoreUnavailableError
+
+RETRY_INTERVAL_S = 0.5
+MIN_SAVE_INTERVAL_S = 0.1  # of one response
+MAX_SAVED_VALUES_PER_S = 100_000  # tokens and log probabilities of all responses: about 0.6 MB/s
+SAVE_OVERHEAD_VALUE_COUNT = 50
+# The timeout of a save counts intervals, so that a suspension of the process does not expire it.
+SAVE_POLL_INTERVAL_S, SAVE_TIMEOUT_INTERVAL_COUNT = 0.1, 20
+
+
+class BackgroundResponses:
+    def __init__(self, requests: RequestStore, metrics: Metrics, stall_timeout_s: float) -> None:
+        self._requests = requests
+        self._metrics = metrics
+        self._stall_timeout_s = stall_timeout_s
+        self._save_tasks: dict[Generation, asyncio.Task[None]] = {}
+        self._next_save_s = -math.inf
+
+    async def save_tokens(self, generation: Generation, token_count: int) -> bool:
+        """Store the first `token_count` tokens and any failure. Returns False after a timeout."""
+        interval_count = 0
+        while not generation.is_sendable(token_count):
+            if generation.is_save_refused:  # by a cancellation or a deletion
+                await self.wait_for_outcome(generation)
+            elif interval_count == SAVE_TIMEOUT_INTERVAL_COUNT:
+                return False
+            else:
+                await asyncio.wait([self.start_save(generation)], timeout=SAVE_POLL_INTERVAL_S)
+                interval_count += get_time_s() >= generation.sent_save_s
+        return True
+
+    async def confirm_tokens(self, generation: Generation, token_count: int) -> None:
+        """Wait until a stream may send `token_count` tokens, or the response has an outcome.
+
+        While the store accepts no writes, a stream continues with unsaved tokens. That needs a new
+        token or the output's end: an isolated gateway's client may cancel through another one.
+        """
+        if not generation.is_store_bypassed and not await self.save_tokens(generation, token_count):
+            known_count = len(generation.token_ids)
+            while generation.is_running and len(generation.token_ids) == known_count:
+                if generation.is_sendable(token_count) or generation.is_save_refused:
+                    break
+                await asyncio.wait([self.start_save(generation)], timeout=SAVE_POLL_INTERVAL_S)
+            generation.is_store_bypassed = not generation.is_sendable(token_count)
+        if generation.is_save_refused:
+            await self.wait_for_outcome(generation)
+        elif generation.is_store_bypassed:
+            generation.bypassed_token_count = max(generation.bypassed_token_count, token_count)
+            self.start_save(generation)
+
+    def start_save(self, generation: Generation) -> asyncio.Task[None]:
+        if generation not in self._save_tasks:
+            self._save_tasks[generation] = asyncio.create_task(self._save_sent_tokens(generation))
+        return self._save_tasks[generation]
+
+    async def decide_outcome(self, generation: Generation) -> None:
+        """End a response: as finished if it is complete, otherwise as cancelled.
+
+        An outcome that any gateway has stored earlier takes precedence.
+        """
+        request_id = generation.request_id
+        while generation.outcome is None:
+            sent_revision = 0
+            if not generation.is_complete:
+                progress = await self._requests.load_checkpoint(request_id)
+                generation.restore_checkpoint(progress)
+                sent_revision = progress.sent_revision
+            proposal = generation.propose_outcome()
+            outcome = await self._requests.propose_outcome(request_id, proposal, sent_revision)
+            if outcome is None:  # another gateway has sent further tokens
+                await self._requests.block_sent_tokens(request_id)
+                continue
+            if outcome is proposal and outcome.is_cancelled:
+                self._metrics.record_stream_error("cancelled")
+            generation.apply_outcome(outcome)
+
+    async def wait_for_outcome(self, generation: Generation) -> None:
+        """Repeat `decide_outcome` for up to `stall_timeout_s`, or raise `ApiError`."""
+        deadline_s = get_time_s() + self._stall_timeout_s
+        while generation.outcome is None:
+            try:
+                await self.decide_outcome(generation)
+            except StoreUnavailableError as error:
+                if get_time_s() > deadline_s:
+                    raise ApiError(503, "store_unavailable", str(error)) from None
+                await asyncio.sleep(RETRY_INTERVAL_S)
+
+    def close(self) -> None:
+        for task in self._save_tasks.values():
+            task.cancel()
+
+    async def _save_sent_tokens(self, generation: Generation) -> None:
+        """Repeat the write until the store answers, or for `stall_timeout_s`."""
+        try:
+            await self._wait_for_rate_limit(generation)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(self._stall_timeout_s):
+                    while not await self._try_save(generation):
+                        await asyncio.sleep(RETRY_INTERVAL_S)
+        finally:
+            del self._save_tasks[generation]
+
+    async def _wait_for_rate_limit(self, generation: Generation) -> None:
+        unsaved_count = len(generation.token_ids) - generation.saved_token_count
+        value_count = max(unsaved_count, 0) * generation.record.request.values_per_token
+        duration_s = (SAVE_OVERHEAD_VALUE_COUNT + value_count) / MAX_SAVED_VALUES_PER_S
+        start_s = max(get_time_s(), self._next_save_s)
+        self._next_save_s = start_s + duration_s
+        generation.sent_save_s = max(start_s, generation.sent_save_s + MIN_SAVE_INTERVAL_S)
+        await asyncio.sleep(generation.sent_save_s - get_time_s())
+
+    async def _try_save(self, generation: Generation) -> bool:
+        sent = generation.create_sent_tokens()
+        result = await self._requests.save_sent_tokens(generation.request_id, sent)
+        if result == "refused":
+            generation.is_save_refused = True
+        elif result in ("saved", "superseded"):
+            generation.sent_token_count = max(generation.sent_token_count, sent.token_count)
+            generation.saved_failure, generation.is_store_bypassed = sent.failure, False
+            if sent.failure and result == "saved":
+                self._metrics.record_stream_error(sent.failure.code)
+        else:
+            return False
+        return True
