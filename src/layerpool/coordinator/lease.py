@@ -16,6 +16,7 @@ LEASE_TTL_S = 3
 CLOCK_DRIFT_MARGIN_S = 0.1
 RENEWAL_INTERVAL_S = 0.3
 LAPSE_MARGIN_S = 2.0
+WARNING_INTERVAL_S = 60.0
 
 LeaseCondition = Callable[[], Awaitable[dict[str, int] | None]]
 """Returns the revisions on which a registration depends, or None to refuse the registration."""
@@ -55,6 +56,7 @@ class Lease:
         return lease_id if revision else 0
 
     async def maintain_forever(self) -> None:
+        next_warning_s = 0.0
         while True:
             sent_s = get_boot_time_s()  # the store starts its timer later, so it expires later
             try:
@@ -67,5 +69,7 @@ class Lease:
                 if self.lease_id:
                     self._expiry_s = sent_s + LEASE_TTL_S - CLOCK_DRIFT_MARGIN_S
             except StoreUnavailableError as error:
-                logger.debug("cannot renew the lease: %s", error)
+                if self.has_lapsed and sent_s >= next_warning_s:
+                    logger.warning("cannot renew the lease: %s", error)
+                    next_warning_s = sent_s + WARNING_INTERVAL_S
             await asyncio.sleep(max(sent_s + RENEWAL_INTERVAL_S - get_boot_time_s(), 0.02))

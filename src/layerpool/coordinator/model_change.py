@@ -25,7 +25,8 @@ from layerpool.coordinator.control_state import (
 )
 from layerpool.coordinator.model_source import open_or_import_model, pin_source
 from layerpool.coordinator.policy import POLICY_KEY, ModelIdentity, PolicyCache, PoolPolicy
-from layerpool.coordinator.state import POLICY_FILE_NAME, SQLITE_FILE_NAME, read_coordinator_state
+from layerpool.coordinator.pool_store import open_pool_store
+from layerpool.coordinator.state import POLICY_FILE_NAME, read_coordinator_state
 from layerpool.errors import LayerpoolError
 from layerpool.gateway.requests.request_store import INDEX_VALUE, MODEL_CHANGE_KEY
 from layerpool.models.directory import ModelDirectory
@@ -34,7 +35,6 @@ from layerpool.protocol.plans import PoolLayout
 from layerpool.security.files import decode_document
 from layerpool.security.rpc import CoordinatorUnavailableError
 from layerpool.store.interface import Store, StoreUnavailableError
-from layerpool.store.sqlite import SqliteStore
 
 POLL_INTERVAL_S = 0.1
 LOAD_RETRY_DELAY_S = 10.0
@@ -63,7 +63,7 @@ async def request_model_change(data_directory: Path, source: str) -> ModelIdenti
     except CoordinatorUnavailableError:
         if state.store_kind != "sqlite":
             raise
-        async with SqliteStore(data_directory / SQLITE_FILE_NAME) as store:
+        async with open_pool_store(data_directory) as store:
             policies = PolicyCache(data_directory / POLICY_FILE_NAME)
             await policies.update_policy(store, lambda policy: policy.change_model(model, source))
     return model

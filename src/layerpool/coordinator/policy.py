@@ -150,6 +150,7 @@ class PolicyCache:
         self._saved_policy = self.current = read_coordinator_file(path, PoolPolicy, remedy)
         self._revision = 0
         self._save_lock = asyncio.Lock()
+        self._has_save_failed = False
 
     def get_revoked_certificates(self) -> RevokedCertificates:
         return self.current.get_revoked_certificates() if self.current else RevokedCertificates()
@@ -163,6 +164,7 @@ class PolicyCache:
     async def refresh_forever(self, store: Store) -> None:
         while True:
             await asyncio.sleep(REFRESH_INTERVAL_S)
+            await self._save_policy()  # repeats a failed write, also without the store
             with contextlib.suppress(StoreUnavailableError):
                 await self.refresh_policy(store)
 
@@ -192,10 +194,17 @@ class PolicyCache:
         if revision < self._revision:
             return
         self.current, self._revision = policy, revision
+        await self._save_policy()
+
+    async def _save_policy(self) -> None:
         async with self._save_lock:
-            if policy is self.current and policy != self._saved_policy:
-                try:
-                    await asyncio.to_thread(write_document, self._path, policy)
-                except OSError as error:
+            if (policy := self.current) is None or policy == self._saved_policy:
+                return
+            try:
+                await asyncio.to_thread(write_document, self._path, policy)
+            except OSError as error:
+                if not self._has_save_failed:
                     logger.warning("cannot write %s", describe_disk_error(error, self._path))
-                self._saved_policy = policy
+                self._has_save_failed = True
+            else:
+                self._saved_policy, self._has_save_failed = policy, False

@@ -169,11 +169,11 @@ async def _maintain_access_file(
     path = Path(config.data_directory) / ACCESS_FILE_NAME
     saved = read_access_file(path.parent)
     api_key, admin_key = (saved.api_key, saved.admin_key) if saved else (None, None)
-    if saved is None and node.state.is_creator:
+    if saved is None and not node.is_joining:
         api_key = await retry_until_available(lambda: api_keys.create_key("default"))
         admin_key = await retry_until_available(lambda: api_keys.create_key("admin", is_admin=True))
     url = get_api_url(config, node.address.host)
-    is_reported = False
+    is_reported = has_write_failed = False
     while True:
         if node.policies.is_revoked(node.credentials.identity):
             raise LayerpoolError(f"coordinator {node.credentials.identity.name} is revoked")
@@ -183,8 +183,11 @@ async def _maintain_access_file(
             try:
                 await asyncio.to_thread(write_document, path, access)
             except OSError as error:
-                logger.error("cannot write %s", describe_disk_error(error, path))
-            saved = access
+                if not has_write_failed:
+                    logger.error("cannot write %s", describe_disk_error(error, path))
+                has_write_failed = True
+            else:
+                saved, has_write_failed = access, False
         if not is_reported:
             report_ready(access, path)
             is_reported = True

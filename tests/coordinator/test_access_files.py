@@ -1,0 +1,67 @@
+"""policy.json and access.json recover from a failed write, and from the loss of a disk."""
+
+import errno
+import shutil
+import sys
+
+import msgspec
+
+from layerpool.coordinator.policy import POLICY_KEY, PolicyCache, PoolPolicy
+from layerpool.store.sqlite import SqliteStore
+from layerpool.transport.tasks import run_in_background
+from tests.coordinator.cluster import wait_until
+from tests.coordinator.command_pool import CommandPool
+
+FAIL_FIRST_ACCESS_WRITE = """
+import errno
+from layerpool.cli.main import main
+from layerpool.coordinator import process
+
+def fail_write(*arguments, write_document=process.write_document):
+    process.write_document = write_document
+    raise OSError(errno.ENOSPC, "No space left on device")
+
+process.write_document = fail_write
+main()
+"""
+
+
+async def test_failed_write_of_the_policy_is_repeated_without_the_store(tmp_path, monkeypatch):
+    def fail_write(*arguments):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    path = tmp_path / "policy.json"
+    policies = PolicyCache(path)
+    async with SqliteStore(tmp_path / "store.sqlite") as store:
+        await store.commit({POLICY_KEY: msgspec.json.encode(PoolPolicy("model", "digest", []))})
+        await policies.refresh_policy(store)
+        with monkeypatch.context() as patch:
+            patch.setattr("layerpool.coordinator.policy.write_document", fail_write)
+            await policies.update_policy(store, lambda policy: policy.revoked_nodes.update(desk=0))
+    async with run_in_background(policies.refresh_forever(store)):
+        await wait_until(lambda: "desk" in PolicyCache(path).current.revoked_nodes)
+
+
+def test_failed_write_of_the_first_keys_is_repeated(tmp_path, tiny_model_path):
+    with CommandPool(tmp_path, (sys.executable, "-c", FAIL_FIRST_ACCESS_WRITE)) as pool:
+        pool.start_coordinator(0, tiny_model_path)
+        pool.wait_for_log("c0", "cannot write")
+        pool.wait_until((tmp_path / "c0/access.json").exists)
+        pool.send_request("/admin/keys", pool.read_access()["admin_key"])
+
+
+def test_joined_coordinator_replaces_a_lost_admin_key(tmp_path, tiny_model_path):
+    with CommandPool(tmp_path) as pool:
+        pool.start_coordinator(0, tiny_model_path, "--replicated")
+        pool.wait_for_log("c0", "Serving at")
+        options = ("--join", pool.read_access()["coordinator_token"])
+        pool.start_coordinator(1, tiny_model_path, *options)
+        pool.wait_for_log("c1", "Serving at")
+        assert pool.read_access("c1")["admin_key"] is None
+        pool.kill_nodes("c1")
+        (tmp_path / "c1/access.json").unlink()
+        pool.start_coordinator(1, tiny_model_path, *options)
+        pool.wait_for_log("c1", "Serving at")
+        pool.wait_for_status(pool.read_access("c1")["admin_key"], lambda status: True)
+    for path in tmp_path.glob("c?/etcd"):  # each holds 128 MB of preallocated logs
+        shutil.rmtree(path, ignore_errors=True)
