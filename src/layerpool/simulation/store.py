@@ -134,6 +134,9 @@ class StoreClient:
             lambda: self._server.commit(puts, deletes, expected_revisions, lease_id)
         )
 
+    def reserve_space(self, size_bytes: int) -> None:
+        """The simulated store has no size limit."""
+
     async def grant_lease(self, ttl_s: int) -> int:
         return await self._call_server(lambda: self._server.grant_lease(ttl_s))
 

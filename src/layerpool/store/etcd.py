@@ -4,13 +4,17 @@ from __future__ import annotations
 
 import asyncio
 import base64
+import contextlib
 import itertools
 import secrets
 import sys
 from collections.abc import AsyncIterator, Mapping, Sequence
 
+from layerpool.store.capacity import MAX_QUOTA_BYTES, MEASUREMENT_INTERVAL_S, StoreCapacity
 from layerpool.store.etcd_client import (
     CALL_TIMEOUT_S,
+    READ_HEDGE_DELAYS_S,
+    VALUE_READ_REPEAT_DELAY_S,
     WRITE_HEDGE_DELAYS_S,
     EtcdClient,
     EtcdError,
@@ -29,11 +33,24 @@ MAX_CONCURRENT_COMMITS = 16  # each needs a connection, and a burst of handshake
 PAGE_ENTRY_COUNT = 256
 MAX_CONCURRENT_READS = 4
 READ_BATCH_KEY_COUNT = 64
+# etcd can neither limit a response's bytes nor report a value's size.
+READ_BATCH_BYTES = 2**22  # as estimated from the previous responses
+INITIAL_VALUE_BYTES = 2**20
+COPY_BATCH_KEY_COUNT = 4
+MIN_KEY_PAGE_ENTRY_COUNT = 32  # etcd loads the values of such a page too
+MAX_KEY_PAGE_COUNT = 512  # for each page, etcd visits all remaining keys
+MAX_COPY_PASS_COUNT = 30
+MEASUREMENTS_PER_QUOTA_READ = 60
 STALE_MARKER_AGE = 100_000  # revisions
 
+_COMPACTED = "required revision has been compacted"
 _LEASE_NOT_FOUND = "requested lease not found"
 # The first is etcd's check; gRPC's comes earlier for a request that is over 512 KiB too large.
 _SIZE_ERRORS = ("request is too large", "received message larger than max")
+
+
+class _CompactedError(StoreUnavailableError):
+    """etcd no longer has the revision at which a read of several requests began."""
 
 
 class EtcdStore:
@@ -53,6 +70,8 @@ class EtcdStore:
         self._free_markers: asyncio.LifoQueue[str] = asyncio.LifoQueue()
         self._queued_reads: dict[asyncio.Future[Entry | None], str] = {}
         self._read_tasks: set[asyncio.Task[None]] = set()
+        self._size_estimates: dict[str, int] = {}  # of one value, by `_get_parent_key`
+        self._capacity = StoreCapacity("compact an existing etcd cluster or raise its quota")
         client_id = secrets.token_hex(8)
         for index in range(MAX_CONCURRENT_COMMITS):
             marker = f"{self._marker_prefix}{client_id}/{index}"
@@ -63,6 +82,8 @@ class EtcdStore:
         future: asyncio.Future[Entry | None] = asyncio.get_running_loop().create_future()
         self._queued_reads[future] = key
         self._read_tasks = {task for task in self._read_tasks if not task.done()}
+        if not self._read_tasks:
+            self._size_estimates.clear()
         if len(self._read_tasks) < MAX_CONCURRENT_READS:
             self._read_tasks.add(asyncio.create_task(self._read_queued_keys()))
         try:
@@ -72,15 +93,30 @@ class EtcdStore:
 
     async def get_prefix(self, prefix: str, limit: int = 0) -> dict[str, Entry]:
         entries: dict[str, Entry] = {}
-        async for items in self._read_range_pages(prefix, limit):
+        async for items, _ in self._read_range_pages(prefix, limit):
             entries.update(self._decode_entries(items))
         return entries
 
     async def read_pages(self) -> AsyncIterator[Page]:
-        """Yield all values without a lease, as of one revision."""
-        async for items in self._read_range_pages("", 0):
-            entries = self._decode_entries([item for item in items if "lease" not in item])
-            yield {key: entry.value for key, entry in entries.items()}
+        """Yield pages whose sum has all values without a lease, as of one revision.
+
+        If etcd compacts that revision, the next pass yields the differences to a later one.
+        """
+        copied: dict[str, int] = {}  # the revision of each yielded value
+        for _ in range(MAX_COPY_PASS_COUNT):
+            with contextlib.suppress(_CompactedError):
+                current, revision = await self._list_revisions()
+                if deleted_keys := copied.keys() - current.keys():
+                    yield dict.fromkeys(deleted_keys)
+                    copied = {key: copied[key] for key in copied if key in current}
+                keys = [key for key in current if copied.get(key) != current[key]]
+                for start in range(0, len(keys), COPY_BATCH_KEY_COUNT):
+                    batch = keys[start : start + COPY_BATCH_KEY_COUNT]
+                    entries = await self._read_keys(batch, revision)
+                    yield {key: entries[key].value for key in batch}
+                    copied.update({key: current[key] for key in batch})
+                return
+        raise StoreUnavailableError(f"etcd was compacted {MAX_COPY_PASS_COUNT} times in one copy")
 
     async def commit(
         self,
@@ -109,6 +145,21 @@ class EtcdStore:
             return await self._commit_once(marker, conditions, operations)
         finally:
             self._free_markers.put_nowait(marker)
+
+    def reserve_space(self, size_bytes: int) -> None:
+        self._capacity.reserve_space(size_bytes)
+
+    async def measure_capacity_forever(self) -> None:
+        """Supply the sizes on which `reserve_space` decides."""
+        quota_bytes, measurement_count = MAX_QUOTA_BYTES, 0
+        while True:
+            with contextlib.suppress(StoreUnavailableError):
+                status = await self._client.call("maintenance/status", {})
+                if measurement_count % MEASUREMENTS_PER_QUOTA_READ == 0:
+                    quota_bytes = await self._client.get_quota_bytes() or quota_bytes
+                self._capacity.record_measurement(int(status.get("dbSizeInUse", 0)), quota_bytes)
+                measurement_count += 1
+            await asyncio.sleep(MEASUREMENT_INTERVAL_S)
 
     async def grant_lease(self, ttl_s: int) -> int:
         lease_id = secrets.randbits(62) + 1  # chosen here, so that a retry grants no second lease
@@ -152,37 +203,87 @@ class EtcdStore:
         await self._client.close()
 
     async def _read_queued_keys(self) -> None:
-        while batch := dict(itertools.islice(self._queued_reads.items(), READ_BATCH_KEY_COUNT)):
-            for future in batch:
-                del self._queued_reads[future]
-            ranges = [{"request_range": {"key": self._encode_key(key)}} for key in batch.values()]
+        while batch := self._take_read_batch():
             try:
-                response = await self._client.call("kv/txn", {"success": ranges})
+                entries = await self._read_keys(list(dict.fromkeys(batch.values())))
             except StoreUnavailableError as error:
+                self._size_estimates.clear()
                 # The queued reads fail now instead of after one timeout per batch.
                 for future in (*batch, *self._queued_reads):
                     if not future.done():
                         future.set_exception(error)
                 continue
-            for (future, key), result in zip(batch.items(), response["responses"], strict=True):
+            estimates = {_get_parent_key(k): self._estimate_size(k) // 4 for k in batch.values()}
+            for key, entry in entries.items():
+                parent_key = _get_parent_key(key)
+                estimates[parent_key] = max(estimates[parent_key], len(entry.value))
+            self._size_estimates.update(estimates)
+            for future, key in batch.items():
                 if not future.done():
-                    items = result["response_range"].get("kvs", [])
-                    future.set_result(self._decode_entries(items).get(key))
+                    future.set_result(entries.get(key))
 
-    async def _read_range_pages(self, prefix: str, limit: int) -> AsyncIterator[list[Json]]:
-        """Read at one revision, in pages, so that a hedged attempt repeats only one page."""
-        request = _create_prefix_range(self._data_prefix + prefix)
+    def _estimate_size(self, key: str) -> int:
+        return self._size_estimates.get(_get_parent_key(key), INITIAL_VALUE_BYTES)
+
+    def _take_read_batch(self) -> dict[asyncio.Future[Entry | None], str]:
+        batch, size_bytes = {}, 0
+        for future in list(itertools.islice(self._queued_reads, READ_BATCH_KEY_COUNT)):
+            batch[future] = self._queued_reads.pop(future)
+            size_bytes += self._estimate_size(batch[future])
+            if size_bytes >= READ_BATCH_BYTES:
+                break
+        return batch
+
+    async def _read_keys(self, keys: list[str], revision: int = 0) -> dict[str, Entry]:
+        """`revision` 0 is the current one."""
+        ranges = [
+            {"request_range": {"key": self._encode_key(k), "revision": revision}} for k in keys
+        ]
+        results = (await self._call_read("kv/txn", {"success": ranges}))["responses"]
+        return self._decode_entries(
+            [i for r in results for i in r["response_range"].get("kvs", [])]
+        )
+
+    async def _list_revisions(self) -> tuple[dict[str, int], int]:
+        """Return the revision of each key without a lease, and that of the store."""
+        revisions, store_revision = {}, 0
+        async for items, revision in self._read_range_pages("", 0, is_keys_only=True):
+            entries = self._decode_entries([item for item in items if "lease" not in item])
+            revisions.update({key: entry.revision for key, entry in entries.items()})
+            store_revision = revision
+        return revisions, store_revision
+
+    async def _read_range_pages(
+        self, prefix: str, limit: int, is_keys_only: bool = False
+    ) -> AsyncIterator[tuple[list[Json], int]]:
+        """Yield pages and their common revision. A hedged attempt repeats only one page."""
+        request = {**_create_prefix_range(self._data_prefix + prefix), "keys_only": is_keys_only}
         remaining_count = limit or sys.maxsize
+        entry_count = MIN_KEY_PAGE_ENTRY_COUNT if is_keys_only else PAGE_ENTRY_COUNT
         while remaining_count:
-            request["limit"] = min(remaining_count, PAGE_ENTRY_COUNT)
-            response = await self._client.call("kv/range", request)
+            request["limit"] = min(remaining_count, entry_count)
+            response = await self._call_read("kv/range", request)
             items = response.get("kvs", [])
-            yield items
+            yield items, request.setdefault("revision", int(response["header"]["revision"]))
             if not response.get("more"):
                 return
             remaining_count -= len(items)
-            request.setdefault("revision", response["header"]["revision"])
+            if is_keys_only:
+                entry_count = max(entry_count, int(response["count"]) // MAX_KEY_PAGE_COUNT)
             request["key"] = encode_base64(base64.b64decode(items[-1]["key"]) + b"\0")
+
+    async def _call_read(self, path: str, body: Json) -> Json:
+        async def post_request(endpoint: str) -> Json:
+            try:
+                return await self._client.post(endpoint, path, body)
+            except EtcdError as error:
+                if _COMPACTED in str(error):
+                    raise _CompactedError(str(error)) from error
+                raise
+
+        return await self._client.run_attempts(
+            post_request, READ_HEDGE_DELAYS_S, VALUE_READ_REPEAT_DELAY_S
+        )
 
     async def _commit_once(
         self, marker: str, conditions: list[Json], operations: list[Json]
@@ -238,6 +339,10 @@ class EtcdStore:
             )
             for item in items
         }
+
+
+def _get_parent_key(key: str) -> str:
+    return key.rpartition("/")[0]
 
 
 def _create_prefix_range(prefix: str) -> Json:

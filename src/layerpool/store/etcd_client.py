@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import asyncio
 import base64
+import contextlib
 import ipaddress
 import itertools
+import re
 import ssl
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, TypeVar
@@ -24,8 +26,11 @@ RETRY_DELAY_S = 0.05
 # election. The last one repeats, and limits the extra load on a cluster that is merely slow.
 READ_HEDGE_DELAYS_S = (0.25, 0.25, 0.25, 0.25, 0.25, 0.5, 1.0)
 WRITE_HEDGE_DELAYS_S = (0.6, 0.6, 2.0)
+# A member that is still sending a large response would only be slowed by a second request for it.
+VALUE_READ_REPEAT_DELAY_S = 2.0
 
 _HEADERS = {"Grpc-Metadata-hasleader": "true"}  # a member without a leader fails at once
+_QUOTA_PATTERN = re.compile(rb"^etcd_server_quota_backend_bytes ([1-9]\S*)$", re.MULTILINE)
 
 T = TypeVar("T")
 Json = dict[str, Any]
@@ -68,6 +73,18 @@ class EtcdClient:
     async def get_versions(self, endpoint: str, timeout_s: float) -> Json:
         return await self._send_request("GET", endpoint, "version", None, {}, timeout_s)
 
+    async def get_quota_bytes(self) -> int | None:
+        """Return `--quota-backend-bytes`, or None if no endpoint's metrics state it."""
+        for endpoint in self._get_endpoints():
+            with contextlib.suppress(aiohttp.ClientError, OSError):
+                async with (
+                    asyncio.timeout(CALL_TIMEOUT_S),
+                    self._session.get(f"{endpoint}/metrics", allow_redirects=False) as response,
+                ):
+                    if match := _QUOTA_PATTERN.search(await response.read()):
+                        return int(float(match[1]))
+        return None
+
     async def _send_request(
         self,
         method: str,
@@ -103,11 +120,13 @@ class EtcdClient:
         self,
         attempt: Callable[[str], Awaitable[T]],
         hedge_delays_s: Sequence[float] = READ_HEDGE_DELAYS_S,
+        repeat_delay_s: float = 0.0,
     ) -> T:
         """Return the first result of `attempt`, which must be idempotent, on any endpoint.
 
         A slow attempt is not abandoned when the next one starts: a frozen member costs one hedge
-        delay, and a large response still completes.
+        delay, and a large response still completes. An endpoint with an unanswered attempt gets
+        no other one for `repeat_delay_s`.
         """
         endpoints = sorted(self._get_endpoints(), key=lambda url: url != self._preferred_endpoint)
         delays_s = itertools.chain(hedge_delays_s, itertools.repeat(hedge_delays_s[-1]))
@@ -115,10 +134,13 @@ class EtcdClient:
         deadline_s = loop.time() + CALL_TIMEOUT_S
         running: dict[asyncio.Future[T], str] = {}
         errors: dict[str, str] = {}
+        repeat_times_s: dict[str, float] = {}
         try:
             for index in itertools.count():
                 endpoint = endpoints[index % len(endpoints)]
-                running[asyncio.ensure_future(attempt(endpoint))] = endpoint
+                if loop.time() >= repeat_times_s.get(endpoint, 0.0):
+                    running[asyncio.ensure_future(attempt(endpoint))] = endpoint
+                    repeat_times_s[endpoint] = loop.time() + repeat_delay_s
                 timeout_s = min(next(delays_s), deadline_s - loop.time())
                 done, _ = await asyncio.wait(
                     running, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED
@@ -127,6 +149,7 @@ class EtcdClient:
                     delays_s = itertools.chain([timeout_s], delays_s)  # it did not elapse
                 for future in done:
                     endpoint = running.pop(future)
+                    repeat_times_s.pop(endpoint, None)
                     try:
                         result = future.result()
                     except EtcdError as error:

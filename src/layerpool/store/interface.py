@@ -41,6 +41,9 @@ class Store(Protocol):
         With `lease_id`, the keys in `puts` are deleted when that lease ends.
         """
 
+    def reserve_space(self, size_bytes: int) -> None:
+        """Raise `StoreUnavailableError` if the store is too full for a new request of that size."""
+
     async def grant_lease(self, ttl_s: int) -> int: ...
 
     async def renew_lease(self, lease_id: int) -> bool:

@@ -7,6 +7,7 @@ import contextlib
 import itertools
 import logging
 import os
+import shutil
 import sqlite3
 import sys
 import time
@@ -18,6 +19,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from layerpool.errors import LayerpoolError
+from layerpool.store.capacity import MEASUREMENT_INTERVAL_S, StoreCapacity
 from layerpool.store.interface import Entry, Page, StoreUnavailableError
 from layerpool.store.validation import (
     EMPTY_MAPPING,
@@ -101,6 +103,8 @@ class SqliteStore:
         self._ended_lease_ids: set[int] = set()  # their keys are not yet deleted
         self._lease_ids = itertools.count(time.time_ns())
         self._is_closed = False
+        self._capacity = StoreCapacity("free space on the coordinator's disk")
+        self._next_measurement_s = 0.0
         self._wal_truncation_s = time.monotonic()
 
     async def __aenter__(self) -> SqliteStore:
@@ -191,6 +195,9 @@ class SqliteStore:
             return revision
 
         return await self._submit_operation(apply_commit, is_write=True)
+
+    def reserve_space(self, size_bytes: int) -> None:
+        self._capacity.reserve_space(size_bytes)
 
     async def grant_lease(self, ttl_s: int) -> int:
         lease_id = next(self._lease_ids)
@@ -316,7 +323,22 @@ class SqliteStore:
                     operation.error = error
         if time.monotonic() - self._wal_truncation_s >= WAL_TRUNCATION_INTERVAL_S:
             self._truncate_wal()
+        if time.monotonic() >= self._next_measurement_s:
+            self._measure_capacity()
         return is_committed
+
+    def _measure_capacity(self) -> None:
+        """The quota is the size that the file could reach on its disk."""
+        self._next_measurement_s = time.monotonic() + MEASUREMENT_INTERVAL_S
+        with contextlib.suppress(OSError, sqlite3.Error):  # commits report these
+            page_bytes, page_count, free_page_count = (
+                self._connection.execute(f"PRAGMA {name}").fetchone()[0]
+                for name in ("page_size", "page_count", "freelist_count")
+            )
+            self._capacity.record_measurement(
+                (page_count - free_page_count) * page_bytes,
+                page_count * page_bytes + shutil.disk_usage(self._path.parent).free,
+            )
 
     def _check_file_exists(self) -> None:
         """SQLite would acknowledge writes to a deleted file, which a restart then loses."""
