@@ -9,14 +9,33 @@ import aiohttp
 
 FIREFOX = shutil.which("firefox-esr") or shutil.which("firefox")
 TIMEOUT_S = 120
+KEY_VALUES = {"\n": "\ue007", "Shift": "\ue008", "Control": "\ue009"}
 
 
 class FirefoxError(Exception):
     pass
 
 
+class FirefoxKeyboard:
+    """Has the methods of Playwright's keyboard."""
+
+    def __init__(self, page):
+        self._page = page
+
+    async def type(self, text):
+        for character in text:
+            await self.press(character)
+
+    async def press(self, combination):
+        values = [KEY_VALUES.get(key, key) for key in combination.split("+")]
+        actions = [{"type": "keyDown", "value": value} for value in values]
+        actions += [{"type": "keyUp", "value": value} for value in reversed(values)]
+        await self._page.perform_actions({"type": "key", "id": "keyboard", "actions": actions})
+
+
 class FirefoxPage:
     def __init__(self, socket):
+        self.keyboard = FirefoxKeyboard(self)
         self._socket = socket
         self._context = None
 
@@ -35,6 +54,9 @@ class FirefoxPage:
         await self.send_command(
             "browsingContext.navigate", context=self._context, url=url, wait="complete"
         )
+
+    async def perform_actions(self, source):
+        await self.send_command("input.performActions", context=self._context, actions=[source])
 
     async def evaluate(self, expression):
         """Return a primitive value, as Playwright's method of this name does."""

@@ -137,3 +137,18 @@ async def test_code_and_right_to_left_text(chat, backend):
     for selector, direction in ((".user p", "rtl"), (".assistant p", "rtl"), ("pre", "ltr")):
         await expect(chat.locator(selector).first).to_have_css("direction", direction)
     assert await chat.locator("#chat-log b").count() == 0
+
+
+async def test_operators_and_a_fence_line_stay_in_the_answer(chat, backend):
+    lines = ["2**3 + 4**2", "f(**a,**b)", "ls **/cache/** -l", "don`t, can`t", "``a``", "***"]
+    backend.script = "\n".join([*lines, "```SELECT 1", "FROM t", "```"])
+    await complete_exchange(chat, "Hello")
+    shown_text = await chat.locator(".assistant").inner_text()
+    assert list(filter(None, shown_text.splitlines())) == [*lines, "SELECT 1", "FROM t"]
+
+
+async def test_empty_answer_returns_the_question_with_a_note(chat, backend):
+    backend.script = ""
+    await send_message(chat, "Hello", "")
+    await expect(chat.get_by_label("Message")).to_have_value("Hello")
+    assert await chat.locator("#chat-error").text_content() == "The model's answer was empty."

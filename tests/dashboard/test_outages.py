@@ -110,3 +110,13 @@ async def test_failover_and_bad_gateway_behind_a_proxy(start_pool, page, tmp_pat
         await expect(page.locator("#connection-error")).to_have_text(
             "The server answered HTTP 502."
         )
+
+
+async def test_crashed_desktop_stays_down_when_it_is_taken_out(local_pool, page):
+    await sign_in(page, local_pool.urls[0], local_pool.admin_key)
+    state = get_node_row(page, "desk-2").locator(".state")
+    local_pool.kill_host("desk-2")
+    await expect(state).to_contain_text("down since")
+    local_pool.admin.set_drained("desk-2", True)
+    await expect(state).to_contain_text("taken out")
+    assert (await state.text_content()).startswith("down since")

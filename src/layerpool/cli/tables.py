@@ -58,7 +58,7 @@ def _format_share(part: int, total: int) -> str:
 
 def _format_state(node: NodeStatus) -> str:
     text: str = node.state
-    if node.state == "unreachable" and node.drain_reasons:
+    if node.state == "unreachable" and node.drain_reasons and not node.was_in_service:
         text = "off"
     if node.last_seen_unix_time_s is not None:
         text += time.strftime(" since %b %d %H:%M", time.localtime(node.last_seen_unix_time_s))

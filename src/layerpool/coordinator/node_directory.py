@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import Literal
 
 import msgspec
@@ -26,6 +26,14 @@ class NodeRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     is_origin: bool = False
     pause_reason: PauseReason | None = None
     incompatibility: str = ""  # why its last registration was refused
+    is_in_service: bool = False
+
+
+def is_in_service(session: WorkerSession, drained_nodes: Collection[str]) -> bool:
+    """Whether the worker would count as down, not as off, if it disconnected now."""
+    report = session.report
+    is_leaving = session.name in drained_nodes or bool(report and report.is_paused)
+    return not is_leaving or bool(report and report.owned_layers)
 
 
 class StoredNodes(msgspec.Struct):
@@ -37,6 +45,7 @@ class NodeDirectory:
     """Every coordinator adds what it observes; the latest observation of a node wins."""
 
     def __init__(self, store: Store) -> None:
+        self.drained_nodes: Collection[str] = ()
         self._store = store
         self._stored: dict[str, NodeRecord] = {}
         self._revision = 0
@@ -58,6 +67,7 @@ class NodeDirectory:
             failure_domain=report.failure_domain if report else "",
             is_origin=session.registration.is_origin,
             pause_reason=report.pause_reason if report and report.is_paused else None,
+            is_in_service=is_in_service(session, self.drained_nodes),
         )
 
     def record_incompatibility(self, name: str, reason: str) -> None:
@@ -75,7 +85,12 @@ class NodeDirectory:
             self._unsaved = dict.fromkeys(members, NodeRecord()) | self._unsaved
         sessions = [session for session in workers.sessions.values() if session.is_responsive]
         records = [self._stored.get(session.name, NodeRecord()) for session in sessions]
-        if any(r.incompatibility or _get_age_s(r) > LAST_SEEN_RESOLUTION_S for r in records):
+        if any(
+            record.incompatibility
+            or _get_age_s(record) > LAST_SEEN_RESOLUTION_S
+            or record.is_in_service != is_in_service(session, self.drained_nodes)
+            for record, session in zip(records, sessions, strict=True)
+        ):
             for session in sessions:
                 self.record_session(session)
         changes = dict(self._unsaved)

@@ -432,6 +432,7 @@ class Coordinator:
     def _apply_control_state(self, state: ControlState) -> None:
         pipelines = state.layout.pipelines
         self._pipeline_ids = state.layout.get_pipeline_ids()
+        self._directory.drained_nodes = state.drained_nodes
         self._peers.update_peers(state.coordinators, state.registration_revisions)
         self._has_peers |= bool(state.coordinators.keys() - {self._settings.name})
         self._workers.announce_coordinators(

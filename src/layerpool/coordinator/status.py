@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from layerpool.coordinator.control_state import ControlState
-from layerpool.coordinator.node_directory import NodeRecord
+from layerpool.coordinator.node_directory import NodeRecord, is_in_service
 from layerpool.coordinator.workers import WorkerSession
 from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.protocol.messages import MemberHealth, MemberStatus
@@ -29,6 +29,7 @@ def describe_nodes(
         pause_reason = record.pause_reason
         if session := sessions.get(name):
             _apply_session(node, session, members.get(name, UNKNOWN_MEMBER))
+            node.was_in_service = is_in_service(session, state.drained_nodes)
             report = session.report
             pause_reason = report.pause_reason if report and report.is_paused else None
         is_drained = name in state.drained_nodes
@@ -39,7 +40,7 @@ def describe_nodes(
             node.explanation = health.explanation or node.explanation
         if session and name in live_names and not (health and health.has_timed_out):
             node.state = _get_live_state(node, session, health)
-            node.last_seen_unix_time_s = None
+            node.last_seen_unix_time_s, node.was_in_service = None, False
         if node.state in ("unreachable", "drained"):
             node.owned_layers, node.standby_layers = [], []
             node.survives_loss, node.is_degraded = None, False
@@ -67,6 +68,7 @@ def _describe_absent_node(name: str, record: NodeRecord, pipeline_id: int | None
         explanation=record.incompatibility,
         failure_domain=record.failure_domain,
         is_origin=record.is_origin,
+        was_in_service=record.is_in_service,
     )
 
 

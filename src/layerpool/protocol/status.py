@@ -110,6 +110,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     loss_effect: LossEffect | None = None  # of losing it now; None while that is unknown
     is_drain_blocked: bool = False  # it keeps its layers, because they fit nowhere else
     is_origin: bool = False  # also while it is unreachable
+    was_in_service: bool = False  # it became unreachable with layers, or without a drain reason
 
 
 class PipelineLoad(msgspec.Struct, frozen=True, kw_only=True):

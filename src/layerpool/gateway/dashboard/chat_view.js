@@ -38,7 +38,7 @@ export class ChatView {
     this.#setButtonAction("chat-stop", () => {});
     this.#setButtonAction("chat-clear", () => this.#conversations.startNew());
     this.#setButtonAction("chat-restore", () => this.#conversations.restorePrevious());
-    window.onpagehide = document.onvisibilitychange = () => this.#saveText();
+    document.onvisibilitychange = () => this.#saveText();
     this.#input.value = this.#conversations.draft;
     const lastMessage = this.#conversations.messages.at(-1);
     if (lastMessage?.cursor?.streamId) this.#streamAnswer(null, lastMessage);
@@ -46,11 +46,12 @@ export class ChatView {
     this.#render();
   }
 
-  /** Removes all text from the page. */
+  /** Saves the text, and removes it from the page. */
   close() {
+    this.#saveText();
     this.#stopAnswer();
     clearInterval(this.#timer);
-    window.onpagehide = document.onvisibilitychange = null;
+    document.onvisibilitychange = null;
     getElement("chat-form").reset();
     render(getElement("chat-log"));
     showError("");
@@ -126,6 +127,9 @@ export class ChatView {
         setResuming: (isResuming) => updateStream({ isResuming }),
       });
       note = finishReason === "length" ? "The answer reached the token limit." : "";
+      if (stream === this.#stream && !(answer.content + answer.reasoning).trim()) {
+        showError(note || "The model's answer was empty.");
+      }
     } catch (error) {
       if (stream === this.#stream) showError(formatError(error));
       note = "The answer is incomplete.";

@@ -3,32 +3,51 @@
 import { Api } from "./api.js";
 import { getElement } from "./dom.js";
 import { formatError } from "./messages.js";
-import { Session } from "./session.js";
+import { Session, showHealth } from "./session.js";
 
 const STORAGE_NAME = "layerpool-credentials";
+const SIGNED_OUT_NAME = "layerpool-signed-out-v1";
+const MAX_SIGNED_OUT_COUNT = 1000;
 const KEY_PATTERN = /^[\w-]+$/;
 const MALFORMED_KEY_MESSAGE =
   "A key has only letters, digits and hyphens. Paste it without quotes or spaces.";
 const INVALID_KEY_MESSAGE = "This key is unknown or revoked.";
 
 let session = null;
+let sessionId = null;
+
+/** After Back, Firefox may give a page an earlier copy of the tab's session storage. */
+const listSignedOutIds = () => JSON.parse(localStorage.getItem(SIGNED_OUT_NAME)) ?? [];
 
 function openSession(credentials) {
   session?.close();
-  sessionStorage.setItem(STORAGE_NAME, JSON.stringify(credentials));
+  sessionId = credentials.sessionId ?? Math.random();
+  sessionStorage.setItem(STORAGE_NAME, JSON.stringify({ ...credentials, sessionId }));
   getElement("sign-in").reset();
   getElement("sign-in").hidden = true;
   getElement("sign-out").hidden = false;
   session = new Session(
-    new Api(credentials.key), credentials.isAdmin, () => showSignIn(INVALID_KEY_MESSAGE));
+    new Api(credentials.key), credentials.isAdmin, () => signOut(INVALID_KEY_MESSAGE));
+}
+
+function closeSession() {
+  session?.close();
+  session = null;
+  getElement("sign-out").hidden = true;
+}
+
+/** Only a new document has an empty undo history, which holds the key and all typed text. */
+function signOut(message) {
+  closeSession();
+  sessionStorage.clear(); // the key and the chat's text
+  const signedOutIds = [...listSignedOutIds(), sessionId].slice(-MAX_SIGNED_OUT_COUNT);
+  localStorage.setItem(SIGNED_OUT_NAME, JSON.stringify(signedOutIds));
+  history.replaceState({ message, label: getElement("health").textContent }, "");
+  location.reload();
 }
 
 function showSignIn(message) {
-  session?.close();
-  session = null;
-  sessionStorage.clear(); // the key and the chat's text
   getElement("sign-in").hidden = false;
-  getElement("sign-out").hidden = true;
   getElement("sign-in-error").textContent = message;
   getElement("key").focus();
   getElement("key").select();
@@ -49,9 +68,20 @@ getElement("sign-in").onsubmit = (event) => {
   event.preventDefault();
   signIn(getElement("key").value.trim());
 };
-getElement("sign-out").onclick = () => showSignIn("");
+getElement("sign-out").onclick = () => signOut("");
+// A page in the back-forward cache would miss a sign-out on a later page of the same tab.
+window.onpagehide = closeSession;
+window.onpageshow = ({ persisted }) => {
+  if (persisted) location.reload();
+};
 
 getElement("loading").remove();
 const storedCredentials = JSON.parse(sessionStorage.getItem(STORAGE_NAME));
-if (storedCredentials) openSession(storedCredentials);
-else showSignIn("");
+if (storedCredentials && !listSignedOutIds().includes(storedCredentials.sessionId)) {
+  openSession(storedCredentials);
+} else {
+  sessionStorage.clear();
+  showSignIn(history.state?.message ?? "");
+  if (history.state) showHealth({ label: history.state.label, className: "muted" });
+}
+history.replaceState(null, "");

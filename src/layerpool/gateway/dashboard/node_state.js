@@ -32,7 +32,7 @@ export function interpretState(node) {
     const since = lastSeenS === null ? "" : ` since ${formatMoment(lastSeenS)}`;
     if (!hasFailed(node)) {
       const detail = reasons.replace(DRAIN_LABELS.shutdown, "shut down");
-      return { label: `off${since}`, className: "muted", detail };
+      return { label: `${node.was_in_service ? "down" : "off"}${since}`, className: "muted", detail };
     }
     return { label: `${node.is_origin ? "origin, " : ""}down${since}`, className: "bad", detail: "" };
   }

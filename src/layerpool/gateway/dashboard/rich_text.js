@@ -3,8 +3,11 @@
 import { describe } from "./dom.js";
 
 // A fence without its end extends to the end of the text, as while an answer is streamed.
-const CODE_BLOCK = /^[ \t]*(`{3,}(?!`)|~{3,}(?!~))[^`\n]*(?:\n|$(?![^]))([^]*?)(?:^[ \t]*\1[`~]*[ \t]*$|$(?![^]))/gm;
-const INLINE_MARKUP = /`([^`\n]+)`|\*\*(\S(?:[^*\n]*\S)?)\*\*/g;
+const CODE_BLOCK = /^[ \t]*(`{3,}(?!`)|~{3,}(?!~))([^`\n]*)(?:\n|$(?![^]))([^]*?)(?:^[ \t]*\1[`~]*[ \t]*$|$(?![^]))/gm;
+// A delimiter inside a word or an expression, as in 2**3 or f(**a), is part of the answer.
+const INLINE_CODE = /(?<![\w`])`([^`\n]+)`(?![\w`])/u;
+const EMPHASIS = /(?<!\S)\*\*([\p{L}\p{N}](?:[^*\n]*[^*\s])?)\*\*(?=[.,:;!?]*(?!\S))/u;
+const INLINE_MARKUP = new RegExp(`${INLINE_CODE.source}|${EMPHASIS.source}`, "gu");
 
 /** Returns the results of `describeMatch`, and of `describeRest` for the text around them. */
 function replaceMatches(text, pattern, describeMatch, describeRest) {
@@ -26,6 +29,8 @@ const describeParagraph = (text) =>
   text.trim() ? describe("p", { dir: "auto" }, describeInline(text.replace(/^\n+|\n+$/g, ""))) : null;
 
 export const describeMarkdown = (text) => replaceMatches(text, CODE_BLOCK,
-  ([, , code]) => describe("pre", { dir: "ltr", tabindex: 0 },
-    describe("code", {}, code.replace(/\n$/, ""))),
+  ([, , caption, code]) => [
+    caption.trim() ? describe("div", { class: "muted", dir: "ltr" }, caption) : null,
+    describe("pre", { dir: "ltr", tabindex: 0 }, describe("code", {}, code.replace(/\n$/, ""))),
+  ],
   describeParagraph);
