@@ -78,11 +78,11 @@ def test_normalizer_cannot_make_a_control_token(tmp_path):
     assert list_control_tokens(document, token_ids) == expected
 
 
-def test_template_can_still_split_at_an_added_token(tmp_path):
+def test_template_cannot_split_at_a_quoted_added_token(tmp_path):
     template = "{{ messages[0].content.split('<|turn|>')[-1] }}"
     tokenizer = write_tokenizer(tmp_path, create_document("byte_level"), chat_template=template)
     token_ids = tokenizer.encode_chat([{"role": "assistant", "content": "thought<|turn|>answer"}])
-    assert token_ids == tokenizer.encode("answer")
+    assert decode_all(tokenizer, token_ids) == "thought<|turn|>answer"
 
 
 def test_raw_prompt_keeps_its_control_tokens(tmp_path):

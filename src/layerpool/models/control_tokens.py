@@ -1,7 +1,8 @@
 """Keeps the text of control tokens, such as `<|im_end|>`, literal when a request contains it.
 
 Before the chat template runs, a marker is inserted in front of each occurrence in the request.
-The unmarked occurrences in the rendered prompt are then the template's own.
+The unmarked occurrences in the rendered prompt are then the template's own. A second marker, inside
+the occurrence, keeps the template from cutting the text there.
 """
 
 from __future__ import annotations
@@ -19,6 +20,9 @@ import tokenizers
 
 from layerpool.errors import LayerpoolError
 from layerpool.models.exact_json import LiteralDecimal
+from layerpool.models.reasoning import REASONING_TAGS
+
+_BASIC_PIECE_PATTERN = re.compile(r"(?s).|<0x[0-9A-F]{2}>")  # plain text has no other encoding
 
 
 class TokenizationError(LayerpoolError):
@@ -48,6 +52,20 @@ def _create_trie_pattern(texts: Collection[str]) -> str:
     return branches[0] if len(branches) == 1 else f"(?:{'|'.join(branches or ['(?!)'])})"
 
 
+def _rename_pieces(model: dict[str, Any], aliases: dict[str, str]) -> dict[str, Any]:
+    """Return a tokenizer's `model` that cannot produce the keys of `aliases` from their text."""
+    vocabulary = model["vocab"]
+    if isinstance(vocabulary, list):  # of a Unigram model
+        return model | {"vocab": [(aliases.get(text, text), score) for text, score in vocabulary]}
+    model = model | {"vocab": {aliases.get(text, text): i for text, i in vocabulary.items()}}
+    if model.get("unk_token") in aliases:
+        model["unk_token"] = aliases[model["unk_token"]]
+    if "merges" in model:
+        pairs = (merge.split(" ") if isinstance(merge, str) else merge for merge in model["merges"])
+        model["merges"] = [p for p in pairs if aliases.keys().isdisjoint((*p, "".join(p)))]
+    return model
+
+
 class ControlTokens:
     def __init__(
         self, tokenizer: tokenizers.CompiledTokenizer, document: str, token_ids: Collection[int]
@@ -61,7 +79,8 @@ class ControlTokens:
         self._marker = create_secret()
         self._alias_prefix = create_secret()
         pattern = _create_trie_pattern(self._ids)
-        self._start_pattern = re.compile(f"(?={pattern})")
+        tag_pattern = _create_trie_pattern([tag for tags in REASONING_TAGS for tag in tags])
+        self._start_pattern = re.compile(f"(?s)(?={pattern}|{tag_pattern}).")
         self._token_pattern = re.compile(f"({self._marker})?({pattern})")
         self._prefixes = {
             text[:end] for text in self._ids for end in range(1, len(text)) if not text[0].isalnum()
@@ -82,15 +101,29 @@ class ControlTokens:
             if value[start:end] in self._prefixes:
                 value = value[:start] + self._marker + value[start:]
                 break
-        return self._start_pattern.sub(self._marker, value)
+        return self._start_pattern.sub(lambda match: self._marker + match[0] + self._marker, value)
+
+    def expose_reasoning(self, message: dict[str, Any]) -> None:
+        """Let the template find the block of reasoning that starts a marked answer."""
+        if message["role"] != "assistant":
+            return
+        for tags in REASONING_TAGS:
+            if message["content"].lstrip().startswith(self.mark_value(tags[0])):
+                for tag in tags:
+                    content = message["content"]
+                    message["content"] = content.replace(
+                        self.mark_value(tag), self._marker + tag, 1
+                    )
 
     def encode_prompt(self, text: str) -> list[int]:
         """Encode a rendered template, with control tokens only for the unmarked occurrences."""
-        if self._marker not in text:
-            token_ids = encode_text(self._tokenizer, text, add_special_tokens=False)
+        plain_text = text.replace(self._marker, "")
+        unmarked_count = sum(not marker for marker, _ in self._token_pattern.findall(text))
+        if len(self._token_pattern.findall(plain_text)) == unmarked_count:
+            token_ids = encode_text(self._tokenizer, plain_text, add_special_tokens=False)
             control_count = sum(map(self._id_set.__contains__, token_ids))
             # Otherwise the normalizer has made a token of other characters.
-            if control_count <= len(self._token_pattern.findall(text)):
+            if control_count <= unmarked_count:
                 return token_ids
         text = self._token_pattern.sub(
             lambda match: match[2] if match[1] else self._get_alias(self._ids[match[2]]), text
@@ -112,6 +145,13 @@ class ControlTokens:
                 alias = self._get_alias(entry["id"])
                 entry.update(content=alias, normalized=False, single_word=False)
         document["added_tokens"] = msgspec.Raw(msgspec.json.encode(entries))
+        aliases = {
+            content: self._get_alias(token_id)
+            for content, token_id in self._ids.items()
+            if not _BASIC_PIECE_PATTERN.fullmatch(content)
+        }
+        model = _rename_pieces(msgspec.json.decode(document["model"]), aliases)
+        document["model"] = msgspec.Raw(msgspec.json.encode(model))
         tokenizer = tokenizers.Tokenizer.from_str(msgspec.json.encode(document).decode()).compile()
         ids_by_content = {entry["content"]: entry["id"] for entry in entries}
         return tokenizer, {

@@ -116,6 +116,8 @@ class ModelTokenizer:
             inputs = self._control_tokens.mark_value([messages, tools or [], variables or {}])
         except RecursionError:
             raise TokenizationError("a value in the messages is nested too deeply") from None
+        for message in inputs[0]:
+            self._control_tokens.expose_reasoning(message)
         return self._control_tokens.encode_prompt(self._chat_template.render_prompt(*inputs))
 
     def create_detokenizer(self, prompt_token_ids: Sequence[int] = ()) -> StreamDetokenizer:

@@ -17,8 +17,15 @@ MAX_MESSAGE_COUNT = 4096
 
 
 class ContentPart(msgspec.Struct):
-    type: Literal["text", "input_text", "output_text", "reasoning_text"]
-    text: str
+    type: Literal["text", "input_text", "output_text", "reasoning_text", "refusal"]
+    text: str | None = None
+    refusal: str | None = None
+
+    def __post_init__(self) -> None:
+        name = "refusal" if self.type == "refusal" else "text"
+        self.text = getattr(self, name)
+        if self.text is None:
+            raise ValueError(f"Object missing required field `{name}`")
 
 
 class FunctionCall(msgspec.Struct):
@@ -40,6 +47,7 @@ class Message(msgspec.Struct):
     function_call: None = None
     reasoning_content: str | None = None
     reasoning: str | None = None  # the name of `reasoning_content` in some clients
+    refusal: str | None = None
 
 
 class InputItem(msgspec.Struct):
@@ -97,6 +105,8 @@ def _convert_message(message: Message, path: str) -> JsonObject:
         _require_field(message, "content", path)
     role = "system" if message.role == "developer" else message.role
     fields: JsonObject = {"role": role, "content": _join_parts(message.content)}
+    if role == "assistant" and message.refusal:
+        fields["content"] = "\n".join(filter(None, (fields["content"], message.refusal)))
     if role == "assistant" and (reasoning := message.reasoning_content or message.reasoning):
         fields["reasoning_content"] = reasoning
     if message.name:
@@ -112,7 +122,9 @@ def _convert_message(message: Message, path: str) -> JsonObject:
 
 
 def _join_parts(content: str | list[ContentPart] | None) -> str:
-    return "\n".join(part.text for part in content) if isinstance(content, list) else content or ""
+    if isinstance(content, list):
+        return "\n".join(part.text or "" for part in content)
+    return content or ""
 
 
 def _create_call(call_id: str, name: str, arguments: Any) -> JsonObject:

@@ -13,6 +13,7 @@ from layerpool.models.files import (
     TOKENIZER_FILE_NAME,
     ModelError,
 )
+from layerpool.models.llama.tokenizer_config import create_metaspace_step
 from layerpool.models.llama.tokenizer_files import add_tool_template
 
 Document = dict[str, Any]
@@ -126,13 +127,7 @@ def _build_sentencepiece_parts(values: Document, vocabulary: dict[str, int]) -> 
     if has_space_prefix:
         decoders.append({"type": "Strip", "content": " ", "start": 1, "stop": 0})
     return {
-        "pre_tokenizer": {
-            "type": "Metaspace",
-            "replacement": _SPACE_MARK,
-            # "first" leaves the text after a special token without a space of its own.
-            "prepend_scheme": "first" if has_space_prefix else "never",
-            "split": False,
-        },
+        "pre_tokenizer": create_metaspace_step("first" if has_space_prefix else "never"),
         "decoder": {"type": "Sequence", "decoders": decoders},
         "model": {"merges": [pair for _, _, pair in ranked_merges], "byte_fallback": True},
     }

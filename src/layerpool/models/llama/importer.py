@@ -15,6 +15,7 @@ from layerpool.models.files import (
     CHAT_TEMPLATE_FILE_NAME,
     LAYERS_DIRECTORY_NAME,
     MANIFEST_FILE_NAME,
+    TOKENIZER_FILE_NAME,
     ModelError,
     compute_model_digest,
     compute_tokenizer_digest,
@@ -119,13 +120,21 @@ def is_import_current(source: str, directory: Path) -> bool:
     return (
         (expected.digest, expected.max_context_tokens)
         == (manifest.digest, manifest.max_context_tokens)
-        and hash_tokenizer_files(checkpoint.read_tokenizer_files())
-        == compute_tokenizer_digest(directory)
+        and compute_tokenizer_digest(directory) in _list_tokenizer_digests(checkpoint)
         and all(
             hash_layer_blob(converter.convert_layer(index)) == layer
             for index, layer in enumerate(manifest.layers)
         )
     )
+
+
+def _list_tokenizer_digests(checkpoint: Checkpoint) -> list[str]:
+    """Releases before 0.4.0 copied tokenizer.json unchanged, and their pools must still start."""
+    variants = [checkpoint.read_tokenizer_files()]
+    if isinstance(checkpoint, SafetensorsCheckpoint):
+        content = checkpoint.repository.read_file(TOKENIZER_FILE_NAME)
+        variants.append(variants[0] | {TOKENIZER_FILE_NAME: content})
+    return list(map(hash_tokenizer_files, variants))
 
 
 def restore_layer_files(source: str, directory: Path, layer_indexes: list[int]) -> None:

@@ -26,6 +26,7 @@ _FIXED_SETTINGS = {
     "partial_rotary_factor": 1,
     "rope_interleaved": False,
     "auto_map": None,
+    "is_causal": True,
 }
 
 
@@ -93,7 +94,7 @@ class CheckpointSettings(msgspec.Struct):
     @property
     def max_context_tokens(self) -> int:
         """The kernels attend to the whole context, which is exact up to the window's length."""
-        if self.sliding_window and self.use_sliding_window:
+        if self.sliding_window and (self.use_sliding_window or self.model_type == "mistral"):
             return min(self.max_position_embeddings, self.sliding_window)
         return self.max_position_embeddings
 

@@ -13,6 +13,7 @@ from layerpool.models.files import (
     ModelError,
 )
 from layerpool.models.llama.repository import Repository
+from layerpool.models.llama.tokenizer_config import apply_tokenizer_config
 
 GENERATION_FILE_NAME = "generation_config.json"
 SPECIAL_TOKENS_FILE_NAME = "special_tokens_map.json"
@@ -33,6 +34,9 @@ def read_tokenizer_files(repository: Repository) -> dict[str, bytes]:
         config["end_tokens"] = sorted(end_tokens)
     if stop_strings := _read_stop_strings(repository):
         config["stop_strings"] = stop_strings
+    document = _read_configured_tokenizer(repository, config)
+    if document != repository.read_document(TOKENIZER_FILE_NAME):
+        files[TOKENIZER_FILE_NAME] = msgspec.json.encode(document)
 
     if repository.has_file(CHAT_TEMPLATE_FILE_NAME):
         files[CHAT_TEMPLATE_FILE_NAME] = repository.read_file(CHAT_TEMPLATE_FILE_NAME)
@@ -54,6 +58,18 @@ def read_tokenizer_files(repository: Repository) -> dict[str, bytes]:
         add_tool_template(config, content.replace("\r\n", "\n"))
     files[TOKENIZER_CONFIG_FILE_NAME] = msgspec.json.encode(config)
     return files
+
+
+def _read_configured_tokenizer(repository: Repository, config: dict[str, Any]) -> dict[str, Any]:
+    document = repository.read_document(TOKENIZER_FILE_NAME)
+    model_type = str(repository.read_document("config.json").get("model_type"))
+    try:
+        apply_tokenizer_config(document, config, model_type)
+    except (AttributeError, LookupError, TypeError, ValueError, msgspec.ValidationError) as error:
+        raise ModelError(
+            f"cannot apply {TOKENIZER_CONFIG_FILE_NAME} to {TOKENIZER_FILE_NAME}: {error!r}"
+        ) from error
+    return document
 
 
 def add_tool_template(config: dict[str, Any], template: str) -> None:

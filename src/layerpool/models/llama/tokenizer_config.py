@@ -1,0 +1,101 @@
+"""Applies the settings of tokenizer_config.json that transformers puts above tokenizer.json."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import msgspec
+
+from layerpool.models.files import ModelError
+
+Document = dict[str, Any]
+
+_DEFAULT_CLASSES = {"qwen3": "Qwen2Tokenizer"}
+_FORCED_CLASSES = {"qwen2": "Qwen2Tokenizer", "mistral": "PreTrainedTokenizer"}
+
+
+class _AddedToken(msgspec.Struct):
+    content: str
+    special: bool = False
+    single_word: bool = False
+    lstrip: bool = False
+    rstrip: bool = False
+    normalized: bool | None = None  # None: unless it is special
+
+
+def apply_tokenizer_config(document: Document, config: Document, model_type: str) -> None:
+    """Modify `document`, the content of tokenizer.json, only where `config` differs from it."""
+    class_name = config.get("tokenizer_class") or _DEFAULT_CLASSES.get(model_type, "")
+    class_name = _FORCED_CLASSES.get(model_type, class_name).removesuffix("Fast")
+    adds_space = config.get("add_prefix_space")
+    if class_name == "LlamaTokenizer" and document["model"].get("byte_fallback"):
+        scheme = "never" if adds_space is False else "always" if config.get("legacy") else "first"
+        if document.get("normalizer"):
+            document["normalizer"] = None
+        document["pre_tokenizer"] = create_metaspace_step(scheme)
+    elif class_name in ("GPT2Tokenizer", "Qwen2Tokenizer"):
+        pre_tokenizer = document.get("pre_tokenizer") or {}
+        for step in pre_tokenizer.get("pretokenizers", [pre_tokenizer]):
+            if step.get("type") == "ByteLevel":
+                step["add_prefix_space"] = bool(adds_space)
+    _add_tokens(document, config)
+
+
+def create_metaspace_step(prepend_scheme: str) -> Document:
+    """The scheme "first" leaves the text after a special token without a space of its own."""
+    return {
+        "type": "Metaspace",
+        "replacement": "\u2581",
+        "prepend_scheme": prepend_scheme,
+        "split": False,
+    }
+
+
+def _list_named_tokens(config: Document) -> list[_AddedToken]:
+    values = [value for key, value in config.items() if key.endswith("_token")]
+    for key in ("additional_special_tokens", "extra_special_tokens"):
+        extra_values = config.get(key) or []
+        values += extra_values.values() if isinstance(extra_values, dict) else extra_values
+    entries = [{"content": value} if isinstance(value, str) else value for value in values if value]
+    return [
+        msgspec.convert(entry | {"special": True}, _AddedToken)
+        for entry in entries
+        if isinstance(entry, dict)
+    ]
+
+
+def _add_tokens(document: Document, config: Document) -> None:
+    vocabulary = document["model"]["vocab"]
+    if isinstance(vocabulary, list):  # of a Unigram model
+        vocabulary = {content: index for index, (content, _) in enumerate(vocabulary)}
+    entries = {entry["content"]: entry for entry in document.get("added_tokens", [])}
+    token_ids = vocabulary | {content: entry["id"] for content, entry in entries.items()}
+    next_id = max(token_ids.values(), default=-1) + 1
+
+    def add_token(token: _AddedToken) -> None:
+        nonlocal next_id
+        if token.content not in token_ids:
+            token_ids[token.content], next_id = next_id, next_id + 1
+        if token.content not in entries:
+            entries[token.content] = {"id": token_ids[token.content]}
+            document.setdefault("added_tokens", []).append(entries[token.content])
+        if token.normalized is None:
+            token.normalized = not token.special
+        entries[token.content] |= msgspec.structs.asdict(token)
+
+    named_tokens = {token.content: token for token in _list_named_tokens(config)}
+    tokens = msgspec.convert(
+        config.get("added_tokens_decoder") or {}, dict[int, _AddedToken], str_keys=True
+    )
+    for token_id, token in sorted(tokens.items()):
+        token.special |= token.content in named_tokens and token.content not in entries
+        add_token(token)
+        if token_ids[token.content] != token_id:
+            raise ModelError(
+                f"added_tokens_decoder gives {token.content!r} the id {token_id}, but with "
+                f"tokenizer.json it gets {token_ids[token.content]}"
+            )
+    for token in named_tokens.values():
+        is_word = token.content.isalnum() and token.content in vocabulary
+        if token.content not in entries and not is_word:
+            add_token(token)

@@ -1,0 +1,93 @@
+"""Settings beside tokenizer.json are applied as transformers 5.27 applies them, or refused."""
+
+import json
+
+import pytest
+
+from layerpool.coordinator.model_source import open_or_import_model
+from layerpool.models.files import ModelError
+from layerpool.models.llama import tokenizer_files
+from layerpool.models.llama.settings import parse_settings
+from tests.models.llama.checkpoints import (
+    DEFAULT_SETTINGS,
+    generate_tensors,
+    select_architecture,
+    write_checkpoint,
+)
+from tests.models.test_chat_prompts import decode_all
+from tests.models.tokenizer_files import create_document, write_tokenizer
+
+NEXT_TOKEN_ID = create_document("byte_level")["added_tokens"][-1]["id"] + 1
+LLAMA_CLASS = {"tokenizer_class": "LlamaTokenizer"}
+
+
+def open_import(directory):
+    return open_or_import_model(str(directory / "checkpoint"), directory / "data")
+
+
+def import_model(directory, family, config, architecture="Llama"):
+    settings = DEFAULT_SETTINGS | select_architecture(architecture) | {"vocab_size": 400}
+    write_checkpoint(directory / "checkpoint", settings, generate_tensors(settings))
+    write_tokenizer(directory / "checkpoint", create_document(family), **config)
+    return open_import(directory)
+
+
+@pytest.mark.parametrize(
+    ("architecture", "config", "expected"),
+    [
+        ("Llama", LLAMA_CLASS, " b<s>c</s> d"),
+        ("Llama", LLAMA_CLASS | {"legacy": False}, " b<s>c</s> d"),
+        ("Llama", LLAMA_CLASS | {"legacy": True}, " b<s> c</s> d"),
+        ("Llama", LLAMA_CLASS | {"add_prefix_space": False}, "b<s>c</s> d"),
+        ("Llama", {"legacy": False}, " b<s> c</s>  d"),
+        ("Mistral", LLAMA_CLASS | {"legacy": False}, " b<s> c</s>  d"),
+        ("Qwen2", {"add_prefix_space": True}, " b<s> c</s> d"),
+        ("Qwen2", {"add_prefix_space": False}, "b<s>c</s> d"),
+    ],
+)
+def test_spaces_follow_the_tokenizer_class(tmp_path, architecture, config, expected):
+    family = "byte_level" if architecture == "Qwen2" else "byte_fallback"
+    tokenizer = import_model(tmp_path, family, config, architecture).tokenizer
+    assert decode_all(tokenizer, tokenizer.encode("b<s>c</s> d")) == expected
+
+
+@pytest.mark.parametrize(
+    "config", [{}, {"added_tokens_decoder": {NEXT_TOKEN_ID: {"content": "<end>"}}}]
+)
+def test_token_of_the_config_alone_is_added(tmp_path, config):
+    tokenizer = import_model(tmp_path, "byte_level", config | {"eos_token": "<end>"}).tokenizer
+    assert tokenizer.encode("<end>") == [NEXT_TOKEN_ID]
+    assert NEXT_TOKEN_ID in tokenizer.end_token_ids
+    assert tokenizer.special_token_ids["<end>"] == NEXT_TOKEN_ID
+
+
+def test_flags_of_the_config_have_priority(tmp_path):
+    config = {"added_tokens_decoder": {1: {"content": "<s>", "special": True, "rstrip": True}}}
+    tokenizer = import_model(tmp_path, "byte_level", config).tokenizer
+    assert tokenizer.encode("<s> b") == tokenizer.encode("<s>b")
+
+
+@pytest.mark.parametrize("token_id", [1, NEXT_TOKEN_ID + 1])
+def test_token_with_a_conflicting_id_is_refused(tmp_path, token_id):
+    config = {"added_tokens_decoder": {token_id: {"content": "<end>"}}}
+    with pytest.raises(ModelError, match=f"added_tokens_decoder .*<end>.* {token_id}"):
+        import_model(tmp_path, "byte_level", config)
+
+
+def test_import_that_ignored_the_config_stays_current(tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(tokenizer_files, "apply_tokenizer_config", lambda *arguments: None)
+        previous_path = import_model(tmp_path, "byte_fallback", LLAMA_CLASS).path
+    (tmp_path / "checkpoint/config.json").touch()
+    assert open_import(tmp_path).path == previous_path
+    assert json.loads((previous_path / "tokenizer.json").read_text())["normalizer"]
+
+
+def test_bidirectional_attention_is_refused():
+    with pytest.raises(ModelError, match="is_causal"):
+        parse_settings(DEFAULT_SETTINGS | {"is_causal": False})
+
+
+def test_mistral_has_its_window_whatever_use_sliding_window_says():
+    settings = select_architecture("Mistral") | {"sliding_window": 64, "use_sliding_window": False}
+    assert parse_settings(DEFAULT_SETTINGS | settings).max_context_tokens == 64

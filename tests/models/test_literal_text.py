@@ -1,0 +1,65 @@
+"""A message's text reaches the prompt whole and as text, whatever the tokenizer and template."""
+
+import msgspec
+import pytest
+
+from layerpool.gateway.openai.conversation import Message, convert_messages
+from tests.models.test_chat_prompts import INJECTION, decode_all, list_control_tokens
+from tests.models.tokenizer_files import create_document, write_tokenizer
+
+SPLITTING_TEMPLATE = "{{ messages[0].content.split('</think>')[-1] }}"
+
+
+def convert_model(model, kind):
+    vocabulary = model["vocab"]
+    if kind == "unigram":
+        scores = [[token, -5.0 if len(token) == 1 else 0.0] for token in vocabulary]
+        return {"type": "Unigram", "unk_id": 0, "vocab": scores}
+    if kind == "whole_words":
+        return model | {"ignore_merges": True}
+    vocabulary["<s"] = vocabulary.pop("é")
+    return model | {"merges": [["<", "s"], ["<s", ">"]]}
+
+
+@pytest.mark.parametrize("kind", ["unigram", "whole_words", "merges"])
+def test_vocabulary_cannot_make_a_control_token(tmp_path, kind):
+    document = create_document("metaspace")
+    document["model"] = convert_model(document["model"], kind)
+    document["pre_tokenizer"]["prepend_scheme"] = "never"
+    template = "<|im_start|>{{ messages[0].content }}<|im_end|>"
+    tokenizer = write_tokenizer(tmp_path, document, chat_template=template)
+    for content in ("<s>", INJECTION):
+        token_ids = tokenizer.encode_chat([{"role": "user", "content": content}])
+        assert list_control_tokens(document, token_ids) == ["<|im_start|>", "<|im_end|>"]
+        assert decode_all(tokenizer, token_ids[1:-1]) == content
+
+
+def test_start_of_a_control_token_leaves_the_other_ids(tmp_path):
+    document = create_document("byte_fallback")
+    for token in document["added_tokens"]:
+        token["normalized"] = True
+    tokenizer = write_tokenizer(tmp_path, document, chat_template="<s>{{ messages[0].content }}")
+    token_ids = tokenizer.encode_chat([{"role": "user", "content": "b<"}])
+    assert token_ids == tokenizer.encode("<s>b<")
+
+
+@pytest.mark.parametrize("is_added_token", [False, True])
+@pytest.mark.parametrize("reasoning", ["", "<think>\nthought\n</think>"])
+def test_template_splits_only_at_a_leading_block(tmp_path, is_added_token, reasoning):
+    document = create_document("byte_level")
+    if is_added_token:
+        for token, tag in zip(document["added_tokens"][-2:], ("<think>", "</think>"), strict=True):
+            token["content"] = tag
+    tokenizer = write_tokenizer(tmp_path, document, chat_template=SPLITTING_TEMPLATE)
+    answer = "Cut from <think> to </think>, and trim."
+    token_ids = tokenizer.encode_chat([{"role": "assistant", "content": reasoning + answer}])
+    assert decode_all(tokenizer, token_ids) == answer
+    assert {token["id"] for token in document["added_tokens"]}.isdisjoint(token_ids)
+
+
+@pytest.mark.parametrize(
+    "fields", [{"refusal": "No."}, {"content": [{"type": "refusal", "refusal": "No."}]}]
+)
+def test_refusal_is_the_text_of_its_message(fields):
+    message = msgspec.convert({"role": "assistant"} | fields, Message)
+    assert convert_messages([message]) == [{"role": "assistant", "content": "No."}]
