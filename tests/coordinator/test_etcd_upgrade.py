@@ -5,7 +5,15 @@ import os
 import pytest
 
 from layerpool.coordinator.etcd.process import find_etcd_binary
-from layerpool.coordinator.etcd.recovery import ClusterIdentity, MemberReport, select_newest_member
+from layerpool.coordinator.etcd.recovery import (
+    ClusterIdentity,
+    History,
+    LogCopy,
+    MemberReport,
+    PeerEntry,
+    select_source,
+)
+from layerpool.security.authority import create_identity
 from layerpool.store.etcd_log import LogPosition
 from tests.coordinator.cluster import RecordingWriter
 from tests.coordinator.test_etcd_version import write_script
@@ -63,9 +71,10 @@ async def test_older_members_keep_their_logs_until_they_are_upgraded(cluster, mo
 
 def test_oldest_etcd_recovers_among_equal_logs():
     def create_report(entry_index, version):
-        identity = ClusterIdentity(0, "token", ())
-        return MemberReport(None, {}, identity, False, "stop", LogPosition(2, entry_index), version)
+        copy = LogCopy(History(ClusterIdentity(0, "token", ()), 1), LogPosition(2, entry_index))
+        entry = PeerEntry(create_identity("name", "coordinator", "token"), None)
+        return MemberReport(entry, {}, frozenset(), copy.history, False, "stop", copy, version)
 
     reports = {"a": create_report(9, (3, 4, 23)), "b": create_report(9, (3, 5, 16))}
-    assert select_newest_member(reports) == "a"
-    assert select_newest_member(reports | {"b": create_report(10, (3, 5, 16))}) == "b"
+    assert select_source(reports) == "a"
+    assert select_source(reports | {"b": create_report(10, (3, 5, 16))}) == "b"

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 
+from layerpool.coordinator.etcd.majority import Membership, Voter
 from layerpool.store.etcd_client import EtcdClient, EtcdError, Json
 
 REQUEST_TIMEOUT_S = 1.5
@@ -36,8 +37,27 @@ class EtcdAdmin:
         response = await self._client.post(url, "cluster/member/list", {}, REQUEST_TIMEOUT_S)
         return list(response["members"])
 
+    async def get_membership(self, url: str) -> Membership:
+        response = await self._client.post(url, "cluster/member/list", {}, REQUEST_TIMEOUT_S)
+        voters = {
+            member["name"]: Voter(member["ID"], member["clientURLs"][0])
+            for member in response["members"]
+            if member.get("clientURLs") and not member.get("isLearner")
+        }
+        return Membership(response["header"]["cluster_id"], voters)
+
     async def change_member(self, url: str, action: str, request: Json) -> Json:
         return await self._client.post(url, f"cluster/member/{action}", request, REQUEST_TIMEOUT_S)
+
+    async def transfer_leadership(self, url: str) -> bool:
+        """Make another voter the leader of the cluster at `url`. Return False if there is none."""
+        leader_id = (await self.get_status(url)).get("leader")
+        urls = dict((await self.get_membership(url)).voters.values())
+        if leader_id not in urls or len(urls) == 1:
+            return False
+        leader_url, path = urls.pop(leader_id), "maintenance/transfer-leadership"
+        await self._client.post(leader_url, path, {"targetID": min(urls)}, REQUEST_TIMEOUT_S)
+        return True
 
     async def add_learner(self, url: str, peer_url: str) -> tuple[str, list[Json]]:
         """Return its id and all members. Waits for any other learner: etcd allows only one."""

@@ -3,7 +3,7 @@
 etcd cannot tell that a disk was rolled back, and a member that has forgotten entries can elect a
 leader that lacks them. So a member never resumes from its disk. It is removed and added as a
 learner, whose log replaces the previous one once it votes; or, if no quorum exists, the newest of
-all logs starts the cluster again alone.
+all logs starts the cluster again, and the others join it. docs/coordinators.md has the invariants.
 """
 
 from __future__ import annotations
@@ -15,11 +15,14 @@ import secrets
 import time
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from layerpool.coordinator.beacon import Beacon
 from layerpool.coordinator.config import CoordinatorConfig
 from layerpool.coordinator.etcd.admin import EtcdAdmin
-from layerpool.coordinator.etcd.directory import REQUIRED_FREE_BYTES, EtcdDirectory
-from layerpool.coordinator.etcd.peer_list import GetMemberReport, PeerList
+from layerpool.coordinator.etcd.directory import REQUIRED_FREE_BYTES, EtcdDirectory, Inspection
+from layerpool.coordinator.etcd.majority import MajorityClient, Membership
+from layerpool.coordinator.etcd.peer_list import EnrollMember, GetCopyReport, PeerList
 from layerpool.coordinator.etcd.process import (
     EtcdProcess,
     format_version,
@@ -28,11 +31,24 @@ from layerpool.coordinator.etcd.process import (
 )
 from layerpool.coordinator.etcd.recovery import (
     ClusterIdentity,
+    History,
     MemberReport,
     PeerEntry,
-    get_stop_ids,
-    is_log_superseded,
-    select_newest_member,
+    can_join,
+    extend_history,
+    get_intact_copies,
+    is_log_contained,
+    is_majority,
+    is_recovery_outdated,
+    is_related,
+    select_lost_ids,
+    select_source,
+)
+from layerpool.coordinator.etcd.startup import POLL_INTERVAL_S, EtcdStarter
+from layerpool.coordinator.etcd.verification import (
+    GetDatabaseSummary,
+    get_summary_page,
+    verify_source,
 )
 from layerpool.coordinator.policy import PolicyCache
 from layerpool.coordinator.rpc_server import RpcServer
@@ -43,14 +59,11 @@ from layerpool.security.credentials import NodeCredentials
 from layerpool.security.interface import PeerIdentity
 from layerpool.settings import Address
 from layerpool.store.etcd_client import EtcdClient, EtcdError
-from layerpool.store.etcd_log import (
-    CorruptLogError,
-    LogPosition,
-    commit_whole_log,
-    read_log_position,
-)
+from layerpool.store.etcd_database import CorruptDatabaseError, DatabaseSummary, compare_databases
+from layerpool.store.etcd_log import CorruptLogError
+from layerpool.transport.tasks import run_concurrently
 
-POLL_INTERVAL_S = 0.1
+PEER_POLL_INTERVAL_S = 1.0
 CHECK_INTERVAL_S = 0.5
 QUORUM_LOSS_TIMEOUT_S = 2.0  # several elections
 ORPHAN_LEARNER_TIMEOUT_S = 3.0
@@ -78,34 +91,52 @@ class EtcdMember:
         self._peer_list = PeerList(
             config, address, credentials, policies, beacon, seed_addresses, self._log_warning
         )
-        self._policies = policies
         self._beacon = beacon
         self._local_url = get_client_url(Address(config.local_host, config.port))
         self._peer_url = get_peer_url(address)
-        self._admin = EtcdAdmin(self.create_cluster_client())
-        self._has_quorum = asyncio.Event()
+        self._admin = EtcdAdmin(EtcdClient(self._get_endpoints, self.process.client_context))
+        self._starter = EtcdStarter(
+            self.process, self._admin, self._name, self._local_url, self._peer_url
+        )
+        self.is_defragmenting = False  # while it is set, the local etcd need not answer
+        self._has_quorum = False
+        self._membership: Membership | None = None  # of the cluster that the store may use
+        self._history: History | None = None  # of the etcd directory
+        self._inspection = Inspection()  # of the data at the latest stop, until it is replaced
         self._stop_id: str | None = None
-        self._position: LogPosition | None = None
+        self._failure_count = 0
+        self._has_refused_snapshot = False
+        # Set while this member runs a recovery that a restart would undo.
+        self._uncommitted_lost_ids: frozenset[str] | None = None
+        self._replacement_lock = asyncio.Lock()
         self._warning_times_s: dict[str, float] = {}
 
     def prepare_new_cluster(self) -> None:
         self._peer_list.prepare_new_cluster()
 
     def register_handlers(self, server: RpcServer) -> None:
-        server.add_handler(GetMemberReport, "coordinator", self._handle_report_request)
+        server.add_handler(GetCopyReport, "coordinator", self._handle_report_request)
+        server.add_handler(EnrollMember, "coordinator", self._handle_enrollment)
+        server.add_handler(GetDatabaseSummary, "coordinator", self._handle_summary_request)
 
     def create_cluster_client(self) -> EtcdClient:
-        def get_endpoints() -> list[str]:
-            peers = self._peer_list.get_peers()
-            return [self._local_url, *(get_client_url(peer.address) for peer in peers)]
+        return MajorityClient(
+            self._get_endpoints,
+            self.process.client_context,
+            lambda: self._membership,
+            self._get_enrolled_names,
+        )
 
-        return EtcdClient(get_endpoints, self.process.client_context)
+    def is_known_peer(self, name: str) -> bool:
+        return name in self._peer_list.file.peers
 
     def is_voting(self) -> bool:
-        return self._has_quorum.is_set()
+        """Whether this member votes, and so does a majority of the enrolled coordinators."""
+        return self._has_quorum and self._has_majority()
 
     async def wait_until_voting(self) -> None:
-        await self._has_quorum.wait()
+        while not self.is_voting():
+            await asyncio.sleep(POLL_INTERVAL_S / 5)
 
     async def run(self) -> None:
         """Keep a member running until cancelled."""
@@ -114,43 +145,85 @@ class EtcdMember:
             while True:
                 try:
                     await self._start_member()
-                    await self._monitor_member()
+                    await run_concurrently(
+                        self._monitor_member(),
+                        self._monitor_peers(),
+                        return_when=asyncio.FIRST_COMPLETED,
+                    )
                 except (EtcdError, DiskError, OSError) as error:
                     cause = str(error)
                     if isinstance(error, OSError):
                         cause = describe_disk_error(error, self._data_directory)
                     self._log_warning(f"the etcd member cannot start, and retries: {cause}")
+                    self._has_quorum = False
+                    self._failure_count += 1
                     await self.process.stop_process()
                     await asyncio.sleep(CHECK_INTERVAL_S)
-                self._has_quorum.clear()
+                self._has_quorum = False
                 await self.process.stop_process()
         finally:
             beacon_task.cancel()
             await self.process.stop_process(is_graceful=True)
             await self._admin.close()
 
+    def _get_endpoints(self) -> list[str]:
+        peers = self._peer_list.get_peers()
+        return [self._local_url, *(get_client_url(peer.address) for peer in peers)]
+
+    def _get_enrolled_names(self) -> set[str]:
+        """A voter counts even if this coordinator has missed its enrollment."""
+        voters = self._membership.voters if self._membership else {}
+        unknown_names = voters.keys() - self._peer_list.file.peers.keys()
+        return self._create_report().get_enrolled_names() | unknown_names
+
+    def _has_majority(self) -> bool:
+        membership = self._membership
+        return membership is not None and is_majority(membership.voters, self._get_enrolled_names())
+
     # Reports
 
     def _create_report(self) -> MemberReport:
+        lost_ids = self._uncommitted_lost_ids
         return MemberReport(
             self._peer_list.entry,
-            {peer.identity.name: peer for peer in self._peer_list.get_peers()},
-            self._peer_list.file.cluster,
-            self._has_quorum.is_set(),
+            self._peer_list.get_entries(),
+            self._peer_list.file.lost_ids if lost_ids is None else lost_ids,
+            self._history,
+            self._has_quorum,
             self._stop_id,
-            self._position,
+            self._inspection.copy if self._stop_id else None,
             self.process.version,
+            self._failure_count,
+            self._peer_list.get_revoked_certificates(),
         )
 
-    async def _handle_report_request(
-        self, request: GetMemberReport, peer: PeerIdentity
-    ) -> MemberReport:
+    async def _poll_peers(self) -> dict[str, MemberReport]:
+        return await self._peer_list.poll_peers(self._create_report())
+
+    async def _handle_report_request(self, request: GetCopyReport, _: object) -> MemberReport:
+        if request.address is not None:
+            self._peer_list.contact_addresses.add(request.address)
+        return self._create_report()
+
+    async def _handle_summary_request(
+        self, request: GetDatabaseSummary, _: object
+    ) -> DatabaseSummary:
+        if request.stop_id != self._stop_id:
+            raise EtcdError(f"the etcd member of {self._name} has restarted")
+        return get_summary_page(self._inspection.database, request.start_index)
+
+    async def _handle_enrollment(self, request: EnrollMember, peer: PeerIdentity) -> str:
         try:
-            await self._peer_list.add_peer(PeerEntry(peer, request.address))
+            async with self._replacement_lock:
+                token = self._history.cluster.cluster_token if self._history else None
+                if not self._has_quorum or token != request.cluster_token:
+                    raise EtcdError(f"{self._name} has no quorum in {request.cluster_token}")
+                await self._commit_recovery()
+            await self._peer_list.enroll_peer(PeerEntry(peer, request.address))
         except OSError as error:
             cause = describe_disk_error(error, self._data_directory)
             raise DiskError(f"coordinator {self._name} cannot write {cause}") from error
-        return self._create_report()
+        return self._name
 
     def _log_warning(self, message: str) -> None:
         """Repeat each message once in `WARNING_INTERVAL_S`."""
@@ -168,165 +241,197 @@ class EtcdMember:
 
     async def _start_member(self) -> None:
         """Return once etcd runs as a voter."""
+        await self._inspect_directory()
         if self._peer_list.file.is_new_cluster:
-            await asyncio.to_thread(self._directory.delete_data)
-            check_directory(self._data_directory, REQUIRED_FREE_BYTES)
-            await self._start_alone(ClusterIdentity(0, secrets.token_hex(8), (self._name,)))
+            await self._create_cluster()
             return
-        await asyncio.to_thread(self._directory.abort_replacement)
-        self._position = await self._read_position()
         self._stop_id = secrets.token_hex(8)
-        previous_stop_ids = None
+        previous_reports = None
         try:
             while True:
-                reports = await self._peer_list.poll_peers()
-                live_reports = [report for report in reports.values() if report.has_quorum]
-                if live_reports:
-                    if await self._join_cluster(live_reports[0]):
+                reports = await self._poll_peers()
+                if live_reports := [report for report in reports.values() if report.has_quorum]:
+                    live_report = max(live_reports, key=lambda item: len(item.get_enrolled_names()))
+                    if await self._join_cluster(live_report):
                         return
                     await asyncio.sleep(CHECK_INTERVAL_S)
                     continue
-                missing_names = self._peer_list.get_missing_names(reports)
                 reports[self._name] = self._create_report()
-                stop_ids = get_stop_ids(reports, missing_names)
-                if missing_names:
-                    names = ", ".join(sorted(missing_names))
-                    self._log_warning(f"etcd has no quorum; waiting for coordinators: {names}")
-                    await asyncio.sleep(POLL_INTERVAL_S)
-                elif stop_ids is not None and previous_stop_ids is None:
-                    await self._beacon.wait_for_senders()  # an old peer list may be incomplete
-                elif stop_ids is not None and stop_ids == previous_stop_ids:
-                    newest_name = select_newest_member(reports)
-                    if newest_name == self._name:
-                        await self._recover_cluster(tuple(reports))
+                if self._has_all_reports(reports) and all(r.stop_id for r in reports.values()):
+                    # Two equal polls prove that all members were stopped at one instant.
+                    if reports != previous_reports:
+                        await self._beacon.wait_for_senders()  # an old peer list may be incomplete
+                    elif self._select_source(reports) == self._name:
+                        await self._recover_cluster(reports)
                         return
-                    if newest_name is None:
-                        self._log_warning("no coordinator has an etcd log; restore a backup")
-                previous_stop_ids = stop_ids
+                    previous_reports = reports
                 await asyncio.sleep(POLL_INTERVAL_S)
         finally:
-            self._stop_id = self._position = None
+            self._stop_id = None
 
-    async def _read_position(self) -> LogPosition | None:
-        if self._peer_list.file.cluster is None:
-            return None
-        try:
-            return await asyncio.to_thread(read_log_position, self.process.directory)
-        except CorruptLogError as error:
-            self._log_warning(f"the etcd log is corrupt, so another one must replace it: {error}")
-            return None
+    async def _inspect_directory(self) -> None:
+        file = self._peer_list.file
+        async with self._replacement_lock:
+            self._uncommitted_lost_ids = None
+            await asyncio.to_thread(self._directory.abort_replacement)
+        if self._inspection.damage is None:
+            self._inspection = await asyncio.to_thread(self._directory.inspect_data, file.cluster)
+        copy, _, damage = self._inspection
+        self._history = copy.history if copy else None
+        if damage is not None:
+            self._log_warning(
+                f"the etcd data is corrupt, so another copy must replace it: {damage}"
+            )
+        elif file.is_new_cluster and file.cluster is not None and copy is not None:
+            file.is_new_cluster = False  # releases before 0.4.0 accepted writes in this state
 
-    async def _recover_cluster(self, participants: tuple[str, ...]) -> None:
-        assert self._peer_list.file.cluster is not None
+    def _has_all_reports(self, reports: dict[str, MemberReport]) -> bool:
+        if missing_names := self._peer_list.get_missing_names(reports):
+            names = ", ".join(sorted(missing_names))
+            self._log_warning(f"etcd has no quorum; waiting for coordinators: {names}")
+        return not missing_names
+
+    def _select_source(self, reports: dict[str, MemberReport]) -> str | None:
+        if (source_name := select_source(reports)) is not None:
+            return source_name
+        if copies := get_intact_copies(reports):
+            tokens = [f"{name} ({copies[name].history.cluster.cluster_token})" for name in copies]
+            self._log_warning(
+                f"the etcd logs of {', '.join(sorted(tokens))} have diverged, and all are kept; "
+                "move the directory `etcd` away on each coordinator whose writes you give up, and "
+                "restart it"
+            )
+        elif self._inspection.damage is not None and len(reports) == 1:
+            raise LayerpoolError(
+                f"{self._inspection.damage}; {self.process.directory} is damaged: move it away and "
+                "restart, which recovers from another coordinator's log; without one, restore a "
+                "backup"
+            )
+        else:
+            self._log_warning("no coordinator has an intact etcd log; restore a backup")
+        return None
+
+    async def _create_cluster(self) -> None:
         check_directory(self._data_directory, REQUIRED_FREE_BYTES)
-        logger.info("recovering etcd from this member's log, at %s", self._position)
-        self._stop_id = None
-        await asyncio.to_thread(commit_whole_log, self.process.directory)
-        generation = self._peer_list.file.cluster.generation + 1
-        await self._start_alone(ClusterIdentity(generation, secrets.token_hex(8), participants))
+        cluster = ClusterIdentity(0, secrets.token_hex(8), (self._name,))
+        await asyncio.to_thread(self._directory.begin_replacement)
+        await self._starter.start_alone(cluster.cluster_token, is_recovery=False)
+        origin_id = int((await self._admin.get_membership(self._local_url)).cluster_id)
+        history = History(cluster, origin_id, (), self._peer_list.entry.identity.certificate_id)
+        await self._commit_replacement(history, frozenset(), is_contained=False)
 
-    async def _start_alone(self, cluster: ClusterIdentity) -> None:
-        options = {
-            "initial-cluster": f"{self._name}={self._peer_url}",
-            "initial-cluster-token": cluster.cluster_token,
-            "force-new-cluster": "false" if self._peer_list.file.is_new_cluster else "true",
-        }
-        self._peer_list.file.cluster = cluster
-        await self._peer_list.save_file()
-        await self.process.start_process(options)
-        while not await self._admin.check_quorum(self._local_url):
-            if self.process.pid is None:
-                await self.process.stop_process()
-                remedy = (
-                    f"if {self.process.directory} is damaged, move it away and restart, which "
-                    "recovers from another coordinator's log; without one, restore a backup"
-                )
-                cause = self.process.describe_exit(remedy)
-                raise LayerpoolError(f"etcd exited at its start: {cause}")
-            await asyncio.sleep(POLL_INTERVAL_S)
-        member_id = (await self._admin.get_status(self._local_url))["header"]["member_id"]
-        for member in await self._admin.list_members(self._local_url):
-            if member["ID"] != member_id:  # `--force-new-cluster` can leave a learner
-                await self._admin.change_member(self._local_url, "remove", {"ID": member["ID"]})
-            elif member["peerURLs"] != [self._peer_url]:
-                update = {"ID": member_id, "peerURLs": [self._peer_url]}
-                await self._admin.change_member(self._local_url, "update", update)
-        self._peer_list.file.is_new_cluster = False
-        await self._peer_list.save_file()
+    async def _recover_cluster(self, reports: dict[str, MemberReport]) -> None:
+        """Start etcd on a copy of the data. The original stays until `_commit_recovery`."""
+        copy, database, _ = self._inspection
+        assert copy is not None and database is not None
+        if not self._failure_count:  # after one failure, any member with an equal log is preferred
+            check_directory(self._data_directory, REQUIRED_FREE_BYTES)
+        try:
+            await verify_source(self._peer_list, database, reports)
+            logger.info("recovering etcd from this member's log, at %s", copy.position)
+            self._stop_id = self._membership = None
+            await asyncio.to_thread(self._directory.begin_recovery)
+            history = extend_history(copy, reports, secrets.token_hex(8))
+            try:
+                await self._starter.start_alone(history.cluster.cluster_token, is_recovery=True)
+            except EtcdError as error:
+                if self.process.has_rejected_data:
+                    raise CorruptDatabaseError(str(error)) from error
+                raise
+        except (CorruptDatabaseError, CorruptLogError) as error:
+            self._inspection = Inspection(replace(copy, is_damaged=True), None, str(error))
+            raise EtcdError(str(error)) from error
+        self._history = history
+        self._uncommitted_lost_ids = select_lost_ids(reports[self._name], reports)
+        if self._get_enrolled_names() == {self._name}:
+            await self._commit_recovery()
+
+    async def _commit_recovery(self) -> None:
+        """Call it before the recovered cluster acknowledges anything, or has a second member."""
+        if self._uncommitted_lost_ids is not None:
+            assert self._history is not None
+            await self._commit_replacement(self._history, self._uncommitted_lost_ids, True)
+            self._uncommitted_lost_ids = None
+
+    async def _commit_replacement(
+        self, history: History, lost_ids: frozenset[str], is_contained: bool
+    ) -> None:
+        self._inspection = Inspection()
+        await asyncio.to_thread(self._directory.commit_replacement, history, is_contained)
+        self._history, self._failure_count = history, 0
+        file = self._peer_list.file
+        file.cluster, file.is_new_cluster, file.lost_ids = history.cluster, False, lost_ids
+        await self._peer_list.expire_lost_option()
 
     async def _join_cluster(self, live_report: MemberReport) -> bool:
         """Replace this coordinator's member by a learner, and promote it once it has caught up."""
-        cluster, url = live_report.cluster, get_client_url(live_report.entry.address)
-        assert cluster is not None
-        own_cluster = self._peer_list.file.cluster if self._position else None
-        if not is_log_superseded(self._name, own_cluster, cluster):
+        history, url = live_report.history, get_client_url(live_report.entry.address)
+        assert history is not None
+        own_report, live_name = self._create_report(), live_report.entry.identity.name
+        if not can_join(own_report, live_report):
+            self._membership = None
             self._log_warning(
-                f"coordinator {live_report.entry.identity.name} recovered etcd without this "
-                f"coordinator's log; to discard that log and rejoin, delete "
-                f"{self.process.directory} and restart"
+                f"coordinator {live_name} recovered etcd without this coordinator's log; to "
+                f"discard that log and rejoin, delete {self.process.directory} and restart"
             )
             return False
         if not await self._admin.check_quorum(url):  # also brings that member's list up to date
             return False
+        if self._peer_list.file.cluster is None or not is_related(own_report, live_report):
+            self._peer_list.file.peers = dict(live_report.peers)
+        self._membership = await self._admin.get_membership(url)
         if self.process.version[:2] < (version := await self._admin.get_cluster_version(url)):
             self._log_warning(
                 f"this coordinator has etcd {format_version(self.process.version)}, which cannot "
                 f"join the cluster of version {format_version(version)} on coordinator "
-                f"{live_report.entry.identity.name}; install etcd {format_version(version)} here "
+                f"{live_name}; install etcd {format_version(version)} here "
                 "and restart; until then this coordinator keeps its log and does not vote"
             )
             return False
         check_directory(self._data_directory, REQUIRED_FREE_BYTES)
         self._stop_id = None
-        for member in await self._admin.list_members(url):
-            if member.get("name") == self._name or self._peer_url in member["peerURLs"]:
-                await self._admin.change_member(url, "remove", {"ID": member["ID"]})
         await asyncio.to_thread(self._directory.begin_replacement)
-        member_id, members = await self._admin.add_learner(url, self._peer_url)
-        initial_cluster = [
-            f"{self._name if member['ID'] == member_id else member['ID']}={member['peerURLs'][0]}"
-            for member in members
-        ]
-        await self.process.start_process(
-            {"initial-cluster": ",".join(initial_cluster), "initial-cluster-state": "existing"}
-        )
-        await self._promote_learner(url, member_id)
-        # In this order: the previous log must never be labelled with a later generation.
-        await asyncio.to_thread(self._directory.commit_replacement)
-        self._peer_list.file.cluster = cluster
-        await self._peer_list.save_file()
-        await asyncio.to_thread(self._directory.delete_discarded_data)
+        try:
+            member_id = await self._starter.start_learner(url)
+            self._membership = await self._admin.get_membership(url)
+            is_contained = await self._verify_learner(url, member_id, history)
+            # In this order: no restart may discard the log of a voter, and no recovery omit it.
+            await self._peer_list.request_enrollment(live_report)
+            lost_ids = live_report.lost_ids - {own_report.entry.identity.certificate_id}
+            await self._commit_replacement(history, lost_ids, is_contained)
+            await self._starter.promote_learner(url, member_id)
+        except (EtcdError, OSError):
+            await self._starter.remove_learner(url)
+            raise
         logger.info("the etcd member has caught up and votes")
         if live_report.etcd_version and live_report.etcd_version[:2] != self.process.version[:2]:
             logger.warning(
                 "this coordinator has etcd %s, and %s has %s; upgrade the older one, which may be "
                 "unable to rejoin after a restart",
                 format_version(self.process.version),
-                live_report.entry.identity.name,
+                live_name,
                 format_version(live_report.etcd_version),
             )
         return True
 
-    async def _promote_learner(self, url: str, member_id: str) -> None:
-        # etcd's own condition is 90% of the leader's index, which a long log meets too early.
-        required_index = int((await self._admin.get_status(url))["raftIndex"])
-        while True:
-            await asyncio.sleep(POLL_INTERVAL_S)
-            if self.process.pid is None:
-                await self.process.stop_process()
-                raise EtcdError(f"the learner exited: {self.process.describe_exit()}")
-            if not await self._admin.check_quorum(url):
-                raise EtcdError(f"{url} has no quorum")
-            members = {member["ID"]: member for member in await self._admin.list_members(url)}
-            if member_id not in members:
-                raise EtcdError("the learner was removed")
-            if not members[member_id].get("isLearner"):
-                return
-            with contextlib.suppress(EtcdError):
-                status = await self._admin.get_status(self._local_url)
-                if int(status.get("raftAppliedIndex", 0)) >= required_index:
-                    await self._admin.change_member(url, "promote", {"ID": member_id})
-                    return
+    async def _verify_learner(self, url: str, member_id: str, history: History) -> bool:
+        """Wait until the learner has caught up. Return whether it contains the previous data."""
+        copy, previous, _ = self._inspection
+        is_contained = copy is not None and is_log_contained(self._name, copy, history)
+        try:
+            database = await self._starter.synchronize_learner(url, member_id)
+        except CorruptDatabaseError as error:
+            await self._admin.transfer_leadership(url)
+            raise EtcdError(f"the leader has sent a corrupt snapshot: {error}") from error
+        if previous is None or not is_contained:
+            return is_contained
+        summaries = {"previous": previous, "learner": database}
+        is_different = any(await asyncio.to_thread(compare_databases, summaries))
+        # A snapshot is the leader's database, which may be the damaged one.
+        self._has_refused_snapshot = is_different and not self._has_refused_snapshot
+        if self._has_refused_snapshot and await self._admin.transfer_leadership(url):
+            raise EtcdError("the leader's database differs from this member's previous one")
+        return not is_different and previous.revision <= database.revision
 
     # Running
 
@@ -342,29 +447,41 @@ class EtcdMember:
                 return
             was_suspended = is_suspended
             if await self._admin.check_quorum(self._local_url):
-                self._has_quorum.set()
-                self._warning_times_s.clear()
-                quorum_time_s = time.monotonic()
+                if not self._has_quorum:
+                    self._warning_times_s.clear()
+                self._has_quorum, quorum_time_s = True, time.monotonic()
                 with contextlib.suppress(EtcdError):
+                    self._membership = await self._admin.get_membership(self._local_url)
                     await self._remove_departed_members(learner_times_s)
+            elif self.is_defragmenting:
+                quorum_time_s = time.monotonic()
             else:
-                self._has_quorum.clear()
+                self._has_quorum = False
                 is_quorum_lost = time.monotonic() - quorum_time_s > QUORUM_LOSS_TIMEOUT_S
                 if is_quorum_lost and await self._is_recovery_possible():
                     logger.warning("etcd has no quorum; stopping this member for a recovery")
                     return
-            await asyncio.sleep(CHECK_INTERVAL_S if self._has_quorum.is_set() else POLL_INTERVAL_S)
+            await asyncio.sleep(CHECK_INTERVAL_S if self.is_voting() else POLL_INTERVAL_S)
         await self.process.stop_process()
         self._log_warning(f"etcd exited: {self.process.describe_exit()}")
 
+    async def _monitor_peers(self) -> None:
+        """Learn of coordinators that an old disk lacks. Return if the recovery must be repeated."""
+        while True:
+            await asyncio.sleep(PEER_POLL_INTERVAL_S)
+            with contextlib.suppress(OSError):  # the next poll saves the peer list
+                reports, own_report = await self._poll_peers(), self._create_report()
+                is_outdated = any(is_recovery_outdated(own_report, r) for r in reports.values())
+                if is_outdated and self._membership is not None and not self._has_majority():
+                    logger.warning("another coordinator has a different etcd log; stopping etcd")
+                    return
+
     async def _is_recovery_possible(self) -> bool:
         """A member that is only cut off keeps running, because it can resume as it is."""
-        reports = await self._peer_list.poll_peers()
-        if any(report.has_quorum for report in reports.values()):
-            return False
-        if missing_names := self._peer_list.get_missing_names(reports):
-            names = ", ".join(sorted(missing_names))
-            self._log_warning(f"etcd has no quorum; waiting for coordinators: {names}")
+        reports = await self._poll_peers()
+        if histories := [report.history for report in reports.values() if report.has_quorum]:
+            return self._history not in histories  # the others have recovered without this member
+        if not self._has_all_reports(reports):
             return False
         is_any_stopped = any(report.stop_id for report in reports.values())
         return (is_any_stopped or not reports) and not await self._admin.check_quorum(
@@ -375,12 +492,12 @@ class EtcdMember:
         """Remove revoked coordinators, and a dead learner, which would block every join."""
         for member in await self._admin.list_members(self._local_url):
             entry = self._peer_list.file.peers.get(member.get("name", ""))
-            is_departed = entry is not None and self._policies.is_revoked(entry.identity)
+            is_departed = entry is not None and self._peer_list.is_revoked(entry.identity)
             if member.get("isLearner") and not is_departed:
                 check_time_s = learner_times_s.setdefault(member["ID"], time.monotonic())
                 if time.monotonic() - check_time_s > ORPHAN_LEARNER_TIMEOUT_S:
                     learner_times_s[member["ID"]] = time.monotonic()
-                    reports = (await self._peer_list.poll_peers()).values()
+                    reports = (await self._poll_peers()).values()
                     peer_urls = {get_peer_url(report.entry.address) for report in reports}
                     is_departed = peer_urls.isdisjoint(member["peerURLs"])
             if is_departed and self._peer_url not in member["peerURLs"]:

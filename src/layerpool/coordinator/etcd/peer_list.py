@@ -3,23 +3,29 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Callable
+import logging
+from collections.abc import Callable, Collection
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
 from layerpool.coordinator.beacon import BEACON_INTERVAL_S, Beacon
 from layerpool.coordinator.config import CoordinatorConfig
 from layerpool.coordinator.etcd.recovery import (
-    STORED_FIELD_NAMES,
     ClusterIdentity,
     MemberReport,
     PeerEntry,
+    is_majority,
+    is_related,
 )
 from layerpool.coordinator.policy import PolicyCache
 from layerpool.coordinator.state import RESTORE_REMEDY, read_coordinator_file
+from layerpool.protocol.messages import RevokedCertificates
+from layerpool.security.authority import get_token_id
 from layerpool.security.credentials import NodeCredentials
 from layerpool.security.files import Document, write_document
+from layerpool.security.interface import PeerIdentity
 from layerpool.security.rpc import (
     CoordinatorUnavailableError,
     Request,
@@ -27,21 +33,38 @@ from layerpool.security.rpc import (
     call_coordinator,
 )
 from layerpool.settings import Address
+from layerpool.store.etcd_client import EtcdError
 
 MEMBER_FILE_NAME = "etcd-member.json"
 REPORT_TIMEOUT_S = 1.5
+ENROLLMENT_TIMEOUT_S = 4.0
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
 
 
-class MemberFile(Document, rename=STORED_FIELD_NAMES):
-    peers: dict[str, PeerEntry] = msgspec.field(default_factory=dict)  # all known coordinators
-    cluster: ClusterIdentity | None = None  # set while the etcd directory is that of a voter
+class MemberFile(Document, rename={"peers": "roster", "cluster": "lineage"}):
+    # Every coordinator whose member has ever caught up.
+    peers: dict[str, PeerEntry] = msgspec.field(default_factory=dict)
+    cluster: ClusterIdentity | None = None  # the latest one that this coordinator was a member of
     is_new_cluster: bool = False  # the first member has not yet had a quorum
+    # The certificate ids of the coordinators that a recovery has left out, until they rejoin.
+    lost_ids: frozenset[str] = frozenset()
+    used_lost_names: frozenset[str] = frozenset()  # of --lost-coordinator, while it is still passed
 
 
-class GetMemberReport(Request):
-    """Returns a `MemberReport`. The receiver first saves the sender in its peer list."""
+class GetCopyReport(Request):
+    """Returns a `MemberReport`. The receiver polls `address` from then on."""
+
+    address: Address | None = None
+
+
+class EnrollMember(Request):
+    """Returns the receiver's name, once it has the sender in the peer list on its disk."""
 
     address: Address
+    cluster_token: str
 
 
 class PeerList:
@@ -58,67 +81,156 @@ class PeerList:
         log_warning: Callable[[str], None],
     ) -> None:
         self.entry = PeerEntry(credentials.identity, address)
+        self.contact_addresses = set(seed_addresses)
         self._name = credentials.identity.name
-        self._lost_names = set(config.lost_coordinators)
         self._credentials = credentials
         self._policies = policies
+        self._reported_revocations = RevokedCertificates()
         self._beacon = beacon
-        self._seed_addresses = seed_addresses
         self._log_warning = log_warning
         self._path = Path(config.data_directory) / MEMBER_FILE_NAME
         self.file = read_coordinator_file(self._path, MemberFile, RESTORE_REMEDY) or MemberFile()
-        self._saved_content = msgspec.json.encode(self.file)
+        self._saved_content = msgspec.json.encode(self.file, order="deterministic")
         self._save_lock = asyncio.Lock()
+        self._option_names = frozenset(config.lost_coordinators)
+        self.file.used_lost_names &= self._option_names
 
     def prepare_new_cluster(self) -> None:
         self.file = MemberFile(is_new_cluster=True)
         write_document(self._path, self.file)
 
+    def get_revoked_certificates(self) -> RevokedCertificates:
+        """Without a majority this coordinator cannot read the store, so its own list may lag."""
+        lists = (self._policies.get_revoked_certificates(), self._reported_revocations)
+        return max(lists, key=lambda certificates: certificates.version)
+
+    def is_revoked(self, identity: PeerIdentity) -> bool:
+        return self.get_revoked_certificates().is_revoked(identity.name, get_token_id(identity))
+
+    def get_entries(self) -> dict[str, PeerEntry]:
+        """Return the coordinators that are not revoked; also this one, if it was ever a member."""
+        entries = {peer.identity.name: peer for peer in self.get_peers()}
+        if self.file.cluster is not None or self.file.is_new_cluster:
+            entries[self._name] = self.entry
+        elif self._name in self.file.peers:
+            entries[self._name] = self.file.peers[self._name]
+        return entries
+
     def get_peers(self) -> list[PeerEntry]:
         return [
             entry
             for name, entry in self.file.peers.items()
-            if name != self._name and not self._policies.is_revoked(entry.identity)
+            if name != self._name and not self.is_revoked(entry.identity)
         ]
 
-    def get_missing_names(self, reports: dict[str, MemberReport]) -> set[str]:
-        return {peer.identity.name for peer in self.get_peers()} - self._lost_names - set(reports)
+    def get_missing_names(self, reported_names: Collection[str]) -> set[str]:
+        """Return the coordinators for which a recovery must wait."""
+        missing_names = set()
+        for peer in self.get_peers():
+            name, _, certificate_id = peer.identity
+            if name in reported_names:
+                continue
+            if name not in self._option_names:
+                missing_names.add(name)
+            elif name in self.file.used_lost_names and certificate_id not in self.file.lost_ids:
+                missing_names.add(name)
+                self._log_warning(
+                    f"ignoring --lost-coordinator {name}, which has been a member since that "
+                    "option was passed; if it is lost again, restart once without the option first"
+                )
+        return missing_names
 
-    async def add_peer(self, entry: PeerEntry) -> None:
-        self.file.peers[entry.identity.name] = entry
+    async def expire_lost_option(self) -> None:
+        """From now on, --lost-coordinator applies only to those that are in `file.lost_ids`."""
+        self.file.used_lost_names = self._option_names
         await self.save_file()
 
-    async def poll_peers(self) -> dict[str, MemberReport]:
+    async def enroll_peer(self, entry: PeerEntry) -> None:
+        self.file.peers[entry.identity.name] = entry
+        self.file.lost_ids -= {entry.identity.certificate_id}
+        await self.save_file()
+
+    async def request_enrollment(self, live_report: MemberReport) -> None:
+        """Make the running members save this one, so that each later recovery waits for it."""
+        assert live_report.history is not None
+        request = EnrollMember(self.entry.address, live_report.history.cluster.cluster_token)
+        enrolled_names = live_report.get_enrolled_names()
+        addresses = [live_report.peers[name].address for name in enrolled_names - {self._name}]
+        calls = (
+            self.call_peer(address, request, str, ENROLLMENT_TIMEOUT_S) for address in addresses
+        )
+        names = set(filter(None, await asyncio.gather(*calls)))
+        if live_report.entry.identity.name not in names or not (
+            self._name in enrolled_names or is_majority(names, enrolled_names)
+        ):
+            raise EtcdError(f"only {len(names)} coordinators have saved this one in their lists")
+
+    async def call_peer(
+        self,
+        address: Address,
+        request: Request,
+        result_type: type[T],
+        timeout_s: float = REPORT_TIMEOUT_S,
+    ) -> T | None:
+        """Return None if the coordinator is unreachable or refuses `request`."""
+        context = self._credentials.client_context
+        try:
+            return await call_coordinator(address, context, request, result_type, timeout_s)
+        except CoordinatorUnavailableError:
+            return None
+        except RequestRefusedError as error:
+            cause = str(error)
+            if type(request).__name__ in cause:
+                cause = "it runs a release before layerpool 0.4.0; upgrade it"
+            self._log_warning(f"the coordinator at {address} refuses this one: {cause}")
+            return None
+
+    async def poll_peers(self, own: MemberReport) -> dict[str, MemberReport]:
         """Return the reports of the reachable coordinators, and extend the peer list from them."""
-        reports: dict[str, MemberReport] = {}
-
-        async def request_report(address: Address) -> None:
-            request = GetMemberReport(self.entry.address)
-            context = self._credentials.client_context
-            try:
-                report = await call_coordinator(
-                    address, context, request, MemberReport, REPORT_TIMEOUT_S
-                )
-            except CoordinatorUnavailableError:
-                return
-            except RequestRefusedError as error:
-                self._log_warning(f"the coordinator at {address} refuses this one: {error}")
-                return
-            identity = report.entry.identity
-            if identity.name != self._name and not self._policies.is_revoked(identity):
-                reports[identity.name] = report
-
         addresses = {peer.address for peer in self.get_peers()}
-        addresses.update(self._seed_addresses, self._beacon.senders)
-        await asyncio.gather(*map(request_report, addresses - {self.entry.address}))
-        peers = self.file.peers
-        for report in reports.values():
-            for name, entry in report.peers.items():
-                if name not in peers or self._policies.is_revoked(peers[name].identity):
-                    peers[name] = entry
-        peers.update({name: report.entry for name, report in reports.items()})
+        addresses.update(self.contact_addresses, self._beacon.senders)
+        addresses.discard(self.entry.address)
+        request = GetCopyReport(self.entry.address)
+        calls = (self.call_peer(address, request, MemberReport) for address in addresses)
+        reports: dict[str, MemberReport] = {}
+        for report in filter(None, await asyncio.gather(*calls)):
+            identity = report.entry.identity
+            if identity.name == self._name or self.is_revoked(identity):
+                continue
+            if is_related(own, report):
+                reports[identity.name] = report
+            elif own.history is None and own.stop_id and report.has_quorum:
+                reports[identity.name] = report  # without a log, it may join a restored pool
+                continue
+            else:
+                self._log_warning(
+                    f"a restore separates the etcd data of this coordinator from that of "
+                    f"{identity.name}; on the one whose data directory predates the restore, move "
+                    "that directory away and pass --join"
+                )
+                continue
+            self._merge_report(report)
         await self.save_file()
         return reports
+
+    def _merge_report(self, report: MemberReport) -> None:
+        peers = self.file.peers
+        if report.peers.get(report.entry.identity.name) != report.entry:
+            return  # never a member, so its list may combine unrelated pools
+        if report.revoked_certificates.version > self._reported_revocations.version and (
+            report.history and report.history.cluster == self.file.cluster
+        ):
+            self._reported_revocations = report.revoked_certificates
+        for name, entry in report.peers.items():
+            if (
+                name not in peers
+                or entry == report.entry
+                or self.is_revoked(peers[name].identity)
+                or (report.has_quorum and peers[name].identity.certificate_id in self.file.lost_ids)
+            ):
+                peers[name] = entry
+        if report.has_quorum and report.history and report.history.cluster == self.file.cluster:
+            self.file.lost_ids &= report.lost_ids  # within one cluster the set only shrinks
 
     async def send_beacons(self) -> None:
         while True:
@@ -127,7 +239,7 @@ class PeerList:
 
     async def save_file(self) -> None:
         async with self._save_lock:
-            content = msgspec.json.encode(self.file)
+            content = msgspec.json.encode(self.file, order="deterministic")
             if content != self._saved_content:
                 copy = msgspec.json.decode(content, type=MemberFile)
                 await asyncio.to_thread(write_document, self._path, copy)

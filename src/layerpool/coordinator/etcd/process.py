@@ -4,15 +4,17 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import errno
 import json
 import logging
 import os
 import re
 import shutil
+import signal
 import socket
 import ssl
 import subprocess
-from collections.abc import Mapping
+from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
 
 import psutil
@@ -25,6 +27,7 @@ from layerpool.security.authority import CertificateAuthority
 from layerpool.security.credentials import create_tls_context
 from layerpool.security.files import write_private_file
 from layerpool.settings import Address
+from layerpool.store.etcd_client import EtcdError
 from layerpool.store.validation import MAX_COMMIT_BYTES, MAX_OPERATION_COUNT
 
 CLIENT_PORT_OFFSET = 2
@@ -177,10 +180,32 @@ class EtcdProcess:
             return (pid := self.pid) is not None and psutil.Process(pid).status() == "stopped"
         return False
 
-    def describe_exit(self, default_remedy: str = "") -> str:
+    @property
+    def has_rejected_data(self) -> bool:
+        """Whether the process has exited with a fatal error that is not the operating system's."""
+        message = self._last_error.lower()
+        system_errors = ["out of memory", *(os.strerror(code).lower() for code in errno.errorcode)]
+        system_errors.remove(os.strerror(errno.ENOENT).lower())
+        return self._has_fatal_error and not any(text in message for text in system_errors)
+
+    @contextlib.asynccontextmanager
+    async def suspend_process(self) -> AsyncIterator[None]:
+        """Keep the files of the running process unchanged during the block."""
+        if self._process is None or self.pid is None:
+            raise EtcdError(f"etcd exited: {self.describe_exit()}")
+        self._process.send_signal(signal.SIGSTOP)
+        try:
+            while self.pid is not None and not self.is_suspended:
+                await asyncio.sleep(0.005)
+            yield
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                self._process.send_signal(signal.SIGCONT)
+
+    def describe_exit(self) -> str:
         """Return why the stopped process has exited, and what to do."""
         cause = self._last_error or "it printed no error, so it was probably killed"
-        return "; ".join(filter(None, [cause, find_remedy(cause) or default_remedy]))
+        return "; ".join(filter(None, [cause, find_remedy(cause)]))
 
     async def start_process(self, options: dict[str, str]) -> None:
         self.directory.mkdir(mode=0o700, exist_ok=True)

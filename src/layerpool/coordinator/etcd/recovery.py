@@ -1,4 +1,4 @@
-"""The rules by which coordinators recover etcd without a quorum. No I/O."""
+"""The rules by which coordinators recover etcd without a quorum, and rejoin it. No I/O."""
 
 from __future__ import annotations
 
@@ -6,9 +6,12 @@ from collections.abc import Collection, Mapping
 
 import msgspec
 
+from layerpool.protocol.messages import RevokedCertificates
 from layerpool.security.interface import PeerIdentity
 from layerpool.settings import Address
 from layerpool.store.etcd_log import LogPosition
+
+MAX_ANCESTOR_COUNT = 200
 
 
 class PeerEntry(msgspec.Struct, frozen=True):
@@ -17,53 +20,192 @@ class PeerEntry(msgspec.Struct, frozen=True):
 
 
 class ClusterIdentity(msgspec.Struct, frozen=True):
-    """Identifies the latest creation or recovery of the cluster."""
+    """Identifies one creation or recovery of the cluster. Raft orders the logs within it."""
 
     generation: int
     cluster_token: str = msgspec.field(name="lineage_id")
     participants: tuple[str, ...]  # the coordinators whose logs were compared
 
 
-STORED_FIELD_NAMES = {"peers": "roster", "cluster": "lineage"}
+class Ancestor(msgspec.Struct, frozen=True):
+    """A cluster that a recovery has continued."""
+
+    cluster: ClusterIdentity
+    position: LogPosition  # of the source's log; later entries are not in the new cluster
+    # By name: the cluster token of each copy that was no candidate, because it was damaged.
+    damaged_copies: dict[str, str]
 
 
-class MemberReport(msgspec.Struct, frozen=True, rename=STORED_FIELD_NAMES):
+class History(msgspec.Struct, frozen=True):
+    cluster: ClusterIdentity
+    origin_id: int  # etcd's cluster id before the first recovery that `ancestors` has recorded
+    ancestors: tuple[Ancestor, ...] = ()  # oldest first; releases before 0.4.0 recorded none
+    creator_id: str = ""  # the certificate id of the coordinator that moved the pool to etcd
+
+
+class LogCopy(msgspec.Struct, frozen=True):
+    """What the etcd directory of a stopped member holds."""
+
+    history: History
+    position: LogPosition | None  # None if the log is unreadable
+    is_damaged: bool = False
+
+
+class MemberReport(msgspec.Struct, frozen=True):
     entry: PeerEntry
-    peers: dict[str, PeerEntry]
-    cluster: ClusterIdentity | None  # None unless the member's disk is that of a voter
-    has_quorum: bool  # as a voter, at the latest check
+    peers: dict[str, PeerEntry]  # the enrolled and the lost coordinators
+    lost_ids: frozenset[str]  # the certificate ids of the lost ones
+    history: History | None  # None if the member has no log
+    has_quorum: bool  # of etcd's present voters, at the latest check
     stop_id: str | None  # set while etcd is stopped; differs between stops
-    position: LogPosition | None  # of a stopped voter's log
+    copy: LogCopy | None  # of a stopped member
     etcd_version: tuple[int, ...] = ()  # of its binary
+    failure_count: int = 0  # successive failed starts
+    revoked_certificates: RevokedCertificates = RevokedCertificates()
+
+    def get_enrolled_names(self) -> set[str]:
+        return {
+            name
+            for name, peer in self.peers.items()
+            if peer.identity.certificate_id not in self.lost_ids
+        }
 
 
-def select_newest_member(reports: Mapping[str, MemberReport]) -> str | None:
-    """Return the member whose log holds every acknowledged write that any of the logs holds.
+def is_majority(names: Collection[str], enrolled_names: Collection[str]) -> bool:
+    return 2 * sum(name in names for name in enrolled_names) > len(enrolled_names)
 
+
+def is_related(first: MemberReport, second: MemberReport) -> bool:
+    """False if a restore separates the two members: it renews the cluster and all identities."""
+    if not (first.peers and second.peers):  # an empty disk
+        return True
+    if first.history and second.history and first.history.origin_id == second.history.origin_id:
+        return True
+    identities = {peer.identity for peer in first.peers.values()}
+    return any(peer.identity in identities for peer in second.peers.values())
+
+
+def is_log_contained(name: str, copy: LogCopy, history: History) -> bool:
+    """Whether the newest log of `history` has every acknowledged write in the copy of `name`."""
+    if copy.position is None or copy.history.origin_id != history.origin_id:
+        return False
+    cluster = copy.history.cluster
+    for ancestor in history.ancestors:
+        if cluster == ancestor.cluster:
+            return copy.position <= ancestor.position
+    # Of the oldest known recovery, such as one before release 0.4.0, only participants are known.
+    root = history.ancestors[0].cluster if history.ancestors else history.cluster
+    is_earlier = cluster.generation < root.generation and name in root.participants
+    return cluster == history.cluster or is_earlier
+
+
+def is_log_superseded(name: str, copy: LogCopy, history: History) -> bool:
+    """Whether `history` contains the copy of member `name`, or a recovery has found it damaged."""
+    token = copy.history.cluster.cluster_token
+    return is_log_contained(name, copy, history) or any(
+        ancestor.damaged_copies.get(name) == token for ancestor in history.ancestors
+    )
+
+
+def can_join(own: MemberReport, live: MemberReport) -> bool:
+    """Whether the stopped member `own` may replace its copy by that of the cluster of `live`."""
+    assert live.history is not None
+    copy, identity = own.copy, own.entry.identity
+    if copy is None or copy.is_damaged or copy.history.cluster == live.history.cluster:
+        return True
+    is_lost = identity.certificate_id in live.lost_ids
+    return not is_lost and is_log_superseded(identity.name, copy, live.history)
+
+
+def select_source(reports: Mapping[str, MemberReport]) -> str | None:
+    """Return the member whose copy has every acknowledged write that any intact copy has.
+
+    Return None if no copy is intact, or if histories have diverged and none of them prevails.
     Among equal logs the oldest etcd wins: the cluster takes its version, which all others can join.
     """
-    candidates = [
-        (report.cluster.generation, report.position, [-part for part in report.etcd_version], name)
-        for name, report in reports.items()
-        if report.cluster is not None and report.position is not None
+    copies = get_intact_copies(reports)
+
+    def is_covered(name: str, source_name: str) -> bool:
+        copy, source = copies[name], copies[source_name]
+        assert copy.position is not None and source.position is not None
+        cluster = copy.history.cluster
+        if cluster == source.history.cluster:
+            return copy.position <= source.position
+        # Before 0.4.0, a member that a recovery had left out could reach a higher generation.
+        is_left_out = cluster.generation > 0 and source_name not in cluster.participants
+        if is_left_out and not source.history.ancestors:
+            holder_names = [key for key in copies if copies[key].history == source.history]
+            if not is_majority(holder_names, reports):
+                return False
+        return is_log_superseded(name, copy, source.history)
+
+    def is_abandoned(name: str, other_name: str) -> bool:
+        return reports[name].entry.identity.certificate_id in reports[other_name].lost_ids
+
+    def has_majority(source_name: str) -> bool:
+        enrolled_names = reports[source_name].get_enrolled_names()
+        opposed_names = {name for name in copies if not is_covered(name, source_name)}
+        return is_majority(enrolled_names - opposed_names, enrolled_names)
+
+    def get_preference(name: str) -> tuple[int, list[int], str]:
+        report = reports[name]
+        return -report.failure_count, [-part for part in report.etcd_version], name
+
+    newest_names = [
+        name
+        for name in copies
+        if not any(is_covered(name, other) and not is_covered(other, name) for other in copies)
     ]
-    return max(candidates)[-1] if candidates else None
+    current_names = [
+        name
+        for name in newest_names
+        if not any(
+            is_abandoned(name, other) and not is_abandoned(other, name) for other in newest_names
+        )
+    ]
+    for names in (newest_names, current_names, list(filter(has_majority, current_names))):
+        if names and all(is_covered(name, other) for name in names for other in names):
+            return max(names, key=get_preference)
+    return None
 
 
-def get_stop_ids(
-    reports: Mapping[str, MemberReport], required_names: Collection[str]
-) -> dict[str, str] | None:
-    """Return None unless all members have reported and are stopped.
-
-    Two successive polls with equal results prove that all were stopped at one instant.
-    """
-    stop_ids = {name: report.stop_id for name, report in reports.items() if report.stop_id}
-    is_complete = len(stop_ids) == len(reports) and all(name in reports for name in required_names)
-    return stop_ids if is_complete else None
+def get_intact_copies(reports: Mapping[str, MemberReport]) -> dict[str, LogCopy]:
+    return {
+        name: report.copy
+        for name, report in reports.items()
+        if report.copy is not None and not report.copy.is_damaged
+    }
 
 
-def is_log_superseded(
-    name: str, own_cluster: ClusterIdentity | None, live_cluster: ClusterIdentity
-) -> bool:
-    """Whether the live cluster has every acknowledged write in the log of member `name`."""
-    return own_cluster in (None, live_cluster) or name in live_cluster.participants
+def extend_history(source: LogCopy, reports: Mapping[str, MemberReport], token: str) -> History:
+    """Return the history of the cluster `token`, which a recovery starts from `source`."""
+    assert source.position is not None
+    history = source.history
+    damaged_copies = {
+        name: report.copy.history.cluster.cluster_token
+        for name, report in reports.items()
+        if report.copy is not None and report.copy.is_damaged
+    }
+    ancestors = (*history.ancestors, Ancestor(history.cluster, source.position, damaged_copies))
+    cluster = ClusterIdentity(history.cluster.generation + 1, token, tuple(sorted(reports)))
+    return History(cluster, history.origin_id, ancestors[-MAX_ANCESTOR_COUNT:], history.creator_id)
+
+
+def select_lost_ids(source: MemberReport, reports: Mapping[str, MemberReport]) -> frozenset[str]:
+    """Return the certificate ids that do not count after a recovery from `source`."""
+    absent = (peer for name, peer in source.peers.items() if name not in reports)
+    previous_ids = source.lost_ids.intersection(
+        *(report.lost_ids for report in reports.values() if report.history == source.history)
+    )
+    return previous_ids.union(peer.identity.certificate_id for peer in absent)
+
+
+def is_recovery_outdated(own: MemberReport, other: MemberReport) -> bool:
+    """Whether `other` has a log that the recovery of the running member `own` has not compared."""
+    assert own.history is not None
+    identity = other.entry.identity
+    if other.history is None or identity.certificate_id in own.lost_ids:
+        return False
+    if other.has_quorum:
+        return other.history.cluster != own.history.cluster
+    return identity.name not in own.history.cluster.participants and not can_join(other, own)
