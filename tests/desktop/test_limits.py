@@ -71,14 +71,14 @@ def test_override_replaces_the_cap_but_not_the_schedule_or_memory_pressure():
     assert get_limits(overrides=overrides).memory_bytes == 48 * GB
     assert get_limits(overrides=overrides, ceiling_bytes=20 * GB).memory_bytes == 20 * GB
     assert get_limits([window], overrides) == WorkerLimits(
-        8 * GB, 100 * GB, is_paused=True, pause_reason="schedule"
+        8 * GB, 100 * GB, is_paused=True, pause_reason="schedule", pause_timeout_s=0
     )
 
 
 def test_owners_pause_stops_sooner_than_the_lead_of_a_scheduled_one():
     schedule = [ScheduleWindow("00:02", "06:00", paused=True)]
     limits = get_limits(schedule)
-    assert (limits.pause_reason, limits.pause_timeout_s) == ("schedule", 300)
+    assert (limits.pause_reason, limits.pause_timeout_s) == ("schedule", 120)
     limits = get_limits(schedule, Overrides(is_paused=True))
     assert (limits.pause_reason, limits.pause_timeout_s) == ("owner", 20)
 
@@ -144,3 +144,9 @@ def test_sampler_keeps_a_pause_when_the_overrides_file_is_corrupted(tmp_path, ca
     assert sampler.sample_limits().is_paused
     assert sampler.sample_limits().is_paused
     assert caplog.text.count("keeping the previous overrides") == 1
+
+
+@pytest.mark.parametrize(("minutes", "expected_timeout_s"), [(-3, 300), (1.75, 15), (2, 0), (9, 0)])
+def test_paused_window_stops_computation_at_its_start(minutes, expected_timeout_s):
+    limits = get_limits([ScheduleWindow("00:02", "06:00", paused=True)], minutes=minutes)
+    assert (limits.is_paused, limits.pause_timeout_s) == (True, expected_timeout_s)

@@ -39,3 +39,18 @@ def test_only_incomplete_files_and_layers_of_other_models_are_deleted_at_the_sta
     manifest = SimpleNamespace(layers=[SimpleNamespace(digest="a" * 64)])
     assert weight_files.WeightFiles(Host(), tmp_path, manifest).layers == {0}
     assert {path.name for path in tmp_path.iterdir()} == kept_names
+
+
+def test_deleted_directory_is_created_again(tmp_path):
+    weights = np.arange(250, dtype=np.uint8)
+    layer_file = SimpleNamespace(digest=blake3(weights.data).hexdigest(), size_bytes=len(weights))
+    directory = tmp_path / "layers"
+    files = weight_files.WeightFiles(Host(), directory, SimpleNamespace(layers=[layer_file]))
+    directory.rmdir()
+    files.scan_directory()
+    assert not files.error
+    directory.rmdir()
+    writer = weight_files.WeightFileWriter(files, 0)
+    writer.write_range(0, weights)
+    assert writer.finish()
+    assert files.layers == {0}

@@ -47,8 +47,7 @@ def compute_limits(
     for window in schedule:
         if window.is_active(local_time, drain_lead_s):
             if window.paused:
-                lead_s = 0.0 if window.is_active(local_time) else drain_lead_s
-                pause_timeouts_s.append(max(lead_s, DEFAULT_PAUSE_TIMEOUT_S))
+                pause_timeouts_s.append(window.compute_start_delay_s(local_time))
             if window.memory_gb is not None:
                 memory_bytes = min(memory_bytes, round(window.memory_gb * BYTES_PER_GB))
             if window.cpu_fraction is not None and window.is_active(local_time):

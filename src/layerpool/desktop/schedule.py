@@ -1,5 +1,6 @@
 """Weekly windows of local time in which the worker has lower caps."""
 
+import math
 import re
 from datetime import datetime, time, timedelta
 from typing import Annotated, Literal, get_args
@@ -41,15 +42,19 @@ class ScheduleWindow(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def is_active(self, local_time: datetime, lead_s: float = 0.0) -> bool:
         """Whether `local_time` is in the window, or at most `lead_s` (a day at most) before it."""
+        return self.compute_start_delay_s(local_time) <= lead_s
+
+    def compute_start_delay_s(self, local_time: datetime) -> float:
+        """Return 0 inside the window, and infinity unless it starts today or tomorrow."""
         start_offset = _parse_time("start", self.start)
         end_offset = _parse_time("end", self.end)
         if end_offset < start_offset:
             end_offset += timedelta(days=1)
-        start_offset -= timedelta(seconds=lead_s)
         today = datetime.combine(local_time.date(), time())
         midnights = (today + timedelta(days=day_offset) for day_offset in (-1, 0, 1))
-        return any(
-            DAYS[midnight.weekday()] in self.days
-            and start_offset <= local_time - midnight < end_offset
+        delays_s = (
+            max((midnight + start_offset - local_time).total_seconds(), 0.0)
             for midnight in midnights
+            if DAYS[midnight.weekday()] in self.days and local_time - midnight < end_offset
         )
+        return min(delays_s, default=math.inf)

@@ -69,7 +69,8 @@ async def apply_limits_until_shutdown(
         while not shutdown.requested.is_set():
             limits = sample_limits()
             if limits != applied_limits:
-                logger.info("limits: %s", format_limits(limits))
+                if not applied_limits or format_limits(limits) != format_limits(applied_limits):
+                    logger.info("limits: %s", format_limits(limits))
                 worker.set_limits(limits)
                 applied_limits = limits
             inhibitor.set_active(keep_awake and worker.owns_layers and worker.is_busy)

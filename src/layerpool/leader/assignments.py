@@ -41,6 +41,7 @@ class AssignmentSender:
         self.serial += 1
         member.sent_state, member.sent_serial = (self.layout_version, state), self.serial
         member.record_sent_holdings(holdings)
+        member.sent_epoch = plans[-1].epoch
         member.sent_revocation_epoch = plans[-1].revocation_epoch
         assignment = Assignment(
             term.create_stamp(),

@@ -62,6 +62,7 @@ class Member:
     holdings: tuple[Holding, ...] | None = None  # None until this leader has decided them
     sent_state: object = None
     sent_serial: int = 0
+    sent_epoch: int = 0
     sent_revocation_epoch: int = 0
     probe_index: int = 0
     last_freeze_s: float = -math.inf  # when it reported the end of one

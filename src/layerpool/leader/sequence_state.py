@@ -21,6 +21,7 @@ class SequenceStateSender:
         self.needs_update = True  # `LiveSequences` is sent even if it has not changed
         self._term = term
         self._sent_state: object = None
+        self._lagging_members: list[Member] = []  # lacked the epoch of the last `LiveSequences`
         self._past_fences: deque[Fence] = deque(maxlen=MAX_PAST_FENCE_COUNT)
 
     def create_fence(self, member: Member) -> Fence:
@@ -64,7 +65,10 @@ class SequenceStateSender:
         freed_count = scheduler.next_sequence_id - len(live_ids)
         prompt_lengths = scheduler.update_prompt_lengths(now_s)
         state = (freed_count, max_lengths, prompt_lengths)
+        epoch, members = term.epochs.live_plans[-1].epoch, term.members.connected.values()
+        self.needs_update |= any(member.sent_epoch == epoch for member in self._lagging_members)
         if self.needs_update or state != self._sent_state:
+            self._lagging_members = [member for member in members if member.sent_epoch != epoch]
             self.needs_update, self.freed_count, self._sent_state = False, freed_count, state
             message = LiveSequences(
                 term.create_stamp(),

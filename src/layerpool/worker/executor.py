@@ -22,6 +22,7 @@ from layerpool.worker.jobs import Job, run_job
 from layerpool.worker.probes.speed import SpeedProbe
 
 GIL_SWITCH_INTERVAL_S = 0.0005
+MAX_SLEEP_S = 0.25  # after which a raised `cpu_fraction` takes effect
 MAX_PREEMPTION_S = 0.3
 """A preemptible job that has had more than its share may then wait for this long at a time."""
 MAX_PREEMPTION_DEBT_S = 0.6
@@ -149,5 +150,7 @@ class Executor:
                 self._postponed.append(item)
 
     def _yield_cpu(self, busy_s: float) -> None:
-        if self.cpu_fraction < 1:
-            sleep(busy_s * (1 / self.cpu_fraction - 1))
+        slept_s = 0.0
+        while (remaining_s := busy_s * (1 / self.cpu_fraction - 1) - slept_s) > 0:
+            sleep(min(remaining_s, MAX_SLEEP_S))
+            slept_s += MAX_SLEEP_S

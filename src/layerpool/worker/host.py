@@ -45,7 +45,12 @@ class Directory:
         self.path = path
         path.mkdir(mode=0o700, parents=True, exist_ok=True)
 
+    def _restore_directory(self) -> None:
+        """The desktop's owner may delete it at any time."""
+        self.path.mkdir(mode=0o700, exist_ok=True)
+
     def list_files(self) -> list[str]:
+        self._restore_directory()
         return [path.name for path in self.path.glob("*")]
 
     def get_free_bytes(self) -> int:
@@ -53,6 +58,8 @@ class Directory:
 
     def open_file(self, name: str, mode: Literal["rb", "wb"]) -> BufferedIOBase:
         """Callers use `readinto`, `write` and `seek`."""
+        if mode == "wb":
+            self._restore_directory()
         return cast(BufferedIOBase, (self.path / name).open(mode))
 
     def sync_file(self, file: BufferedIOBase) -> None:

@@ -1,0 +1,22 @@
+from unittest import mock
+
+import pytest
+
+from layerpool.worker import executor as executor_module
+
+
+@pytest.mark.parametrize(("new_fraction", "expected_s"), [(0.01, 99.0), (0.25, 3.0), (1.0, 0.0)])
+async def test_sleep_follows_a_changed_cpu_fraction(monkeypatch, new_fraction, expected_s):
+    durations_s = []
+
+    def record_sleep(duration_s):
+        durations_s.append(duration_s)
+        executor.cpu_fraction = new_fraction
+
+    monkeypatch.setattr(executor_module, "sleep", record_sleep)
+    monkeypatch.setattr(executor_module, "start_thread", mock.Mock())
+    monkeypatch.setattr(executor_module.sys, "setswitchinterval", mock.Mock())
+    executor = executor_module.Executor(*[mock.Mock()] * 4)
+    executor.cpu_fraction = 0.01
+    executor._yield_cpu(1.0)
+    assert sum(durations_s) == pytest.approx(expected_s, abs=0.5)
