@@ -17,7 +17,9 @@ from layerpool.coordinator.beacon import open_beacon
 from layerpool.coordinator.bootstrap import resolve_state, select_store_kind
 from layerpool.coordinator.commands import GetDirectoryId, get_directory_id
 from layerpool.coordinator.config import CoordinatorConfig
+from layerpool.coordinator.etcd.maintenance import EtcdMaintenance
 from layerpool.coordinator.etcd.member import EtcdMember
+from layerpool.coordinator.etcd.process import get_client_url
 from layerpool.coordinator.https import list_declared_hosts
 from layerpool.coordinator.migration import copy_to_etcd
 from layerpool.coordinator.policy import (
@@ -152,8 +154,15 @@ async def open_node(
         if state.is_joining:
             state.is_joining = False
             write_document(data_directory / STATE_FILE_NAME, state)
-        disk_monitor = _monitor_disk(data_directory)
-        async with run_in_background(maintain_node(), credentials.renew_forever(), disk_monitor):
+        tasks = [maintain_node(), credentials.renew_forever(), _monitor_disk(data_directory)]
+        if isinstance(store, EtcdStore):
+            tasks.append(store.measure_capacity_forever())
+        if member is not None:
+            url = get_client_url(Address(config.local_host, config.port))
+            maintenance = EtcdMaintenance(member, url, store)
+            stack.push_async_callback(maintenance.close)
+            tasks.append(maintenance.maintain_forever())
+        async with run_in_background(*tasks):
             yield node
 
 

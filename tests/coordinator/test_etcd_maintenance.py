@@ -1,0 +1,74 @@
+"""Managed etcd stays below its quota, recovers from above it, and erases deleted values."""
+
+import asyncio
+import contextlib
+import shutil
+
+import pytest
+
+from layerpool.coordinator.etcd import maintenance
+from layerpool.coordinator.etcd.process import _OPTIONS
+from layerpool.coordinator.node import retry_until_available
+from layerpool.store.interface import StoreUnavailableError
+from tests.coordinator.cluster import TIMEOUT_S, wait_until
+from tests.coordinator.local_node import LocalNode, list_files_containing
+
+QUOTA_MB = 20
+KEYS = [f"large/{index}" for index in range(QUOTA_MB + 4)]
+VALUE = bytes(10**6)
+
+
+@pytest.fixture
+async def local(tmp_path, monkeypatch):
+    monkeypatch.setitem(_OPTIONS, "quota-backend-bytes", QUOTA_MB * 10**6)
+    local = LocalNode(tmp_path / "c0")
+    await local.create_pool()
+    yield local
+    shutil.rmtree(local.directory, ignore_errors=True)
+
+
+def has_space(store, size_bytes):
+    try:
+        store.reserve_space(size_bytes)
+    except StoreUnavailableError as error:
+        assert "the store is full" in str(error)
+        return False
+    return True
+
+
+async def test_store_recovers_from_above_its_quota(local, monkeypatch):
+    monkeypatch.setattr(maintenance, "COMPACTION_INTERVAL_S", 0)
+    async with local.open_node(replicated=True) as node:
+        for key in KEYS:
+            await node.store.commit({key: VALUE})
+        await wait_until(lambda: not has_space(node.store, 0))
+    async with local.open_node() as node, asyncio.timeout(TIMEOUT_S):
+        await node.member.wait_until_voting()
+        with pytest.raises(StoreUnavailableError, match="space exceeded"):
+            await node.store.grant_lease(3)
+        await node.store.commit(deletes=KEYS)
+        await retry_until_available(lambda: node.store.grant_lease(3))
+        await wait_until(lambda: has_space(node.store, len(VALUE)))
+    await local.check_entries()
+
+
+async def test_deleted_value_leaves_the_files_of_an_idle_member(local, monkeypatch):
+    assert _OPTIONS["max-wals"] == maintenance.MAX_WAL_COUNT
+    assert _OPTIONS["snapshot-count"] + 5000 < maintenance.RETAINED_ENTRY_COUNT
+    prompt = b"a deleted prompt "
+    async with local.open_node(replicated=True) as node:
+        await node.store.commit({"short": prompt, "long": prompt * 10_000})
+    monkeypatch.setattr(maintenance, "PADDING_DELAY_S", 0)
+    async with local.open_node() as node:
+        await retry_until_available(lambda: node.store.commit(deletes=["short", "long"]))
+    assert len(list_files_containing(local.directory, prompt)) >= 2  # the database and the WAL
+
+    monkeypatch.setattr(maintenance, "ERASURE_INTERVAL_S", 0)
+    async with local.open_node(), asyncio.timeout(3 * TIMEOUT_S):
+        monkeypatch.setattr(maintenance, "ERASURE_INTERVAL_S", 3600)  # one erasure must suffice
+        while True:
+            await asyncio.sleep(2)
+            with contextlib.suppress(FileNotFoundError):
+                if not await asyncio.to_thread(list_files_containing, local.directory, prompt):
+                    break
+    await local.check_entries()
