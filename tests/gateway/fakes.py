@@ -13,6 +13,7 @@ from layerpool.gateway.https import HttpsSettings
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.server import serve_gateway
 from layerpool.models.interface import ModelManifest, TokenLogprobs
+from layerpool.protocol.messages import CANCELLATION_REASON
 from layerpool.protocol.plans import Stage
 from layerpool.protocol.status import (
     Cutover,
@@ -99,6 +100,7 @@ class FakeStream:
         self.is_finished = False
         self.is_closed = False
         self.cached_token_count = 0
+        self.repeated_token_count = 0
         self.error = None
         self.logprobs = {}
         self._changed = asyncio.Event()
@@ -120,6 +122,9 @@ class FakeStream:
         while len(self.token_ids) <= known_count and not self.is_finished:
             self._changed.clear()
             await self._changed.wait()
+
+    def cancel_request(self):
+        self.fail(CANCELLATION_REASON)
 
     def close(self):
         self.is_closed = self.is_finished = True

@@ -29,6 +29,7 @@ from layerpool.leader.term import Phase
 from layerpool.models.interface import ModelManifest
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.messages import (
+    CANCELLATION_REASON,
     Detach,
     LedPipeline,
     Message,
@@ -88,7 +89,7 @@ class PipelineLeader:
         self._workers = workers
         self._plan_key = get_plan_key(self.pipeline_id)
         self._planner_key = get_planner_key(self.pipeline_id)
-        self._subscribers: dict[str, set[Gateway]] = {}
+        self._subscribers: dict[str, dict[Gateway, None]] = {}  # oldest first
         self._plans_to_write: asyncio.Queue[Plan] = asyncio.Queue()
         self._has_new_plan = asyncio.Event()
         entry = stored_entries.get(self._plan_key)
@@ -147,9 +148,12 @@ class PipelineLeader:
 
     def handle_gateway_message(self, gateway: Gateway, message: Submit | Detach) -> None:
         if isinstance(message, Detach):
+            if message.is_cancellation:
+                self.publish_failure(RequestFailure(message.request_id, CANCELLATION_REASON))
+                self.controller.detach_request(get_time_s(), message.request_id)
             self._unsubscribe(gateway, message.request_id, is_gateway_lost=False)
             return
-        self._subscribers.setdefault(message.request.request_id, set()).add(gateway)
+        self._subscribers.setdefault(message.request.request_id, {})[gateway] = None
         self.controller.attach_request(get_time_s(), message.request, message.known_token_ids)
 
     def remove_gateway(self, gateway: Gateway) -> None:
@@ -158,7 +162,7 @@ class PipelineLeader:
 
     def _unsubscribe(self, gateway: Gateway, request_id: str, is_gateway_lost: bool) -> None:
         if (gateways := self._subscribers.get(request_id)) is not None:
-            gateways.discard(gateway)
+            gateways.pop(gateway, None)
             if not gateways:
                 del self._subscribers[request_id]
                 self.controller.detach_request(get_time_s(), request_id, is_gateway_lost)
@@ -180,7 +184,10 @@ class PipelineLeader:
     def publish_tokens(self, runs: list[TokenRun]) -> None:
         runs_by_gateway: dict[Gateway, list[TokenRun]] = defaultdict(list)
         for run in runs:
-            for gateway in self._subscribers.get(run.request_id, ()):
+            for index, gateway in enumerate(self._subscribers.get(run.request_id, ())):
+                if index == 1:  # only the first gateway's metrics count these tokens
+                    token_count = run.first_token_index + len(run.token_ids)
+                    run = msgspec.structs.replace(run, repeated_token_count=token_count)
                 runs_by_gateway[gateway].append(run)
         for gateway, gateway_runs in runs_by_gateway.items():
             gateway(Tokens(gateway_runs))

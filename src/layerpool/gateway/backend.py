@@ -26,6 +26,10 @@ class TokenStream(Protocol):
         """The prompt tokens that were not computed. It arrives with the first token."""
 
     @property
+    def repeated_token_count(self) -> int:
+        """The length of the prefix that the leader has also sent to another gateway."""
+
+    @property
     def is_finished(self) -> bool: ...
 
     @property
@@ -37,6 +41,12 @@ class TokenStream(Protocol):
 
     async def wait_for_tokens(self, known_count: int) -> None:
         """Return once `len(token_ids) > known_count` or `is_finished`. Safe to cancel."""
+
+    def cancel_request(self) -> None:
+        """Ask the leader to end the request's streams on all gateways, after its last token.
+
+        Their `error` is `CANCELLATION_REASON`.
+        """
 
     def close(self) -> None:
         """Stop the computation and set `is_finished`. The cache is freed after a grace period."""

@@ -13,6 +13,7 @@ from layerpool.errors import PoolOverloadedError, PoolUnavailableError, PromptTo
 from layerpool.models.interface import ModelManifest, TokenLogprobs
 from layerpool.protocol.block_hashes import extend_block_hashes
 from layerpool.protocol.messages import (
+    CANCELLATION_REASON,
     CoordinatorReport,
     Detach,
     Message,
@@ -78,6 +79,7 @@ class RoutedStream:
         self.token_ids = token_ids
         self.pipeline_id = pipeline_id
         self.cached_token_count = 0
+        self.repeated_token_count = 0
         self.has_logprobs = request.has_logprobs
         self.logprobs: dict[int, TokenLogprobs] = {}
         self.is_finished = False
@@ -101,6 +103,9 @@ class RoutedStream:
             if not waiter.done():
                 waiter.set_result(None)
         self._waiters.clear()
+
+    def cancel_request(self) -> None:
+        self._router.cancel_request(self.request.request_id)
 
     def close(self) -> None:
         self.is_finished = True
@@ -231,6 +236,13 @@ class Router:
                 del self._streams[request_id]
                 self._detach_request(request_id)
 
+    def cancel_request(self, request_id: str) -> None:
+        leader = self._submitted_leaders.get(request_id)
+        if leader and leader.link:
+            leader.link(Detach(leader.pipeline_id, request_id, is_cancellation=True))
+        else:
+            self.handle_leader_message(RequestFailure(request_id, CANCELLATION_REASON))
+
     def handle_leader_message(self, message: Tokens | RequestFailure) -> None:
         if isinstance(message, RequestFailure):
             for stream in list(self._streams.get(message.request_id, ())):
@@ -242,6 +254,9 @@ class Router:
                 offset = len(stream.token_ids) - run.first_token_index
                 if 0 <= offset < len(run.token_ids) and (run.logprobs or not stream.has_logprobs):
                     stream.cached_token_count = stream.cached_token_count or run.cached_token_count
+                    stream.repeated_token_count = max(
+                        stream.repeated_token_count, run.repeated_token_count
+                    )
                     if run.logprobs:
                         first_index = len(stream.token_ids)
                         stream.logprobs.update(enumerate(run.logprobs[offset:], first_index))

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
-from dataclasses import dataclass, field
 
 import msgspec
 
@@ -14,39 +13,25 @@ from layerpool.scheduler.microbatches import IssuedMicrobatch
 _DECODER = msgspec.msgpack.Decoder(TokenLogprobs)
 
 
-@dataclass
-class _LogprobHistory:
-    """The log probabilities of consecutive tokens."""
-
-    first_token_index: int
-    entries: list[bytes] = field(default_factory=list)  # encoded, at a sixth of the memory
-
-    @property
-    def end_token_index(self) -> int:
-        return self.first_token_index + len(self.entries)
-
-
 class LogprobTable:
     def __init__(self) -> None:
-        self._histories: dict[str, _LogprobHistory] = {}  # by request id
+        # By request id and token index. Encoded, they take a fraction of the memory.
+        self._histories: dict[str, dict[int, bytes]] = {}
 
     def __len__(self) -> int:
         return len(self._histories)
 
+    def add_request(self, request_id: str, backfill_id: str) -> None:
+        """Record the results of both ids in one history."""
+        self._histories[backfill_id] = self._histories.setdefault(request_id, {})
+
     def remove_request(self, request_id: str) -> None:
         self._histories.pop(request_id, None)
 
-    def follow_logprobs(self, request_id: str, known_count: int) -> int | None:
-        """Prepare to publish log probabilities from the index `known_count` on.
-
-        Returns how many of the reader's tokens the sequence may adopt. Returns None if the
-        leader may lack some log probabilities: the sequence must restart from the reader's tokens.
-        """
-        history = self._histories.get(request_id)
-        if history is not None and history.first_token_index <= known_count:
-            return min(known_count, history.end_token_index)
-        self._histories[request_id] = _LogprobHistory(known_count)
-        return None
+    def find_missing_index(self, request_id: str, start: int, end: int) -> int:
+        """Return the first token index from `start` without log probabilities, or `end`."""
+        history = self._histories[request_id]
+        return next((index for index in range(start, end) if index not in history), end)
 
     def record_logprobs(self, batch: IssuedMicrobatch, logprobs: Sequence[TokenLogprobs]) -> None:
         if batch.sampled_token_ids is None:
@@ -58,16 +43,16 @@ class LogprobTable:
         ]
         for (row, sequence), entry in zip(requesting_rows, logprobs, strict=False):
             history = self._histories.get(sequence.request_id)
-            if history is not None and row.token_index == history.end_token_index:
-                history.entries.append(msgspec.msgpack.encode(entry))
+            if history is not None:
+                history[row.token_index] = msgspec.msgpack.encode(entry)
 
     def add_logprobs(self, run: TokenRun) -> TokenRun:
         """A gateway ignores a run that lacks the log probabilities which it needs."""
         history = self._histories.get(run.request_id)
-        if history is None or run.first_token_index < history.first_token_index:
+        indexes = range(run.first_token_index, run.first_token_index + len(run.token_ids))
+        if history is None or any(index not in history for index in indexes):
             return run
-        start = run.first_token_index - history.first_token_index
-        logprobs = list(map(_DECODER.decode, history.entries[start : start + len(run.token_ids)]))
+        logprobs = [_DECODER.decode(history[index]) for index in indexes]
         return msgspec.structs.replace(run, logprobs=logprobs)
 
 

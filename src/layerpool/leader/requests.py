@@ -3,7 +3,10 @@
 from __future__ import annotations
 
 from collections.abc import Callable
+from dataclasses import dataclass, field
 from itertools import chain
+
+import msgspec
 
 from layerpool.leader.logprobs import LogprobTable
 from layerpool.leader.parameters import ParameterTable
@@ -12,6 +15,19 @@ from layerpool.protocol.requests import GenerationRequest
 from layerpool.scheduler.scheduler import Scheduler
 
 FINISHED_RETENTION_S = 60.0
+BACKFILL_SUFFIX = "/backfill"
+"""Names the sequence that computes the log probabilities of earlier tokens for another reader."""
+
+
+@dataclass
+class _Delivery:
+    """Exists as long as one of the request's sequences, or its finished output."""
+
+    request: GenerationRequest
+    output: list[int] = field(default_factory=list)  # the list that its sequence appends to
+    cached_token_count: int = 0
+    detached_token_count: int | None = 0  # sent before the last gateway left; None with a gateway
+    has_backfill: bool = False
 
 
 class RequestTable:
@@ -32,7 +48,8 @@ class RequestTable:
         self._end_token_ids = end_token_ids
         self._publish_tokens = publish_tokens
         self._publish_failure = publish_failure
-        self._finished_outputs: dict[str, tuple[float, list[int]]] = {}
+        self._finished_times_s: dict[str, float] = {}  # oldest first
+        self._deliveries: dict[str, _Delivery] = {}
 
     def queue_early_request(self, request: GenerationRequest, known_token_ids: list[int]) -> None:
         self.early_requests.setdefault(request.request_id, []).append((request, known_token_ids))
@@ -46,30 +63,44 @@ class RequestTable:
         self, now_s: float, request: GenerationRequest, known_token_ids: list[int]
     ) -> None:
         request_id, known_count = request.request_id, len(known_token_ids)
-        if request.has_logprobs:
-            if (usable_count := self._logprobs.follow_logprobs(request_id, known_count)) is None:
-                self._scheduler.discard_request(now_s, request_id)
-                self._finished_outputs.pop(request_id, None)
-            known_token_ids = known_token_ids[:usable_count]
+        delivery = self._deliveries.setdefault(request_id, _Delivery(request))
         sequence = self._scheduler.sequences.get(request_id)
-        output = sequence.output_token_ids if sequence else []
-        output = self._finished_outputs.get(request_id, (0.0, output))[1]
-        first_index = min(known_count, len(output))
+        output = sequence.output_token_ids if sequence else delivery.output
+        first_index, repeated_count = min(known_count, len(output)), len(output)
+        is_only_reader = delivery.detached_token_count is not None
+        if delivery.detached_token_count is not None:
+            first_index, repeated_count = known_count, delivery.detached_token_count
         output = max(output, known_token_ids, key=len)
+        if request.has_logprobs:
+            self._logprobs.add_request(request_id, request_id + BACKFILL_SUFFIX)
+            end_index = self._logprobs.find_missing_index(request_id, first_index, len(output))
+            if is_only_reader and end_index < len(output):  # a backfill would double its cache
+                self._scheduler.discard_request(now_s, request_id)
+                self._finished_times_s.pop(request_id, None)
+                output = output[:end_index]
         if not request.is_finished(output, self._end_token_ids):
-            self._scheduler.attach_request(now_s, request, known_token_ids)
-        if first_index < len(output):
-            self.publish_runs([TokenRun(request_id, first_index, output[first_index:])])
+            output = self._scheduler.attach_request(now_s, request, output).output_token_ids
+        delivery.output, delivery.detached_token_count = output, None
+        if runs := self._create_runs(
+            now_s, delivery, first_index, max(repeated_count, known_count)
+        ):
+            self.publish_runs(runs)
 
     def detach_request(self, now_s: float, request_id: str, is_gateway_lost: bool) -> None:
         self.early_requests.pop(request_id, None)
-        self._remove_options(request_id)
+        self._parameters.remove_request(request_id)
         self._scheduler.detach_request(now_s, request_id, is_gateway_lost)
+        if delivery := self._deliveries.get(request_id):
+            delivery.detached_token_count = len(delivery.output)
+            self._stop_backfill(now_s, delivery)
 
     def fail_request(self, now_s: float, failure: RequestFailure) -> None:
-        self._scheduler.discard_request(now_s, failure.request_id)
-        self._remove_options(failure.request_id)
-        self._publish_failure(failure)
+        request_id = failure.request_id.removesuffix(BACKFILL_SUFFIX)
+        for name in (request_id, request_id + BACKFILL_SUFFIX):
+            self._scheduler.discard_request(now_s, name)
+            self._parameters.remove_request(name)
+        self._remove_delivery(request_id)
+        self._publish_failure(RequestFailure(request_id, failure.reason))
 
     def fail_longer_requests(self, now_s: float, max_token_count: int) -> None:
         for sequence in list(self._scheduler.sequences.values()):
@@ -87,16 +118,28 @@ class RequestTable:
             if explanation := explain_exclusion():
                 failure = RequestFailure(failure.request_id, f"{failure.reason}; {explanation}")
             self.fail_request(now_s, failure)
-        for request_id, (finished_s, _) in list(self._finished_outputs.items()):
+        for request_id, finished_s in list(self._finished_times_s.items()):
             if now_s - finished_s < FINISHED_RETENTION_S:
                 break
-            del self._finished_outputs[request_id]
+            del self._finished_times_s[request_id]
+        for request_id in self._deliveries.keys() - self._finished_times_s.keys():
+            has_sequence = request_id in self._scheduler.sequences
+            if not (has_sequence or self._deliveries[request_id].has_backfill):
+                self._remove_delivery(request_id)
 
     def commit_results(self, now_s: float) -> list[TokenRun]:
         """Return the new tokens. Finished outputs are kept for a gateway that lags."""
-        runs, finished = self._scheduler.commit_results(now_s)
+        committed_runs, finished = self._scheduler.commit_results(now_s)
         for sequence in finished:
-            self._finished_outputs[sequence.request_id] = (now_s, sequence.output_token_ids)
+            self._finished_times_s[sequence.request_id] = now_s
+        runs = []
+        for run in committed_runs:
+            if run.request_id.endswith(BACKFILL_SUFFIX):
+                runs += self._advance_backfill(now_s, run)
+                continue
+            runs.append(run)
+            if run.first_token_index == 0 and (delivery := self._deliveries.get(run.request_id)):
+                delivery.cached_token_count = run.cached_token_count
         return runs
 
     def publish_runs(self, runs: list[TokenRun]) -> None:
@@ -104,6 +147,49 @@ class RequestTable:
             runs = list(map(self._logprobs.add_logprobs, runs))
         self._publish_tokens(runs)
 
-    def _remove_options(self, request_id: str) -> None:
+    def _create_runs(
+        self, now_s: float, delivery: _Delivery, first_index: int, repeated_count: int
+    ) -> list[TokenRun]:
+        """Return the output from `first_index`, up to the first token that needs a backfill."""
+        request_id, end_index = delivery.request.request_id, len(delivery.output)
+        if delivery.request.has_logprobs:
+            end_index = self._logprobs.find_missing_index(request_id, first_index, end_index)
+            if end_index < len(delivery.output):
+                self._start_backfill(now_s, delivery, first_index, end_index)
+        token_ids = delivery.output[first_index:end_index]
+        cached_count = delivery.cached_token_count
+        run = TokenRun(request_id, first_index, token_ids, cached_count, (), repeated_count)
+        return [run] if token_ids else []
+
+    def _start_backfill(
+        self, now_s: float, delivery: _Delivery, first_index: int, missing_index: int
+    ) -> None:
+        """The tokens from `first_index` up to `missing_index` are about to be published."""
+        backfill_id = delivery.request.request_id + BACKFILL_SUFFIX
+        if sequence := self._scheduler.sequences.get(backfill_id):
+            token_count = len(sequence.output_token_ids)
+            if token_count > missing_index or not delivery.has_backfill:
+                self._stop_backfill(now_s, delivery)
+            elif not first_index <= token_count < missing_index:
+                return  # it reaches `missing_index` without repeating a published token
+        request = msgspec.structs.replace(delivery.request, request_id=backfill_id, is_resumed=True)
+        self._scheduler.attach_request(now_s, request, delivery.output[:missing_index])
+        delivery.has_backfill = True
+
+    def _advance_backfill(self, now_s: float, run: TokenRun) -> list[TokenRun]:
+        delivery = self._deliveries[run.request_id.removesuffix(BACKFILL_SUFFIX)]
+        runs = self._create_runs(now_s, delivery, run.first_token_index, len(delivery.output))
+        if runs and run.first_token_index + len(runs[0].token_ids) == len(delivery.output):
+            self._stop_backfill(now_s, delivery)
+        return runs
+
+    def _stop_backfill(self, now_s: float, delivery: _Delivery) -> None:
+        backfill_id = delivery.request.request_id + BACKFILL_SUFFIX
+        self._scheduler.discard_request(now_s, backfill_id)
+        self._parameters.remove_request(backfill_id)
+        delivery.has_backfill = False
+
+    def _remove_delivery(self, request_id: str) -> None:
+        self._deliveries.pop(request_id, None)
         self._logprobs.remove_request(request_id)
-        self._parameters.remove_request(request_id)
+        self._logprobs.remove_request(request_id + BACKFILL_SUFFIX)

@@ -469,9 +469,13 @@ class Submit(Message, frozen=True):
     known_token_ids: list[int]
 
 
+CANCELLATION_REASON = "cancelled"
+
+
 class Detach(Message, frozen=True):
     pipeline_id: int
     request_id: str
+    is_cancellation: bool = False  # each gateway gets a `RequestFailure` with `CANCELLATION_REASON`
 
 
 class TokenRun(Record, frozen=True):
@@ -480,6 +484,7 @@ class TokenRun(Record, frozen=True):
     token_ids: list[int]
     cached_token_count: int = 0  # in a run from index 0: prompt tokens that were not computed
     logprobs: Sequence[TokenLogprobs] = ()  # one for each token, if the request has logprobs
+    repeated_token_count: int = 0  # another gateway has received this prefix of the output
 
 
 class Tokens(Message, frozen=True):

@@ -180,7 +180,7 @@ class ResponsesApi:
         if not generation.record.is_background:
             raise ApiError(400, "not_background", "only background responses can be cancelled")
         with self._registry.attach_reader(generation):
-            await self._registry.background.decide_outcome(generation)
+            await self._registry.background.cancel_response(generation)
             return await self._send_object(request, generation, is_waiting=False)
 
     async def _delete_response(self, request: web.Request) -> web.StreamResponse:
@@ -197,7 +197,7 @@ class ResponsesApi:
         self, request: web.Request, generation: Generation, is_waiting: bool
     ) -> web.StreamResponse:
         with self._registry.attach_reader(generation):
-            if generation.record.is_background and generation.is_complete:
+            if generation.record.is_background and (generation.is_complete or generation.is_ending):
                 await self._registry.background.decide_outcome(generation)
             elif generation.record.is_background:
                 await self._registry.background.save_tokens(generation, len(generation.token_ids))

@@ -18,6 +18,7 @@ from layerpool.gateway.requests.request_store import RequestStore
 from layerpool.store.interface import StoreUnavailableError
 
 RETRY_INTERVAL_S = 0.5
+LEADER_TIMEOUT_S = 2.0  # for its answer to a cancellation
 MIN_SAVE_INTERVAL_S = 0.1  # of one response
 MAX_SAVED_VALUES_PER_S = 100_000  # tokens and log probabilities of all responses: about 0.6 MB/s
 SAVE_OVERHEAD_VALUE_COUNT = 50
@@ -37,7 +38,7 @@ class BackgroundResponses:
         """Store the first `token_count` tokens and any failure. Returns False after a timeout."""
         interval_count = 0
         while not generation.is_sendable(token_count):
-            if generation.is_save_refused:  # by a cancellation or a deletion
+            if generation.is_ending:
                 await self.wait_for_outcome(generation)
             elif interval_count == SAVE_TIMEOUT_INTERVAL_COUNT:
                 return False
@@ -55,11 +56,11 @@ class BackgroundResponses:
         if not generation.is_store_bypassed and not await self.save_tokens(generation, token_count):
             known_count = len(generation.token_ids)
             while generation.is_running and len(generation.token_ids) == known_count:
-                if generation.is_sendable(token_count) or generation.is_save_refused:
+                if generation.is_sendable(token_count) or generation.is_ending:
                     break
                 await asyncio.wait([self.start_save(generation)], timeout=SAVE_POLL_INTERVAL_S)
             generation.is_store_bypassed = not generation.is_sendable(token_count)
-        if generation.is_save_refused:
+        if generation.is_ending:
             await self.wait_for_outcome(generation)
         elif generation.is_store_bypassed:
             generation.bypassed_token_count = max(generation.bypassed_token_count, token_count)
@@ -69,6 +70,13 @@ class BackgroundResponses:
         if generation not in self._save_tasks:
             self._save_tasks[generation] = asyncio.create_task(self._save_sent_tokens(generation))
         return self._save_tasks[generation]
+
+    async def cancel_response(self, generation: Generation) -> None:
+        """Ask the leader first: a gateway without the store streams tokens that are not saved."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(LEADER_TIMEOUT_S):
+                await generation.cancel_computation()
+        await self.decide_outcome(generation)
 
     async def decide_outcome(self, generation: Generation) -> None:
         """End a response: as finished if it is complete, otherwise as cancelled.
@@ -130,7 +138,7 @@ class BackgroundResponses:
         sent = generation.create_sent_tokens()
         result = await self._requests.save_sent_tokens(generation.request_id, sent)
         if result == "refused":
-            generation.is_save_refused = True
+            generation.is_ending = True
         elif result in ("saved", "superseded"):
             generation.sent_token_count = max(generation.sent_token_count, sent.token_count)
             generation.saved_failure, generation.is_store_bypassed = sent.failure, False

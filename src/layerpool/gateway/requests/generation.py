@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import math
 from bisect import bisect_left
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 
 import msgspec
 
@@ -30,6 +30,7 @@ from layerpool.gateway.requests.request_store import (
     StoredProgress,
 )
 from layerpool.models.interface import JsonObject, Model, TokenLogprobs
+from layerpool.protocol.messages import CANCELLATION_REASON
 
 MAX_BATCH_VALUE_COUNT = 256  # tokens and log probabilities that a reader takes at once
 MAX_SCAN_TOKEN_COUNT = 1024  # that one call searches for stop strings
@@ -49,6 +50,7 @@ class Generation:
         api_keys: ApiKeys,
         metrics: Metrics,
         token_budgets: TokenBudgets,
+        wait_for_outcome: Callable[[Generation], Awaitable[None]],
     ) -> None:
         self.record = record
         self.request_id = record.request.request_id
@@ -65,7 +67,7 @@ class Generation:
         self.sent_token_count = 0  # these tokens are part of any outcome
         self.sent_save_s = -math.inf  # the start of the last write, or of a scheduled one
         self.saved_failure: Failure | None = None
-        self.is_save_refused = False
+        self.is_ending = False  # a cancellation or a deletion has begun, on any gateway
         self.is_store_bypassed = False  # streams do not wait until the next write has succeeded
         self.bypassed_token_count = 0  # the most that such a stream has sent
         self._failure: Failure | None = None
@@ -74,6 +76,7 @@ class Generation:
         self._api_keys = api_keys
         self._metrics = metrics
         self._token_budgets = token_budgets
+        self._wait_for_outcome = wait_for_outcome
         self._created_s = self.progress_s
         self._stream: TokenStream | None = None
         self._slot_task: asyncio.Task[None] | None = None  # waits for a concurrency slot
@@ -246,7 +249,7 @@ class Generation:
 
         Without `has_reserved_slot`, it first waits for a concurrency slot of its key.
         """
-        if self.is_running or self.error is not None or self.is_complete:
+        if self.is_running or self.error is not None or self.is_complete or self.is_ending:
             return
         self.progress_s = get_time_s()
         concurrency, key_id = self._api_keys.concurrency, self.record.request.api_key_id
@@ -274,8 +277,25 @@ class Generation:
             self._logprobs = self._logprobs[: self._final_token_count]
             self._pipeline_id = stream.pipeline_id
             stream.close()
-            if self.is_complete:
+            if self.is_complete and stream.repeated_token_count < len(self._token_ids):
                 self._metrics.record_completion(get_time_s() - self._created_s)
+
+    async def cancel_computation(self) -> None:
+        """Stop the request on all gateways, and receive each token that its leader has sent."""
+        if self.is_ending or self.is_complete or self.outcome is not None:
+            return
+        if self._stream is None:
+            self.stop()
+            self._api_keys.concurrency.add_requests(
+                self.record.request.api_key_id, [self.request_id]
+            )
+            self._open_stream()
+        stream = self._stream
+        assert stream is not None
+        stream.cancel_request()
+        while not stream.is_finished:
+            await stream.wait_for_tokens(len(stream.token_ids))
+        self.poll_stream()
 
     def fail(self, error: ApiError) -> None:
         """End every reader with `error`, after the tokens that exist."""
@@ -310,6 +330,9 @@ class Generation:
             return  # the remaining tokens may contain a stop string
         if stream.is_finished or self._final_token_count is not None:
             if self.is_complete:
+                self.stop()
+            elif stream.error == CANCELLATION_REASON:
+                self.is_ending = True
                 self.stop()
             else:
                 self.fail(ApiError(503, "generation_failed", stream.error or "the stream ended"))
@@ -394,6 +417,8 @@ class Generation:
             await asyncio.wait([task])
             if not task.cancelled():
                 task.result()
+        elif self._stream is None and self.is_ending and self.error is None:
+            await self._wait_for_outcome(self)
         elif self._stream is None:
             assert self.error is not None
             raise self.error
@@ -432,21 +457,28 @@ class Generation:
         now_s = get_time_s()
         new_count = token_count - self._accounted_count
         if new_count > 0:
-            self._metrics.record_tokens(
-                new_count, now_s - self.progress_s, is_first=self._accounted_count == 0
-            )
+            self._record_metrics(token_count, now_s - self.progress_s)
             self._add_usage("completion_token_count", new_count, token_count)
             if not self._has_prompt_usage:
                 self.add_prompt_usage(is_admission=False)
             if self._accounted_count == 0:
-                self._record_prefix_lookup()
+                self._add_cached_usage()
             self._accounted_count = token_count
         if received_count > self._observed_count:
             self._observed_count, self.progress_s = received_count, now_s
 
-    def _record_prefix_lookup(self) -> None:
-        request, cached_count = self.record.request, self.cached_token_count
-        self._metrics.record_prefix_lookup(len(request.prompt_token_ids), cached_count)
+    def _record_metrics(self, token_count: int, elapsed_s: float) -> None:
+        """Count only the tokens that no other gateway counts, so that the metrics can be summed."""
+        assert self._stream is not None
+        start = max(self._accounted_count, self._stream.repeated_token_count)
+        if start < token_count:
+            self._metrics.record_tokens(token_count - start, elapsed_s, is_first=start == 0)
+        if start == 0:
+            prompt_token_count = len(self.record.request.prompt_token_ids)
+            self._metrics.record_prefix_lookup(prompt_token_count, self.cached_token_count)
+
+    def _add_cached_usage(self) -> None:
+        cached_count = self.cached_token_count
         if cached_count and self.record.is_first_of_prompt:
             self._add_usage("cached_token_count", cached_count, cached_count)
 

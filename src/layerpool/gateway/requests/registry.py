@@ -387,7 +387,13 @@ class GenerationRegistry:
     def _activate_generation(self, record: RequestRecord) -> Generation:
         request_id = record.request.request_id
         generation = self._get_cached_generation(request_id) or Generation(
-            record, self._backend, self._model, self._api_keys, self._metrics, self.token_budgets
+            record,
+            self._backend,
+            self._model,
+            self._api_keys,
+            self._metrics,
+            self.token_budgets,
+            self.background.wait_for_outcome,
         )
         if request_id not in self._active:
             self._key_value_counts[record.request.api_key_id] += generation.value_count
