@@ -278,6 +278,9 @@ class FaultyStore:
         self._check()
         return await self._store.commit(*arguments, **options)
 
+    def reserve_space(self, size_bytes):
+        self._store.reserve_space(size_bytes)
+
     async def grant_lease(self, ttl_s):
         self._check()
         return await self._store.grant_lease(ttl_s)

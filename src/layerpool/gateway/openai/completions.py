@@ -6,7 +6,6 @@ import asyncio
 import contextlib
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from functools import partial
-from itertools import accumulate
 from operator import itemgetter
 
 from aiohttp import web
@@ -26,7 +25,7 @@ from layerpool.gateway.openai.parameters import (
     parse_body,
     parse_cursors,
 )
-from layerpool.gateway.openai.text import FinishReason, remove_markers
+from layerpool.gateway.openai.text import FinishReason
 from layerpool.gateway.requests.generation import Generation, OutputToken
 from layerpool.gateway.requests.registry import GenerationRegistry
 from layerpool.gateway.requests.request_store import Api, RequestRecord
@@ -65,8 +64,9 @@ def _add_prompt_token_ids(record: RequestRecord, body: JsonObject, choice: JsonO
     (body if record.api == "chat" else choice)["prompt_token_ids"] = record.request.prompt_token_ids
 
 
-def _create_parser(record: RequestRecord) -> AnswerParser:
-    return AnswerParser(record.request.request_id, record.answer_syntax or AnswerSyntax())
+def _create_parser(generation: Generation) -> AnswerParser:
+    syntax = generation.record.answer_syntax or AnswerSyntax()
+    return AnswerParser(generation.request_id, syntax, generation.call_classifier)
 
 
 def _describe_call(call: ToolCall, arguments: str) -> JsonObject:
@@ -101,8 +101,7 @@ class _ChunkEncoder:
         self._record = record = generation.record
         self._cursor = cursor
         self._has_logprobs = record.request.has_logprobs
-        self._parser = _create_parser(record)
-        self._text_offset = 0
+        self._parser = _create_parser(generation)
         self._choice: JsonObject = {"index": record.choice_index, "logprobs": None}
         self._chunk = envelope | {"choices": [self._choice]}
 
@@ -124,14 +123,13 @@ class _ChunkEncoder:
         return b"".join([self._encode_token(*token) for token in tokens])
 
     def _encode_token(
-        self, index: int, token_id: int, text: str, finish_reason: FinishReason | None
+        self, index: int, token_id: int, text: str, finish_reason: FinishReason | None, offset: int
     ) -> bytes:
         chunk, choice = self._chunk, self._choice
         content, parts = text, None
         if self._record.answer_syntax is not None:
             parts = self._parser.parse_next(text, finish_reason is not None)
-            content, text = parts.content, remove_markers(text)
-        self._text_offset += len(text)
+            content = parts.content
         if index <= self._cursor:
             return b""
         if self._record.api == "chat":
@@ -148,8 +146,7 @@ class _ChunkEncoder:
         choice["token_index"] = index
         if self._has_logprobs:
             entry = self._generation.describe_logprobs(index)
-            offsets = [self._text_offset - len(text)]
-            choice["logprobs"] = _create_logprobs(self._record.api, lambda f: [f(entry)], offsets)
+            choice["logprobs"] = _create_logprobs(self._record.api, lambda f: [f(entry)], [offset])
         if self._record.returns_token_ids:
             choice["token_ids"] = (token_id,)
             if index == 0:
@@ -238,14 +235,16 @@ async def _collect_completion(choices: list[Generation]) -> JsonObject:
     body = _create_envelope(choices[0].record, is_chunk=False)
     body["choices"] = [None] * len(choices)
     texts: list[list[str]] = [[] for _ in choices]  # of each token, until its choice has ended
+    offsets: list[list[int]] = [[] for _ in choices]
     token_count = 0
     async with contextlib.aclosing(_read_choices(choices)) as batches:
         async for index, tokens in batches:
             token_count += len(tokens)
             texts[index] += [token[2] for token in tokens]
+            offsets[index] += [token[4] for token in tokens]
             if finish_reason := tokens[-1][3]:
                 generation = choices[index]
-                choice = _create_choice(generation, texts[index], finish_reason)
+                choice = _create_choice(generation, texts[index], offsets[index], finish_reason)
                 if generation.record.returns_token_ids:
                     choice["token_ids"] = generation.token_ids[: len(texts[index])]
                     _add_prompt_token_ids(generation.record, body, choice)
@@ -253,9 +252,11 @@ async def _collect_completion(choices: list[Generation]) -> JsonObject:
     return body | {"usage": _create_usage(choices, token_count)}
 
 
-def _create_choice(generation: Generation, texts: list[str], reason: FinishReason) -> JsonObject:
+def _create_choice(
+    generation: Generation, texts: list[str], offsets: list[int], reason: FinishReason
+) -> JsonObject:
     record = generation.record
-    parser = _create_parser(record)
+    parser = _create_parser(generation)
     parts = parser.parse_next("".join(texts), is_last=True)
     content = parts.content
     choice: JsonObject = {
@@ -273,8 +274,6 @@ def _create_choice(generation: Generation, texts: list[str], reason: FinishReaso
     if parts.reasoning:
         choice.get("message", choice)["reasoning_content"] = parts.reasoning
     if record.request.has_logprobs:
-        lengths = (len(remove_markers(text)) for text in texts[:-1])
-        offsets = list(accumulate(lengths, initial=0))
         map_entries = partial(generation.list_logprobs, range(len(texts)))
         choice["logprobs"] = _create_logprobs(record.api, map_entries, offsets)
     return choice

@@ -10,11 +10,10 @@ from __future__ import annotations
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-import msgspec
-
 from layerpool.gateway.openai.answer_parser import AnswerParser, CallDelta, ToolCall
 from layerpool.gateway.requests.generation import Generation, OutputToken
 from layerpool.models.answer_syntax import AnswerSyntax
+from layerpool.models.exact_json import decode_exact_json
 from layerpool.models.interface import JsonObject
 
 Event = tuple[str, JsonObject]
@@ -60,12 +59,13 @@ class ResponseBuilder:
         self._generation = generation
         self._record = record = generation.record
         self._syntax = record.answer_syntax or AnswerSyntax()
-        self.parser = AnswerParser(generation.request_id, self._syntax)
+        self.parser = AnswerParser(generation.request_id, self._syntax, generation.call_classifier)
         self._message = _TextItem(
             generation.request_id.replace("resp_", "msg_"), generation.list_logprobs
         )
         self._reasoning = _TextItem(generation.request_id.replace("resp_", "rs_"), None)
         self._items: list[_TextItem | ToolCall] = []  # only the last one is open
+        self._held_indexes: list[int] = []  # of tokens whose log probabilities await a delta
 
     @property
     def text(self) -> str:
@@ -81,11 +81,15 @@ class ResponseBuilder:
         return events if self._record.answer_syntax else events + self._open_item(self._message)
 
     def add_token(self, token: OutputToken) -> list[Event]:
-        index, token_id, text, finish_reason = token
+        index, token_id, text, finish_reason, _ = token
         self.token_ids.append(token_id)
         if finish_reason is not None:
             self.status = _STATUS_BY_FINISH_REASON[finish_reason]
+        reasoning_token_count = self.parser.reasoning_token_count
         parts = self.parser.parse_next(text, finish_reason is not None)
+        if self._record.request.has_logprobs:
+            is_reasoning = self.parser.reasoning_token_count > reasoning_token_count
+            self._hold_logprobs(index, text, is_reasoning, has_content=bool(parts.content))
         position: JsonObject = {"token_index": index}
         if self._record.returns_token_ids:
             position["token_ids"] = [token_id]
@@ -101,9 +105,9 @@ class ResponseBuilder:
             if parts.content or is_empty_answer or not self._record.answer_syntax:
                 events += self._open_item(self._message)
         if self._is_open(self._message):
-            has_logprobs = self._record.request.has_logprobs
-            logprobs = [self._generation.describe_logprobs(index)] if has_logprobs else []
-            self._message.logprob_indexes += [index] * has_logprobs
+            indexes, self._held_indexes = self._held_indexes, []
+            logprobs = self._generation.list_logprobs(indexes) if indexes else []
+            self._message.logprob_indexes += indexes
             fields = {"logprobs": logprobs} | position
             events.append(self._add_text(self._message, parts.content, fields))
         for delta in parts.calls:
@@ -150,8 +154,17 @@ class ResponseBuilder:
             "parallel_tool_calls": bool(self._syntax.tool_names),
             "tool_choice": "auto" if self._syntax.tool_names else "none",
             "tools": [],
-            **(msgspec.json.decode(details.echoed_fields) if details else {}),
+            **(decode_exact_json(details.echoed_fields) if details else {}),
         }
+
+    def _hold_logprobs(self, index: int, text: str, is_reasoning: bool, has_content: bool) -> None:
+        """The message has all tokens but those of the reasoning and of the newlines after it."""
+        if is_reasoning:
+            self._held_indexes = []
+        is_first = not (self._held_indexes or self._is_open(self._message))
+        is_separator = is_first and self.parser.has_reasoning and text and not text.strip("\r\n")
+        if has_content or not (is_reasoning or is_separator):
+            self._held_indexes.append(index)
 
     def _is_open(self, item: _TextItem) -> bool:
         return bool(self._items) and self._items[-1] is item

@@ -5,7 +5,6 @@ from __future__ import annotations
 import math
 from collections.abc import AsyncGenerator, AsyncIterator
 
-import msgspec
 from aiohttp import web
 
 from layerpool.gateway.bodies import read_json_object, reserve_body
@@ -20,6 +19,7 @@ from layerpool.gateway.openai.response_events import Event, ResponseBuilder
 from layerpool.gateway.requests.generation import Generation
 from layerpool.gateway.requests.registry import GenerationRegistry
 from layerpool.gateway.requests.request_store import RequestNotFoundError
+from layerpool.models.exact_json import decode_exact_json
 from layerpool.models.interface import JsonObject
 
 _ECHOED_DEFAULTS: JsonObject = {
@@ -158,8 +158,10 @@ class ResponsesApi:
         with self._registry.attach_reader(generation):
             if record.is_background:  # a later cancellation must not shorten this answer
                 await self._registry.background.decide_outcome(generation)
+            elif not generation.is_complete:  # a refused request must not compute the rest
+                await self._registry.check_admission(request[API_KEY])
             builder = await _read_output(generation, is_waiting=not record.is_background)
-        messages = msgspec.json.decode(record.response_details.messages, type=list[JsonObject])
+        messages = decode_exact_json(record.response_details.messages)
         return [
             *messages,
             create_assistant_message(builder.text, builder.reasoning, builder.parser.calls),

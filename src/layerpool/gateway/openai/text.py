@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import Literal
 
 from layerpool.models.answer_syntax import get_marker
@@ -59,8 +59,15 @@ class OutputDecoder:
         self._released_texts: list[str] = []  # while `_text_stop_strings` apply
         self._held_text = ""
         self._pending_placeholders: list[tuple[int, str]] = []  # by offset in the pending text
+        self._decoded_length = self._text_offset = 0
         self.token_count = 0
         self.finish_reason: FinishReason | None = None
+
+    def measure_text_offset(self) -> int:
+        """Return the offset of the next token's first character, which follows any held text."""
+        pending_text = self._detokenizer.decode_pending().rstrip("\N{REPLACEMENT CHARACTER}")
+        self._text_offset = max(self._text_offset, self._decoded_length + len(pending_text))
+        return self._text_offset
 
     def decode_next(self, token_id: int) -> str:
         self.token_count += 1
@@ -69,6 +76,7 @@ class OutputDecoder:
             self.finish_reason = "stop"
         else:
             text = self._detokenizer.decode_next(token_id)
+            self._decoded_length += len(text)
             if self.token_count >= self._max_tokens:
                 self.finish_reason = "length"
         if not self._stop_strings and not self._placeholders:
@@ -120,13 +128,14 @@ def _find_matches(text: str, patterns: Iterable[str]) -> list[int]:
     return [offset for pattern in patterns if (offset := text.find(pattern)) >= 0]
 
 
-def _find_partial_match(text: str, patterns: Iterable[str]) -> int:
-    """Return the offset of the longest suffix of `text` that is a prefix of a pattern."""
-    min_offset = len(text)
-    for pattern in patterns:
-        offset = text.find(pattern[0], max(len(text) - len(pattern), 0))
-        while offset >= 0 and not pattern.startswith(text[offset:]):
-            offset = text.find(pattern[0], offset + 1)
-        if offset >= 0:
-            min_offset = min(min_offset, offset)
-    return min_offset
+def _find_partial_match(text: str, patterns: Collection[str]) -> int:
+    """Return the offset of the longest suffix of `text` that is a prefix of a pattern.
+
+    The caller releases the text before it, so each character is rejected only once.
+    """
+    for offset in range(len(text)):
+        suffix = text[offset:]
+        for pattern in patterns:
+            if pattern.startswith(suffix):
+                return offset
+    return len(text)

@@ -6,6 +6,7 @@ import asyncio
 import math
 from bisect import bisect_left
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from functools import partial
 
 import msgspec
 
@@ -17,6 +18,7 @@ from layerpool.gateway.keys.loop_share import REQUEST_COST, VALUES_PER_COST_UNIT
 from layerpool.gateway.keys.token_budget import TokenBudgets
 from layerpool.gateway.lazy_json import LazyArray
 from layerpool.gateway.metrics import Metrics
+from layerpool.gateway.openai.answer_parser import CallClassifier, contains_call
 from layerpool.gateway.openai.logprobs import create_logprob_entry
 from layerpool.gateway.openai.text import FinishReason, OutputDecoder
 from layerpool.gateway.requests.recent_tokens import MAX_RUN_TOKEN_COUNT, RecentRun
@@ -29,16 +31,17 @@ from layerpool.gateway.requests.request_store import (
     SentTokens,
     StoredProgress,
 )
+from layerpool.models.answer_syntax import AnswerSyntax
 from layerpool.models.interface import JsonObject, Model, TokenLogprobs
 from layerpool.protocol.messages import CANCELLATION_REASON
 
 MAX_BATCH_VALUE_COUNT = 256  # tokens and log probabilities that a reader takes at once
-MAX_SCAN_TOKEN_COUNT = 1024  # that one call searches for stop strings
+MAX_SCAN_TOKEN_COUNT = 64  # restored tokens that one poll searches for stop strings
 
 _LOGPROBS_DECODER = msgspec.msgpack.Decoder(TokenLogprobs)
 
-OutputToken = tuple[int, int, str, FinishReason | None]
-"""Token index, token id, text and finish reason."""
+OutputToken = tuple[int, int, str, FinishReason | None, int]
+"""Token index, token id, released text, finish reason, and a completion's `text_offset`."""
 
 
 class Generation:
@@ -71,6 +74,9 @@ class Generation:
         self.is_store_bypassed = False  # streams do not wait until the next write has succeeded
         self.bypassed_token_count = 0  # the most that such a stream has sent
         self._failure: Failure | None = None
+        self._syntax = record.answer_syntax or AnswerSyntax()
+        self.call_classifier = CallClassifier(self._syntax)
+        self._has_stop_strings = bool(record.stop_strings or self._syntax.text_stop_strings)
         self._backend = backend
         self._model = model
         self._api_keys = api_keys
@@ -228,7 +234,7 @@ class Generation:
             # The gateway that saved these tokens has counted them as usage.
             self._observed_count = self._accounted_count = len(self._token_ids)
             self.progress_s = get_time_s()
-            self._scan_stop_strings()
+            self._scan_stop_strings(MAX_SCAN_TOKEN_COUNT)
             if stream is not None:
                 stream.close()
                 self._continue_in_slot()
@@ -345,7 +351,9 @@ class Generation:
             record.request.get_final_token_ids(self._model.manifest.end_token_ids),
             record.stop_strings,
             record.stop_special_token_ids,
-            record.answer_syntax.marker_token_ids if record.answer_syntax else (),
+            self._syntax.marker_token_ids,
+            self._syntax.text_stop_strings,
+            partial(contains_call, self._syntax),
         )
 
     async def read_tokens(self, is_waiting: bool = True) -> AsyncIterator[list[OutputToken]]:
@@ -358,6 +366,8 @@ class Generation:
         )
         decoder, shares = self.create_decoder(), self._api_keys.loop_shares
         key_id, token_cost = self.record.request.api_key_id, self._values_per_token
+        has_offsets = self.record.api == "completion" and self.record.request.has_logprobs
+        texts: list[str] = []
         while decoder.finish_reason is None:
             start = decoder.token_count
             if is_waiting and (stream := self._stream) and len(stream.token_ids) <= start:
@@ -377,12 +387,19 @@ class Generation:
                     continue
             batch: list[OutputToken] = []
             for index, token_id in enumerate(token_ids, start):
+                offset = decoder.measure_text_offset() if has_offsets else 0
                 text = decoder.decode_next(token_id)
-                batch.append((index, token_id, text, decoder.finish_reason))
+                batch.append((index, token_id, text, decoder.finish_reason, offset))
                 if decoder.finish_reason is not None:
                     self._final_token_count = decoder.token_count
                     self.stop()
                     break
+            if self._has_stop_strings:
+                self._scan_stop_strings(len(batch))
+            if self.call_classifier.needs_text:
+                texts += [token[2] for token in batch]
+                if decoder.finish_reason is not None:
+                    await self.call_classifier.classify_answer("".join(texts), key_id)
             yield batch
 
     def _open_stream(self, is_new: bool = False) -> None:
@@ -434,13 +451,13 @@ class Generation:
                 self._logprobs.append(EncodedLogprobs(encoded))
         return self._logprobs
 
-    def _scan_stop_strings(self) -> int:
+    def _scan_stop_strings(self, max_token_count: int) -> int:
         """Return the number of tokens that are known not to follow a stop string."""
-        if self._final_token_count is not None or not self.record.stop_strings:
+        if self._final_token_count is not None or not self._has_stop_strings:
             return self._final_token_count or len(self.token_ids)
         decoder = self._stop_decoder = self._stop_decoder or self.create_decoder()
         start = decoder.token_count
-        for token_id in self.token_ids[start : start + MAX_SCAN_TOKEN_COUNT]:
+        for token_id in self.token_ids[start : start + max_token_count]:
             decoder.decode_next(token_id)
             if decoder.finish_reason is not None:
                 self._final_token_count = decoder.token_count
@@ -451,7 +468,9 @@ class Generation:
         received_count = len(self.token_ids)
         if received_count <= self._accounted_count:
             return
-        token_count = self._scan_stop_strings()
+        token_count = self._scan_stop_strings(
+            received_count - self._observed_count + MAX_SCAN_TOKEN_COUNT
+        )
         if is_last:
             token_count = self._final_token_count or received_count
         now_s = get_time_s()

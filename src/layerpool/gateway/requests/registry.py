@@ -137,6 +137,12 @@ class GenerationRegistry:
             generations = list(map(self._start_generation, records))
         return generations[0]
 
+    async def check_admission(self, key: ApiKey) -> None:
+        """Raise the 429 or 503 with which any new request of `key` would be refused now."""
+        with self._count_rejection():
+            await self.token_budgets.check_limit(key)
+            self._backend.select_pipeline(key.id, self._unsaved_key_ids)
+
     async def find_generation(
         self, request_id: str, key: ApiKey, apis: tuple[Api, ...], is_streamed: bool = True
     ) -> Generation:

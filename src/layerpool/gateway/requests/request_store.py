@@ -21,7 +21,7 @@ from layerpool.store.interface import Store, StoreUnavailableError
 from layerpool.store.validation import CommitTooLargeError
 
 FORMAT_VERSION = 1
-RECORD_FORMAT_VERSION = 3  # earlier versions lack fields with defaults
+RECORD_FORMAT_VERSION = 4  # earlier versions lack fields with defaults
 INDEX_VALUE = b"%d" % FORMAT_VERSION
 RESPONSE_ID_PREFIX = "resp_"
 REQUEST_PREFIX = "requests/"
@@ -235,6 +235,7 @@ class RequestStore:
             get_write_index_key(request_id): INDEX_VALUE,
             REQUEST_PREFIX + request_id: msgspec.msgpack.encode(record),
         }
+        self._store.reserve_space(sum(map(len, puts.values())))
         result = await self._writer.queue_write(Write(puts), is_urgent=True)
         if result == "too_large":
             raise _create_size_error("body", self._writer.last_error)
