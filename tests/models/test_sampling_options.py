@@ -204,13 +204,12 @@ def test_refusal_names_the_tool_and_the_cause(tmp_path, schema, cause):
 @pytest.mark.parametrize(
     ("prefix", "ranking", "expected"),
     [
-        ('{"t', "x\\i", "\\"),
-        ('{"title":"C:\\', "U\\n", "\\"),
+        ('{"t', "x\\i", "i"),
         ('{"t', "\\xi", "\\"),
         ('{"title":"', "\n\\i", "\\"),
     ],
 )
-def test_most_probable_valid_token_is_selected(tmp_path, prefix, ranking, expected):
+def test_blocked_model_avoids_escapes_except_in_free_text(tmp_path, prefix, ranking, expected):
     model = create_model(tmp_path)
     sampler = create_sampler(model, {"response_format": FORMAT}, SamplingParameters(0, 0))
     size = model.manifest.vocabulary_size

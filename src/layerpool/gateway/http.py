@@ -17,6 +17,7 @@ from layerpool.errors import (
     PromptTooLargeError,
     UnknownNodeError,
 )
+from layerpool.models.exact_json import encode_exact_json
 from layerpool.store.interface import StoreUnavailableError
 
 RETRY_AFTER_S = 2
@@ -60,7 +61,7 @@ class ParameterError(ApiError):
 
 
 def create_json_response(value: object, status: int = 200) -> web.Response:
-    body = msgspec.json.encode(value)
+    body = encode_exact_json(value)
     return web.Response(body=body, status=status, content_type="application/json")
 
 

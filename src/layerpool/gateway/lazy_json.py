@@ -27,7 +27,8 @@ def split_json(value: object) -> list[Piece]:
         arrays.append(array)
         return msgspec.Raw(_PLACEHOLDER)
 
-    document = msgspec.json.encode(value, enc_hook=encode_placeholder)
+    encoder = msgspec.json.Encoder(enc_hook=encode_placeholder, decimal_format="number")
+    document = encoder.encode(value)
     first_text, *texts = document.split(_PLACEHOLDER)
     pieces: list[Piece] = [first_text]
     for array, text in zip(arrays, texts, strict=True):

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Collection, Sequence
-from functools import lru_cache
+from functools import lru_cache, partial
 from types import SimpleNamespace
 
 import llguidance
@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from layerpool.errors import LayerpoolError
+from layerpool.models.escapes import EscapeIndex
 from layerpool.models.json_grammar import (
     ExpandedGrammar,
     create_library_matcher,
@@ -40,12 +41,14 @@ class GrammarMatcher:
         grammar: ExpandedGrammar,
         vocabulary_size: int,
         final_token_ids: Sequence[int],
-        unescaped_mask: NDArray[np.uint8] | None,
+        unescaped_mask: NDArray[np.uint8],
+        escapes: EscapeIndex,
     ) -> None:
+        self._version = grammar.version
+        self._escapes = escapes
         self._unescaped_mask = unescaped_mask
         self._state = state
         self._validators = validators = grammar.validators
-        self._closing_candidate_ids = final_token_ids if grammar.version > 1 else ()
         self._validated_count = 0
         # Only the end of the output finishes a number that is the whole answer.
         self._may_end_in_number = any(item.tool_name is None for item in validators.values())
@@ -66,8 +69,10 @@ class GrammarMatcher:
         if violation := self._find_violation(captures[self._validated_count :]):
             raise GrammarError(violation)
         self._validated_count = len(captures)
-        candidate_ids = self._closing_candidate_ids if captures else ()
-        bitmask, closing_ids = self._state.compute_bitmask(candidate_ids)
+        candidate_ids = self._final_token_ids if captures and self._version > 1 else ()
+        closing_ids, bitmask = self._state.compute_bitmask(
+            partial(self._list_closing_ids, candidate_ids)
+        )
         matcher = self._state.matcher
         _check_matcher(matcher)
         mask = np.frombuffer(bytearray(bitmask), np.uint8)
@@ -86,15 +91,29 @@ class GrammarMatcher:
         return mask
 
     def compute_fallback_mask(self, mask: NDArray[np.uint8]) -> NDArray[np.uint8] | None:
-        """Return `mask` without its escapes if they are avoidable, or None for `mask` itself.
+        """Return `mask` without its redundant escapes, or None for `mask` itself.
 
-        A model whose first choice is masked often takes the backslash, and then escapes every
-        letter of a key that it did not expect. In free text, an escape is a good substitute.
+        Stored requests keep their tokens: version 0 removes no escape, and version 1 every one.
         """
-        if self._unescaped_mask is None or np.count_nonzero(mask) > len(mask) // 2:
+        if self._version == 0 or np.count_nonzero(mask) > len(mask) // 2:  # as in free text
             return None
-        fallback = mask & self._unescaped_mask
+        if self._version == 1:
+            fallback = mask & self._unescaped_mask
+        elif candidate_ids := self._escapes.list_candidates(mask, self._state.token_ids):
+            fallback = mask.copy()
+            query = partial(self._escapes.list_redundant, candidate_ids)
+            for token_id in self._state.compute_bitmask(query)[0]:
+                fallback[token_id // 8] ^= 1 << token_id % 8
+            _check_matcher(self._state.matcher)
+        else:
+            return None
         return fallback if fallback.any() and not np.array_equal(fallback, mask) else None
+
+    def _list_closing_ids(
+        self, token_ids: Sequence[int], matcher: llguidance.LLMatcher
+    ) -> list[int]:
+        """Return those of `token_ids` whose text completes the output."""
+        return [i for i in token_ids if matcher.validate_tokens([i, self._vocabulary_size]) == 2]
 
     def _find_violation(self, captures: list[tuple[str, bytes]]) -> str | None:
         for name, text in captures:
@@ -128,6 +147,7 @@ class GrammarCompiler:
         padding = [True] * (32 - len(tokens) % 32)  # llguidance's masks are 32-bit words
         is_unescaped = [b"\\" not in text for text in tokens]
         self._unescaped_mask = np.packbits(is_unescaped + padding, bitorder="little")
+        self._escapes = EscapeIndex(tokens, self._tokenizer)
         self._expand_grammar = lru_cache(CACHED_GRAMMAR_COUNT)(expand_grammar)
 
     def create_matcher(self, grammar: str, final_token_ids: Sequence[int]) -> GrammarMatcher:
@@ -142,10 +162,13 @@ class GrammarCompiler:
                 part_source = expand_grammar(part).source
                 _check_matcher(create_library_matcher(self._tokenizer, part_source), tool_name)
         _check_matcher(state.matcher)
-        # The fallback mask removes valid tokens. Only stored requests of 0.3.0 must keep it.
-        unescaped_mask = self._unescaped_mask if expanded.version == 1 else None
         return GrammarMatcher(
-            state, expanded, self._vocabulary_size, final_token_ids, unescaped_mask
+            state,
+            expanded,
+            self._vocabulary_size,
+            final_token_ids,
+            self._unescaped_mask,
+            self._escapes,
         )
 
 

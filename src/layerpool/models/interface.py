@@ -196,6 +196,9 @@ class Layer(Protocol):
 class LogitLayer(Layer, Protocol):
     """The last layer of a model that serves log probabilities. The simulation's models do not."""
 
+    @property
+    def vocabulary_size(self) -> int: ...
+
     def compute_logits(self, activations: ByteArray) -> NDArray[np.float32]:
         """Return `[row, vocabulary]`."""
 

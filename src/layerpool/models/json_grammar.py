@@ -24,7 +24,6 @@ MAX_SCHEMA_BYTES = 65_536  # of all schemas in one request, without their annota
 # Rules that allow other tokens need a new version, as stored requests must keep theirs.
 SCHEMA_VERSION = 2
 
-INITIAL_LEXER_FUEL = 1_000_000
 MASK_LEXER_FUEL = 20_000_000  # about 1 s of CPU time
 MAX_MASK_STATE_COUNT = 250_000  # lexer states, of about 500 bytes each
 MAX_ROW_ITEM_COUNT = 10_000  # an object's keys, in any order, take one item each
@@ -137,7 +136,7 @@ def create_library_matcher(
     """Return the state after `token_ids`. The limits grow by what those tokens can need."""
     limits = llguidance.LLParserLimits(
         max_items_in_row=MAX_ROW_ITEM_COUNT,
-        initial_lexer_fuel=INITIAL_LEXER_FUEL + MASK_LEXER_FUEL * len(token_ids),
+        initial_lexer_fuel=MASK_LEXER_FUEL * (1 + len(token_ids)),
         step_lexer_fuel=MASK_LEXER_FUEL,
         max_lexer_states=MAX_MASK_STATE_COUNT + len(tokenizer.decode_bytes(list(token_ids))),
         verbose_errors=False,

@@ -25,6 +25,7 @@ from layerpool.models.synthetic.backend import create_derived_layer
 from layerpool.models.synthetic.config import parse_config
 
 _CHUNK_BYTES = 1 << 18  # activations per kernel call: the temporaries fit an L2 cache
+_NO_TOKEN_ID = -(2**63)  # differs from every token of a stream
 _MIN_CHUNK_TOKEN_COUNT = 16
 _CHECKPOINT_CHUNK_TOKEN_COUNT = 256  # a real layer reads all of its weights in each call
 
@@ -136,13 +137,16 @@ class ReferenceRunner:
             request_indexes += [span.request_index] * len(offsets)
             first_row += len(span.token_ids)
         if rows:
-            parameters = list(map(self._create_parameters, request_indexes, token_indexes))
+            results = list(map(self._create_parameters, request_indexes, token_indexes))
+            parameters = [result or SamplingParameters(0) for result in results]
             token_ids, logprobs = sample_rows(layer, outputs[rows], parameters, token_indexes)
             for row, row_logprobs in logprobs.items():
                 self._requests[request_indexes[row]].logprobs.append(row_logprobs)
-            yield from zip(request_indexes, token_ids, strict=True)
+            for index, token_id, result in zip(request_indexes, token_ids, results, strict=True):
+                yield index, token_id if result else _NO_TOKEN_ID
 
-    def _create_parameters(self, request_index: int, token_index: int) -> SamplingParameters:
+    def _create_parameters(self, request_index: int, token_index: int) -> SamplingParameters | None:
+        """Return None if a stream under verification had to end with an error by `token_index`."""
         request = self._requests[request_index]
         if (sampler := self._samplers.get(request_index)) is None:
             return request.sampling
@@ -151,4 +155,4 @@ class ReferenceRunner:
         except GrammarError:
             if token_index == len(request.output_token_ids):
                 raise
-            return request.sampling  # a stream under verification is wrong before this index
+            return None

@@ -28,6 +28,10 @@ from layerpool.models.interface import (
 
 Logits = NDArray[np.float32]
 
+# Both keep a microbatch of any size within the worker's `RUNTIME_ALLOWANCE_BYTES`.
+_MAX_LOGIT_COUNT = 4 * 2**20  # computed at once, at 4 bytes each; each time reads the output head
+_MAX_SAMPLED_LOGIT_COUNT = 2**17  # sampled at once, at about 50 bytes each
+
 _WEIGHT_BITS = 40  # the largest logit has weight 2**40, so int64 sums hold 2**22 tokens
 _FRACTION_BITS = 12  # log2 of a weight is rounded to 2**-12: a relative error below 0.017%
 _ZERO_WEIGHT_EXPONENT = float((_WEIGHT_BITS + 1) << _FRACTION_BITS)
@@ -44,19 +48,37 @@ def sample_rows(
     token_indexes: list[int],
 ) -> tuple[list[int], dict[int, TokenLogprobs]]:
     """Return a token id for each row, and by row the log probabilities that are requested."""
-    top_counts = {
-        row: options.top_logprob_count
-        for row, item in enumerate(parameters)
-        if (options := item.row_options) and options.top_logprob_count is not None
-    }
-    if not top_counts:
+    if all(_get_top_count(item) is None for item in parameters):
         return layer.sample(activations, parameters, token_indexes), {}
-    logits = cast(LogitLayer, layer).compute_logits(activations)
-    token_ids = sample_tokens(logits, parameters, token_indexes)
-    return token_ids, {
-        row: compute_logprobs(logits[row], token_ids[row], count)
-        for row, count in top_counts.items()
-    }
+    return sample_logit_rows(cast(LogitLayer, layer), activations, parameters, token_indexes)
+
+
+def sample_logit_rows(
+    layer: LogitLayer,
+    activations: ByteArray,
+    parameters: list[SamplingParameters],
+    token_indexes: list[int],
+) -> tuple[list[int], dict[int, TokenLogprobs]]:
+    """As `sample_rows`, in memory that does not grow with the count of rows."""
+    token_ids: list[int] = []
+    logprobs = {}
+    for rows in _split_rows(len(parameters), _MAX_LOGIT_COUNT // layer.vocabulary_size):
+        logits = layer.compute_logits(activations[rows])
+        token_ids += sample_tokens(logits, parameters[rows], token_indexes[rows])
+        for row, item in enumerate(parameters[rows], rows.start):
+            if (count := _get_top_count(item)) is not None:
+                logprobs[row] = compute_logprobs(logits[row - rows.start], token_ids[row], count)
+        del logits
+    return token_ids, logprobs
+
+
+def _get_top_count(parameters: SamplingParameters) -> int | None:
+    return parameters.row_options.top_logprob_count if parameters.row_options else None
+
+
+def _split_rows(row_count: int, max_row_count: int) -> list[slice]:
+    step = max(max_row_count, 1)
+    return [slice(start, start + step) for start in range(0, row_count, step)]
 
 
 def compute_logprobs(logits: Logits, token_id: int, top_count: int) -> TokenLogprobs:
@@ -84,6 +106,16 @@ def sample_tokens(
     Temperature 0 is greedy. Otherwise temperature applies next, then `top_k`, `top_p` and `min_p`.
     Among equal logits the lowest token id ranks first.
     """
+    return [
+        token_id
+        for rows in _split_rows(len(logits), _MAX_SAMPLED_LOGIT_COUNT // logits.shape[1])
+        for token_id in _sample_chunk(logits[rows], parameters[rows], token_indexes[rows])
+    ]
+
+
+def _sample_chunk(
+    logits: Logits, parameters: Sequence[SamplingParameters], token_indexes: Sequence[int]
+) -> list[int]:
     logits = np.fmax(logits, np.finfo(np.float32).min)  # NaN and -inf rank last
     for row, item in enumerate(parameters):
         if item.row_options is not None:

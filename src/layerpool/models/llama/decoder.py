@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import ctypes
+import sys
 from functools import lru_cache
 
 import numpy as np
@@ -19,6 +20,7 @@ PROJECTION_NAMES = ("query_key_value", "attention_output", "gate_up", "down")
 _VECTOR_NAMES = ("attention_norm", "mlp_norm", "projection_bias", "query_norm", "key_norm")
 _BIAS_NAMES = ("query_bias", "key_bias", "value_bias")
 _MAX_PART_COUNT = 3
+_INDEX_BYTES = 8
 
 
 class _NativeDecoder(ctypes.Structure):
@@ -88,35 +90,44 @@ class Decoder:
         layout: BatchLayout,
         cache: ByteArray,
         yield_thread: YieldCallback | None = None,
+        max_buffer_bytes: int = sys.maxsize,
     ) -> tuple[ByteArray, FloatArray]:
         """Write `cache`, and return the new residual stream and the buffer of native/decoder.c.
 
+        The tokens are computed in chunks whose buffer has at most `max_buffer_bytes`.
         The weights of the previous layer have evicted the interpreter from the processor's caches,
         so each call of numpy here costs microseconds (journal/quantization.md).
         """
         if not cache.flags.writeable:
             raise ValueError("cache is read-only")
-        arguments, _block_tables = _convert_layout(layout)
+        layout_arguments, _block_tables = _convert_layout(layout)
         token_count = len(layout.token_rows)
         shape = (token_count, self._activation_bytes)
         output = np.empty(shape, np.uint8)
-        buffer = np.empty(token_count * self._buffer_size, np.float32)
-        arguments = (
-            ctypes.addressof(self._native),
-            get_address(activations, np.uint8, *shape),
-            read_address(output),
-            read_address(buffer),
-            get_address(cache, np.uint8, len(cache), self._cache_entry_bytes),
-            *arguments[:4],
-            len(cache) // BLOCK_TOKEN_COUNT,
-            arguments[4],
-        )
-        if yield_thread:
-            self._kernels.call_preemptible_kernel(
-                "run_preemptible_decoder", yield_thread, *arguments
+        chunk_size = max(min(token_count, max_buffer_bytes // (4 * self._buffer_size)), 1)
+        buffer = np.empty(chunk_size * self._buffer_size, np.float32)
+        rows_address, positions_address, tables_address, _, table_width = layout_arguments
+        input_address = get_address(activations, np.uint8, *shape)
+        for start in range(0, token_count, chunk_size):
+            arguments = (
+                ctypes.addressof(self._native),
+                input_address + start * self._activation_bytes,
+                read_address(output) + start * self._activation_bytes,
+                read_address(buffer),
+                get_address(cache, np.uint8, len(cache), self._cache_entry_bytes),
+                rows_address + start * _INDEX_BYTES,
+                positions_address + start * _INDEX_BYTES,
+                tables_address,
+                min(chunk_size, token_count - start),
+                len(cache) // BLOCK_TOKEN_COUNT,
+                table_width,
             )
-        else:
-            self._kernels.call_kernel("run_decoder", *arguments)
+            if yield_thread:
+                self._kernels.call_preemptible_kernel(
+                    "run_preemptible_decoder", yield_thread, *arguments
+                )
+            else:
+                self._kernels.call_kernel("run_decoder", *arguments)
         return output, buffer
 
     def split_inputs(self, buffer: FloatArray) -> dict[str, FloatArray]:

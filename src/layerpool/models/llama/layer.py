@@ -16,7 +16,9 @@ from layerpool.models.llama.config import LlamaConfig
 from layerpool.models.llama.decoder import Decoder
 from layerpool.models.llama.kernels import Kernels
 from layerpool.models.llama.weights import FloatArray, decode_rows
-from layerpool.models.sampling import sample_tokens
+from layerpool.models.sampling import sample_logit_rows
+
+MAX_BUFFER_BYTES = 24 * 2**20  # of one forward pass; a pass that preempts it has its own
 
 
 class LlamaLayer:
@@ -25,6 +27,7 @@ class LlamaLayer:
     def __init__(
         self, config: LlamaConfig, kernels: Kernels, sections: dict[Section, ByteArray]
     ) -> None:
+        self.vocabulary_size = config.vocabulary_size
         self._config = config
         self._kernels = kernels
         self._decoder = Decoder(config, kernels, sections)
@@ -53,7 +56,9 @@ class LlamaLayer:
     ) -> ByteArray:
         if activations.base is not None:  # the output of a layer is contiguous and aligned
             activations = _view_as_floats(activations).view(np.uint8)
-        return self._decoder.run_forward(activations, layout, cache, yield_thread)[0]
+        return self._decoder.run_forward(
+            activations, layout, cache, yield_thread, MAX_BUFFER_BYTES
+        )[0]
 
     def compute_logits(self, activations: ByteArray) -> FloatArray:
         """Return `[row, vocabulary]`. Only the last layer supports this."""
@@ -64,7 +69,7 @@ class LlamaLayer:
     def sample(
         self, activations: ByteArray, parameters: list[SamplingParameters], token_indexes: list[int]
     ) -> list[int]:
-        return sample_tokens(self.compute_logits(activations), parameters, token_indexes)
+        return sample_logit_rows(self, activations, parameters, token_indexes)[0]
 
 
 def _view_as_floats(activations: ByteArray) -> FloatArray:

@@ -69,3 +69,28 @@ FORMAT_PATTERNS = {
         "uuid": f"{_HEX}{{8}}(-{_HEX}{{4}}){{3}}-{_HEX}{{12}}",
     }.items()
 }
+
+
+def _list_leap_second_patterns(prefix: str) -> list[str]:
+    """A leap second follows 23:59:59 UTC. One pattern checks the hours, and one the minutes."""
+    hours = "|".join(
+        rf"{hour:02}:(59:60(\.\d+)?\+{(hour + 1) % 24:02}"
+        rf"|([0-4]\d|5[0-8]):60(\.\d+)?\+{hour:02}|\d\d:60(\.\d+)?-{23 - hour:02})"
+        for hour in range(24)
+    )
+    minutes = "|".join(
+        rf"{minute:02}:60(\.\d+)?(\+\d\d:{(minute + 1) % 60:02}|-\d\d:{59 - minute:02})"
+        for minute in range(60)
+    )
+    return [rf"^{prefix}({hours}):\d\d$", rf"^{prefix}\d\d:({minutes})$"]
+
+
+# A string that matches all patterns of a list is valid too. Version 1 of the rules lacks these.
+RARE_FORMAT_PATTERNS = {
+    "date-time": _list_leap_second_patterns(f"{_DATE}[tT]"),
+    "email": [
+        rf'^({_ATOM}(\.{_ATOM})*|"([ !#-\[\]-~]|\\[ -~])*")'
+        rf"@({_HOSTNAME}|\[({_IPV4}|[iI][pP][vV]6:({_IPV6}))\])$"
+    ],
+    "time": _list_leap_second_patterns(""),
+}

@@ -4,12 +4,18 @@ from __future__ import annotations
 
 import math
 import re
+from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Sequence
 from decimal import Decimal
+from fractions import Fraction
+from functools import lru_cache, partial
 from typing import NamedTuple
 
 MAX_EXPONENT = 308  # of a finite double
 MAX_DIVISOR_DIGIT_COUNT = 4
+MAX_BOUNDED_REMAINDER_COUNT = 1024
+"""With a bound, the lexer searches each remainder at each digit for a number within that bound."""
 MAX_EXACT_DIGIT_COUNT = 15
 """Clients parse `5.0` and `5e0` as doubles, so a longer integer must be written in digits alone."""
 
@@ -37,13 +43,27 @@ def create_bound(value: Number | None, is_exclusive: bool = False) -> Bound | No
 
 
 def format_number_range(
-    minimum: Bound | None, maximum: Bound | None, is_integer: bool, divisors: Sequence[Number]
+    minimum: Bound | None,
+    maximum: Bound | None,
+    is_integer: bool,
+    divisors: Sequence[Number],
+    version: int,
 ) -> str:
     """With a bound, an exponent requires a mantissa from 1 to below 10."""
     if minimum is None and maximum is None and not is_integer and not divisors:
         return ANY_NUMBER
     restrictions = [_INTEGER] * is_integer
-    restrictions += filter(None, map(_format_multiples, divisors))
+    is_bounded = any(bound and bound.value for bound in (minimum, maximum))
+    format_multiples = _format_multiples if version == 1 else partial(_factor_multiples, is_bounded)
+    restrictions += filter(None, map(format_multiples, divisors))
+    # A client rounds `1e23`, which must not take it past a bound.
+    has_short_bounds = all(
+        bound.value.adjusted() < MAX_EXACT_DIGIT_COUNT for bound in (minimum, maximum) if bound
+    )
+    if version > 1 and restrictions:
+        max_exponent = MAX_EXPONENT if has_short_bounds else MAX_EXACT_DIGIT_COUNT - 1
+        powers = _format_powers((*divisors, *[1] * is_integer), max_exponent)
+        restrictions = [f"({' | '.join([' & '.join(restrictions), *powers])})"]
     forms = []
     for sign, low, high in (
         ("", minimum, maximum),
@@ -139,6 +159,39 @@ def _format_exponents(first: int, last: int) -> str:
             digits = f'%regex {{"type": "integer", "minimum": {low}, "maximum": {high}}}'
             forms.append(f"/[eE]{sign}0{{0,2}}/ (/[0-9]+/ & ({digits}))")
     return f"({' | '.join(forms)})"
+
+
+@lru_cache(256)
+def _format_powers(divisors: tuple[Number, ...], max_exponent: int) -> list[str]:
+    """Match the multiples of all `divisors` that consist of one digit and an exponent."""
+    digits_by_exponents: dict[tuple[int, int], str] = defaultdict(str)
+    for digit in range(1, 10):
+        exponents = range(-MAX_EXPONENT, min(max_exponent, MAX_EXPONENT - (digit > 1)) + 1)
+        index = bisect_left(exponents, True, key=partial(_is_multiple, divisors, digit))
+        if index < len(exponents):
+            digits_by_exponents[exponents[index], exponents[-1]] += str(digit)
+    return [
+        f"/[{digits}]/ {_format_exponents(*bounds)}"
+        for bounds, digits in digits_by_exponents.items()
+    ]
+
+
+def _is_multiple(divisors: Sequence[Number], digit: int, exponent: int) -> bool:
+    value = digit * Fraction(10) ** exponent
+    return all(value % Fraction(str(divisor)) == 0 for divisor in divisors)
+
+
+def _factor_multiples(is_bounded: bool, divisor: Number) -> str | None:
+    """As `_format_multiples`, but the trailing zeros of an integer need no remainders."""
+    decimal = _format_decimal(Decimal(str(divisor)))
+    digits = decimal.replace(".", "").strip("0")
+    expression = _format_multiples(divisor)
+    if expression is None or (is_bounded and int(digits) > MAX_BOUNDED_REMAINDER_COUNT):
+        return None
+    if not decimal.endswith("0"):
+        return expression
+    factors = f'/[0-9]+/ & (%regex {{"type": "integer", "multipleOf": {digits}}})'
+    return rf"(({factors}) /0{{{len(decimal) - len(digits)}}}(\.0{{1,16}})?/)"
 
 
 def _format_multiples(divisor: Number) -> str | None:

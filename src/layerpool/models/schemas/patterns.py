@@ -6,12 +6,12 @@ import re
 import sys
 from array import array
 from collections.abc import Callable
-from dataclasses import dataclass
 from functools import cache, lru_cache
 
 import regex
 
 from layerpool.models.schemas.characters import ALL_CODE_POINTS, CodePointRanges
+from layerpool.models.schemas.repetitions import PatternItem, relax_ambiguous_counts
 
 _ESCAPE = r"\\(?:[pPux]\{[^}]*\}|k<[^>]*>|[pPc].|u[0-9a-fA-F]{4}|x[0-9a-fA-F]{2}|[1-9]\d*|.)"
 _SURROGATE_PAIR = r"\\u[dD][89abAB]\w\w\\u[dD][c-fC-F]\w\w"
@@ -34,16 +34,11 @@ _CLASS_ESCAPES = {
 }
 
 
-@dataclass
-class _Item:
-    content: str | list[list[_Item]]  # a Lark expression, an anchor, or a group's alternatives
-    quantifier: str = ""
-
-
 class PatternTranslator:
     """`expression` matches the text between the quotes of each string that contains a match.
 
-    Without `is_exact` it matches more: lookarounds, word boundaries and backreferences are relaxed.
+    Without `is_exact` it matches more: lookarounds, word boundaries and backreferences are relaxed,
+    and with `relaxes_counts` the counts above `MAX_AMBIGUOUS_COUNT`.
     """
 
     def __init__(
@@ -51,6 +46,7 @@ class PatternTranslator:
         pattern: str,
         add_terminal: Callable[[str], str],
         add_characters: Callable[[CodePointRanges], str],
+        relaxes_counts: bool,
     ) -> None:
         """`pattern` must be valid. The functions return a terminal's name."""
         self.is_exact = True
@@ -59,12 +55,15 @@ class PatternTranslator:
         self._any_text = add_characters(ALL_CODE_POINTS) + "*"
         self._tokens = _TOKEN.finditer(pattern)
         try:
-            self.expression = self._format_group(self._parse_group(""), True, True)
+            alternatives = self._parse_group("")
+            if relaxes_counts and relax_ambiguous_counts(alternatives):
+                self.is_exact = False
+            self.expression = self._format_group(alternatives, True, True)
         except regex.error:  # syntax that only the validator's engine has
             self.expression, self.is_exact = self._any_text, False
 
-    def _parse_group(self, flags: str) -> list[list[_Item]]:
-        alternatives: list[list[_Item]] = [[]]
+    def _parse_group(self, flags: str) -> list[list[PatternItem]]:
+        alternatives: list[list[PatternItem]] = [[]]
         for token in self._tokens:
             text, items = token[0], alternatives[-1]
             if text == ")":
@@ -74,7 +73,7 @@ class PatternTranslator:
             elif re.fullmatch(r"\{(0,)?0\}", token["quantifier"] or ""):  # llguidance refuses it
                 del items[-1:]
             elif token["quantifier"] and items:
-                items[-1] = _Item([[items[-1]]]) if items[-1].quantifier else items[-1]
+                items[-1] = PatternItem([[items[-1]]]) if items[-1].quantifier else items[-1]
                 items[-1].quantifier = token["quantifier"]
             elif token["flags"] and not set(token["flags"]) <= set("isu"):
                 raise regex.error(f"the flags {token['flags']} have no translation")
@@ -84,24 +83,29 @@ class PatternTranslator:
                 self._parse_group(flags)
                 self.is_exact = False
             elif text.startswith("("):
-                items.append(_Item(self._parse_group(flags + (token["flags"] or ""))))
+                items.append(PatternItem(self._parse_group(flags + (token["flags"] or ""))))
             elif text in (r"\b", r"\B"):
                 self.is_exact = False
             elif re.match(r"\\[1-9k]", text):
-                items.append(_Item(f"({self._any_text})"))
+                items.append(PatternItem([[self._create_item(ALL_CODE_POINTS, "*")]]))
                 self.is_exact = False
             elif text in ("^", "$"):
-                items.append(_Item(text))
+                items.append(PatternItem(text))
             else:
-                items.append(_Item(self._add_characters(_list_code_points(text, flags))))
+                items.append(self._create_item(_list_code_points(text, flags)))
         return alternatives
 
-    def _format_group(self, alternatives: list[list[_Item]], is_first: bool, is_last: bool) -> str:
+    def _create_item(self, code_points: CodePointRanges, quantifier: str = "") -> PatternItem:
+        return PatternItem(self._add_characters(code_points), quantifier, code_points)
+
+    def _format_group(
+        self, alternatives: list[list[PatternItem]], is_first: bool, is_last: bool
+    ) -> str:
         """Any text may precede a pattern's first item and follow its last, except at an anchor."""
         sequences = []
         for items in alternatives:
             parts = []
-            for index, item in enumerate(items or [_Item('""')]):
+            for index, item in enumerate(items or [PatternItem('""')]):
                 is_start, is_end = is_first and index == 0, is_last and index >= len(items) - 1
                 if isinstance(item.content, list) and not item.quantifier:
                     parts.append(self._format_group(item.content, is_start, is_end))

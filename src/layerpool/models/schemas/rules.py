@@ -124,11 +124,13 @@ class SchemaTranslator:
             case canonical.StringView():
                 return [definitions.add_string(view)]
             case canonical.IntegerView(low, high, divisors):
-                numbers = format_number_range(create_bound(low), create_bound(high), True, divisors)
+                bounds = create_bound(low), create_bound(high)
+                numbers = format_number_range(*bounds, True, divisors, definitions.version)
                 return [definitions.add_terminal(numbers)]
             case canonical.NumberView(low, excludes_low, high, excludes_high, divisors):
                 bounds = create_bound(low, excludes_low), create_bound(high, excludes_high)
-                return [definitions.add_terminal(format_number_range(*bounds, False, divisors))]
+                numbers = format_number_range(*bounds, False, divisors, definitions.version)
+                return [definitions.add_terminal(numbers)]
             case canonical.ArrayView():
                 return [self._format_array(view)]
             case canonical.ObjectView():
@@ -145,7 +147,9 @@ class SchemaTranslator:
             case "boolean":
                 return " | ".join(map(definitions.format_constant, (True, False)))
             case "integer" | "number":
-                numbers = format_number_range(None, None, type_name == "integer", [])
+                numbers = format_number_range(
+                    None, None, type_name == "integer", [], definitions.version
+                )
                 return definitions.add_terminal(numbers)
             case "string":
                 return definitions.add_any_string()

@@ -13,7 +13,7 @@ from layerpool.models.schemas.characters import (
     CodePointRanges,
     format_character_regex,
 )
-from layerpool.models.schemas.formats import FORMAT_PATTERNS
+from layerpool.models.schemas.formats import FORMAT_PATTERNS, RARE_FORMAT_PATTERNS
 from layerpool.models.schemas.patterns import PatternTranslator
 from layerpool.models.schemas.python_syntax import PYTHON_CONSTANTS
 
@@ -36,6 +36,7 @@ class Definitions:
         self._is_python = is_python
         self._prefix = "python" if is_python else "json"
         self._rule_count = 0
+        self._format_terminals: dict[str, str] = {}
         self._terminal_names: dict[str, str] = {}
 
     def create_rule_name(self) -> str:
@@ -74,9 +75,12 @@ class Definitions:
     def add_pattern(self, pattern: str) -> tuple[str, bool]:
         """Return the terminal, and whether it matches only the strings that `pattern` does."""
         translators = []
+        relaxes_counts = self.version > 1 and pattern not in FORMAT_PATTERNS.values()
 
         def translate_pattern(add_characters: _CharacterAdder) -> list[str]:
-            translators.append(PatternTranslator(pattern, self.add_terminal, add_characters))
+            translators.append(
+                PatternTranslator(pattern, self.add_terminal, add_characters, relaxes_counts)
+            )
             return [translators[-1].expression]
 
         return self._add_quoted(translate_pattern), translators[0].is_exact
@@ -97,9 +101,18 @@ class Definitions:
         """The complement of a relaxed pattern would exclude valid strings."""
         return [f"~{name}" for name, is_exact in map(self.add_pattern, patterns) if is_exact]
 
+    def _add_format(self, name: str) -> str:
+        terminal = self.add_pattern(FORMAT_PATTERNS.get(name, ""))[0]
+        if self.version == 1 or name not in RARE_FORMAT_PATTERNS:
+            return terminal
+        if name not in self._format_terminals:
+            parts = (self.add_pattern(pattern)[0] for pattern in RARE_FORMAT_PATTERNS[name])
+            self._format_terminals[name] = self.add_terminal(f"{terminal} | {' & '.join(parts)}")
+        return self._format_terminals[name]
+
     def add_string(self, view: canonical.StringView) -> str:
-        patterns = [*view.patterns, *(FORMAT_PATTERNS.get(name, "") for name in view.formats)]
-        parts = [self.add_pattern(pattern)[0] for pattern in patterns]
+        parts = [self.add_pattern(pattern)[0] for pattern in view.patterns]
+        parts += map(self._add_format, view.formats)
         if not parts or view.min_length or view.max_length is not None:
             parts.append(self.add_any_string(view.min_length or 0, view.max_length))
         parts += self.format_pattern_exclusions(view.excluded_patterns)

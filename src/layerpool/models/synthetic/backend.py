@@ -23,6 +23,7 @@ from layerpool.models.sampling import Logits
 from layerpool.models.synthetic.config import SyntheticConfig, parse_config
 from layerpool.models.synthetic.cost import PROFILE_VARIABLE, CpuBudget, ProfileReader
 from layerpool.models.synthetic.kernel import KernelLayer
+from layerpool.models.synthetic.vocabulary import VOCABULARY_SIZE
 from layerpool.models.synthetic.weights import DerivedRows, StoredRows, count_words
 
 
@@ -109,6 +110,10 @@ class _BudgetedLayer:
         time_factor = self._cost_factor * self._backend.profile.get_time_factor()
         self._backend.budget.spend_time(cost_ms / 1000 * time_factor, start_cpu_s, yield_thread)
         return outputs
+
+    @property
+    def vocabulary_size(self) -> int:
+        return VOCABULARY_SIZE
 
     def compute_logits(self, activations: ByteArray) -> Logits:
         return self._kernel.compute_logits(activations)
