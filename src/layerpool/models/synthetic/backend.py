@@ -23,7 +23,6 @@ from layerpool.models.sampling import Logits
 from layerpool.models.synthetic.config import SyntheticConfig, parse_config
 from layerpool.models.synthetic.cost import PROFILE_VARIABLE, CpuBudget, ProfileReader
 from layerpool.models.synthetic.kernel import KernelLayer
-from layerpool.models.synthetic.vocabulary import VOCABULARY_SIZE
 from layerpool.models.synthetic.weights import DerivedRows, StoredRows, count_words
 
 
@@ -113,7 +112,7 @@ class _BudgetedLayer:
 
     @property
     def vocabulary_size(self) -> int:
-        return VOCABULARY_SIZE
+        return self._kernel.vocabulary_size
 
     def compute_logits(self, activations: ByteArray) -> Logits:
         return self._kernel.compute_logits(activations)

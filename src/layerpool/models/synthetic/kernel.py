@@ -140,6 +140,10 @@ class KernelLayer:
     ) -> list[int]:
         return sample_tokens(self.compute_logits(activations), parameters, token_indexes)
 
+    @property
+    def vocabulary_size(self) -> int:
+        return VOCABULARY_SIZE
+
     def compute_logits(self, activations: ByteArray) -> Logits:
         """Return biases plus noise in [0, 8). Every value is exact in float32."""
         inputs = _convert_to_words(activations)
