@@ -101,6 +101,25 @@ def test_full_or_read_only_disk_is_named(pool, mount_disk, tiny_model_path):
     check_failed_start(pool, tiny_model_path, "Read-only file system; check the disk")
 
 
+def test_store_on_a_failed_disk_is_backed_up(pool, mount_disk, tiny_model_path):
+    directory = mount_disk("c0", 100)
+    pool.start_coordinator(0, tiny_model_path)
+    pool.wait_for_log("c0", "Serving at")
+    admin_key = pool.read_access()["admin_key"]
+    fill_disk(directory)
+    pool.run_command("backup", pool.directory / "c1.backup", "--data-directory", directory)
+    pool.kill_nodes("c0")
+    (directory / "filler").unlink()
+    subprocess.run(["mount", "-o", "remount,ro", directory], check=True)
+    pool.run_command("backup", pool.directory / "c2.backup", "--data-directory", directory)
+    for index in (1, 2):
+        path = pool.directory / f"c{index}"
+        pool.run_command("restore", path.with_suffix(".backup"), "--data-directory", path)
+        pool.start_coordinator(index, tiny_model_path)
+        pool.wait_for_log(path.name, "Serving at")
+        pool.send_request("/admin/keys", admin_key, index=index)
+
+
 def test_coordinator_joins_once_its_disk_has_space(pool, mount_disk, tiny_model_path):
     directory = mount_disk("c1", 50)
     pool.start_coordinator(0, tiny_model_path, "--replicated")

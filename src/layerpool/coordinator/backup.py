@@ -9,6 +9,7 @@ import secrets
 import shutil
 import sys
 import tempfile
+from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import BinaryIO
 
@@ -23,7 +24,7 @@ from layerpool.coordinator.pool_store import (
     RESTORED_STORE_FILE_NAME,
     commit_staged_store,
     list_store_files,
-    open_pool_store,
+    require_store_path,
 )
 from layerpool.coordinator.state import (
     ACCESS_FILE_NAME,
@@ -37,10 +38,10 @@ from layerpool.desktop.operating_system import lock_data_directory
 from layerpool.errors import LayerpoolError
 from layerpool.security.authority import PoolAuthority
 from layerpool.security.files import decode_document, sync_directory
-from layerpool.security.rpc import CoordinatorUnavailableError, Request
+from layerpool.security.rpc import CoordinatorUnavailableError, Request, RequestRefusedError
 from layerpool.store.etcd import EtcdStore
 from layerpool.store.interface import StoreUnavailableError
-from layerpool.store.sqlite import SqliteStore, delete_database
+from layerpool.store.sqlite import SqliteStore, copy_database_files, delete_database
 
 AUTHORITY_KEY = "backup/authority"
 SNAPSHOT_PREFIX = "snapshot-"
@@ -57,7 +58,13 @@ async def prepare_backup(
     store: SqliteStore | EtcdStore, authority: PoolAuthority, data_directory: Path
 ) -> str:
     """Handle `PrepareBackup`. The file is deleted even if the command has been killed."""
-    path = await _write_snapshot(store, authority, data_directory)
+    async with _create_snapshot(authority, data_directory, "the store") as path:
+        if isinstance(store, SqliteStore):
+            await store.write_snapshot(path)
+        else:
+            path.touch(mode=0o600)  # unlike `SqliteStore`, this creates no missing directory
+            async with SqliteStore(path) as snapshot:
+                await copy_entries(store.read_pages(), snapshot)
     asyncio.get_running_loop().call_later(SNAPSHOT_TTL_S, _delete_snapshot, path)
     return path.name
 
@@ -120,43 +127,44 @@ async def restore_backup(backup_path: Path, data_directory: Path) -> PoolPolicy:
 
 async def _request_snapshot(data_directory: Path, backup_directory: Path) -> Path:
     state = read_coordinator_state(data_directory)
-    store_path = data_directory / SQLITE_FILE_NAME
     try:
         return data_directory / await call_local_coordinator(
             data_directory, PrepareBackup(), str, SNAPSHOT_TIMEOUT_S
         )
-    except CoordinatorUnavailableError:
-        if state.store_kind != "sqlite" and not store_path.exists():
+    except (CoordinatorUnavailableError, RequestRefusedError):  # also for a full or read-only disk
+        if state.store_kind != "sqlite" and not (data_directory / SQLITE_FILE_NAME).exists():
             raise
-    async with open_pool_store(data_directory) as store:
-        # The next start deletes what a killed command leaves in the data directory.
-        required_bytes = store_path.stat().st_size + SNAPSHOT_MARGIN_BYTES
-        has_space = shutil.disk_usage(data_directory).free > required_bytes
-        directory = data_directory if has_space else backup_directory
-        return await _write_snapshot(store, state.authority, directory)
+    store_path = require_store_path(data_directory)
+    # The next start deletes what a killed command leaves in the data directory.
+    required_bytes = store_path.stat().st_size + SNAPSHOT_MARGIN_BYTES
+    has_space = shutil.disk_usage(data_directory).free > required_bytes
+    is_usable = has_space and os.access(data_directory, os.W_OK)
+    directory = data_directory if is_usable else backup_directory
+    async with _create_snapshot(state.authority, directory, store_path) as path:
+        copy_database_files(store_path, path)
+    return path
 
 
-async def _write_snapshot(
-    store: SqliteStore | EtcdStore, authority: PoolAuthority, directory: Path
-) -> Path:
+@contextlib.asynccontextmanager
+async def _create_snapshot(
+    authority: PoolAuthority, directory: Path, source: object
+) -> AsyncIterator[Path]:
+    """Yield a path for a copy of the store, and make that copy a verified backup.
+
+    `source` names the store in error messages.
+    """
     path = directory / f"{SNAPSHOT_PREFIX}{secrets.token_hex(4)}.sqlite"
     try:
-        if isinstance(store, SqliteStore):
-            await store.write_snapshot(path)
-        else:
-            path.touch(mode=0o600)  # unlike `SqliteStore`, this creates no missing `directory`
+        yield path
         async with SqliteStore(path) as snapshot:
-            if isinstance(store, EtcdStore):
-                await copy_entries(store.read_pages(), snapshot)
             await snapshot.commit({AUTHORITY_KEY: msgspec.json.encode(authority)})
             await snapshot.checkpoint_wal()
             await _verify_backup(snapshot)
     except BaseException as error:
         _delete_snapshot(path)
         if isinstance(error, OSError | LayerpoolError):
-            raise LayerpoolError(f"cannot back up the store: {error}") from error
+            raise LayerpoolError(f"cannot back up {source}: {error}") from error
         raise
-    return path
 
 
 def _delete_snapshot(path: Path) -> None:

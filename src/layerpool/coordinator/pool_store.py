@@ -47,13 +47,19 @@ def rename_staged_store(data_directory: Path) -> None:
             sync_directory(data_directory)
 
 
+def require_store_path(data_directory: Path) -> Path:
+    """SQLite would turn a missing or empty file into an empty store, and delete its WAL."""
+    rename_staged_store(data_directory)
+    path = data_directory / SQLITE_FILE_NAME
+    if not path.exists() or not path.stat().st_size:
+        raise LayerpoolError(f"{data_directory} has lost {SQLITE_FILE_NAME}; {RESTORE_REMEDY}")
+    return path
+
+
 @contextlib.asynccontextmanager
 async def open_pool_store(data_directory: Path) -> AsyncIterator[SqliteStore]:
     """Raise `LayerpoolError` if the store is missing, empty or corrupt."""
-    rename_staged_store(data_directory)
-    path = data_directory / SQLITE_FILE_NAME
-    if not path.exists() or not path.stat().st_size:  # SQLite would also delete the WAL
-        raise LayerpoolError(f"{data_directory} has lost {SQLITE_FILE_NAME}; {RESTORE_REMEDY}")
+    path = require_store_path(data_directory)
     async with SqliteStore(path) as store:
         await store.check_integrity()
         if await store.get(POLICY_KEY) is None:

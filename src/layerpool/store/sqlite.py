@@ -30,6 +30,8 @@ from layerpool.store.validation import (
 
 SCHEMA_VERSION = 2
 MAX_PAGE_BYTES = 2**22
+MAX_COPY_ATTEMPT_COUNT = 5
+WAL_HEADER_BYTES = 32
 OPERATION_TIMEOUT_S = 5.0
 WAL_TRUNCATION_INTERVAL_S = 60.0
 ERROR_LOG_INTERVAL_S = 10.0
@@ -355,6 +357,30 @@ class SqliteStore:
         self._wal_truncation_s = time.monotonic()
         with contextlib.suppress(sqlite3.Error):  # the next interval retries
             self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
+
+
+def copy_database_files(path: Path, target_path: Path) -> None:
+    """Copy a store as a crash would leave it. It may be in use, or on a read-only disk.
+
+    Until the WAL restarts with another header, it has each page that changes in the main file.
+    """
+    wal_path, target_wal_path = (p.with_name(f"{p.name}-wal") for p in (path, target_path))
+
+    def read_version() -> bytes | int:
+        with contextlib.suppress(FileNotFoundError), wal_path.open("rb") as file:
+            return file.read(WAL_HEADER_BYTES) or path.stat().st_mtime_ns
+        return path.stat().st_mtime_ns
+
+    for _ in range(MAX_COPY_ATTEMPT_COUNT):
+        delete_database(target_path)
+        version = read_version()
+        for source, target in ((path, target_path), (wal_path, target_wal_path)):
+            if source.exists():
+                target.touch(mode=0o600)
+                shutil.copyfile(source, target)
+        if read_version() == version:
+            return
+    raise LayerpoolError(f"{path} changed during each of {MAX_COPY_ATTEMPT_COUNT} copies")
 
 
 def delete_database(path: Path) -> None:
