@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import re
 import shutil
 import ssl
 import subprocess
@@ -31,6 +32,16 @@ async def wait_until(condition, describe_failure=lambda: "timeout"):
     while not condition():
         assert time.monotonic() < deadline_s, describe_failure()
         await asyncio.sleep(0.02)
+
+
+def flip_database_bit(etcd_directory, value):
+    path = etcd_directory / "member/snap/db"
+    offsets = [match.start() for match in re.finditer(value, path.read_bytes())]
+    assert offsets
+    with path.open("r+b") as file:
+        for offset in offsets:
+            file.seek(offset)
+            file.write(bytes([value[0] ^ 1]))
 
 
 class Cluster:

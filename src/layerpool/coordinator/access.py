@@ -8,7 +8,7 @@ import hmac
 import itertools
 import logging
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 
@@ -133,12 +133,14 @@ class AccessService:
         credentials: NodeCredentials,
         store: Store,
         policies: PolicyCache,
+        list_etcd_peer_names: Callable[[], Iterable[str]] = tuple,
     ) -> None:
         self._authority = state.authority
         self._store_kind = state.store_kind
         self._credentials = credentials
         self._store = store
         self._policies = policies
+        self._list_etcd_peer_names = list_etcd_peer_names
         self._granted_addresses: dict[str, Address] = {}  # the policy has them only after the join
 
     def register_handlers(self, server: RpcServer) -> None:
@@ -311,6 +313,7 @@ class AccessService:
         policy = await self._policies.refresh_policy(self._store)
         return (
             name in {*policy.coordinators, *policy.revoked_nodes, *self._granted_addresses}
+            or name in self._list_etcd_peer_names()
             or name in await self._load_workers(name)
             or await self._store.get(COORDINATOR_PREFIX + name) is not None
         )

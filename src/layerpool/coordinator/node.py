@@ -19,7 +19,9 @@ from layerpool.coordinator.commands import GetDirectoryId, get_directory_id
 from layerpool.coordinator.config import CoordinatorConfig
 from layerpool.coordinator.etcd.maintenance import EtcdMaintenance
 from layerpool.coordinator.etcd.member import EtcdMember
+from layerpool.coordinator.etcd.peer_list import PeerList
 from layerpool.coordinator.etcd.process import get_client_url
+from layerpool.coordinator.etcd.rollback import RollbackDetector
 from layerpool.coordinator.https import list_declared_hosts
 from layerpool.coordinator.migration import copy_to_etcd
 from layerpool.coordinator.policy import (
@@ -67,6 +69,7 @@ class CoordinatorNode:
     policies: PolicyCache
     member: EtcdMember | None
     is_joining: bool  # this is its first start in an existing pool, so it creates no API keys
+    rollback_detector: RollbackDetector
 
 
 async def retry_until_available(operation: Callable[[], Awaitable[T]]) -> T:
@@ -96,6 +99,10 @@ async def open_node(
         policies = PolicyCache(data_directory / POLICY_FILE_NAME)
         credentials = issue_credentials(data_directory, state.authority, state.identity)
         server = RpcServer(credentials, policies.is_revoked)
+        peer_list = PeerList(config, address, credentials, policies, beacon, seed_addresses)
+        rollback_detector = RollbackDetector(state, peer_list, beacon)
+        if state.store_kind == "sqlite":
+            await rollback_detector.check_sqlite_store(data_directory)
         store_kind = select_store_kind(config, state.store_kind)
 
         member = None
@@ -104,9 +111,7 @@ async def open_node(
         if state.store_kind == "sqlite" or (data_directory / SQLITE_FILE_NAME).exists():
             store = sqlite_store = await stack.enter_async_context(open_pool_store(data_directory))
         if store_kind == "replicated":
-            member = EtcdMember(
-                config, address, state.authority, credentials, policies, beacon, seed_addresses
-            )
+            member = EtcdMember(config, state.authority, peer_list, beacon)
             if state.store_kind == "sqlite":
                 member.prepare_new_cluster()
             member.register_handlers(server)
@@ -122,7 +127,14 @@ async def open_node(
         write_document(data_directory / STATE_FILE_NAME, state)
         stack.push_async_callback(store.close)
         node = CoordinatorNode(
-            state, address, credentials, store, policies, member, state.is_joining
+            state,
+            address,
+            credentials,
+            store,
+            policies,
+            member,
+            state.is_joining,
+            rollback_detector,
         )
 
         delete_stale_snapshots(data_directory)
@@ -131,7 +143,8 @@ async def open_node(
         if isinstance(store, EtcdStore) and sqlite_store is not None:
             await _move_to_etcd(node, sqlite_store, store, store_kind, data_directory)
         _register_local_handlers(server, node, data_directory)
-        AccessService(state, credentials, store, policies).register_handlers(server)
+        access = AccessService(state, credentials, store, policies, lambda: peer_list.file.peers)
+        access.register_handlers(server)
         stack.callback((await server.start_listener(listen_address)).close)
 
         async def register_node() -> None:

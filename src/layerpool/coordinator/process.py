@@ -46,7 +46,7 @@ from layerpool.models.interface import Model
 from layerpool.security.files import write_document
 from layerpool.security.interface import Role
 from layerpool.settings import Address, CoordinatorSettings
-from layerpool.transport.tasks import run_in_background
+from layerpool.transport.tasks import run_concurrently, run_in_background
 
 FILE_DESCRIPTOR_LIMIT = 65536
 
@@ -86,7 +86,7 @@ async def serve_pool(
     office_context: ssl.SSLContext | None,
     report_ready: ReadyCallback,
 ) -> None:
-    """Run until cancelled. A new address reopens everything, as a restart would."""
+    """Run until cancelled. A new address or store reopens everything, as a restart would."""
 
     async def serve_models(node: CoordinatorNode, https: HttpsSettings) -> None:
         nonlocal model
@@ -103,7 +103,11 @@ async def serve_pool(
                 name = node.credentials.identity.name
                 tasks.append(announce_coordinator(authority.pool_id, name, node.address))
             async with run_in_background(*tasks):
-                await wait_for_address_change(config, host)
+                await run_concurrently(
+                    wait_for_address_change(config, host),
+                    node.rollback_detector.wait_until_sqlite_store_outdated(),
+                    return_when=asyncio.FIRST_COMPLETED,
+                )
 
 
 async def _serve_model(

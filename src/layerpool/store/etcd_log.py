@@ -128,12 +128,13 @@ def _append_record(path: Path, tail: LogTail, record_type: int, data: bytes) -> 
 def _generate_equivalent_varint(varint: bytes) -> bytes:
     """Return another varint of equal length and CRC, so that all later records stay valid.
 
-    A CRC is linear: XOR with any bytes that are followed by their own remainder preserves it.
+    A CRC is linear: XOR with any bytes that are followed by their own remainder preserves it. The
+    last byte stays, so that the encoding remains minimal and within 64 bits.
     """
     while True:
-        prefix = bytes(secrets.randbits(7) for _ in range(len(varint) - 4))
+        prefix = bytes(secrets.randbits(7) for _ in range(len(varint) - 5))
         remainder = google_crc32c.value(prefix) ^ google_crc32c.value(bytes(len(prefix)))
-        mask = prefix + remainder.to_bytes(4, "little")
+        mask = prefix + remainder.to_bytes(4, "little") + b"\0"
         if any(mask) and max(mask) < 0x80:
             return bytes(byte ^ mask_byte for byte, mask_byte in zip(varint, mask, strict=True))
 

@@ -50,12 +50,10 @@ from layerpool.coordinator.etcd.verification import (
     get_summary_page,
     verify_source,
 )
-from layerpool.coordinator.policy import PolicyCache
 from layerpool.coordinator.rpc_server import RpcServer
 from layerpool.desktop.disk import DiskError, check_directory, describe_disk_error
 from layerpool.errors import LayerpoolError
 from layerpool.security.authority import PoolAuthority
-from layerpool.security.credentials import NodeCredentials
 from layerpool.security.interface import PeerIdentity
 from layerpool.settings import Address
 from layerpool.store.etcd_client import EtcdClient, EtcdError
@@ -67,7 +65,6 @@ PEER_POLL_INTERVAL_S = 1.0
 CHECK_INTERVAL_S = 0.5
 QUORUM_LOSS_TIMEOUT_S = 2.0  # several elections
 ORPHAN_LEARNER_TIMEOUT_S = 3.0
-WARNING_INTERVAL_S = 60.0
 
 logger = logging.getLogger(__name__)
 
@@ -76,21 +73,17 @@ class EtcdMember:
     def __init__(
         self,
         config: CoordinatorConfig,
-        address: Address,
         authority: PoolAuthority,
-        credentials: NodeCredentials,
-        policies: PolicyCache,
+        peer_list: PeerList,
         beacon: Beacon,
-        seed_addresses: list[Address],
     ) -> None:
         data_directory = Path(config.data_directory)
-        self._name = credentials.identity.name
+        self._name, address = peer_list.entry.identity.name, peer_list.entry.address
         self.process = EtcdProcess(data_directory, self._name, config.host, address, authority.etcd)
         self._data_directory = data_directory
         self._directory = EtcdDirectory(self.process.directory)
-        self._peer_list = PeerList(
-            config, address, credentials, policies, beacon, seed_addresses, self._log_warning
-        )
+        self._peer_list = peer_list
+        self._log_warning = peer_list.warnings.log_warning
         self._beacon = beacon
         self._local_url = get_client_url(Address(config.local_host, config.port))
         self._peer_url = get_peer_url(address)
@@ -109,7 +102,6 @@ class EtcdMember:
         # Set while this member runs a recovery that a restart would undo.
         self._uncommitted_lost_ids: frozenset[str] | None = None
         self._replacement_lock = asyncio.Lock()
-        self._warning_times_s: dict[str, float] = {}
 
     def prepare_new_cluster(self) -> None:
         self._peer_list.prepare_new_cluster()
@@ -126,9 +118,6 @@ class EtcdMember:
             lambda: self._membership,
             self._get_enrolled_names,
         )
-
-    def is_known_peer(self, name: str) -> bool:
-        return name in self._peer_list.file.peers
 
     def is_voting(self) -> bool:
         """Whether this member votes, and so does a majority of the enrolled coordinators."""
@@ -224,18 +213,6 @@ class EtcdMember:
             cause = describe_disk_error(error, self._data_directory)
             raise DiskError(f"coordinator {self._name} cannot write {cause}") from error
         return self._name
-
-    def _log_warning(self, message: str) -> None:
-        """Repeat each message once in `WARNING_INTERVAL_S`."""
-        now_s = time.monotonic()
-        self._warning_times_s = {
-            text: time_s
-            for text, time_s in self._warning_times_s.items()
-            if now_s - time_s < WARNING_INTERVAL_S
-        }
-        if message not in self._warning_times_s:
-            logger.warning("%s", message)
-            self._warning_times_s[message] = now_s
 
     # Starting
 
@@ -448,7 +425,7 @@ class EtcdMember:
             was_suspended = is_suspended
             if await self._admin.check_quorum(self._local_url):
                 if not self._has_quorum:
-                    self._warning_times_s.clear()
+                    self._peer_list.warnings.reset_intervals()
                 self._has_quorum, quorum_time_s = True, time.monotonic()
                 with contextlib.suppress(EtcdError):
                     self._membership = await self._admin.get_membership(self._local_url)

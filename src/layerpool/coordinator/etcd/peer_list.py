@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import logging
-from collections.abc import Callable, Collection
+from collections.abc import Collection
 from pathlib import Path
 from typing import TypeVar
 
@@ -19,6 +19,7 @@ from layerpool.coordinator.etcd.recovery import (
     is_majority,
     is_related,
 )
+from layerpool.coordinator.etcd.warning_log import WarningLog
 from layerpool.coordinator.policy import PolicyCache
 from layerpool.coordinator.state import RESTORE_REMEDY, read_coordinator_file
 from layerpool.protocol.messages import RevokedCertificates
@@ -78,16 +79,15 @@ class PeerList:
         policies: PolicyCache,
         beacon: Beacon,
         seed_addresses: list[Address],
-        log_warning: Callable[[str], None],
     ) -> None:
         self.entry = PeerEntry(credentials.identity, address)
         self.contact_addresses = set(seed_addresses)
+        self.warnings = WarningLog()
         self._name = credentials.identity.name
         self._credentials = credentials
         self._policies = policies
         self._reported_revocations = RevokedCertificates()
         self._beacon = beacon
-        self._log_warning = log_warning
         self._path = Path(config.data_directory) / MEMBER_FILE_NAME
         self.file = read_coordinator_file(self._path, MemberFile, RESTORE_REMEDY) or MemberFile()
         self._saved_content = msgspec.json.encode(self.file, order="deterministic")
@@ -134,7 +134,7 @@ class PeerList:
                 missing_names.add(name)
             elif name in self.file.used_lost_names and certificate_id not in self.file.lost_ids:
                 missing_names.add(name)
-                self._log_warning(
+                self.warnings.log_warning(
                     f"ignoring --lost-coordinator {name}, which has been a member since that "
                     "option was passed; if it is lost again, restart once without the option first"
                 )
@@ -182,7 +182,7 @@ class PeerList:
             cause = str(error)
             if type(request).__name__ in cause:
                 cause = "it runs a release before layerpool 0.4.0; upgrade it"
-            self._log_warning(f"the coordinator at {address} refuses this one: {cause}")
+            self.warnings.log_warning(f"the coordinator at {address} refuses this one: {cause}")
             return None
 
     async def poll_peers(self, own: MemberReport) -> dict[str, MemberReport]:
@@ -203,7 +203,7 @@ class PeerList:
                 reports[identity.name] = report  # without a log, it may join a restored pool
                 continue
             else:
-                self._log_warning(
+                self.warnings.log_warning(
                     f"a restore separates the etcd data of this coordinator from that of "
                     f"{identity.name}; on the one whose data directory predates the restore, move "
                     "that directory away and pass --join"

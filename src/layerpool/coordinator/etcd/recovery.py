@@ -42,6 +42,9 @@ class History(msgspec.Struct, frozen=True):
     ancestors: tuple[Ancestor, ...] = ()  # oldest first; releases before 0.4.0 recorded none
     creator_id: str = ""  # the certificate id of the coordinator that moved the pool to etcd
 
+    def list_clusters(self) -> list[ClusterIdentity]:
+        return [*(ancestor.cluster for ancestor in self.ancestors), self.cluster]
+
 
 class LogCopy(msgspec.Struct, frozen=True):
     """What the etcd directory of a stopped member holds."""
@@ -76,13 +79,20 @@ def is_majority(names: Collection[str], enrolled_names: Collection[str]) -> bool
 
 
 def is_related(first: MemberReport, second: MemberReport) -> bool:
-    """False if a restore separates the two members: it renews the cluster and all identities."""
+    """False if a restore separates the two members: it renews the cluster and its creator."""
     if not (first.peers and second.peers):  # an empty disk
         return True
-    if first.history and second.history and first.history.origin_id == second.history.origin_id:
-        return True
-    identities = {peer.identity for peer in first.peers.values()}
-    return any(peer.identity in identities for peer in second.peers.values())
+    first_ids, second_ids = (
+        {peer.identity.certificate_id for peer in report.peers.values()}
+        for report in (first, second)
+    )
+    if first.history and second.history:
+        if first.history.origin_id == second.history.origin_id:
+            return True
+        # Two origins with one creator: its disk was rolled back to before the move to etcd.
+        first_ids = {first.history.creator_id} if first.history.creator_id else first_ids
+        second_ids = {second.history.creator_id} if second.history.creator_id else second_ids
+    return not first_ids.isdisjoint(second_ids)
 
 
 def is_log_contained(name: str, copy: LogCopy, history: History) -> bool:
@@ -94,7 +104,7 @@ def is_log_contained(name: str, copy: LogCopy, history: History) -> bool:
         if cluster == ancestor.cluster:
             return copy.position <= ancestor.position
     # Of the oldest known recovery, such as one before release 0.4.0, only participants are known.
-    root = history.ancestors[0].cluster if history.ancestors else history.cluster
+    root = history.list_clusters()[0]
     is_earlier = cluster.generation < root.generation and name in root.participants
     return cluster == history.cluster or is_earlier
 
@@ -140,7 +150,12 @@ def select_source(reports: Mapping[str, MemberReport]) -> str | None:
         return is_log_superseded(name, copy, source.history)
 
     def is_abandoned(name: str, other_name: str) -> bool:
-        return reports[name].entry.identity.certificate_id in reports[other_name].lost_ids
+        """Whether `other_name` has recovered without `name`, and not also the reverse."""
+        shared_clusters = copies[other_name].history.list_clusters()
+        return reports[name].entry.identity.certificate_id in reports[other_name].lost_ids and all(
+            cluster in shared_clusters or other_name in cluster.participants
+            for cluster in copies[name].history.list_clusters()
+        )
 
     def has_majority(source_name: str) -> bool:
         enrolled_names = reports[source_name].get_enrolled_names()
@@ -159,9 +174,7 @@ def select_source(reports: Mapping[str, MemberReport]) -> str | None:
     current_names = [
         name
         for name in newest_names
-        if not any(
-            is_abandoned(name, other) and not is_abandoned(other, name) for other in newest_names
-        )
+        if not any(is_abandoned(name, other) for other in newest_names)
     ]
     for names in (newest_names, current_names, list(filter(has_majority, current_names))):
         if names and all(is_covered(name, other) for name in names for other in names):

@@ -1,0 +1,112 @@
+"""Detects that a coordinator's disk was rolled back to a time at which it ran alone.
+
+Such a disk is identical to that of a pool with one coordinator, so the evidence is elsewhere:
+in the peer lists of the other coordinators, and in the signed peer list that each worker keeps.
+A restored coordinator has a new certificate id, and is therefore in neither.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import hmac
+import logging
+from pathlib import Path
+
+import msgspec
+
+from layerpool.coordinator.beacon import Beacon
+from layerpool.coordinator.etcd.peer_list import GetCopyReport, PeerList
+from layerpool.coordinator.etcd.recovery import MemberReport, PeerEntry
+from layerpool.coordinator.state import ACCESS_FILE_NAME, SQLITE_FILE_NAME, CoordinatorState
+from layerpool.security.files import sync_directory
+from layerpool.transport.tasks import wait_for_event
+
+POLL_INTERVAL_S = 0.5
+SIGNATURE_BYTES = 32
+
+logger = logging.getLogger(__name__)
+
+
+class RollbackDetector:
+    def __init__(self, state: CoordinatorState, peer_list: PeerList, beacon: Beacon) -> None:
+        self._state = state
+        self._peer_list = peer_list
+        self._beacon = beacon
+        self._peers_added = asyncio.Event()
+
+    def sign_peer_list(self) -> bytes:
+        """Return what a worker keeps. It is empty while this coordinator has no peer."""
+        if not self._peer_list.get_peers():
+            return b""
+        content = msgspec.json.encode(self._peer_list.get_entries(), order="deterministic")
+        return self._compute_signature(content) + content
+
+    def merge_signed_peer_list(self, signed_list: bytes) -> bool:
+        """Return whether a worker's list has added coordinators that this one did not know."""
+        signature, content = signed_list[:SIGNATURE_BYTES], signed_list[SIGNATURE_BYTES:]
+        if not hmac.compare_digest(signature, self._compute_signature(content)):
+            return False
+        peers = msgspec.json.decode(content, type=dict[str, PeerEntry])
+        return self._has_own_identity(peers) and self._add_peers(peers)
+
+    async def check_sqlite_store(self, data_directory: Path) -> None:
+        """If the pool has moved to etcd since the store was written, rejoin instead of using it."""
+        if (data_directory / ACCESS_FILE_NAME).exists():  # neither a new nor a restored pool
+            await self._poll_senders()
+        if not self._is_sqlite_store_outdated():
+            return
+        await self._peer_list.save_file()
+        for path in data_directory.glob(f"{SQLITE_FILE_NAME}*"):
+            path.rename(path.with_name(f"retained-{path.name}"))
+        sync_directory(data_directory)
+        self._state.store_kind = "replicated"
+        logger.warning(
+            "this data directory predates the pool's move to etcd, so the coordinator rejoins; "
+            "its outdated store is now %s, which you may delete once /health returns 200",
+            data_directory / f"retained-{SQLITE_FILE_NAME}",
+        )
+
+    async def wait_until_sqlite_store_outdated(self) -> None:
+        """Never return on etcd, where the longer peer list suffices to stop the coordinator."""
+        if self._state.store_kind != "sqlite":
+            await asyncio.Event().wait()
+        while not self._is_sqlite_store_outdated():
+            if not await wait_for_event(self._peers_added, POLL_INTERVAL_S):
+                await self._poll_senders()
+        await self._peer_list.save_file()
+
+    def _is_sqlite_store_outdated(self) -> bool:
+        peers = self._peer_list.file.peers
+        return len(peers) > 1 and self._has_own_identity(peers)
+
+    async def _poll_senders(self) -> None:
+        certificate_id = self._peer_list.entry.identity.certificate_id
+        calls = [
+            self._peer_list.call_peer(address, GetCopyReport(), MemberReport)
+            for address in await self._beacon.wait_for_senders()
+        ]
+        for report in filter(None, await asyncio.gather(*calls)):
+            is_creator = report.history is not None and report.history.creator_id == certificate_id
+            if is_creator or self._has_own_identity(report.peers):
+                self._add_peers(report.peers)
+
+    def _has_own_identity(self, peers: dict[str, PeerEntry]) -> bool:
+        return any(peer.identity == self._peer_list.entry.identity for peer in peers.values())
+
+    def _add_peers(self, peers: dict[str, PeerEntry]) -> bool:
+        entry, file = self._peer_list.entry, self._peer_list.file
+        new_peers = {
+            name: peer
+            for name, peer in peers.items()
+            if name not in (*file.peers, entry.identity.name)
+            and not self._peer_list.is_revoked(peer.identity)
+        }
+        if new_peers:
+            logger.warning("this disk lacks the coordinators %s", ", ".join(sorted(new_peers)))
+            file.peers |= {**new_peers, entry.identity.name: entry}
+            file.is_new_cluster = False
+            self._peers_added.set()
+        return bool(new_peers)
+
+    def _compute_signature(self, content: bytes) -> bytes:
+        return hmac.digest(self._state.authority.token_key, b"peer list/" + content, "sha256")

@@ -1,0 +1,62 @@
+"""The readers of etcd's log and database, on files that etcd wrote."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from layerpool.store.etcd_database import CorruptDatabaseError, compare_databases, read_database
+from layerpool.store.etcd_log import fork_log, read_log_tail
+from tests.coordinator.cluster import Cluster, flip_database_bit
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    cluster = Cluster(tmp_path)
+    try:
+        await cluster.create_pool(1)
+        yield cluster
+    finally:
+        await cluster.close()
+
+
+async def copy_flushed_directory(cluster, name):
+    revision = await cluster.store.commit({"flush": b""})
+    while True:
+        await asyncio.sleep(0.1)
+        cluster.save_disk(0)
+        directory = (cluster.directory / "saved-0").rename(cluster.directory / name) / "etcd"
+        if read_database(directory, ()).revision >= revision:
+            return directory
+        shutil.rmtree(directory.parent)
+
+
+async def test_each_fork_has_a_new_cluster_id_and_valid_checksums(cluster):
+    cluster.kill_nodes(0)
+    directory = cluster.get_directory(0) / "etcd"
+    [path] = directory.glob("member/wal/*.wal")
+    path.write_bytes(path.read_bytes()[:200_000])
+    cluster_id = read_log_tail(directory).cluster_id
+    for _ in range(200):
+        fork_log(directory)
+        previous_id, cluster_id = cluster_id, read_log_tail(directory).cluster_id
+        assert previous_id != cluster_id < 2**64
+
+
+async def test_flipped_bit_is_found_by_the_log_or_by_two_other_databases(cluster):
+    await cluster.store.commit({"key": b"original", "deleted": b"1", "changed": b"1"})
+    lagging = read_database(await copy_flushed_directory(cluster, "lagging"), ())
+    revision = await cluster.store.commit({"changed": b"2" * 100_000}, ["deleted"])
+    await cluster.client.call("kv/compaction", {"revision": revision, "physical": True})
+    directory = await copy_flushed_directory(cluster, "compacted")
+    requests = read_log_tail(directory).recent_requests
+    intact, verified = read_database(directory, ()), read_database(directory, requests)
+    assert compare_databases({"a": lagging, "b": intact}) == (set(), set())
+
+    flip_database_bit(directory, b"original")
+    with pytest.raises(CorruptDatabaseError, match="is not in the log"):
+        read_database(directory, requests)
+    damaged = read_database(directory, ())
+    assert compare_databases({"a": lagging, "b": intact, "c": damaged}) == ({"c"}, set())
+    assert compare_databases({"b": verified, "c": damaged}) == ({"c"}, set())
+    assert compare_databases({"b": intact, "c": damaged}) == (set(), {"b", "c"})
