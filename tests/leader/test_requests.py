@@ -10,6 +10,7 @@ from layerpool.protocol.plans import Holding
 from layerpool.scheduler.scheduler import Scheduler
 from layerpool.settings import PoolSettings
 from tests.leader.test_members import ScriptedPipeline
+from tests.planner.pools import Pool
 from tests.scheduler.pipeline import MANIFEST, create_request
 
 
@@ -42,13 +43,29 @@ def test_request_that_exceeds_the_cache_names_an_excluded_worker():
 
 
 def test_copy_to_an_excluded_worker_does_not_postpone_the_failure_of_an_oversized_request():
+    controller = create_running_controller()
+    controller.members.connected["desk-01"].holdings = (Holding(0, is_urgent=True),)
+    controller.members.exclude_node(100.0, "desk-01", Exclusion.ISOLATED, "no connection")
+    assert controller._is_capacity_settled()
+
+
+def test_only_a_move_for_memory_postpones_the_failure_of_an_oversized_request():
+    controller, pool = create_running_controller(), Pool([(1, 16), (1, 16)], 8, 20, "off").run(5)
+    controller.placement.planner = pool.planner
+    controller.members.connected["desk-01"].holdings = (Holding(0, is_urgent=True),)  # a standby
+    assert controller._is_capacity_settled()
+    owner, layers = next(iter(pool.routes.get_layers().items()))
+    pool.nodes[owner].memory_bytes = int(1.02 * pool.count_weight_bytes(layers))
+    pool.run(2)
+    assert not controller._is_capacity_settled()
+
+
+def create_running_controller():
     identity = Stamp("pool", 0, 0, "leader", 1)
     controller = PipelineController(identity, MANIFEST, PoolSettings(), None, mock.Mock(), 0.0)
     controller.term.phase, controller.members = Phase.RUNNING, ScriptedPipeline().table
-    controller.members.connected["desk-01"].holdings = (Holding(0, is_urgent=True),)
-    assert not controller._is_capacity_settled()
-    controller.members.exclude_node(100.0, "desk-01", Exclusion.ISOLATED, "no connection")
-    assert controller._is_capacity_settled()
+    controller.placement.planner = Pool([(1, 16)], 8, 0).run(2).planner
+    return controller
 
 
 def test_only_the_request_beyond_the_memory_fails():

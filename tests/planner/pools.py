@@ -207,6 +207,9 @@ class Pool:
             owned_bytes = self._count_bytes(starmap(Holding, owned.get(name, {}).items()))
             max_bytes = max(self.nodes[name].memory_bytes, owned_bytes)
             assert decision.stages or self._count_bytes(holdings) <= max_bytes
+        if decision.needs_stop:
+            assert not self.token_count
+            self.needs_recovery = True
 
     def _count_bytes(self, holdings):
         token_count = self._get_required_token_count()
@@ -214,7 +217,10 @@ class Pool:
 
     def _get_required_token_count(self):
         """Return the entries per layer that must fit on a node that holds more than it owns."""
-        return self.planner._snapshot.token_count
+        reserved_count = self.planner._snapshot.token_count
+        if self.planner._target.is_move_overdue():  # it may use the reserve, but no entry in use
+            return min(reserved_count, max(self.token_count, self.manifest.min_context_tokens))
+        return reserved_count
 
     def _cut_over(self, decision, routes):
         for stages in filter(None, routes):

@@ -5,14 +5,20 @@ import random
 import sys
 from dataclasses import replace
 
+import msgspec
 import pytest
 
 from layerpool.leader.placement import PREEMPTION_DELAY_S
-from layerpool.planner.memory import can_hold_model, count_cache_capacity
+from layerpool.models.interface import LayerFile
+from layerpool.planner.memory import count_cache_capacity
+from tests.planner.exhaustive import can_pack_exhaustively
 from tests.planner.pools import COPY_LINK_SHARE, TICK_S, WEIGHT_BYTES, Pool
 
 QUICK_SEED_COUNT = 12
-REGRESSION_SEEDS = (48, 150, 210, 336, 452)
+REGRESSION_SEEDS = (48, 150, 210, 336, 452, 862)
+FIRST_UNEVEN_SEED = 1000  # from which on layer sizes vary, and nodes are excluded and return
+QUICK_UNEVEN_SEEDS = range(FIRST_UNEVEN_SEED, FIRST_UNEVEN_SEED + 4)
+STREAM_DURATION_S = 10.0  # in which all streams end while no request is admitted
 TRANSFER_FACTOR = 5  # on the rates of all transfers
 MAX_IDLE_RECOVERY_S = 15.0  # without a completed or advancing transfer
 MAX_IDLE_DRAIN_S = 45.0
@@ -31,7 +37,10 @@ FAULTS = (
 
 
 class RandomPool(Pool):
-    """Also preempts streams whose cache does not fit, and loads no weights beyond the memory."""
+    """Also preempts streams whose cache does not fit, and loads no weights beyond the memory.
+
+    New requests replace finished streams at once, unless the planner limits admission.
+    """
 
     def __init__(self, seed):
         self.generator = generator = random.Random(seed)
@@ -39,6 +48,9 @@ class RandomPool(Pool):
         ratio = generator.choice([1.3, 1.6, 2, 3])
         self._mean_gb = ratio * layer_count * WEIGHT_BYTES / 1e9 / node_count
         self._capacities = []
+        self._admitted_count = 0
+        self._fault_s = 0.0
+        self._faults = FAULTS + ("exclude", "return", "shrink") * (seed >= FIRST_UNEVEN_SEED)
         self._disk_bytes_per_s = generator.choice([20e6, 100e6, 500e6])
         super().__init__(
             [self._draw_node() for _ in range(node_count)],
@@ -50,10 +62,13 @@ class RandomPool(Pool):
         self.idle_s = 0.0
         self.events = []
         self._removed_nodes = {}
+        self._excluded_nodes = {}
+        if seed >= FIRST_UNEVEN_SEED:
+            self._vary_layer_sizes()
 
     @property
     def token_count(self):
-        return min(self.desired_token_count, max(self._capacities, default=math.inf))
+        return min(self.desired_token_count, self._admitted_count)
 
     def add_node(self, name, *values):
         super().add_node(name, *values)
@@ -61,15 +76,22 @@ class RandomPool(Pool):
 
     def inject_fault(self):
         generator = self.generator
-        fault, name = generator.choice(FAULTS), generator.choice(sorted(self.nodes))
+        fault, name = generator.choice(self._faults), generator.choice(sorted(self.nodes))
         self.events.append((self.now_s, fault, name))
-        node = self.nodes[name]
+        node, self._fault_s = self.nodes[name], self.now_s
         if fault == "kill" and len(self.nodes) > 1:
             self._removed_nodes[name] = node
             self.remove_node(name)
         elif fault == "restart" and self._removed_nodes:
             name, node = self._removed_nodes.popitem()
             self.nodes[name] = replace(node, loaded=set(), cached=set(), progress={})
+            self.set_speed(name, node.speed)
+        elif fault == "exclude" and len(self.nodes) > 1:
+            self._excluded_nodes[name] = node
+            self.remove_node(name)
+        elif fault == "return" and self._excluded_nodes:
+            name, node = self._excluded_nodes.popitem()
+            self.nodes[name] = replace(node, cached=set(), progress={})
             self.set_speed(name, node.speed)
         elif fault == "drain":
             node.is_leaving = True
@@ -86,10 +108,11 @@ class RandomPool(Pool):
             self.replace_planner()
 
     def can_hold_model(self, nodes):
-        sizes = sorted((node.memory_bytes for node in nodes), reverse=True)
-        return can_hold_model(
-            self.manifest, sizes[1:] + sizes[:1], self.manifest.min_context_tokens
-        )
+        memory_bytes = [node.memory_bytes for node in nodes]
+        return can_pack_exhaustively(self.manifest, memory_bytes, self.manifest.min_context_tokens)
+
+    def has_min_context(self):
+        return not self.needs_recovery and self._capacities[-1] >= self.manifest.min_context_tokens
 
     def describe_state(self):
         lines = [f"{self.now_s} s, {self.standby_mode}, {self.stream_count} streams, {self.events}"]
@@ -98,6 +121,15 @@ class RandomPool(Pool):
             f"{name} {node} {self.decision.holdings[name]}" for name, node in self.nodes.items()
         ]
         return "\n".join(lines)
+
+    def _vary_layer_sizes(self):
+        """The total stays the same. End layers are up to four times as large as the others."""
+        generator, manifest = self.generator, self.manifest
+        ratios = [generator.choice([1, 1.15]) for _ in manifest.layers]
+        ratios[0], ratios[-1] = generator.uniform(1, 4), generator.uniform(1, 4)
+        layers = tuple(LayerFile(int(manifest.weight_bytes * r / sum(ratios)), "") for r in ratios)
+        self.manifest = msgspec.structs.replace(manifest, layers=layers)
+        self.replace_planner(has_state=False)
 
     def _draw_node(self):
         generator = self.generator
@@ -135,6 +167,22 @@ class RandomPool(Pool):
         ]
         self._capacities.append(max(min(capacities, default=math.inf), 0))
         del self._capacities[: -round(PREEMPTION_DELAY_S / TICK_S)]
+        self._update_streams()
+
+    def _update_streams(self):
+        if self.needs_recovery:
+            self._fault_s = self.now_s
+        if self.token_count > max(self._capacities):
+            is_fault_recent = self.now_s - self._fault_s < PREEMPTION_DELAY_S + 1
+            assert is_fault_recent, f"a planned move preempts streams: {self.describe_state()}"
+        self._admitted_count = min(self.token_count, max(self._capacities))
+        if not self.needs_recovery:
+            ended_count = math.ceil(self.desired_token_count * TICK_S / STREAM_DURATION_S)
+            limit = self.decision.admission_limit
+            capacity = min(self._capacities[-1], math.inf if limit is None else limit)
+            self._admitted_count = max(
+                self._admitted_count - ended_count, min(capacity, self.desired_token_count)
+            )
 
 
 def run_until(pool, is_done, max_idle_s, description):
@@ -152,13 +200,14 @@ def run_until(pool, is_done, max_idle_s, description):
         pool.run(TICK_S, TRANSFER_FACTOR)
 
 
-@pytest.mark.parametrize("seed", [*range(QUICK_SEED_COUNT), *REGRESSION_SEEDS])
+@pytest.mark.parametrize("seed", [*range(QUICK_SEED_COUNT), *REGRESSION_SEEDS, *QUICK_UNEVEN_SEEDS])
 def test_recoveries_and_drains_end(seed):
     pool = RandomPool(seed).run(5)
     for _ in range(pool.generator.randint(1, 8)):
         pool.inject_fault()
         pool.run(pool.generator.choice([0.1, 0.5, 3, 10, 30]), TRANSFER_FACTOR)
     staying = [node for node in pool.nodes.values() if not node.is_leaving]
+    assert pool.decision.fits or not pool.can_hold_model(staying)
     if pool.decision.fits:
         run_until(
             pool,
@@ -167,7 +216,6 @@ def test_recoveries_and_drains_end(seed):
             "the recovery",
         )
     if pool.can_hold_model(staying):
-        assert pool.decision.fits
         leaving = [name for name, node in pool.nodes.items() if node.is_leaving]
         replay_count = pool.replay_count
         run_until(
@@ -177,6 +225,7 @@ def test_recoveries_and_drains_end(seed):
             "the drain",
         )
         assert pool.replay_count == replay_count
+        run_until(pool, pool.has_min_context, MAX_IDLE_DRAIN_S, "the move for the minimum context")
 
 
 if __name__ == "__main__":

@@ -53,10 +53,17 @@ def drain_node(
     """Move all layers off a worker, and keep them off across restarts."""
     pool = find_pool(urls, key, cluster)
     pool.send_request("POST", "/admin/drain", {"node": node, "drained": not undo})
-    nodes = pool.send_request("GET", "/admin/status")["nodes"]
+    status = pool.send_request("GET", "/admin/status")
+    nodes = status["nodes"]
     if not undo:
         typer.echo(f"Draining {node}. Turn it off once `layerpool status` shows it as drained.")
-        if any(entry["name"] == node and entry["loss_effect"] == "outage" for entry in nodes):
+        # The loss of the only holder of some weights is an outage too, but its drain can end.
+        has_weights = all(warning["cause"] != "weights_missing" for warning in status["warnings"])
+        if any(
+            entry["is_drain_blocked"] or (has_weights and entry["loss_effect"] == "outage")
+            for entry in nodes
+            if entry["name"] == node
+        ):
             typer.echo(
                 "The other workers cannot hold the model, so it keeps its layers until memory is "
                 "added. `layerpool status` says how much."

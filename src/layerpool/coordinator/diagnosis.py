@@ -6,7 +6,7 @@ import math
 from collections.abc import Collection, Iterator
 
 from layerpool.models.interface import ModelManifest
-from layerpool.planner.division.layout import count_missing_bytes
+from layerpool.planner.packing import count_missing_bytes
 from layerpool.protocol.status import Diagnosis, NodeState, NodeStatus, PipelineState, format_layers
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
 
@@ -191,10 +191,16 @@ def is_switched_off(node: NodeStatus) -> bool:
     return node.state == "unreachable" and bool(set(node.drain_reasons) - {"shutdown"})
 
 
-def count_missing_memory(manifest: ModelManifest, nodes: list[NodeStatus]) -> int:
-    """Return the memory limit of a worker that `nodes` lack to hold the model, or 0."""
-    memory_bytes = [max(node.memory_limit_bytes - RUNTIME_ALLOWANCE_BYTES, 0) for node in nodes]
-    missing_bytes = count_missing_bytes(manifest, memory_bytes)
+def get_usable_bytes(nodes: list[NodeStatus]) -> list[int]:
+    return [max(node.memory_limit_bytes - RUNTIME_ALLOWANCE_BYTES, 0) for node in nodes]
+
+
+def count_missing_memory(
+    manifest: ModelManifest, nodes: list[NodeStatus], token_count: int = 0
+) -> int:
+    """Return the memory limit of a worker that `nodes` lack for the model and its cache, or 0."""
+    token_count = max(token_count, manifest.min_context_tokens)
+    missing_bytes = count_missing_bytes(manifest, get_usable_bytes(nodes), token_count)
     return missing_bytes and missing_bytes + RUNTIME_ALLOWANCE_BYTES
 
 

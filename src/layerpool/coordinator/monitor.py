@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import logging
+from collections import Counter
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -67,6 +69,8 @@ class PoolMonitor:
             report.has_weights for report in reports if report.pipelines
         )
         if self._router.is_ready:
+            if not has_weight_source:
+                self._mark_only_weight_holders(nodes)
             return nodes, None, list_warnings(nodes, isolated_names, has_weight_source)
         missing_layers = set() if has_weight_source else self._find_layers_without_holder()
         states = [self._router.get_pipeline_state(key) for key in state.layout.pipelines]
@@ -75,12 +79,24 @@ class PoolMonitor:
         )
         return nodes, outage, []
 
+    def _get_weight_layers(self) -> dict[str, frozenset[int]]:
+        """Return the layers whose weights each connected worker can supply."""
+        return {
+            name: session.report.loaded_layers | session.report.disk_layers
+            for name, session in self._workers.sessions.items()
+            if session.is_responsive and session.report
+        }
+
     def _find_layers_without_holder(self) -> set[int]:
         layers = set(range(self._manifest.layer_count))
-        for session in self._workers.sessions.values():
-            if session.is_responsive and session.report:
-                layers -= session.report.loaded_layers | session.report.disk_layers
-        return layers
+        return layers.difference(*self._get_weight_layers().values())
+
+    def _mark_only_weight_holders(self, nodes: list[NodeStatus]) -> None:
+        layers = self._get_weight_layers()
+        holder_counts = Counter(chain.from_iterable(layers.values()))
+        for node in nodes:
+            if any(holder_counts[layer] == 1 for layer in layers.get(node.name, ())):
+                node.loss_effect, node.survives_loss = "outage", False
 
     def log_outage(self, outage: Diagnosis | None) -> None:
         """Call this periodically; it logs each cause that lasts, and its end."""

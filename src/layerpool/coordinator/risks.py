@@ -11,9 +11,11 @@ from layerpool.coordinator.diagnosis import (
     USABLE_STATES,
     count_missing_memory,
     format_memory,
+    get_usable_bytes,
     join_names,
 )
 from layerpool.models.interface import ModelManifest
+from layerpool.planner.packing import can_hold_model
 from layerpool.protocol.status import (
     Diagnosis,
     NodeStatus,
@@ -41,6 +43,7 @@ def add_risks(manifest: ModelManifest, status: PoolStatus) -> PoolStatus:
     if status.outage is None and all(node.memory_limit_bytes for node in usable):
         _set_loss_effects(manifest, usable)
         warnings += _diagnose_drains(manifest, usable)
+        warnings += _diagnose_deferred_drains(manifest, pipelines, usable)
         warnings += _diagnose_redundancy(pipelines, usable)
     if not status.is_rebalancing_enabled:
         warnings.append(REBALANCING_OFF)
@@ -64,16 +67,21 @@ def _set_loss_effects(manifest: ModelManifest, usable: list[NodeStatus]) -> None
     may_stop = True
     for node in sorted(usable, key=lambda node: -node.memory_limit_bytes):
         if may_stop:
-            may_stop = count_missing_memory(manifest, [x for x in usable if x is not node]) > 0
+            memory_bytes = get_usable_bytes([other for other in usable if other is not node])
+            may_stop = not can_hold_model(manifest, memory_bytes, manifest.min_context_tokens)
         if may_stop:
             node.loss_effect = "outage"
-        elif node.survives_loss is not None:
+        elif node.loss_effect is None and node.survives_loss is not None:
             node.loss_effect = "none" if node.survives_loss else "replay"
 
 
-def _diagnose_drains(manifest: ModelManifest, usable: list[NodeStatus]) -> Iterator[Diagnosis]:
+def _list_drained_nodes(usable: list[NodeStatus]) -> list[NodeStatus]:
     """An owner's pause and a schedule stop a worker anyway, so only a drain can be blocked."""
-    drained = [x for x in usable if x.state == "draining" and x.drain_reasons == ["administrator"]]
+    return [x for x in usable if x.state == "draining" and x.drain_reasons == ["administrator"]]
+
+
+def _diagnose_drains(manifest: ModelManifest, usable: list[NodeStatus]) -> Iterator[Diagnosis]:
+    drained = _list_drained_nodes(usable)
     staying = [node for node in usable if node.state != "draining"]
     if not drained or not (missing_bytes := count_missing_memory(manifest, staying)):
         return
@@ -88,6 +96,33 @@ def _diagnose_drains(manifest: ModelManifest, usable: list[NodeStatus]) -> Itera
         missing_bytes,
         f"{addition}, or select “Put back”. Turning it off now stops the pool.",
     )
+
+
+def _diagnose_deferred_drains(
+    manifest: ModelManifest, pipelines: list[PipelineStatus], usable: list[NodeStatus]
+) -> Iterator[Diagnosis]:
+    """Report the drains that wait for running requests to release their cache."""
+    drained = [x for x in _list_drained_nodes(usable) if x.owned_layers and not x.is_drain_blocked]
+    deferred: list[NodeStatus] = []
+    max_missing_bytes = 0
+    for pipeline in pipelines:
+        pipeline_id, load = pipeline.pipeline_id, pipeline.load
+        owners = [node for node in drained if node.pipeline_id == pipeline_id]
+        if not (owners and load.cache_token_count):
+            continue
+        staying = [x for x in usable if x.pipeline_id == pipeline_id and x.state != "draining"]
+        token_count = load.cache_token_count + load.growth_token_count
+        if missing_bytes := count_missing_memory(manifest, staying, token_count):
+            deferred += owners
+            max_missing_bytes = max(max_missing_bytes, missing_bytes)
+    if deferred:
+        yield Diagnosis(
+            "drain_blocked",
+            f"{join_names(deferred)} cannot be taken out yet: the other desktops lack "
+            f"{format_memory(max_missing_bytes)} of memory for the running requests.",
+            "The drain continues when enough of them have ended. New requests may wait until then.",
+            max_missing_bytes,
+        )
 
 
 def _diagnose_redundancy(

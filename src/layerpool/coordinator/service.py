@@ -278,6 +278,10 @@ class Coordinator:
     async def _monitor_pool(self) -> None:
         while True:
             self._has_weights = self._had_weights and self._model.has_weights
+            sessions = self._workers.sessions.values()
+            has_origin = any(s.registration.is_origin and s.is_responsive for s in sessions)
+            for leader in self._leaders.values():
+                leader.controller.placement.has_weight_source = self._has_weights or has_origin
             self._monitor.log_outage(None if self.is_ready() else self._describe_pool({})[1])
             with contextlib.suppress(StoreUnavailableError):
                 await self._directory.synchronize_records(self._workers, self._pipeline_ids)

@@ -3,11 +3,10 @@
 from __future__ import annotations
 
 import math
-from bisect import bisect_left
 from collections.abc import Iterable
 
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, ModelManifest
-from layerpool.planner.memory import can_hold_model
+from layerpool.planner.packing import can_hold_model, count_max_tokens
 from layerpool.scheduler.admission import OVERSIZED_TIMEOUT_S
 
 
@@ -31,12 +30,8 @@ class ContextLimit:
 
     def _compute_token_count(self, sorted_bytes: list[int]) -> int | None:
         manifest = self._manifest
-        memory_bytes = sorted_bytes[1:] + sorted_bytes[:1]  # as `sort_by_memory` orders the nodes
-        if can_hold_model(manifest, memory_bytes, manifest.max_context_tokens):
+        if can_hold_model(manifest, sorted_bytes, manifest.max_context_tokens):
             return None
-        counts = range(BLOCK_TOKEN_COUNT, manifest.max_context_tokens, BLOCK_TOKEN_COUNT)
-        block_count = bisect_left(
-            counts, True, key=lambda count: not can_hold_model(manifest, memory_bytes, count)
-        )
-        # Below the minimum, the pipeline is about to stop and refuse every request.
+        block_count = count_max_tokens(manifest, sorted_bytes) // BLOCK_TOKEN_COUNT
+        # Below the minimum, the pipeline refuses every request.
         return max(block_count * BLOCK_TOKEN_COUNT, manifest.min_context_tokens)

@@ -21,7 +21,7 @@ from layerpool.leader.takeover import Takeover
 from layerpool.leader.term import Phase, PipelinePort, Term
 from layerpool.leader.transitions import PlanTransitions
 from layerpool.models.interface import ModelManifest
-from layerpool.planner.memory import can_hold_model
+from layerpool.planner.packing import can_hold_model
 from layerpool.protocol import epochs
 from layerpool.protocol.epochs import Stamp, Verdict
 from layerpool.protocol.messages import (
@@ -128,6 +128,7 @@ class PipelineController:
                 if timing
             ),
             max_prompt_token_count=self._context_limit.token_count,
+            growth_token_count=scheduler.growth_token_count,
         )
 
     def get_status(self) -> PipelineStatus:
@@ -264,12 +265,7 @@ class PipelineController:
         """Whether no layer is about to leave a node, which could make room for more cache."""
         if self.phase is not Phase.RUNNING or len(self.epochs.live_plans) > 1:
             return False
-        return not any(
-            holding.is_urgent and holding.layer not in member.report.owned_layers
-            for member in self.members.connected.values()
-            if self.members.is_healthy(member)  # any other keeps the holdings of an old decision
-            for holding in member.holdings or ()
-        )
+        return not self.placement.planner.is_freeing_memory()
 
     def _finish_start(self, now_s: float) -> None:
         """Revoke the previous leader's epochs, but keep its owners with their weights and cache."""

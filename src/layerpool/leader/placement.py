@@ -11,7 +11,8 @@ from layerpool.leader.members import Member
 from layerpool.leader.slowdowns import SlowdownMonitor
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.interface import Decision, NodeView, PipelineView, Routes
-from layerpool.planner.memory import count_cache_capacity
+from layerpool.planner.memory import count_cache_capacity, count_pipeline_capacity
+from layerpool.planner.packing import count_max_tokens
 from layerpool.planner.pipeline import PipelinePlanner
 from layerpool.planner.snapshot import get_warm_backlog_limit
 from layerpool.protocol.messages import MemberStatus
@@ -42,12 +43,15 @@ class PlannerAdapter:
         self.is_rebalancing_enabled = True
         self.slowdowns = SlowdownMonitor(self.planner)
         self.leaving_nodes: Collection[str] = ()
+        self.has_weight_source = True
+        self._leaving_names: set[str] = set()  # at the last decision with an admission limit
         self._manifest = manifest
         self._scheduler = scheduler
         self._epochs = epochs
         self._views: dict[str, NodeView] = {}
         self._timing_key: object = None  # of the scheduler's timing, which takes 1 ms to compute
         self._typical_link_rate = 0.0
+        self._memory_bytes: list[int] = []  # for which the scheduler's `max_capacity` is computed
         self._committed_counts: deque[tuple[float, int]] = deque()
         self._capacities: deque[tuple[float, int]] = deque()
 
@@ -85,8 +89,12 @@ class PlannerAdapter:
                 waiting_count=scheduler.demand.waiting_count,
                 computed_token_count=scheduler.committed_token_count,
                 generated_token_count=scheduler.generated_token_count,
+                growth_token_count=scheduler.growth_token_count,
+                max_waiting_token_count=scheduler.max_waiting_token_count,
+                has_weight_source=self.has_weight_source,
             ),
         )
+        self._set_admission_limit(decision.admission_limit)
         for name, member in healthy.items():
             # Otherwise everything stays, for the moment when nodes return.
             if decision.fits or (
@@ -94,6 +102,17 @@ class PlannerAdapter:
             ):
                 member.holdings = decision.holdings.get(name, ())
         return decision
+
+    def _set_admission_limit(self, limit: int | None) -> None:
+        """A drain does not wait for the growth of sequences that were admitted under its limit."""
+        scheduler, previous_names = self._scheduler, self._leaving_names
+        scheduler.admission_limit = limit
+        if limit is None:
+            scheduler.first_limited_sequence_id, self._leaving_names = math.inf, set()
+            return
+        self._leaving_names = {name for name, view in self._views.items() if view.is_leaving}
+        if self._leaving_names - previous_names:
+            scheduler.first_limited_sequence_id = scheduler.next_sequence_id
 
     def get_holdings(self, member: Member, is_pinned: bool) -> tuple[Holding, ...]:
         """Return the planner's holdings, or else the member's own, with its pinned layers."""
@@ -145,13 +164,11 @@ class PlannerAdapter:
 
     def count_capacity(self, healthy: dict[str, Member], is_pinned: bool) -> int:
         """Return the cache entries per layer that fit beside every member's holdings."""
-        capacities = []
-        for member in healthy.values():
-            holdings = self.get_holdings(member, is_pinned)
-            if any(holding.has_cache for holding in holdings):
-                memory_bytes = member.report.usable_memory_bytes
-                capacities.append(count_cache_capacity(self._manifest, memory_bytes, holdings))
-        return max(min(capacities, default=0), 0)
+        nodes = (
+            (member.report.usable_memory_bytes, self.get_holdings(member, is_pinned))
+            for member in healthy.values()
+        )
+        return count_pipeline_capacity(self._manifest, nodes)
 
     def predict_prefix_pull_s(self, healthy: dict[str, Member]) -> float:
         """Return the time in which the prompt route's owners pull one token of a reused prefix."""
@@ -174,6 +191,10 @@ class PlannerAdapter:
             self._capacities.popleft()
         self._scheduler.admission_capacity = capacity
         self._scheduler.preemption_capacity = max(count for _, count in self._capacities)
+        memory_bytes = [member.report.usable_memory_bytes for member in healthy.values()]
+        if memory_bytes != self._memory_bytes:
+            self._memory_bytes = memory_bytes
+            self._scheduler.max_capacity = count_max_tokens(self._manifest, memory_bytes)
         routes = Routes(self._epochs.stages, self._epochs.prompt_stages)
         timing_key = (routes, self.planner.evaluated_at_s)
         if timing_key != self._timing_key and (timings := self.planner.get_timings(routes)):

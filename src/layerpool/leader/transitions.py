@@ -54,7 +54,7 @@ class PlanTransitions:
         assignments: AssignmentSender,
         sequence_state: SequenceStateSender,
     ) -> None:
-        self.has_enough_memory = True  # False while a recovery finds that the model does not fit
+        self.has_enough_memory = True  # False while the members cannot hold the model
         self.replay_tokens_per_s = 0.0  # of the last plan that ran
         self._term = term
         self._cutover_mode = cutover_mode
@@ -174,8 +174,8 @@ class PlanTransitions:
         term, is_recovering = self._term, self._term.phase is Phase.RECOVERING
         previous_holdings = {member: member.holdings for member in healthy.values()}
         decision = term.placement.decide_placement(now_s, healthy, is_recovering)
-        self.has_enough_memory = decision.fits or not is_recovering
-        is_costly = is_recovering and (decision.loses_cache or not decision.fits)
+        self.has_enough_memory = decision.fits
+        is_costly = not decision.fits or (is_recovering and decision.loses_cache)
         if is_costly and term.members.end_avoidable_exclusions(now_s):
             self.has_enough_memory = True
             return False
@@ -188,6 +188,9 @@ class PlanTransitions:
             term.placement.retain_returned_holdings(now_s, healthy)
         self._release_drained_members(keeps_stopped_owners=is_recovering and decision.fits)
         self._apply_decision(now_s, decision, healthy)
+        if decision.needs_stop and not term.scheduler.admitted and term.port.is_lease_valid():
+            term.enter_phase(now_s, Phase.RECOVERING)
+            self._failure_reason = decision.reason
         if term.phase is Phase.RECOVERING and now_s - term.phase_start_s > PREEMPTION_DELAY_S:
             term.scheduler.discard_microbatches()  # they keep their sequences' cache allocated
             # Only preemption frees the memory that the lost layers need, if cache fills it.
@@ -203,9 +206,15 @@ class PlanTransitions:
         return is_longer and term.members.has_suspect_owner()
 
     def _release_drained_members(self, keeps_stopped_owners: bool) -> None:
-        for member in self._term.members.connected.values():
+        members = self._term.members
+        for member in members.connected.values():
             is_cache_source = keeps_stopped_owners and member.report.owned_layers
-            if self._term.members.is_drained(member) and not is_cache_source:
+            if members.is_drained(member) and not is_cache_source:
+                member.holdings = ()
+        # The planner does not see an excluded member, so it never releases that member's copies.
+        for member, _ in () if keeps_stopped_owners else members.list_excluded_members():
+            is_draining = member.report.is_paused or member.name in members.drained_names
+            if is_draining and not members.is_healthy(member):
                 member.holdings = ()
 
     def _get_cold_failover_delay_s(self) -> float:

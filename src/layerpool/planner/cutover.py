@@ -18,14 +18,21 @@ def select_cutover(target: Target, step: Routes, step_gain: float) -> Routes:
     """Return the target if it is ready, `step` if it gains `step_gain`, or an empty plan."""
     snapshot, running, plan = target.snapshot, target.snapshot.view.routes, target.plan
     is_vacating = snapshot.is_usable[plan].all() and not snapshot.is_usable[snapshot.plan].all()
-    if is_vacating and snapshot.is_ready(plan) and not target.is_outdated:
+
+    def can_cut_over(routes: Routes) -> bool:
+        owners = snapshot.model.encode_routes(routes)
+        return (
+            snapshot.is_ready(owners) and snapshot.count_capacity(owners) >= snapshot.min_capacity
+        )
+
+    if is_vacating and can_cut_over(target.routes) and not target.is_outdated:
         return target.routes  # the target frees every leaving node, whatever its score
     scorer = create_step_scorer(target)
     running_score = scorer.score_routes(running)
     # A cutover that has not settled still holds the memory of the layers that it moved.
     min_gain = snapshot.model.parameters.overlap_gain if snapshot.view.pinned_holdings else 0.0
     for routes, margin in ((target.routes, min_gain), (step, max(min_gain, step_gain))):
-        is_candidate = routes != running and snapshot.is_ready(snapshot.model.encode_routes(routes))
+        is_candidate = routes != running and can_cut_over(routes)
         if is_candidate and scorer.score_routes(routes) > running_score + margin:
             return routes
     return Routes()
@@ -37,9 +44,12 @@ def select_failover(target: Target, is_searching: bool) -> Routes:
     It waits for the copy of a surviving cache, which is faster than a replay, unless that stalls.
     """
     snapshot, running = target.snapshot, target.snapshot.view.routes
+    if target.is_exchanging and target.is_outdated:
+        return Routes()
     if (
-        snapshot.is_ready(snapshot.plan)
-        and snapshot.count_capacity() >= snapshot.view.cache_token_count
+        not target.is_exchanging
+        and snapshot.is_ready(snapshot.plan)
+        and snapshot.running_capacity >= snapshot.view.cache_token_count
     ):
         target.routes = running
         return running
@@ -69,6 +79,9 @@ def select_holdings(target: Target, cutover: Routes, is_searching: bool) -> Hold
         is_urgent = target.is_urgent()
         claim = claim_plan(snapshot, target_plan, is_urgent, is_required=False)
         claim = replace(claim, ranks=rank_moves(snapshot, target_plan))
+        if target.is_move_overdue():
+            min_capacity = max(snapshot.min_capacity, model.manifest.min_context_tokens)
+            claim = replace(claim, min_capacity=min_capacity)
         claims.append(running)
     else:
         # The lost owners may return, so a replay does not evict anything at first.
@@ -76,6 +89,8 @@ def select_holdings(target: Target, cutover: Routes, is_searching: bool) -> Hold
             not snapshot.is_cached[target_plan[0], np.arange(target_plan.shape[1])].all()
             and target.now_s - target.changed_at_s < parameters.return_timeout_s
         )
+        if target.is_exchanging:
+            is_waiting = target.is_outdated
         claim = claim_plan(snapshot, target_plan, is_urgent=True, is_required=not is_waiting)
         kept = Claim(running.has_weights & snapshot.is_loaded, running.has_cache, is_urgent=True)
         only_copies = Claim(

@@ -9,7 +9,7 @@ import numpy as np
 
 from layerpool.planner.cost_model import BoolArray, FloatArray, IntArray
 from layerpool.planner.interface import Holdings
-from layerpool.planner.memory import get_holding_bytes
+from layerpool.planner.memory import count_cache_capacity, get_holding_bytes
 from layerpool.planner.replicas import Standbys, create_standby_masks
 from layerpool.planner.snapshot import Snapshot
 from layerpool.protocol.plans import Holding
@@ -29,6 +29,7 @@ class Claim:
         False  # held while it fits beside the entries in use, without the reserve
     )
     ranks: FloatArray | None = None  # the lowest is transferred first
+    min_capacity: int | None = None  # held while so many entries per layer fit, without the reserve
 
 
 def claim_plan(snapshot: Snapshot, plan: IntArray, is_urgent: bool, is_required: bool) -> Claim:
@@ -176,7 +177,12 @@ def fit_claims(snapshot: Snapshot, claims: Iterable[Claim]) -> Holdings:
             if claim.may_use_headroom:
                 cache_count = 1 + sum(held.has_cache for held in holdings[node].values())
                 available_bytes += cache_count * headroom_bytes
-            if claim.is_required or size_bytes <= max(available_bytes, 0):
+            fits = size_bytes <= max(available_bytes, 0)
+            if not fits and claim.min_capacity is not None:
+                extended = (holdings[node] | {layer: holding}).values()
+                memory_bytes = snapshot.nodes[node].memory_bytes
+                fits = count_cache_capacity(manifest, memory_bytes, extended) >= claim.min_capacity
+            if claim.is_required or fits:
                 free_bytes[node] -= size_bytes
                 if adds_weights:
                     del holdings[node][layer]

@@ -65,6 +65,14 @@ class PipelineView:
     generated_token_count: int = 0  # cumulative
     context_token_count: int = 0  # of the running streams; each counts the blocks that they share
     replay_token_count: int = 0  # that paused streams must recompute
+    growth_token_count: int = 0  # that the admitted streams are expected to add to the cache
+    max_waiting_token_count: int = 0  # the cache that the longest waiting request needs
+    has_weight_source: bool = True  # a coordinator or an origin can supply every layer
+
+    @property
+    def required_token_count(self) -> int:
+        """The entries per layer that no planned move may take from the admitted streams."""
+        return self.cache_token_count + self.growth_token_count
 
     @property
     def routes(self) -> Routes:
@@ -80,6 +88,8 @@ class Decision:
     loses_cache: bool = False  # the recovery needs a long replay; only with `needs_recovery`
     probe_nodes: tuple[str, ...] = ()  # measure their sustained speed now
     prompt_stages: tuple[Stage, ...] = ()  # with `stages`: the new plan's prompt route, if any
+    admission_limit: int | None = None  # entries per layer that a pending move leaves for requests
+    needs_stop: bool = False  # enter a recovery, in which full nodes can exchange layers
 
 
 @dataclass(frozen=True)

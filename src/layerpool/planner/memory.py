@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
-from bisect import bisect_left
 from collections.abc import Collection, Iterable
+from typing import NamedTuple
 
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.estimation.window import WindowMaximum
 from layerpool.planner.interface import PipelineView
+from layerpool.planner.packing import can_hold_model, count_max_tokens
 from layerpool.planner.parameters import PlannerParameters
 from layerpool.protocol.plans import Holding
 
@@ -35,52 +36,68 @@ def count_cache_capacity(
     )
 
 
-def can_hold_model(manifest: ModelManifest, memory_bytes: Iterable[int], token_count: int) -> bool:
-    """Return whether contiguous stages fit into nodes of `memory_bytes`, in that order."""
-    cache_bytes = token_count * manifest.cache_bytes_per_token
-    layer = 0
-    for free_bytes in memory_bytes:
-        while (free_bytes := free_bytes - manifest.layers[layer].size_bytes - cache_bytes) >= 0:
-            layer += 1
-            if layer == manifest.layer_count:
-                return True
-    return False
-
-
-def sort_by_memory(view: PipelineView, nodes: Iterable[str]) -> list[str]:
-    """Return the order that is most likely to hold the model: its end layers are the largest."""
-    ranked = sorted(nodes, key=lambda node: (-view.nodes[node].memory_bytes, node))
-    return ranked[1:] + ranked[:1]
+def count_pipeline_capacity(
+    manifest: ModelManifest, nodes: Iterable[tuple[int, Collection[Holding]]]
+) -> int:
+    """Return the entries per layer that fit on all `nodes`, each a memory size and its holdings."""
+    capacities = (
+        count_cache_capacity(manifest, memory_bytes, holdings)
+        for memory_bytes, holdings in nodes
+        if any(holding.has_cache for holding in holdings)
+    )
+    return max(min(capacities, default=0), 0)
 
 
 def can_serve(
     manifest: ModelManifest, view: PipelineView, nodes: Iterable[str], token_count: int
 ) -> bool:
-    memory_bytes = (view.nodes[node].memory_bytes for node in sort_by_memory(view, nodes))
-    return can_hold_model(manifest, memory_bytes, token_count)
+    return can_hold_model(manifest, (view.nodes[node].memory_bytes for node in nodes), token_count)
 
 
-def select_usable_nodes(manifest: ModelManifest, view: PipelineView) -> tuple[list[str], bool]:
-    """Return the nodes that may own layers, and whether they can hold the model.
+class UsableNodes(NamedTuple):
+    names: list[str]  # that may own layers
+    fits: bool  # whether they can hold the model
+    vacated_capacity: int | None = None  # entries per layer without the owners that can leave
 
-    A leaving node is among them only while it owns layers and the others cannot hold the model.
+
+def select_usable_nodes(manifest: ModelManifest, view: PipelineView) -> UsableNodes:
+    """A leaving owner is usable until the staying nodes have memory for its layers.
+
+    That includes the running streams' cache, except for a paused owner, which stops regardless.
     """
-    nodes = sorted(name for name, node in view.nodes.items() if not node.is_leaving)
-    if not can_serve(manifest, view, nodes, manifest.min_context_tokens):
-        owners = set(view.routes.get_layers())
-        nodes = sorted({*nodes, *(owners & view.nodes.keys())})
-    return nodes, can_serve(manifest, view, nodes, manifest.min_context_tokens)
+    min_count = manifest.min_context_tokens
+    staying = sorted(name for name, node in view.nodes.items() if not node.is_leaving)
+    memory_bytes = [view.nodes[name].memory_bytes for name in staying]
+    leaving = (view.routes.get_layers().keys() & view.nodes.keys()).difference(staying)
+
+    def get_decode_layers(names: set[str]) -> set[int]:
+        return {layer for stage in view.stages if stage.node in names for layer in stage.layers}
+
+    def select_retained_owners(token_count: int) -> set[str]:
+        retained = set(leaving)
+        for name in sorted(leaving, key=lambda name: (not view.nodes[name].is_paused, name)):
+            count = min_count if view.nodes[name].is_paused else token_count
+            if can_hold_model(manifest, memory_bytes, count, get_decode_layers(retained - {name})):
+                retained.remove(name)
+        return retained
+
+    blocked = select_retained_owners(min_count)
+    if blocked == leaving or not can_serve(manifest, view, [*staying, *blocked], min_count):
+        names = sorted(leaving.union(staying))
+        return UsableNodes(names, can_serve(manifest, view, names, min_count))
+    deferred = select_retained_owners(max(view.required_token_count, min_count))
+    capacity = count_max_tokens(manifest, memory_bytes, get_decode_layers(blocked))
+    return UsableNodes(sorted({*staying, *blocked, *deferred}), True, max(capacity, min_count))
 
 
 def limit_token_count(
     manifest: ModelManifest, view: PipelineView, nodes: list[str], token_count: int
 ) -> int:
     """Return the largest count up to `token_count` with which `nodes` hold the model."""
-    counts = range(token_count, manifest.min_context_tokens, -1)
-    if counts and can_serve(manifest, view, nodes, token_count):
-        return token_count
-    index = bisect_left(counts, True, key=lambda count: can_serve(manifest, view, nodes, count))
-    return counts[index] if index < len(counts) else manifest.min_context_tokens
+    if not can_serve(manifest, view, nodes, token_count):
+        memory_bytes = [view.nodes[node].memory_bytes for node in nodes]
+        token_count = min(token_count, count_max_tokens(manifest, memory_bytes))
+    return max(token_count, manifest.min_context_tokens)
 
 
 class CacheReserve:

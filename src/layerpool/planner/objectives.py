@@ -12,6 +12,7 @@ from layerpool.planner.target import Mode, Target
 OVERDUE_PRICE = 100.0  # of a layer on a node past its drain timeout; above any loss of throughput
 OVERDUE_MEMORY_PRICE = 10.0  # of a layer's worth of memory that such a layer waits for
 RECOVERY_OVERDUE_PRICE = 1.0  # instead while all streams wait, which is worse than a late drain
+EXCHANGE_OVERDUE_PRICE = VIOLATION_PRICE / 2  # instead if the pipeline has stopped for the drain
 IDLE_HORIZON_S = 3600.0  # while no request waits for the transfers
 
 
@@ -25,7 +26,7 @@ def create_step_scorer(target: Target) -> PlanScorer:
         claim = claim_plan(snapshot, target.plan, is_urgent=False, is_required=False)
         has_cache = claim.has_cache | snapshot.select_second_copies(0.5 * claim.has_cache)
         price = parameters.leaving_price if target.is_stalled else parameters.relocation_price
-        if target.has_overdue_owner():
+        if target.is_move_overdue():
             price, has_cache = OVERDUE_MEMORY_PRICE, claim.has_cache
         sizes = snapshot.get_replica_bytes(claim.has_weights, has_cache)
         reservations.append(Reservation(sizes, max(price, target.predict_gain() / 10)))
@@ -52,7 +53,7 @@ def create_target_scorer(target: Target) -> PlanScorer:
             parameters.leaving_price if is_blocked else parameters.copy_relocation_price
         )
         # An overdue drain may need a chain of moves, each into the memory that the last freed.
-        chain_price = OVERDUE_MEMORY_PRICE if target.has_overdue_owner() else VIOLATION_PRICE
+        chain_price = OVERDUE_MEMORY_PRICE if target.is_move_overdue() else VIOLATION_PRICE
         reservations = [
             Reservation(snapshot.get_replica_bytes(has_weights, has_cache), price)
             for has_weights, has_cache, price in (
@@ -76,5 +77,7 @@ def create_target_scorer(target: Target) -> PlanScorer:
 
 def _get_leaving_prices(target: Target, initial_price: float | FloatArray) -> FloatArray:
     overdue_price = RECOVERY_OVERDUE_PRICE if target.mode is Mode.RECOVERING else OVERDUE_PRICE
+    if target.is_exchanging:
+        overdue_price = EXCHANGE_OVERDUE_PRICE
     prices = np.where(target.find_overdue_nodes(), overdue_price, initial_price)
     return prices * ~target.snapshot.is_usable

@@ -16,7 +16,13 @@ from layerpool.planner.estimation.network import NetworkEstimator
 from layerpool.planner.estimation.speeds import Estimator
 from layerpool.planner.estimation.state import NodeState, decode_state, encode_state
 from layerpool.planner.interface import Decision, PipelineTiming, PipelineView, Routes
-from layerpool.planner.memory import CacheReserve, can_serve, limit_token_count, select_usable_nodes
+from layerpool.planner.memory import (
+    CacheReserve,
+    can_serve,
+    count_pipeline_capacity,
+    limit_token_count,
+    select_usable_nodes,
+)
 from layerpool.planner.parameters import PlannerParameters
 from layerpool.planner.replanning import Replanner, StepRunner, run_step_without_limit
 from layerpool.planner.snapshot import Snapshot
@@ -31,6 +37,7 @@ MAX_PROBE_BIAS = 2.0  # of a throttled node's probed speed over its speed under 
 REPLAY_PROMPT_RATIO = 5.0  # replayed tokens in one cycle, for each running or paused stream
 REPLAY_SKIP_FACTOR = 12.0  # by which the layers past the last lost one have fewer prompt tokens
 MIN_REPLAY_RATIO = 0.05  # of the cache; the usual plans return while the rest is replayed
+EXCHANGE_REASON = "Desktops with full memory exchanged layers"
 
 
 class PipelinePlanner:
@@ -54,6 +61,7 @@ class PipelinePlanner:
         self._slowest_layer_s: dict[str, float] = {}  # of each degraded node, in this slowdown
         self._snapshot: Snapshot | None = None
         self._decision = Decision(fits=False, holdings={})
+        self._vacated_capacity: int | None = None
         self._replay_end_layer = 0  # while the running plan replays the layers below it
         self._view_key: object = None
         self.evaluated_at_s = self._searched_at_s = self._moved_at_s = -math.inf
@@ -105,6 +113,15 @@ class PipelinePlanner:
     def is_moving(self) -> bool:
         """Whether the planner prepares another plan than the running one."""
         return bool(self._snapshot and not self._target.is_running)
+
+    def is_freeing_memory(self) -> bool:
+        """Whether a pending move may raise the cache's capacity."""
+        if self._snapshot is None:
+            return True  # requests wait for nodes to return
+        is_vacating = self._target.mode is Mode.VACATING and self.is_moving()
+        return is_vacating or (
+            self._snapshot.is_plan_undersized and self._snapshot.view.has_weight_source
+        )
 
     def survives_loss(self, node: str) -> bool | None:
         """Return whether the other nodes could continue every stream without a replay."""
@@ -159,8 +176,10 @@ class PipelinePlanner:
             self._update_snapshot(now_s, view, "")
         decision = self._decision
         if is_due or has_result:
-            decision = self._decide_cutover(now_s)
-            self._decision = Decision(True, decision.holdings)
+            decision = self._limit_admission(self._decide_cutover(now_s))
+            self._decision = Decision(
+                True, decision.holdings, admission_limit=decision.admission_limit
+            )
         if view.running_count and view.is_rebalancing_enabled and not view.needs_recovery:
             due_nodes = self._estimator.select_probe_nodes(now_s)
             if probe_nodes := tuple(node for node in due_nodes if node in view.nodes):
@@ -214,7 +233,7 @@ class PipelinePlanner:
     def _update_snapshot(self, now_s: float, view: PipelineView, event: str) -> None:
         """Set `_snapshot` to None if the nodes cannot hold the model."""
         self.evaluated_at_s, manifest = now_s, self._manifest
-        usable_nodes, fits = select_usable_nodes(manifest, view)
+        usable_nodes, fits, self._vacated_capacity = select_usable_nodes(manifest, view)
         if not fits:
             self._snapshot = None
             return
@@ -235,6 +254,8 @@ class PipelinePlanner:
         token_count = self._reserve.token_count
         if view.needs_recovery and view.stages:  # the reserve can wait until tokens flow
             token_count = max(view.cache_token_count, manifest.min_context_tokens)
+            if self._target.needs_stop or self._target.is_exchanging:
+                token_count = max(token_count, view.max_waiting_token_count)
         elif view.replay_token_count <= MIN_REPLAY_RATIO * view.cache_token_count:
             self._replay_end_layer = 0
         snapshot = Snapshot(
@@ -254,7 +275,7 @@ class PipelinePlanner:
         """The search is random, so it is repeated, most often right after a change."""
         replanner, target = self._replanner, self._target
         interval_s = 1 + (now_s - max(self._moved_at_s, self._event_at_s)) / 2
-        if target.has_overdue_owner() or target.is_stalled or target.is_critical():
+        if target.is_move_overdue() or target.is_stalled or target.is_critical():
             interval_s = 1.0
         elif not target.is_running:  # only a search finds the parts that are ready
             interval_s = min(interval_s, MOVING_SEARCH_INTERVAL_S)
@@ -279,6 +300,20 @@ class PipelinePlanner:
         loses_cache = not snapshot.is_ready(snapshot.model.encode_routes(cutover))
         reason = self._describe_cutover(now_s, snapshot)
         return Decision(True, holdings, cutover.decode, reason, loses_cache, (), cutover.prompt)
+
+    def _limit_admission(self, decision: Decision) -> Decision:
+        """Hold back the requests that would take the memory of a pending move."""
+        target, snapshot, limit = self._target, self._target.snapshot, self._vacated_capacity
+        target.record_holdings(decision.holdings, has_cutover=bool(decision.stages))
+        if target.is_deadlocked:
+            return replace(
+                decision, admission_limit=0, needs_stop=target.needs_stop, reason=EXCHANGE_REASON
+            )
+        if limit is not None and target.is_move_overdue():
+            nodes = ((node.memory_bytes, decision.holdings[node.name]) for node in snapshot.nodes)
+            if (capacity := count_pipeline_capacity(self._manifest, nodes)) < snapshot.token_count:
+                limit = min(limit, capacity)
+        return replace(decision, admission_limit=limit)
 
     def _describe_cutover(self, now_s: float, snapshot: Snapshot) -> str:
         view = snapshot.view

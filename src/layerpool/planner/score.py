@@ -61,11 +61,13 @@ class PlanScorer:
         lags = np.maximum(snapshot.backlogs - WARM_BACKLOG_PER_SEQUENCE / 2 * view.running_count, 0)
         lags_s = lags * snapshot.is_cached * model.manifest.cache_bytes_per_token / rates
         losses = snapshot.backlogs / max(view.cache_token_count, 1) * ~snapshot.is_cached
+        is_leaving_receiver = snapshot.is_leaving[:, None] & ~is_running
         self.prices: FloatArray = (  # only a recovery gives a leaving node further layers
             parameters.move_price * ~is_running
             + parameters.copy_price_per_s * self._link_s * bool(view.running_count)
             + leaving_prices[:, None]
-            + VIOLATION_PRICE * ~(is_running | snapshot.is_usable[:, None] | view.needs_recovery)
+            + VIOLATION_PRICE * is_leaving_receiver * (not view.needs_recovery)
+            + parameters.leaving_price * is_leaving_receiver * snapshot.is_usable[:, None]
             + is_decode * REPLAY_PRICE * losses * (is_needed & ~is_awaited)
         )
         if not horizon_s:
@@ -77,6 +79,9 @@ class PlanScorer:
             self.prices += parameters.lag_price_per_s * self.ready_s  # any transfer may be late
 
         self._sizes = snapshot.get_replica_bytes(np.ones(is_running.shape, np.bool_), is_decode)
+        prompt_count = min(snapshot.min_capacity, model.manifest.max_prompt_cache_tokens)
+        min_counts = np.where(is_decode, snapshot.min_capacity, np.full(rates.shape, prompt_count))
+        self._min_sizes = snapshot.weight_bytes + min_counts * model.manifest.cache_bytes_per_token
         self._layer_bytes = self._sizes[0].mean()
         self._reservations = [
             (np.maximum(self._sizes - sizes, 0), snapshot.memory_bytes - sizes.sum(axis=1), price)
@@ -141,6 +146,8 @@ class PlanScorer:
         tolerance = max(1 - model.manifest.max_context_tokens / snapshot.token_count, 0.0)
         prices += parameters.shortage_price * np.linalg.norm(np.minimum(shortages, 1), 3, axis=0)
         violation_counts = np.ceil(-free_bytes / self._layer_bytes) * (shortages > tolerance)
+        missing_bytes = sum_table(self._min_sizes) - snapshot.memory_bytes[:, None]
+        violation_counts = np.maximum(violation_counts, np.ceil(missing_bytes / self._layer_bytes))
         prices += VIOLATION_PRICE * violation_counts.sum(axis=0)
         prices += self._price_exposure(free_bytes, decode_counts, layer_count)
         # A standby also needs room on its link, and for the weights when it takes over.

@@ -5,13 +5,14 @@ from __future__ import annotations
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import compress
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from layerpool.planner.cost_model import BoolArray, CostModel, FloatArray, IntArray, Prediction
 from layerpool.planner.interface import NodeView, PipelineView
-from layerpool.planner.memory import count_cache_capacity
+from layerpool.planner.memory import count_cache_capacity, limit_token_count
 from layerpool.protocol.plans import Holding
 from layerpool.settings import StandbyMode
 
@@ -61,6 +62,10 @@ class Snapshot:
         """Whether a throttled node computes decode steps."""
         return not self.view.needs_recovery and bool(self.model.is_degraded[self.plan[0]].any())
 
+    @cached_property
+    def is_leaving(self) -> BoolArray:
+        return np.array([node.is_leaving for node in self.nodes])
+
     def create_mask(self, layers_by_node: Iterable[Iterable[int]]) -> BoolArray:
         mask = np.zeros((len(self.nodes), self.plan.shape[1]), np.bool_)
         for row, layers in zip(mask, layers_by_node, strict=True):
@@ -97,9 +102,9 @@ class Snapshot:
         sizes: FloatArray = has_weights * self.weight_bytes + cache_bytes
         return sizes
 
-    def count_capacity(self) -> int:
-        """Return the cache entries per layer that the running plan's owners have room for."""
-        is_decode, is_prompt = self.get_owner_masks(self.plan)
+    def count_capacity(self, plan: IntArray) -> int:
+        """Return the cache entries per layer that the owners of `plan` have room for."""
+        is_decode, is_prompt = self.get_owner_masks(plan)
         return min(
             count_cache_capacity(
                 self.model.manifest,
@@ -109,6 +114,28 @@ class Snapshot:
             for node, decodes, prompts in zip(self.nodes, is_decode, is_prompt, strict=True)
             if decodes.any()
         )
+
+    @cached_property
+    def running_capacity(self) -> int:
+        return self.count_capacity(self.plan)
+
+    @cached_property
+    def min_capacity(self) -> int:
+        """The entries per layer that a planned move must leave, so that it preempts no stream."""
+        if self.view.needs_recovery:
+            return 0
+        manifest, names = self.model.manifest, list(compress(self.model.nodes, self.is_usable))
+        count = limit_token_count(manifest, self.view, names, self.view.required_token_count)
+        return min(count, self.running_capacity)
+
+    @cached_property
+    def is_plan_undersized(self) -> bool:
+        """Whether only another plan has room for the minimum context, or for a waiting request."""
+        count = self.model.manifest.min_context_tokens
+        is_drain_blocked = (self.is_usable & self.is_leaving).any()
+        if self.view.max_waiting_token_count <= self.token_count and not is_drain_blocked:
+            count = max(count, self.view.max_waiting_token_count)
+        return not self.view.needs_recovery and self.running_capacity < count
 
     # Replicas.
 

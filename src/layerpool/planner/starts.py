@@ -7,7 +7,7 @@ import heapq
 import numpy as np
 
 from layerpool.planner.cost_model import FloatArray, IntArray
-from layerpool.planner.memory import sort_by_memory
+from layerpool.planner.packing import pack_layers
 from layerpool.planner.score import VIOLATION_PRICE, PlanScorer
 from layerpool.planner.snapshot import Snapshot
 
@@ -101,10 +101,21 @@ def _divide_layers(snapshot: Snapshot, capacities: FloatArray, loads: FloatArray
 
 
 def _fill_memory(snapshot: Snapshot) -> IntArray:
-    names, sizes = snapshot.model.nodes, snapshot.weight_bytes + snapshot.cache_bytes
-    usable_names = [names[index] for index in np.flatnonzero(snapshot.is_usable)]
-    owners, start = np.zeros(len(sizes), np.int64), 0
-    for index in map(names.index, sort_by_memory(snapshot.view, usable_names)):
-        owners[start:] = index
-        start += int(sizes[start:].cumsum().searchsorted(snapshot.memory_bytes[index], "right"))
-    return np.array([owners, owners])
+    """A node that cannot leave yet keeps exactly its layers, if the others hold the rest."""
+    manifest, running_owners = snapshot.model.manifest, snapshot.plan[0]
+    is_retained = (snapshot.is_usable & snapshot.is_leaving)[running_owners] & (running_owners >= 0)
+    min_count = max(snapshot.min_capacity, min(snapshot.token_count, manifest.max_context_tokens))
+    token_count = max(snapshot.token_count, min_count)
+    for is_receiver, is_kept, count in (
+        (~snapshot.is_leaving, is_retained, token_count),
+        (~snapshot.is_leaving, is_retained, min_count),
+        (snapshot.is_usable, np.zeros_like(is_retained), token_count),
+    ):
+        nodes = np.flatnonzero(is_receiver)
+        memory_bytes = [snapshot.nodes[node].memory_bytes for node in nodes]
+        indexes = pack_layers(manifest, memory_bytes, count, set(np.flatnonzero(is_kept).tolist()))
+        if indexes is not None:
+            owners = running_owners.copy()
+            owners[~is_kept] = nodes[indexes]
+            return np.array([owners, owners])
+    return np.maximum(snapshot.plan, 0)

@@ -8,7 +8,7 @@ from enum import Enum
 import numpy as np
 
 from layerpool.planner.cost_model import BoolArray, FloatArray, IntArray
-from layerpool.planner.interface import Routes
+from layerpool.planner.interface import Holdings, Routes
 from layerpool.planner.parameters import PlannerParameters
 from layerpool.planner.replicas import Standbys, create_standby_masks
 from layerpool.planner.snapshot import Snapshot
@@ -32,6 +32,7 @@ class Target:
         self.mode = Mode.RECOVERING
         self.is_outdated = False  # `routes` is older than the last event
         self.may_evict = False  # it takes memory from second copies
+        self.is_exchanging = False  # the pipeline has stopped to resolve a deadlock
         self.now_s = 0.0
         self.changed_at_s = 0.0  # when the mode or the pool last changed
         self.abandoned_at_s = -math.inf  # when a target last made no progress
@@ -41,6 +42,7 @@ class Target:
         self._missing_bytes = math.inf  # of the target and its second copies
         self._transferred_at_s = 0.0  # when that last fell, or the pool changed
         self._progress_at_s = 0.0  # the same, or when the target last had nothing to wait for
+        self._blocked_since_s = math.inf  # since when an overdue move has waited only for memory
         self._leaving_since_s: dict[str, float] = {}
         self._stalled_names: set[str] = set()  # leaving nodes that wait for no better owner
 
@@ -62,8 +64,33 @@ class Target:
         """Whether the transfers have made no progress for `return_timeout_s`."""
         return self.now_s - self._progress_at_s > self._parameters.return_timeout_s
 
+    @property
+    def is_deadlocked(self) -> bool:
+        """Whether an overdue move has had no memory for any transfer for `stall_timeout_s`."""
+        return self.now_s - self._blocked_since_s > self._parameters.stall_timeout_s
+
+    @property
+    def needs_stop(self) -> bool:
+        """Full nodes exchange layers by releasing them first, so no stream may have cache."""
+        return self.is_deadlocked and not self.snapshot.view.cache_token_count
+
+    def record_holdings(self, holdings: Holdings, has_cutover: bool) -> None:
+        """Update `is_deadlocked`. A transfer that has its memory is no deadlock, however slow."""
+        snapshot, view = self.snapshot, self.snapshot.view
+        is_blocked = self.is_move_overdue() and not (has_cutover or view.pinned_holdings)
+        if is_blocked:
+            held = [holdings[name] for name in snapshot.model.nodes]
+            has_weights = snapshot.create_mask([h.layer for h in x if h.has_weights] for x in held)
+            has_cache = snapshot.create_mask([h.layer for h in x if h.has_cache] for x in held)
+            is_decode = snapshot.get_owner_masks(self.plan)[0] & has_weights & has_cache
+            is_blocked = bool((snapshot.is_loaded & snapshot.is_cached)[is_decode].all())
+        # Without a weight source, an exchange would release the only copy of some weights.
+        is_blocked &= view.has_weight_source
+        self._blocked_since_s = min(self._blocked_since_s, self.now_s) if is_blocked else math.inf
+
     def record_snapshot(self, now_s: float, snapshot: Snapshot, has_event: bool) -> bool:
         """Return whether an event, a new mode or a new running plan calls for a new search."""
+        self._update_exchange(now_s, snapshot)
         previous, self._snapshot, self.now_s = self._snapshot, snapshot, now_s
         self._leaving_since_s = {
             node.name: self._leaving_since_s.get(node.name, now_s)
@@ -79,6 +106,17 @@ class Target:
         self._record_progress()
         self._update_eviction()
         return has_changed or bool(previous and previous.view.routes != snapshot.view.routes)
+
+    def _update_exchange(self, now_s: float, snapshot: Snapshot) -> None:
+        """An exchange becomes an ordinary recovery if it loses a node, or makes no progress."""
+        if self.is_exchanging:
+            timeout_s = self._parameters.stall_timeout_s + 2 * snapshot.read_s.max()
+            self.is_exchanging = bool(now_s - self._transferred_at_s < timeout_s)
+        self.is_exchanging = (
+            (self.is_exchanging or self.needs_stop)
+            and snapshot.view.needs_recovery
+            and snapshot.view.nodes.keys() >= self.snapshot.view.routes.get_layers().keys()
+        )
 
     def _record_progress(self) -> None:
         snapshot, view = self.snapshot, self.snapshot.view
@@ -104,7 +142,7 @@ class Target:
         """A target that waits for memory takes it from second copies, or is abandoned."""
         if self.is_running:
             self.may_evict = False
-        elif self.mode is Mode.RECOVERING or self.has_overdue_owner():
+        elif self.mode is Mode.RECOVERING or self.is_move_overdue():
             self.may_evict = True
         elif self.now_s - self._progress_at_s > self._parameters.stall_timeout_s:
             self._progress_at_s = self.now_s
@@ -135,6 +173,10 @@ class Target:
             return self.predict_gain() > self._parameters.overlap_gain
         return self.predict_gain() > self._parameters.urgent_gain
 
+    def is_move_overdue(self) -> bool:
+        """Whether the running plan must be replaced, at any cost in throughput or second copies."""
+        return self.snapshot.is_plan_undersized or self.has_overdue_owner()
+
     def has_overdue_owner(self) -> bool:
         """Whether a node that should have left owns layers, although the others can hold them."""
         snapshot = self.snapshot
@@ -162,6 +204,7 @@ def _get_mode(snapshot: Snapshot) -> Mode:
     if view.needs_recovery:
         return Mode.RECOVERING
     min_count = min(snapshot.token_count, view.desired_cache_token_count)
-    if not snapshot.is_usable[snapshot.plan].all() or snapshot.count_capacity() < min_count:
+    lacks_memory = snapshot.running_capacity < min_count or snapshot.is_plan_undersized
+    if lacks_memory or not snapshot.is_usable[snapshot.plan].all():
         return Mode.VACATING
     return Mode.BALANCING if view.is_rebalancing_enabled else Mode.FIXED

@@ -122,6 +122,7 @@ class PipelineLoad(msgspec.Struct, frozen=True, kw_only=True):
     predicted_gap_s: float
     capacity_tokens_per_s: float  # processed tokens at large batches; weights the routing
     max_prompt_token_count: int | None = None  # set if memory holds less than the model's context
+    growth_token_count: int = 0  # that a move leaves free for the admitted requests' next tokens
 
 
 class PipelineStatus(msgspec.Struct, kw_only=True):

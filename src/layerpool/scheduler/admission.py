@@ -6,6 +6,7 @@ import math
 from collections import Counter
 from collections.abc import Iterator
 
+from layerpool.models.interface import BLOCK_TOKEN_COUNT
 from layerpool.protocol.messages import MAX_SEQUENCE_COUNT
 from layerpool.scheduler.key_shares import DOMINANT_SHARE, KeyShares
 from layerpool.scheduler.prefixes import PrefixCache
@@ -18,6 +19,13 @@ OVERSIZED_TIMEOUT_S = 30.0
 LARGE_HEAD_RATIO = 0.1
 """Of the capacity. A smaller head soon fits, so only much smaller requests may go past it."""
 OVERTAKER_SIZE_RATIO = 0.1
+MAX_PROTECTED_GROWTH_TOKENS = 8192
+"""Of all sequences together. Many of them rarely all reach a large `max_tokens`."""
+ADMISSION_LIMIT_RATIO = 0.9
+"""Of what a pending move leaves, so that the sequences' growth does not interrupt its transfers."""
+FULL_CACHE_SHARE = 0.75
+"""Dominant keys that together hold more of the capacity are displaced without a delay."""
+DISPLACEMENT_TIMEOUT_S = 20.0
 
 
 class AdmissionControl:
@@ -32,6 +40,7 @@ class AdmissionControl:
         self._prefixes = prefixes
         self._overtakable_head: Sequence | None = None
         self._oversized_since_s: dict[Sequence, float] = {}
+        self._blocked_since_s = math.inf  # since when the head lacks memory, without any admission
 
     def count_reservations(self, capacity: int, used_count: int, next_sequence_id: int) -> None:
         """Recount the reserved memory, and decide whether the queue's head may be overtaken.
@@ -54,6 +63,22 @@ class AdmissionControl:
         is_excluded = earlier_count > 0 and earlier_count + head.reserved_token_count > capacity
         if is_excluded or head.cache_token_count > capacity:
             self._overtakable_head = head
+
+    def count_protected_growth(self, first_limited_sequence_id: float) -> int:
+        """Return the entries that the admitted sequences may add, for which a move leaves room."""
+        count = sum(
+            s.remaining_token_count + BLOCK_TOKEN_COUNT
+            if s.sequence_id < first_limited_sequence_id
+            else s.growth_token_count
+            for s in self._admitted.values()
+        )
+        return min(count, MAX_PROTECTED_GROWTH_TOKENS)
+
+    def limit_capacity(self, capacity: int, limit: int | None) -> int:
+        """Apply the `limit` of a pending move, which holds back no stream that has a token."""
+        if limit is None or ((head := self._waiting.peek_sequence()) and head.has_started):
+            return capacity
+        return min(capacity, int(ADMISSION_LIMIT_RATIO * limit) if self._admitted else limit)
 
     def get_candidates(self, capacity: int) -> list[Sequence]:
         """Return the first waiting sequences that may be admitted now, each by itself."""
@@ -89,6 +114,7 @@ class AdmissionControl:
 
     def record_admission(self, sequence: Sequence) -> None:
         self.reserved_token_count += sequence.reserved_token_count
+        self._blocked_since_s = math.inf
         sequence.first_overtaker_id = 0
 
     def promote_low_usage_keys(self, now_s: float, capacity: int) -> None:
@@ -118,13 +144,20 @@ class AdmissionControl:
 
         yield from sorted(self._admitted.values(), key=get_rank)
 
-    def find_displaced_sequences(self, capacity: int) -> list[Sequence]:
+    def find_displaced_sequences(
+        self, now_s: float, capacity: int, max_capacity: int
+    ) -> list[Sequence]:
         """Return sequences of lower rank whose cache the queue's head needs; all or none.
 
         An interactive request displaces batch requests. An interrupted stream also displaces
         sequences that no client reads, and those without a token. A low-usage key's sequence
         instead displaces what a dominant key holds beyond its share.
+
+        If the head fits into `max_capacity`, that of the best plan, only the planner's moves and
+        copies keep it waiting. They must not cost a stream its cache, so a key that does not fill
+        the cache is then displaced only after `DISPLACEMENT_TIMEOUT_S`.
         """
+        blocked_since_s, self._blocked_since_s = min(self._blocked_since_s, now_s), math.inf
         head = self._waiting.peek_sequence()
         if head is None or head.is_batch:
             return []
@@ -134,9 +167,18 @@ class AdmissionControl:
             missing_count = max(missing_count, 1)
         if missing_count <= 0:
             return []
+        self._blocked_since_s = blocked_since_s
         excess_counts: Counter[str] = Counter()
         if has_low_usage:
             excess_counts = self._count_excess_tokens(self._count_shares(), capacity)
+            held_count = excess_counts.total() + len(excess_counts) * DOMINANT_SHARE * capacity
+            if (
+                capacity + missing_count <= max_capacity
+                and held_count < FULL_CACHE_SHARE * capacity
+                and now_s - blocked_since_s < DISPLACEMENT_TIMEOUT_S
+                and not self._is_sequence_count_full()
+            ):
+                excess_counts.clear()
         victims = []
         for sequence in self.iterate_victims():
             is_cancelled = sequence.is_detached and sequence.request is not None

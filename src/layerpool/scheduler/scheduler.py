@@ -63,6 +63,11 @@ class Scheduler:
         self.prefix_pull_token_s = math.inf  # 0 if the prompt route's owners have all of the cache
         self.admission_capacity = 0  # cache entries per layer
         self.preemption_capacity = 0
+        self.max_capacity = 0  # of the plan with the most room, without standbys
+        self.admission_limit: int | None = None  # a lower capacity for new requests, during a move
+        self.first_limited_sequence_id: float = math.inf  # the first one admitted under that limit
+        self.growth_token_count = 0  # that a move leaves room for, beyond `cache_token_count`
+        self.max_waiting_token_count = 0
         self.demand = Demand()  # of both routes
         self.budget = Budget()
         self.cache_token_count = 0  # without retained blocks
@@ -390,9 +395,9 @@ class Scheduler:
         elapsed_s, self._refreshed_s = now_s - self._refreshed_s, now_s
         self._queues.waiting.promote_overdue_sequence(now_s)
         self._refresh_memory(now_s)
-        fitting = self._admission.find_fitting_sequences(self.admission_capacity)
+        fitting = self._admission.find_fitting_sequences(self._get_limited_capacity())
         interactive, batch, pending = Demand(), Demand(), []
-        demand, queued_count = Demand(), 0
+        demand, queued_count, max_waiting_count = Demand(), 0, 0
         for sequence in self.sequences.values():
             if sequence.expiry_s is not None:
                 continue
@@ -412,9 +417,10 @@ class Scheduler:
                 demand.waiting_count += 1
             if not sequence.sequence_id:
                 queued_count += sequence.reserved_token_count
+                max_waiting_count = max(max_waiting_count, sequence.cache_token_count)
         demand.add_demand(interactive)
         demand.add_demand(batch)
-        self.demand = demand
+        self.demand, self.max_waiting_token_count = demand, max_waiting_count
         self.progress.update_sequences(self.admitted, pending)
 
         max_queued_count = max(
@@ -454,12 +460,22 @@ class Scheduler:
         victims = admission.iterate_victims()
         while self.timing and self.cache_token_count > self.preemption_capacity:
             self._preempt_sequence(now_s, next(victims))
-        admission.count_reservations(capacity, self.cache_token_count, self.next_sequence_id)
+        self._count_reservations()
         admission.promote_low_usage_keys(now_s, capacity)
-        if self.timing and (displaced := admission.find_displaced_sequences(capacity)):
+        self.growth_token_count = max(
+            admission.reserved_token_count - self.cache_token_count,
+            admission.count_protected_growth(self.first_limited_sequence_id),
+        )
+        if self.timing and (
+            displaced := admission.find_displaced_sequences(now_s, capacity, self.max_capacity)
+        ):
             for sequence in displaced:
                 self._preempt_sequence(now_s, sequence)
-            admission.count_reservations(capacity, self.cache_token_count, self.next_sequence_id)
+            self._count_reservations()
+
+    def _count_reservations(self) -> None:
+        capacity = self._get_limited_capacity()
+        self._admission.count_reservations(capacity, self.cache_token_count, self.next_sequence_id)
 
     def _divide_prefill(
         self, now_s: float, pending: list[Sequence], interactive: Demand, batch: Demand
@@ -518,7 +534,10 @@ class Scheduler:
         return batch
 
     def _get_admissible_sequences(self) -> list[Sequence]:
-        return self._admission.get_candidates(self.admission_capacity)
+        return self._admission.get_candidates(self._get_limited_capacity())
+
+    def _get_limited_capacity(self) -> int:
+        return self._admission.limit_capacity(self.admission_capacity, self.admission_limit)
 
     def _admit_sequence(self, now_s: float, sequence: Sequence) -> None:
         self._queues.waiting.remove_sequence(sequence)

@@ -148,9 +148,13 @@ class Sequence:
         return block_count * BLOCK_TOKEN_COUNT - self.prefix_length + self.unpinned_token_count
 
     @property
+    def remaining_token_count(self) -> int:
+        return self.request.max_tokens - len(self.output_token_ids) if self.request else 0
+
+    @property
     def growth_token_count(self) -> int:
         """The entries reserved beyond the known tokens; never the whole of a large `max_tokens`."""
-        count = self.request.max_tokens - len(self.output_token_ids) if self.request else 0
+        count = self.remaining_token_count
         return GROWTH_RESERVE_TOKENS if count > GROWTH_RESERVE_TOKENS else max(count, 0)
 
     @property

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import math
-from bisect import bisect_left
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from statistics import median
@@ -12,7 +11,7 @@ from layerpool.models.interface import ModelManifest
 from layerpool.planner.division.split import select_stored_route
 from layerpool.planner.estimation.layer_costs import predict_nominal_duration_s
 from layerpool.planner.interface import PoolNodeView
-from layerpool.planner.memory import can_hold_model
+from layerpool.planner.packing import can_hold_model
 from layerpool.protocol.plans import PipelineMembers, PoolLayout
 
 PIPELINE_NODE_COUNT = 16
@@ -30,17 +29,6 @@ ABSENCE_TIMEOUT_S = 120.0
 RESTART_TIMEOUT_S = 10.0  # wait for absent members before removing a pipeline that cannot run
 MAX_SIZE_RATIO = 2.5  # pipelines this much too large are split even if the weights must be fetched
 IMBALANCE_RATIO = 1.6  # of total speeds, above which a node changes pipeline
-
-
-def count_missing_bytes(manifest: ModelManifest, memory_bytes: list[int]) -> int:
-    """Return the least memory of one more node with which the nodes can hold the model."""
-    token_count = manifest.min_context_tokens
-    cache_bytes = manifest.layer_count * token_count * manifest.cache_bytes_per_token
-    return bisect_left(
-        range(manifest.weight_bytes + cache_bytes),
-        True,
-        key=lambda added_bytes: can_hold_model(manifest, [*memory_bytes, added_bytes], token_count),
-    )
 
 
 @dataclass
@@ -91,6 +79,19 @@ class _PoolPlanner:
         memory_bytes = (self.nodes[name].memory_bytes for name in names)
         return can_hold_model(self.manifest, memory_bytes, self.manifest.max_context_tokens)
 
+    def can_serve_after_drains(self, members: Iterable[str]) -> bool:
+        return self.can_serve(node for node in members if node not in self.draining_names)
+
+    def blocks_drain(self, pipeline: _Pipeline) -> bool:
+        """Whether `pipeline` needs a draining member that the pool as a whole does not need."""
+        return (
+            any(node in self.draining_names for node in pipeline.nodes)
+            and self.can_serve(pipeline.nodes)
+            and not self.can_serve_after_drains(pipeline.nodes)
+            and self.can_serve_after_drains(self.nodes)
+            and any(p is not pipeline and self.can_serve(p.nodes) for p in self.active_pipelines)
+        )
+
     def sum_speeds(self, members: Iterable[str]) -> float:
         """Return the total speed. A briefly absent member counts as a typical node."""
         return sum(self.speeds.get(node, self.median_speed) for node in members)
@@ -130,7 +131,7 @@ class _PoolPlanner:
                 if node in self.nodes or absent_durations_s.get(node, 0.0) < ABSENCE_TIMEOUT_S
             ]
             pipeline.leaving_nodes = [n for n in pipeline.leaving_nodes if n in pipeline.nodes]
-            if pipeline.leaving_nodes and not self.can_serve(pipeline.staying_nodes):
+            if pipeline.leaving_nodes and not self.can_serve_after_drains(pipeline.staying_nodes):
                 pipeline.leaving_nodes = []
 
     def remove_pipelines(
@@ -303,7 +304,9 @@ class _PoolPlanner:
         Until then they serve in the present pipelines, and so do nodes that join.
         """
         for pipeline in self.pipelines.values():
-            if pipeline.is_dissolving and len(self.active_pipelines) < count:
+            if self.blocks_drain(pipeline):
+                pipeline.is_dissolving, pipeline.leaving_nodes = True, []
+            elif pipeline.is_dissolving and len(self.active_pipelines) < count:
                 pipeline.is_dissolving = False
         self.dissolve_pipelines(count)
         leaving = [n for p in self.pipelines.values() for n in p.leaving_nodes if n in self.nodes]
