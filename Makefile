@@ -11,10 +11,15 @@ TEST_WORKER_COUNT ?= $(shell $(PYTHON) -c "import os; \
 	print(min(8, max(1, core_count // 4)))")
 
 # `test,clients` adds the tests of third-party clients and of the dashboard in a browser.
+# It needs Node.js and npm.
 TEST_EXTRAS ?= test
 TEST_STAMP := .venv/.installed-$(TEST_EXTRAS)
 
 export PATH := $(CURDIR)/.tools/bin:$(PATH)
+
+NODE_OPENAI_VERSION := 6.49.0
+NODE_STAMP := .tools/node/.installed-$(NODE_OPENAI_VERSION)
+export NODE_PATH := $(CURDIR)/.tools/node/node_modules
 
 .PHONY: install demo test lint constraints
 
@@ -23,7 +28,7 @@ install: .venv/.installed
 demo: .venv/.installed
 	$(BIN)/layerpool demo
 
-test: $(TEST_STAMP)
+test: $(TEST_STAMP) $(if $(findstring clients,$(TEST_EXTRAS)),$(NODE_STAMP))
 	scripts/install-etcd.sh
 	$(BIN)/pytest --numprocesses $(TEST_WORKER_COUNT) --dist worksteal -ra $(PYTEST_ARGUMENTS)
 
@@ -52,3 +57,10 @@ $(TEST_STAMP): $(BUILD_INPUTS) | $(BIN)/python
 	@echo "Installing layerpool and its test dependencies into .venv"
 	@$(PIP_INSTALL) --editable '.[$(TEST_EXTRAS)]'
 	@touch .venv/.installed $@
+
+$(NODE_STAMP):
+	@echo "Installing the openai package for Node into $(@D)"
+	@mkdir -p $(@D)
+	@npm install --loglevel error --no-audit --no-fund --prefix $(@D) openai@$(NODE_OPENAI_VERSION)
+	@node --eval "require('openai')"
+	@touch $@

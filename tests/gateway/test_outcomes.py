@@ -71,9 +71,11 @@ async def test_cancellation_is_final(gateways, session, is_computed):
 async def test_cancelled_stream_has_no_closing_events(gateways, session):
     response = await start_paused_response(session, gateways[0])
     stream = await response.open_stream(gateways[0])
+    while (delta := await read_event(stream)).get("token_index") != PAUSE_TOKEN_COUNT - 1:
+        pass
     expected = await response.send_cancellation(gateways[1])
     await finish_computation(gateways[0])
-    *_, delta, error = await read_events(stream)
+    [error] = await read_events(stream)
     assert (delta["type"], error["code"]) == ("response.output_text.delta", "cancelled")
     assert error["sequence_number"] == delta["sequence_number"]
     assert await response.get_body(gateways[0]) == expected

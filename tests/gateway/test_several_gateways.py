@@ -1,0 +1,55 @@
+"""Requests and their metrics, with several gateways in one pool."""
+
+import asyncio
+import re
+
+from tests.gateway.conftest import create_session
+from tests.gateway.events import read_event, read_events, read_json
+
+
+async def sum_metric(session, urls, name):
+    total = 0.0
+    for url in urls:
+        async with session.get(f"{url}/metrics") as response:
+            values = re.findall(rf"^layerpool_{name}_total\S* (\S+)", await response.text(), re.M)
+        total += sum(map(float, values))
+    return total
+
+
+async def open_streams(session, urls, token_count):
+    body = {"input": "a", "background": True, "ignore_eos": True, "top_logprobs": 1}
+    body["max_output_tokens"] = token_count
+    response = await read_json(session.post(f"{urls[0]}/v1/responses", json=body))
+    path = f"/v1/responses/{response['id']}"
+    return path, [await session.get(f"{url}{path}?stream=true") for url in urls]
+
+
+async def test_metrics_count_once_and_a_cancellation_ends_every_stream(start_pool):
+    pool = await asyncio.to_thread(start_pool, workers=2, coordinator_count=3)
+    async with create_session(pool.api_key) as session:
+        names = "generation_tokens", "request_success"
+        _, streams = await open_streams(session, pool.urls, 300)
+        first, second, third = await asyncio.gather(*map(read_events, streams))
+        assert first == second == third
+        assert [await sum_metric(session, pool.urls, name) for name in names] == [300, 1]
+
+        path, streams = await open_streams(session, pool.urls[:2], 4000)
+        for stream in streams:
+            while (await read_event(stream)).get("token_index") != 20:
+                pass
+        outcome = await read_json(session.post(f"{pool.urls[2]}{path}/cancel"))
+        for *_, error in await asyncio.gather(*map(read_events, streams)):
+            assert error["code"] == "cancelled"
+            assert error["sequence_number"] - 3 <= outcome["usage"]["output_tokens"]
+        assert await sum_metric(session, pool.urls, "stream_errors") == 1
+
+
+async def test_refusals_by_key_limits_are_counted(gateway, admin_session):
+    body = {"name": "limited", "max_concurrent_requests": 1}
+    key = (await read_json(admin_session.post(f"{gateway.url}/admin/keys", json=body)))["key"]
+    gateway.backend.token_limit = 0
+    async with create_session(key) as session:
+        for status in (200, 429):
+            body = {"input": "a", "background": True}
+            await read_json(session.post(f"{gateway.url}/v1/responses", json=body), status)
+        assert await sum_metric(session, [gateway.url], "admission_rejections") == 1
