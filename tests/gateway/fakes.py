@@ -182,6 +182,9 @@ class FakeBackend:
     def is_isolated(self):
         return False
 
+    def is_leader_unreachable(self):
+        return False
+
     def is_ready(self):
         return self.refusal is None
 

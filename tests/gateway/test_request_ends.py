@@ -15,10 +15,10 @@ from layerpool.gateway.openai.text import OutputDecoder
 from layerpool.gateway.requests.recent_tokens import RecentTokens
 from layerpool.store.interface import StoreUnavailableError
 from tests.gateway.conftest import create_session
-from tests.gateway.events import read_json
+from tests.gateway.events import read_event, read_json
 from tests.gateway.fakes import ByteDetokenizer, wait_until
 from tests.gateway.test_answers import post_body
-from tests.gateway.test_third_party_clients import run_node_script
+from tests.gateway.test_third_party_clients import MESSAGES, run_node_script
 
 
 def encode_request(api_key, content, content_length=None):
@@ -147,3 +147,64 @@ async def test_failed_read_without_a_waiting_resume_is_not_logged(store, monkeyp
     resume = None
     gc.collect()
     assert "the store is down" not in caplog.text
+
+
+async def test_only_a_refusal_has_the_status_that_the_proxy_retries(gateway, session):
+    session.headers["X-Proxy-Retries-503"] = "true"
+    gateway.backend.token_limit, gateway.backend.failure = 1, "no memory"
+    body = await read_json(post_body(session, gateway, prompt="a"), 500)
+    assert body["error"]["code"] == "generation_failed"
+    gateway.backend.refusal = PoolUnavailableError("no worker")
+    await read_json(post_body(session, gateway, prompt="a"), 503)
+
+
+async def test_isolated_gateway_refuses_a_resume_without_tokens(gateway, session):
+    gateway.backend.token_limit = 1
+    async with post_body(session, gateway, prompt="a", stream=True) as stream:
+        chunk = await read_event(stream)
+    gateway.backend.is_leader_unreachable = lambda: True
+    gateway.backend.refusal = PoolUnavailableError("no leader")
+    url = f"{gateway.url}/v1/streams/{chunk['id']}"
+    async with session.get(f"{url}?starting_after=0") as response:
+        assert response.status == 503
+    async with session.get(url) as stream:
+        assert await read_event(stream) == chunk
+
+
+@pytest.fixture
+def litellm(monkeypatch):
+    monkeypatch.setenv("LITELLM_LOCAL_MODEL_COST_MAP", "True")  # otherwise the import downloads it
+    return pytest.importorskip("litellm")
+
+
+async def test_litellm_raises_an_error_after_the_whitespace(start_gateway, api_key, litellm):
+    gateway = await start_gateway(stall_timeout_s=3)
+    gateway.backend.token_limit = 1
+    options = {"api_base": f"{gateway.url}/v1", "api_key": api_key, "max_retries": 0}
+    with pytest.raises(Exception, match="Extra data"):
+        await litellm.atext_completion(
+            model="text-completion-openai/fake", prompt="a", timeout=4, **options
+        )
+
+
+IGNORES_CUT = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="LiteLLM's default transport ignores a cut"
+)
+
+
+@pytest.mark.parametrize("uses_httpx", [True, pytest.param(False, marks=IGNORES_CUT)])
+async def test_litellm_raises_an_error_for_a_cut_stream(
+    gateway, api_key, litellm, monkeypatch, uses_httpx
+):
+    monkeypatch.setattr(litellm, "disable_aiohttp_transport", uses_httpx)
+    gateway.backend.token_limit = 5
+    stream = await litellm.acompletion(
+        "openai/fake", MESSAGES, api_base=f"{gateway.url}/v1", api_key=api_key, stream=True
+    )
+    await anext(stream)
+    stop_task = asyncio.create_task(gateway.stop())
+    try:
+        with pytest.raises(Exception, match="APIConnectionError"):
+            _ = [chunk async for chunk in stream]
+    finally:
+        await stop_task

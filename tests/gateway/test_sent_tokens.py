@@ -6,7 +6,7 @@ import pytest
 
 from layerpool.gateway.requests.request_store import Checkpoint, RequestStore
 from layerpool.protocol.messages import CANCELLATION_REASON
-from tests.gateway.events import read_event, read_events, read_json
+from tests.gateway.events import read_event, read_events
 from tests.gateway.fakes import get_expected_text, wait_until
 from tests.gateway.test_outcomes import PAUSE_TOKEN_COUNT, BackgroundResponse, start_paused_response
 from tests.gateway.test_resume import create_stream, resume_stream, wait_for_checkpoint

@@ -213,10 +213,12 @@ class Coordinator:
         return self._lease.is_valid(self._lease.lease_id) and self._router.is_admitting
 
     def is_isolated(self) -> bool:
+        return self.is_leader_unreachable() or (self._has_peers and self._lease.has_lapsed)
+
+    def is_leader_unreachable(self) -> bool:
         """During a failover no coordinator reaches that leader, so none is isolated by it."""
         is_settled = get_time_s() - self._leaders_changed_s > UNREACHABLE_LEADER_TIMEOUT_S
-        is_cut_off = is_settled and self._router.has_unreachable_leader
-        return self._has_peers and (is_cut_off or self._lease.has_lapsed)
+        return self._has_peers and is_settled and self._router.has_unreachable_leader
 
     async def get_status(self) -> PoolStatus:
         replies = [*await self._peers.collect_statuses(), self._create_status_reply()]

@@ -83,6 +83,9 @@ class PoolBackend(Protocol):
         """Return whether new requests are accepted. Unless the pool is ready, they wait."""
 
     def is_isolated(self) -> bool:
+        """Return whether another coordinator may reach a leader or the store, unlike this one."""
+
+    def is_leader_unreachable(self) -> bool:
         """Return whether a leader is out of reach here, and another coordinator may reach it."""
 
     async def get_status(self) -> PoolStatus: ...

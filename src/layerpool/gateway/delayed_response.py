@@ -26,6 +26,7 @@ MAX_WRITE_BYTES = 2**16  # each write has its own timeout
 
 WRITE_TIMEOUT_S = web.AppKey("write_timeout_s", float)
 
+_PROXY_RETRY_HEADER = "X-Proxy-Retries-503"
 _SDK_HEADER = "X-Stainless-Lang"
 _TIMEOUT_HEADERS = ("X-Stainless-Read-Timeout", "X-Stainless-Timeout")
 
@@ -56,10 +57,17 @@ async def send_json_when_ready(
                     await _write_data(request, response, data)
             except ApiError as error:
                 # A complete body would be taken for an answer; a cut one raises an exception.
-                await _write_data(request, response, encode_json({"error": error.to_json()}))
+                # LiteLLM ignores the cut, so the body is not valid JSON either.
+                await _write_data(
+                    request, response, encode_json({"error": error.to_json()}) + b"\n{"
+                )
                 if request.transport is not None:
                     request.transport.close()
         return response
+    except ApiError as error:
+        if error.status == 503 and _PROXY_RETRY_HEADER in request.headers:
+            raise ApiError(500, error.code, str(error)) from None  # a retry would compute it again
+        raise
     finally:
         task.cancel()
 

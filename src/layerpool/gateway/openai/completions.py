@@ -326,6 +326,7 @@ class CompletionsApi:
             if max(cursors) >= max_tokens:
                 problem = f"is {max(cursors)}, but max_tokens is {max_tokens}"
                 raise ParameterError("starting_after", problem)
+            self._registry.check_resume(choices, cursors)
             return await self._send_stream(request, choices, cursors)
 
     async def _send_stream(

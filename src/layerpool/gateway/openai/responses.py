@@ -174,6 +174,7 @@ class ResponsesApi:
         if generation.record.is_background:
             generation.start_computation()  # the gateway that ran it may have failed
         if is_streamed:
+            self._registry.check_resume([generation], [cursor])
             return await self._send_stream(request, generation, cursor)
         return await self._send_object(request, generation, not generation.record.is_background)
 

@@ -190,6 +190,14 @@ class GenerationRegistry:
                 generation.error = None  # a failed request may be tried again
         return generation
 
+    def check_resume(self, choices: list[Generation], cursors: list[int]) -> None:
+        """Raise a 503 instead of a silent stream, so that a proxy tries another gateway."""
+        has_tokens = any(len(x.token_ids) > i + 1 for x, i in zip(choices, cursors, strict=True))
+        has_ended = all(choice.is_complete or choice.error for choice in choices)
+        is_reachable = self._backend.is_admitting() or not self._backend.is_leader_unreachable()
+        if not (has_tokens or has_ended or is_reachable):
+            raise PoolUnavailableError("this coordinator reaches no leader; resume on another one")
+
     async def delete_response(self, request_id: str, key: ApiKey) -> None:
         """Stop a response of `key` and remove it from the store, also after a model change."""
         is_valid_id = _ID_PATTERN.fullmatch(request_id)
