@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import shutil
+import sys
 
 import pytest
 
@@ -11,11 +12,18 @@ from layerpool.coordinator.etcd.process import _OPTIONS
 from layerpool.coordinator.node import retry_until_available
 from layerpool.store.interface import StoreUnavailableError
 from tests.coordinator.cluster import TIMEOUT_S, wait_until
+from tests.coordinator.command_pool import CommandPool
 from tests.coordinator.local_node import LocalNode, list_files_containing
 
 QUOTA_MB = 20
 KEYS = [f"large/{index}" for index in range(QUOTA_MB + 4)]
 VALUE = bytes(10**6)
+MAIN_SCRIPT = f"""
+from layerpool.cli.main import main
+from layerpool.coordinator.etcd.process import _OPTIONS
+_OPTIONS["quota-backend-bytes"] = {QUOTA_MB * 10**6}
+main()
+"""
 
 
 @pytest.fixture
@@ -34,6 +42,28 @@ def has_space(store, size_bytes):
         assert "the store is full" in str(error)
         return False
     return True
+
+
+def test_large_requests_cannot_fill_the_store(local, tmp_path):
+    tool = {"type": "function", "name": "f", "description": "x" * 10**6, "parameters": {}}
+    small_body = {"input": "Hi", "max_output_tokens": 1}
+    large_body = small_body | {"tools": [tool], "tool_choice": "none"}
+    shutil.rmtree(local.directory)
+    with CommandPool(tmp_path, (sys.executable, "-c", MAIN_SCRIPT)) as pool:
+        sizes = ("--layer-count", 4, "--layer-weight-bytes", 4096)
+        pool.run_command("model", "create", tmp_path / "model", *sizes)
+        pool.start_coordinator(0, tmp_path / "model", "--replicated")
+        pool.wait_for_log("c0", "Serving at")
+        access = pool.read_access()
+        pool.start_worker("desk", "--name", "desk", "--join", access["worker_token"])
+        pool.wait_for_status(access["admin_key"])
+        for _ in range(QUOTA_MB):
+            with pool.open_request("/v1/responses", access["api_key"], large_body) as response:
+                content = response.read()
+            if response.status != 200:
+                break
+        assert response.status == 503 and b"the store is full" in content
+        pool.send_request("/admin/keys", access["admin_key"], {"name": "user"})
 
 
 async def test_store_recovers_from_above_its_quota(local, monkeypatch):

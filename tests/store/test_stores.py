@@ -62,7 +62,9 @@ async def test_commits_are_atomic_and_conditional(store):
     pages = [page async for page in store.read_pages()]
     assert len(pages) > 1
     assert len(await store.get_prefix("", 258)) == 258
-    assert [key for page in pages for key in page] == list(await store.get_prefix(""))
+    entries = await store.get_prefix("")
+    expected_keys = sorted(entries, key=lambda key: entries[key].revision)
+    assert [key for page in pages for key in page] == expected_keys
     with pytest.raises(ValueError, match="129 operations"):
         await store.commit(puts, ["b"])
 
@@ -180,6 +182,24 @@ async def test_etcd_log_tolerates_a_torn_tail_but_not_corruption(cluster):
     path.write_bytes(content.replace(b"valuevalue", b"valuevalve", 1))
     with pytest.raises(CorruptLogError, match="invalid record"):
         read_log_position(directory)
+
+
+async def test_write_to_another_etcd_cluster_is_not_acknowledged(monkeypatch):
+    first_url, second_url = "http://127.0.0.1:1", "http://127.0.0.1:2"
+    cluster_ids = {first_url: "1", second_url: "2"}
+
+    async def post(self, endpoint, *arguments):
+        if endpoint not in cluster_ids:
+            raise EtcdError("connection refused")
+        return {"header": {"cluster_id": cluster_ids[endpoint]}}
+
+    monkeypatch.setattr(EtcdClient, "post", post)
+    store = EtcdStore(create_external_client([first_url, second_url], None, None, None), "test")
+    await store.grant_lease(3)
+    del cluster_ids[first_url]
+    with pytest.raises(LayerpoolError, match="is in etcd cluster 2, not in 1"):
+        await store.grant_lease(3)
+    await store.close()
 
 
 @pytest.mark.parametrize("endpoint", ["http://192.0.2.1:2379", "127.0.0.1:2379", "https://"])

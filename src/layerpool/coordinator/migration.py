@@ -12,6 +12,7 @@ from pathlib import Path
 
 from layerpool.coordinator.policy import POLICY_KEY
 from layerpool.errors import LayerpoolError
+from layerpool.gateway.requests.expiry import MARK_PREFIX
 from layerpool.store.etcd import EtcdStore
 from layerpool.store.interface import Page, Store
 from layerpool.store.sqlite import SqliteStore
@@ -35,7 +36,9 @@ async def copy_entries(pages: AsyncIterator[Page], target: Store) -> None:
     async for page in pages:
         for key, value in page.items():
             size_bytes += len(value or b"")
-            if batch and (len(batch) == MAX_BATCH_OPERATION_COUNT or size_bytes > MAX_BATCH_BYTES):
+            is_full = len(batch) == MAX_BATCH_OPERATION_COUNT or size_bytes > MAX_BATCH_BYTES
+            # A request's age is the number of expiry marks that have a higher revision.
+            if batch and (is_full or key.startswith(MARK_PREFIX)):
                 await commit_batch(batch)
                 batch, size_bytes = {}, len(value or b"")
             (policy if key == POLICY_KEY else batch)[key] = value
@@ -48,13 +51,13 @@ async def copy_to_etcd(source: SqliteStore, source_path: Path, target: EtcdStore
     source_digests = await _compute_digests(source.read_pages())
     target_digests = await _compute_digests(target.read_pages())
 
-    async def read_differences() -> AsyncIterator[Page]:
+    async def read_replacement_pages() -> AsyncIterator[Page]:
         yield dict.fromkeys(target_digests.keys() - source_digests.keys())
         async for page in source.read_pages():
-            yield {k: v for k, v in page.items() if source_digests[k] != target_digests.get(k)}
+            yield page
 
     if POLICY_KEY not in target_digests:
-        await copy_entries(read_differences(), target)
+        await copy_entries(read_replacement_pages(), target)
         target_digests = await _compute_digests(target.read_pages())
     if target_digests != source_digests:
         raise LayerpoolError(

@@ -98,7 +98,7 @@ class EtcdStore:
         return entries
 
     async def read_pages(self) -> AsyncIterator[Page]:
-        """Yield pages whose sum has all values without a lease, as of one revision.
+        """Yield all values without a lease, as of one revision, in the order of their writes.
 
         If etcd compacts that revision, the next pass yields the differences to a later one.
         """
@@ -110,6 +110,7 @@ class EtcdStore:
                     yield dict.fromkeys(deleted_keys)
                     copied = {key: copied[key] for key in copied if key in current}
                 keys = [key for key in current if copied.get(key) != current[key]]
+                keys.sort(key=current.__getitem__)
                 for start in range(0, len(keys), COPY_BATCH_KEY_COUNT):
                     batch = keys[start : start + COPY_BATCH_KEY_COUNT]
                     entries = await self._read_keys(batch, revision)

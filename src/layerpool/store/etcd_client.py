@@ -169,6 +169,30 @@ class EtcdClient:
         raise StoreUnavailableError(f"etcd did not answer within {CALL_TIMEOUT_S} s: {causes}")
 
 
+class _SingleClusterClient(EtcdClient):
+    """Accepts responses only from the cluster that answered first."""
+
+    _cluster_id: str | None = None
+
+    async def post(
+        self,
+        endpoint: str,
+        path: str,
+        body: Json,
+        timeout_s: float = CALL_TIMEOUT_S,
+        requires_leader: bool = True,
+    ) -> Json:
+        response = await super().post(endpoint, path, body, timeout_s, requires_leader)
+        cluster_id = response.get("result", response).get("header", {}).get("cluster_id")
+        self._cluster_id = self._cluster_id or cluster_id
+        if cluster_id not in (None, self._cluster_id):
+            raise EtcdError(
+                f"{endpoint} is in etcd cluster {cluster_id}, not in {self._cluster_id}; correct "
+                "--etcd-endpoints, or restart the coordinator if the cluster was replaced"
+            )
+        return response
+
+
 def create_external_client(
     endpoints: Sequence[str],
     authority_path: str | None,
@@ -190,7 +214,7 @@ def create_external_client(
             f"cannot load --etcd-authority, --etcd-certificate or --etcd-key: {error}"
         ) from error
     urls = [endpoint.rstrip("/") for endpoint in endpoints]
-    return EtcdClient(lambda: urls, context)
+    return _SingleClusterClient(lambda: urls, context)
 
 
 def _is_secure_endpoint(endpoint: str) -> bool:

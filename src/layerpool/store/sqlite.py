@@ -9,7 +9,6 @@ import logging
 import os
 import shutil
 import sqlite3
-import sys
 import time
 import zlib
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
@@ -23,13 +22,11 @@ from layerpool.store.capacity import MEASUREMENT_INTERVAL_S, StoreCapacity
 from layerpool.store.interface import Entry, Page, StoreUnavailableError
 from layerpool.store.validation import (
     EMPTY_MAPPING,
-    MAX_OPERATION_COUNT,
     get_prefix_end,
     validate_commit,
 )
 
 SCHEMA_VERSION = 2
-MAX_PAGE_BYTES = 2**22
 MAX_COPY_ATTEMPT_COUNT = 5
 WAL_HEADER_BYTES = 32
 OPERATION_TIMEOUT_S = 5.0
@@ -123,11 +120,13 @@ class SqliteStore:
         return await self._read_range(prefix.encode(), get_prefix_end(prefix), limit)
 
     async def read_pages(self) -> AsyncIterator[Page]:
-        """Yield all values. The pages are consistent only if there are no concurrent commits."""
-        start, end = b"", get_prefix_end("")
-        while page := await self._read_range(start, end, MAX_OPERATION_COUNT, MAX_PAGE_BYTES):
-            yield {key: entry.value for key, entry in page.items()}
-            start = next(reversed(page)).encode() + b"\0"
+        """Yield all values in the order of their writes. There must be no concurrent commits."""
+        query = "SELECT key FROM entries ORDER BY revision, key"
+        rows = await self._run_without_timeout(
+            lambda: self._connection.execute(query).fetchall(), "failed"
+        )
+        for (key,) in rows:
+            yield {k: e.value for k, e in (await self._read_range(key, key + b"\0", 1)).items()}
 
     async def write_snapshot(self, path: Path) -> None:
         """Copy the store to a new file, in steps between which other operations proceed."""
@@ -227,32 +226,23 @@ class SqliteStore:
         await asyncio.wrap_future(self._executor.submit(self._connection.close))
         self._executor.shutdown()
 
-    async def _run_without_timeout(self, function: Callable[[], object], failure: str) -> None:
+    async def _run_without_timeout(self, function: Callable[[], T], failure: str) -> T:
         try:
-            await asyncio.wrap_future(self._executor.submit(function))
+            return await asyncio.wrap_future(self._executor.submit(function))
         except sqlite3.Error as error:
             message = f"store {self._path} {failure}: {_describe_error(error)}"
             raise LayerpoolError(message) from error
 
-    async def _read_range(
-        self, start: bytes, end: bytes, limit: int, max_bytes: int = sys.maxsize
-    ) -> dict[str, Entry]:
-        """Stop after the entry that reaches `max_bytes`."""
-
+    async def _read_range(self, start: bytes, end: bytes, limit: int) -> dict[str, Entry]:
         def read_entries() -> dict[str, Entry]:
-            cursor = self._connection.execute(
+            rows = self._connection.execute(
                 "SELECT key, value, revision, checksum FROM entries "
                 "WHERE key >= ? AND key < ? ORDER BY key LIMIT ?",
                 (start, end, limit or -1),
-            )
-            entries, size_bytes = {}, 0
-            with contextlib.closing(cursor):
-                for key, value, revision, checksum in cursor:
-                    _check_row(key, value, revision, checksum)
-                    entries[key.decode()] = Entry(value, revision)
-                    if (size_bytes := size_bytes + len(value)) >= max_bytes:
-                        break
-            return entries
+            ).fetchall()
+            for row in rows:
+                _check_row(*row)
+            return {key.decode(): Entry(value, revision) for key, value, revision, _ in rows}
 
         return await self._submit_operation(read_entries, is_write=False)
 

@@ -16,7 +16,14 @@ from pathlib import Path
 from layerpool.coordinator.etcd.member import EtcdMember
 from layerpool.desktop.disk import DiskError, check_directory
 from layerpool.store.capacity import MAX_QUOTA_BYTES
-from layerpool.store.etcd_client import CALL_TIMEOUT_S, EtcdClient, EtcdError, Json, encode_base64
+from layerpool.store.etcd_client import (
+    CALL_TIMEOUT_S,
+    WRITE_HEDGE_DELAYS_S,
+    EtcdClient,
+    EtcdError,
+    Json,
+    encode_base64,
+)
 from layerpool.store.interface import Store, StoreUnavailableError
 from layerpool.transport.tasks import run_concurrently
 
@@ -195,7 +202,10 @@ class EtcdMaintenance:
 
     async def _append_entry(self, size_bytes: int) -> None:
         """Delete an absent key, which changes only the WAL."""
-        await self._post("kv/deleterange", {"key": encode_base64(b"\x01" * (size_bytes + 1))})
+        request = {"key": encode_base64(b"\x01" * (size_bytes + 1))}
+        await self._client.run_attempts(  # a change of the leader drops proposals
+            lambda _: self._post("kv/deleterange", request), WRITE_HEDGE_DELAYS_S
+        )
 
     async def _post(self, path: str, body: Json, timeout_s: float = CALL_TIMEOUT_S) -> Json:
         return await self._client.post(self._url, path, body, timeout_s)
