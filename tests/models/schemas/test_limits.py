@@ -69,9 +69,10 @@ def test_long_string_resumes_with_the_same_masks(pattern, fuel, monkeypatch):
 
 
 @pytest.mark.parametrize("pattern", [r"\S", r"^(\S+\s*){1,200}$"])
-def test_sequence_at_the_limits_resumes_at_every_index(pattern, monkeypatch):
+@pytest.mark.parametrize("state_count", [1000, 250_000])
+def test_sequence_at_the_limits_resumes_at_every_index(pattern, state_count, monkeypatch):
     """The fuel is the least with which the uninterrupted sequence completes."""
-    monkeypatch.setattr(json_grammar, "MAX_MASK_STATE_COUNT", 1000)
+    monkeypatch.setattr(json_grammar, "MAX_MASK_STATE_COUNT", state_count)
     schema, token_ids = STRING | {"pattern": pattern, "maxLength": 400}, create_string_ids(25)
     masks = None
     for exponent in range(40):
@@ -156,6 +157,16 @@ def test_grammar_masks_only_invalid_answers(schema, valid_texts, invalid_texts):
 )
 def test_only_ascii_forms_words(pattern, text, is_valid):
     assert (classify_answer(STRING | {"pattern": pattern}, json.dumps(text)) == "stop") == is_valid
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="jsonschema-rs refuses it")
+def test_punycode_prefix_has_any_case():
+    assert classify_answer({"format": "hostname"}, '"Xn--bcher-kva.example"') == "stop"
+
+
+@pytest.mark.xfail(strict=True, raises=GrammarError, reason="annotations are removed first")
+def test_reference_into_an_annotation_resolves():
+    assert classify_answer({"examples": [STRING], "$ref": "#/examples/0"}, '"a"') == "stop"
 
 
 def test_grammar_of_release_0_3_0_keeps_its_masks():
