@@ -93,6 +93,18 @@ async def test_stream_completes_a_cancellation_that_only_its_leader_received(gat
     assert (await response.get_body(gateway))["usage"]["output_tokens"] == 3
 
 
+async def test_cancellation_is_refused_without_an_oversized_checkpoint(
+    start_gateway, session, monkeypatch
+):
+    first, second = await start_gateway(), await start_gateway()
+    first.backend.token_limit, first.backend.tokens_per_step = 0, 1500
+    stream, response = await open_background_stream(session, first)
+    monkeypatch.setattr("layerpool.store.validation.MAX_COMMIT_BYTES", 1000)
+    first.backend.token_limit = 1500
+    await read_deltas(stream, 1500)
+    assert (await response.send_cancellation(second, 400))["error"]["code"] == "request_too_large"
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="neither the store nor the leader has the tokens"
 )

@@ -11,7 +11,7 @@ import contextlib
 import math
 
 from layerpool.environment import get_time_s
-from layerpool.gateway.http import ApiError
+from layerpool.gateway.http import ApiError, ParameterError
 from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.requests.generation import Generation
 from layerpool.gateway.requests.request_store import RequestStore
@@ -91,6 +91,9 @@ class BackgroundResponses:
                 generation.restore_checkpoint(progress)
                 sent_revision = progress.sent_revision
             proposal = generation.propose_outcome()
+            if proposal.is_cancelled and len(proposal.token_ids) < generation.sent_token_count:
+                problem = f"the state store cannot hold {generation.sent_token_count} sent tokens"
+                raise ParameterError("max_output_tokens", problem, "request_too_large")
             outcome = await self._requests.propose_outcome(request_id, proposal, sent_revision)
             if outcome is None:  # another gateway has sent further tokens
                 await self._requests.block_sent_tokens(request_id)
