@@ -127,3 +127,11 @@ def test_repeated_run_has_the_cached_token_count(token_count):
     leader.run_until(lambda: len(leader.runs) == token_count)
     leader.attach_reader(0, second)
     assert leader.runs[0].cached_token_count == leader.runs[-1].cached_token_count == 64
+
+
+def test_restarted_sequence_keeps_the_priority_of_a_resume():
+    leader = Leader()
+    leader.attach_reader(30)
+    leader.detach_readers()
+    leader.attach_reader(0)
+    assert leader.scheduler.sequences["a"].is_replay

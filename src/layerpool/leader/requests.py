@@ -78,6 +78,7 @@ class RequestTable:
                 self._scheduler.discard_request(now_s, request_id)
                 self._finished_times_s.pop(request_id, None)
                 output = output[:end_index]
+                request = msgspec.structs.replace(request, is_resumed=True)
         if not request.is_finished(output, self._end_token_ids):
             output = self._scheduler.attach_request(now_s, request, output).output_token_ids
         delivery.output, delivery.detached_token_count = output, None
