@@ -68,7 +68,7 @@ class Cluster:
     def format_logs(self):
         return "\n".join(f"--- c{index}\n{self.read_log(index)}" for index in self.processes)
 
-    def start_node(self, index, **fields):
+    def start_node(self, index, kill_step_count=0, **fields):
         config = {
             "name": f"c{index}",
             "data_directory": str(self.get_directory(index)),
@@ -79,7 +79,7 @@ class Cluster:
             **fields,
         }
         script = Path(__file__).with_name("node_process.py")
-        arguments = map(msgspec.json.encode, (config, self.etcd_options))
+        arguments = map(msgspec.json.encode, (config, self.etcd_options, kill_step_count))
         with (self.directory / f"c{index}.log").open("w") as log:
             self.processes[index] = subprocess.Popen(
                 [sys.executable, script, *arguments], stdout=log, stderr=log

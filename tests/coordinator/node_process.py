@@ -1,7 +1,11 @@
 """Runs a coordinator's store, enrollment port and etcd member, without a model or a gateway."""
 
 import asyncio
+import itertools
 import logging
+import os
+import re
+import signal
 import sys
 
 import msgspec
@@ -10,6 +14,22 @@ from layerpool.coordinator.config import CoordinatorConfig
 from layerpool.coordinator.etcd.process import _OPTIONS
 from layerpool.coordinator.node import open_node
 from layerpool.coordinator.policy import ModelIdentity
+
+
+def schedule_kill(step_count):
+    """Kill this process after `step_count` renames of the member's directory and files."""
+    step_numbers = itertools.count(1)
+
+    def wrap_function(function):
+        def rename_and_count(source, target):
+            function(source, target)
+            is_step = re.fullmatch(r"(etcd|history)(?!.*\.pem).*", os.path.basename(target))
+            if is_step and next(step_numbers) == step_count:
+                os.kill(os.getpid(), signal.SIGKILL)
+
+        return rename_and_count
+
+    os.rename, os.replace = wrap_function(os.rename), wrap_function(os.replace)
 
 
 async def run_node(config):
@@ -22,4 +42,5 @@ async def run_node(config):
 if __name__ == "__main__":
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     _OPTIONS.update(msgspec.json.decode(sys.argv[2]))
+    schedule_kill(int(sys.argv[3]))
     asyncio.run(run_node(msgspec.json.decode(sys.argv[1], type=CoordinatorConfig)))

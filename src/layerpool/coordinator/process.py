@@ -134,6 +134,7 @@ async def _serve_model(
         node.member.is_voting if node.member else None,
         lambda: read_lease_condition(node.store, model),
         lambda: node.policies.current.coordinators.values() if node.policies.current else (),
+        node.rollback_detector,
     )
     api_keys = ApiKeys(node.store)
     coordinator.is_key_revoked = api_keys.is_revoked

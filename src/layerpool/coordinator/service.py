@@ -27,7 +27,7 @@ from layerpool.coordinator.peers import PeerLinks
 from layerpool.coordinator.risks import add_risks
 from layerpool.coordinator.samplers.pool import SamplerPool
 from layerpool.coordinator.search_budget import SearchBudget
-from layerpool.coordinator.workers import WorkerRegistry, WorkerSession
+from layerpool.coordinator.workers import SignedPeerLists, WorkerRegistry, WorkerSession
 from layerpool.environment import get_time_s
 from layerpool.errors import (
     NodeConnectedError,
@@ -95,6 +95,7 @@ class Coordinator:
         is_voting: Callable[[], bool] | None = None,
         read_lease_condition: LeaseCondition | None = None,
         list_enrolled_addresses: Callable[[], Iterable[Address]] = tuple,
+        peer_lists: SignedPeerLists | None = None,
     ) -> None:
         """`is_voting` is for a coordinator that runs a member of the store."""
         self.is_key_revoked: Callable[[str], bool] = lambda api_key_id: False
@@ -121,6 +122,7 @@ class Coordinator:
             self._handle_disconnect,
             self._directory.record_incompatibility,
             lambda: self._lease.is_valid(self._lease.lease_id),
+            peer_lists,
         )
         self._monitor = PoolMonitor(
             model.manifest,

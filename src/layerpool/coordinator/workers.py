@@ -6,6 +6,7 @@ import logging
 import math
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
+from typing import Protocol
 
 from msgspec.structs import replace
 
@@ -68,6 +69,12 @@ class WorkerSession:
             self.connection.send(ReportInterval(interval_s))
 
 
+class SignedPeerLists(Protocol):
+    def sign_peer_list(self) -> bytes: ...
+
+    def merge_signed_peer_list(self, signed_list: bytes) -> bool: ...
+
+
 class WorkerRegistry:
     def __init__(
         self,
@@ -76,6 +83,7 @@ class WorkerRegistry:
         on_disconnect: Callable[[WorkerSession], None],
         on_incompatibility: Callable[[str, str], None],
         has_lease: Callable[[], bool],
+        peer_lists: SignedPeerLists | None = None,
     ) -> None:
         self.sessions: dict[str, WorkerSession] = {}
         self._manifest = manifest
@@ -83,6 +91,7 @@ class WorkerRegistry:
         self._on_disconnect = on_disconnect
         self._on_incompatibility = on_incompatibility
         self._has_lease = has_lease
+        self._peer_lists = peer_lists
         self._coordinator_list = CoordinatorList([])
 
     def count_responsive_sessions(self) -> int:
@@ -92,6 +101,9 @@ class WorkerRegistry:
     def announce_coordinators(self, addresses: Collection[Address]) -> None:
         if not set(addresses) <= set(self._coordinator_list.addresses):
             self._broadcast_list(replace(self._coordinator_list, addresses=sorted(addresses)))
+        signed_list = self._peer_lists.sign_peer_list() if self._peer_lists else b""
+        if signed_list != self._coordinator_list.signed_peer_list:
+            self._broadcast_list(replace(self._coordinator_list, signed_peer_list=signed_list))
 
     def announce_revoked_certificates(self, certificates: RevokedCertificates) -> None:
         if certificates != self._coordinator_list.revoked_certificates:
@@ -165,6 +177,10 @@ class WorkerRegistry:
 
     def _validate_registration(self, connection: Connection, registration: Registration) -> None:
         name = connection.peer.name
+        if self._peer_lists and self._peer_lists.merge_signed_peer_list(
+            registration.signed_peer_list
+        ):
+            raise PeerRefusedError("this coordinator's disk is old; it waits for the others")
         if reason := self._find_incompatibility(name, registration):
             self._on_incompatibility(name, reason)
             raise PeerRefusedError(reason)

@@ -106,6 +106,7 @@ class RevokedCertificates(Record, frozen=True):
 class CoordinatorList(Message, frozen=True):
     addresses: list[Address]
     revoked_certificates: RevokedCertificates = RevokedCertificates()
+    signed_peer_list: bytes = b""  # a worker keeps the last one that is not empty
 
 
 class TrustedCache(Record, frozen=True):
@@ -239,6 +240,7 @@ class Registration(Message, frozen=True):
     model_digest: str
     known_answer: str
     error: str = ""  # why it cannot run the model; it then exits
+    signed_peer_list: bytes = b""  # shows a coordinator that its disk was rolled back
 
 
 class PeerTestResult(Message, frozen=True):

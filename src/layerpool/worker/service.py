@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import logging
 
+from layerpool.desktop.state_files import read_state
 from layerpool.environment import get_random
 from layerpool.errors import LayerpoolError, ModelChangedError
 from layerpool.models.interface import Backend, ByteArray, Model, ModelManifest
@@ -44,6 +45,7 @@ RECONNECT_DELAY_S = 0.4
 REFUSED_RECONNECT_DELAY_S = 2.0
 LOCATE_TIMEOUT_S = 2.0
 ADDRESS_FILE_NAME = "coordinators.v1.json"
+PEER_LIST_FILE_NAME = "signed-peer-list.v1.json"
 
 logger = logging.getLogger(__name__)
 
@@ -79,6 +81,13 @@ class Worker:
         self._port = 0
         self._addresses = dict.fromkeys(settings.coordinator_addresses)
         self._saved_addresses: list[Address] = []
+        self._signed_peer_list = b""
+        try:
+            self._signed_peer_list = read_state(
+                settings.data_directory / PEER_LIST_FILE_NAME, bytes
+            )
+        except LayerpoolError as error:
+            logger.warning("ignoring the saved peer list: %s", error)
         self._connections: dict[int, Connection] = {}  # by the coordinator's incarnation
         self._registered_incarnations: dict[int, FollowerSchedule] = {}
         self._revoked_certificates: dict[str, RevokedCertificates] = {}  # by coordinator name
@@ -162,6 +171,15 @@ class Worker:
         except LayerpoolError as error:
             logger.warning("cannot save the coordinator addresses: %s", error)
 
+    def _save_peer_list(self, signed_list: bytes) -> None:
+        if signed_list not in (b"", self._signed_peer_list):
+            self._signed_peer_list = signed_list
+            path = self._settings.data_directory / PEER_LIST_FILE_NAME
+            try:
+                self._host.write_state(path, signed_list)
+            except LayerpoolError as error:
+                logger.warning("cannot save the peer list: %s", error)
+
     async def _maintain_connection(self, address: Address) -> None:
         last_error = ""
         while True:
@@ -197,7 +215,13 @@ class Worker:
                         await connection.receive()  # the refusal: the coordinator has the cause
                     raise
             connection.send(
-                Registration(address, is_origin, self._model_digest, self._known_answer)
+                Registration(
+                    address,
+                    is_origin,
+                    self._model_digest,
+                    self._known_answer,
+                    signed_peer_list=self._signed_peer_list,
+                )
             )
             self._registered_incarnations[connection.peer_incarnation] = FollowerSchedule()
             logger.info("connected to coordinator %r as %s", connection.peer.name, address)
@@ -247,6 +271,7 @@ class Worker:
         elif isinstance(message, CoordinatorList):
             self._update_revoked_certificates(connection.peer.name, message.revoked_certificates)
             self._save_addresses(message.addresses)
+            self._save_peer_list(message.signed_peer_list)
         elif isinstance(message, WeightSources):
             self._weight_sources.put_nowait(message)
         elif isinstance(message, ReportInterval):

@@ -65,6 +65,7 @@ PEER_POLL_INTERVAL_S = 1.0
 CHECK_INTERVAL_S = 0.5
 QUORUM_LOSS_TIMEOUT_S = 2.0  # several elections
 ORPHAN_LEARNER_TIMEOUT_S = 3.0
+FAILING_MEMBER_TIMEOUT_S = 10.0
 
 logger = logging.getLogger(__name__)
 
@@ -98,6 +99,7 @@ class EtcdMember:
         self._inspection = Inspection()  # of the data at the latest stop, until it is replaced
         self._stop_id: str | None = None
         self._failure_count = 0
+        self._failure_times_s: dict[str, float] = {}  # by peer: since when it has not been ready
         self._has_refused_snapshot = False
         # Set while this member runs a recovery that a restart would undo.
         self._uncommitted_lost_ids: frozenset[str] | None = None
@@ -223,6 +225,7 @@ class EtcdMember:
             await self._create_cluster()
             return
         self._stop_id = secrets.token_hex(8)
+        self._failure_times_s = {}
         previous_reports = None
         try:
             while True:
@@ -233,6 +236,7 @@ class EtcdMember:
                         return
                     await asyncio.sleep(CHECK_INTERVAL_S)
                     continue
+                reports = self._exclude_failing_members(reports)
                 reports[self._name] = self._create_report()
                 if self._has_all_reports(reports) and all(r.stop_id for r in reports.values()):
                     # Two equal polls prove that all members were stopped at one instant.
@@ -261,6 +265,28 @@ class EtcdMember:
             )
         elif file.is_new_cluster and file.cluster is not None and copy is not None:
             file.is_new_cluster = False  # releases before 0.4.0 accepted writes in this state
+
+    def _exclude_failing_members(self, reports: dict[str, MemberReport]) -> dict[str, MemberReport]:
+        """A coordinator with a failed or hanging disk answers, but cannot take part."""
+        now_s = time.monotonic()
+        self._failure_times_s = {
+            name: self._failure_times_s.get(name, now_s)
+            for name, report in reports.items()
+            if report.failure_count or not report.stop_id
+        }
+        failing_names = {
+            name
+            for name, time_s in self._failure_times_s.items()
+            if now_s - time_s > FAILING_MEMBER_TIMEOUT_S
+        }
+        lost_names = {
+            n for n in failing_names if self._peer_list.is_declared_lost(reports[n].entry)
+        }
+        if names := ", ".join(sorted(failing_names - lost_names)):
+            self._log_warning(
+                f"etcd has no quorum; waiting for coordinators: {names}, whose logs give the cause"
+            )
+        return {name: report for name, report in reports.items() if name not in lost_names}
 
     def _has_all_reports(self, reports: dict[str, MemberReport]) -> bool:
         if missing_names := self._peer_list.get_missing_names(reports):

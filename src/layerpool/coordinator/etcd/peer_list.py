@@ -125,20 +125,21 @@ class PeerList:
 
     def get_missing_names(self, reported_names: Collection[str]) -> set[str]:
         """Return the coordinators for which a recovery must wait."""
-        missing_names = set()
-        for peer in self.get_peers():
-            name, _, certificate_id = peer.identity
-            if name in reported_names:
-                continue
-            if name not in self._option_names:
-                missing_names.add(name)
-            elif name in self.file.used_lost_names and certificate_id not in self.file.lost_ids:
-                missing_names.add(name)
-                self.warnings.log_warning(
-                    f"ignoring --lost-coordinator {name}, which has been a member since that "
-                    "option was passed; if it is lost again, restart once without the option first"
-                )
-        return missing_names
+        absent_peers = (
+            peer for peer in self.get_peers() if peer.identity.name not in reported_names
+        )
+        return {peer.identity.name for peer in absent_peers if not self.is_declared_lost(peer)}
+
+    def is_declared_lost(self, peer: PeerEntry) -> bool:
+        """Whether --lost-coordinator lets a recovery proceed without `peer`."""
+        name, _, certificate_id = peer.identity
+        if name in self.file.used_lost_names and certificate_id not in self.file.lost_ids:
+            self.warnings.log_warning(
+                f"ignoring --lost-coordinator {name}, which has been a member since that option "
+                "was passed; if it is lost again, restart once without the option first"
+            )
+            return False
+        return name in self._option_names
 
     async def expire_lost_option(self) -> None:
         """From now on, --lost-coordinator applies only to those that are in `file.lost_ids`."""

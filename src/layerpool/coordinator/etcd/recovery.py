@@ -149,18 +149,22 @@ def select_source(reports: Mapping[str, MemberReport]) -> str | None:
                 return False
         return is_log_superseded(name, copy, source.history)
 
-    def is_abandoned(name: str, other_name: str) -> bool:
-        """Whether `other_name` has recovered without `name`, and not also the reverse."""
-        shared_clusters = copies[other_name].history.list_clusters()
-        return reports[name].entry.identity.certificate_id in reports[other_name].lost_ids and all(
-            cluster in shared_clusters or other_name in cluster.participants
-            for cluster in copies[name].history.list_clusters()
-        )
+    def get_opposed_names(source_name: str) -> set[str]:
+        """Return the enrolled members whose copies that of `source_name` does not cover."""
+        names = reports[source_name].get_enrolled_names() & copies.keys()
+        return {name for name in names if not is_covered(name, source_name)}
 
-    def has_majority(source_name: str) -> bool:
-        enrolled_names = reports[source_name].get_enrolled_names()
-        opposed_names = {name for name in copies if not is_covered(name, source_name)}
-        return is_majority(enrolled_names - opposed_names, enrolled_names)
+    def is_abandoned(name: str, other_name: str) -> bool:
+        """Whether `other_name` has recovered without `name`, and nothing contradicts that."""
+        is_ancestor = copies[name].history.cluster in copies[other_name].history.list_clusters()
+        is_lost = reports[name].entry.identity.certificate_id in reports[other_name].lost_ids
+        return is_lost and is_ancestor and not get_opposed_names(other_name)
+
+    def is_viable(source_name: str) -> bool:
+        """No majority outvotes a history that the operator has chosen with --lost-coordinator."""
+        names = reports[source_name].get_enrolled_names()
+        has_majority = is_majority(names - get_opposed_names(source_name), names)
+        return has_majority or bool(reports[source_name].lost_ids)
 
     def get_preference(name: str) -> tuple[int, list[int], str]:
         report = reports[name]
@@ -176,7 +180,7 @@ def select_source(reports: Mapping[str, MemberReport]) -> str | None:
         for name in newest_names
         if not any(is_abandoned(name, other) for other in newest_names)
     ]
-    for names in (newest_names, current_names, list(filter(has_majority, current_names))):
+    for names in (newest_names, current_names, list(filter(is_viable, current_names))):
         if names and all(is_covered(name, other) for name in names for other in names):
             return max(names, key=get_preference)
     return None

@@ -1,0 +1,153 @@
+"""Second faults during and after a recovery or a join, on real etcd members."""
+
+import contextlib
+
+import pytest
+
+from layerpool.coordinator.access import CreateToken, RevokeNode
+from layerpool.coordinator.backup import restore_backup, write_backup
+from layerpool.coordinator.commands import call_local_coordinator
+from layerpool.coordinator.etcd.process import find_etcd_binary
+from layerpool.security.rpc import CoordinatorUnavailableError
+from tests.coordinator.cluster import flip_database_bit, wait_until
+from tests.coordinator.test_etcd_version import write_script
+
+
+async def write_through_node(cluster, index):
+    """Return whether the coordinator's own store client acknowledges a write."""
+    try:
+        await call_local_coordinator(cluster.get_directory(index), CreateToken("worker", "x"), str)
+    except CoordinatorUnavailableError:
+        return False
+    return True
+
+
+@contextlib.contextmanager
+def wrap_learner(tmp_path, command):
+    """Nodes that start in the block run the shell `command` before etcd starts as a learner."""
+    script = f'[ "$ETCD_INITIAL_CLUSTER_STATE" = existing ] && {{ {command}; }}\n'
+    write_script(tmp_path / "etcd-wrapper", f'{script}exec {find_etcd_binary()} "$@"')
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("LAYERPOOL_ETCD", str(tmp_path / "etcd-wrapper"))
+        yield
+
+
+async def commit_on_all_members(cluster, entries):
+    await cluster.store.commit(entries)
+    for index in cluster.processes:
+        client = cluster.create_client([index])
+        await client.call("kv/range", {"key": "AA=="})
+        await client.call("maintenance/hash", {})  # flushes the database
+
+
+async def test_source_of_a_recovery_acknowledges_nothing_alone(cluster, tmp_path):
+    await cluster.create_pool(3)
+    cluster.kill_nodes(0, 1, 2)
+    with wrap_learner(tmp_path, f"[ -e {tmp_path}/allowed ] || exit 1"):
+        for index in range(3):
+            cluster.start_node(index)
+    await wait_until(lambda: "the learner exited" in cluster.format_logs(), cluster.format_logs)
+    [source] = [index for index in range(3) if "recovering etcd" in cluster.read_log(index)]
+    assert not await write_through_node(cluster, source)
+    (tmp_path / "allowed").touch()
+    await cluster.wait_for_output(source, "voting\n")
+    assert await write_through_node(cluster, source)
+
+
+async def test_log_from_before_a_restore_never_wins(cluster, tmp_path):
+    await cluster.create_pool(2)
+    cluster.kill_nodes(0, 1)
+    await cluster.start_voters(0, 1)  # raises the generation
+    await write_backup(cluster.get_directory(0), tmp_path / "pool.backup")
+    cluster.kill_nodes(0, 1)
+    cluster.replace_disk(0, "empty")
+    await restore_backup(tmp_path / "pool.backup", cluster.get_directory(0))
+    await cluster.start_voters(0)
+    await cluster.store.commit({"key": b"after the restore"})
+    cluster.start_node(1)
+    await cluster.wait_for_output(1, "this coordinator")  # reports the conflict
+    cluster.kill_nodes(0)
+    await cluster.start_voters(0)
+    assert await cluster.store.get("key") is not None
+    assert list(cluster.get_directory(1).glob("etcd/member/wal/*.wal"))
+
+
+async def test_lost_coordinator_option_applies_to_one_recovery(cluster):
+    await cluster.create_pool(2)
+    cluster.kill_nodes(0, 1)
+    cluster.start_node(0, lost_coordinators=["c1"])
+    await cluster.wait_for_output(0, "voting\n")
+    cluster.replace_disk(1, "empty")
+    await cluster.start_voters(1)
+    cluster.kill_nodes(1)
+    await cluster.wait_for_output(0, "waiting for coordinators: c1")
+    cluster.kill_nodes(0)
+    cluster.start_node(0, lost_coordinators=["c1"])  # as from a service unit that still has it
+    await cluster.wait_for_output(0, "ignoring --lost-coordinator c1")
+    assert not await write_through_node(cluster, 0)
+
+
+@pytest.mark.parametrize("damage", ["flipped bit", "zeroed meta pages"])
+async def test_damaged_database_is_replaced_in_a_recovery(cluster, damage):
+    cluster.etcd_options = {"snapshot-count": 5}  # so that a learner receives the database
+    await cluster.create_pool(3)
+    await cluster.store.commit({"key": b"original"})
+    for index in range(12):
+        await commit_on_all_members(cluster, {"other": b"%d" % index})
+    cluster.kill_nodes(0, 1, 2)
+    directory = cluster.get_directory(2) / "etcd"  # the source among equal logs
+    if damage == "flipped bit":
+        flip_database_bit(directory, b"original")
+    else:
+        with (directory / "member/snap/db").open("r+b") as file:
+            file.write(bytes(8192))
+    await cluster.start_voters(0, 1, 2)
+    assert (await cluster.store.get("key")).value == b"original"
+    assert not list(cluster.directory.glob("*/etcd.retained-*"))
+
+
+async def test_rejoin_does_not_copy_the_damaged_database_of_the_leader(cluster):
+    cluster.etcd_options = {"snapshot-count": 5}
+    await cluster.create_pool(3)
+    await cluster.store.commit({"key": b"original"})
+    for index in range(12):
+        await commit_on_all_members(cluster, {"other": b"%d" % index})
+    cluster.kill_nodes(0, 1, 2)
+    await cluster.start_voters(0, 1, 2)  # the entry of the key is now in no member's memory
+    leader = await cluster.find_leader()
+    follower = (leader + 1) % 3
+    flip_database_bit(cluster.get_directory(leader) / "etcd", b"original")
+    cluster.kill_nodes(follower)
+    await cluster.start_voters(follower)
+    assert b"original" in (cluster.get_directory(follower) / "etcd/member/snap/db").read_bytes()
+
+
+async def test_suspended_learner_is_replaced(cluster, tmp_path):
+    await cluster.create_pool(1)
+    with wrap_learner(tmp_path, f"mkdir {tmp_path}/suspended 2>/dev/null && kill -STOP $$"):
+        await cluster.start_voters(1)
+    assert (tmp_path / "suspended").exists()
+
+
+async def test_failed_join_blocks_no_restart_and_can_be_revoked(cluster, tmp_path):
+    await cluster.create_pool(1)
+    with wrap_learner(tmp_path, "exit 1"):
+        cluster.start_node(1)
+    await cluster.wait_for_output(1, "the learner exited")
+    cluster.kill_nodes(0, 1)
+    await cluster.start_voters(0)
+    assert await call_local_coordinator(cluster.get_directory(0), RevokeNode("c1"), bool)
+
+
+async def test_coordinator_with_unreadable_disk_is_named_and_can_be_left_out(cluster):
+    await cluster.create_pool(2)
+    cluster.kill_nodes(0, 1)
+    [path] = cluster.get_directory(1).glob("etcd/member/wal/*.wal")
+    path.unlink()
+    path.mkdir()  # each read raises an OSError
+    cluster.start_node(0)
+    cluster.start_node(1)
+    await cluster.wait_for_output(0, "waiting for coordinators: c1, whose")
+    cluster.kill_nodes(0)
+    cluster.start_node(0, lost_coordinators=["c1"])
+    await cluster.wait_for_output(0, "voting\n")
