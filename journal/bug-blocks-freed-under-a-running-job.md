@@ -1,6 +1,8 @@
 # Cache blocks were freed under a running job
 
-Suspected by an independent tester (a model) of the workers, from the code. No run of real processes has shown it.
+Suspected by an independent tester (a model) of the workers, from the code. Another one then showed it on real
+processes, with a frozen prompt owner, an unwritable store and delayed copies: 1 or 2 of 32 streams had wrong tokens, in
+three of three runs.
 
 **Order of events.** A prompt owner fails, and the leader discards the prompt route's microbatches. Its list of live
 sequences, which shortens one of them to a reusable prefix, reaches a worker before the plan that voids the

@@ -6,6 +6,7 @@ Found by an independent tester (a model) of the desktops' controls.
 
 **Cause.** Only the worker's start created the directory.
 
-**Fix.** Each scan and each new file creates it, if its data directory still exists.
+**Fix.** Each scan and each new file creates it, if its data directory still exists. The test of a worker without a usable
+disk had removed `layers/`; it now removes the data directory.
 
 **Test.** `test_deleted_directory_is_created_again` in `tests/worker/test_weight_files.py`.

@@ -144,8 +144,8 @@ async def test_request_that_ends_the_process_fails_no_other(samplers, monkeypatc
     assert [request_id for request_id, error in errors.items() if error] == ["fatal"]
 
 
-async def test_request_fails_if_the_process_keeps_ending(samplers):
-    (samplers.model.path / "tokenizer.json").write_text("{}")
+async def test_request_fails_if_the_process_keeps_ending(samplers, monkeypatch):
+    monkeypatch.setattr(samplers, "_first_frame", process.LENGTH_PREFIX.pack(1) + b"\xc1")
     results = [await samplers.run_job(create_job("a")) for _ in range(process.MAX_LOSS_COUNT)]
     assert [bool(result.error) for result in results] == [False, False, True]
     assert "the sampler process ended" in results[-1].error

@@ -104,8 +104,8 @@ def test_worker_without_a_usable_disk_serves_from_memory(start_pool, tmp_path):
     pool = start_pool(workers=workers, options=PoolOptions(pipeline_count=1, standby_mode="off"))
     source = list_owners(pool.get_status())[0]
     (destination,) = {"desk-0", "desk-1"} - {source}
-    directory = pool.get_data_directory(destination) / "layers"
-    directory.rename(tmp_path / "removed-layers")  # atomic: the worker may be writing a file
+    directory = pool.get_data_directory(destination)
+    directory.rename(tmp_path / "removed-data")  # atomic: the worker may be writing a file
     with BackgroundLoad(pool.urls, pool.api_key, pool.model.path) as load:
         vacate_node(pool, source)
         load.wait_for_new_request()

@@ -56,7 +56,9 @@ def identify_model(model: Model) -> ModelIdentity:
 async def request_model_change(data_directory: Path, source: str) -> ModelIdentity:
     """Import `source`, and make it the model of a running pool or of a stopped one on SQLite."""
     state = read_coordinator_state(data_directory)
-    model = identify_model(open_or_import_model(source, data_directory))
+    directory = open_or_import_model(source, data_directory)
+    directory.tokenizer.check_template()
+    model = identify_model(directory)
     source = pin_source(source, model.revision)
     try:
         await call_local_coordinator(data_directory, ChangeModel(model, source), object)

@@ -73,7 +73,7 @@ def _find_model_directory(source: str, data_directory: Path) -> Path:
     path = Path(source).expanduser()
     if (path / MANIFEST_FILE_NAME).exists():
         return path
-    if path.exists():
+    if path.exists() or _get_import_directory(str(path.resolve()), data_directory).exists():
         source = str(path.resolve())
     elif "@" in source:  # the import of NAME may be at that revision
         name, _, revision = source.partition("@")
@@ -96,6 +96,9 @@ def find_current_import(source: str, first_directory: Path) -> Path:
     coordinator may read it, and it may be the only copy of its version.
     """
     paths = [first_directory, *first_directory.parent.glob(f"{first_directory.name}-v*")]
+    for path in (directory / MANIFEST_FILE_NAME for directory in paths):
+        if path.exists() and not path.stat().st_size:  # releases before 0.4.0 did not sync it
+            path.unlink()
     imports = [path for path in paths if (path / MANIFEST_FILE_NAME).exists()]
     imports.sort(key=_get_last_use_ns, reverse=True)
     if Path(source).exists():
@@ -128,7 +131,7 @@ def _update_imports(source: Path, first_directory: Path, imports: list[Path]) ->
         return imports[0]
     for directory in imports:
         logger.info("comparing checkpoint %s with its import %s", source, directory)
-        if is_import_current(str(source), directory):
+        if is_import_current(str(source), directory, not _is_unchanged_file(source, directory)):
             break
     else:
         later_directories = (Path(f"{first_directory}-v{number}") for number in count(2))
@@ -146,6 +149,12 @@ def _update_imports(source: Path, first_directory: Path, imports: list[Path]) ->
     except OSError as error:  # the next start compares again
         logger.warning("cannot write into %s: %s", directory, error)
     return directory
+
+
+def _is_unchanged_file(source: Path, directory: Path) -> bool:
+    """Its import stays, although this release may derive other settings from a GGUF file."""
+    import_time_ns = (directory / MANIFEST_FILE_NAME).stat().st_mtime_ns
+    return source.is_file() and source.stat().st_ctime_ns < import_time_ns
 
 
 def _get_last_use_ns(directory: Path) -> int:

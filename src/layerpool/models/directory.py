@@ -7,7 +7,7 @@ import mmap
 from collections.abc import Iterator
 from functools import cached_property, partial
 from pathlib import Path
-from typing import BinaryIO
+from typing import TYPE_CHECKING, BinaryIO
 
 import msgspec
 import numpy as np
@@ -16,33 +16,52 @@ from layerpool.models.files import (
     CHUNK_BYTES,
     LAYERS_DIRECTORY_NAME,
     ModelError,
-    compute_tokenizer_digest,
     get_layer_path,
     hash_layer_blob,
+    hash_tokenizer_files,
+    load_tokenizer_files,
     read_manifest,
     report_file_errors,
     write_layer_blob,
 )
-from layerpool.models.interface import ByteArray, Tokenizer
+from layerpool.models.interface import ByteArray, ModelManifest
+
+if TYPE_CHECKING:
+    from layerpool.models.tokenizer import ModelTokenizer
+
+
+class ModelSnapshot(msgspec.Struct, frozen=True):
+    """What one process has read of a model directory, whose files may change afterwards."""
+
+    manifest: ModelManifest
+    tokenizer_files: dict[str, bytes]
 
 
 class ModelDirectory:
     """Implements `Model`. A synthetic layer without a file is derived from the seed."""
 
-    def __init__(self, path: Path, derive_weights: bool) -> None:
+    def __init__(
+        self, path: Path, derive_weights: bool, snapshot: ModelSnapshot | None = None
+    ) -> None:
         self.path = path
-        self.manifest = read_manifest(path)
+        self.manifest = snapshot.manifest if snapshot else read_manifest(path)
+        self._snapshot = snapshot
         self._derive_weights = derive_weights
 
     @cached_property
-    def tokenizer(self) -> Tokenizer:
+    def snapshot(self) -> ModelSnapshot:
+        """The tokenizer and its digest both derive from this one read of the files."""
+        return self._snapshot or ModelSnapshot(self.manifest, load_tokenizer_files(self.path))
+
+    @cached_property
+    def tokenizer(self) -> ModelTokenizer:
         from layerpool.models.tokenizer import ModelTokenizer
 
-        return ModelTokenizer(self.path)
+        return ModelTokenizer(self.path, self.snapshot.tokenizer_files)
 
     @cached_property
     def tokenizer_digest(self) -> str:
-        return compute_tokenizer_digest(self.path)
+        return hash_tokenizer_files(self.snapshot.tokenizer_files)
 
     def limit_context(self, max_context_tokens: int) -> None:
         """Lower `manifest.max_context_tokens`, which changes neither a token nor a digest."""

@@ -12,6 +12,7 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
+from layerpool.durability import sync_directory, sync_file
 from layerpool.errors import LayerpoolError
 from layerpool.models.interface import LayerFile, ModelManifest
 
@@ -59,10 +60,21 @@ def read_manifest(directory: Path) -> ModelManifest:
 
 
 def write_manifest(directory: Path, manifest: ModelManifest) -> None:
-    """Write manifest.json atomically. Call it last: it marks `directory` as complete."""
+    """Make all files durable, and then manifest.json, which marks `directory` as complete."""
     temporary_path = directory / f"{MANIFEST_FILE_NAME}.partial"
     temporary_path.write_bytes(msgspec.json.format(msgspec.json.encode(manifest)) + b"\n")
+    layers_directory = directory / LAYERS_DIRECTORY_NAME
+    paths = [get_layer_path(layers_directory, layer) for layer in manifest.layers]
+    paths += [*(directory / name for name in _TOKENIZER_FILE_NAMES), temporary_path]
+    for path in filter(Path.exists, paths):
+        sync_file(path)
+    for path in filter(Path.exists, (layers_directory, directory)):
+        sync_directory(path)
     temporary_path.replace(directory / MANIFEST_FILE_NAME)
+    sync_directory(directory)
+    for path in directory.resolve().parents:  # any that this process has created is readable
+        with contextlib.suppress(OSError):
+            sync_directory(path)
 
 
 def compute_model_digest(*parts: object) -> str:
@@ -103,9 +115,17 @@ def write_layer_blob(layers_directory: Path, chunks: Iterable[Chunk]) -> LayerFi
 
 
 def compute_tokenizer_digest(directory: Path) -> str:
+    return hash_tokenizer_files(load_tokenizer_files(directory))
+
+
+def load_tokenizer_files(directory: Path) -> dict[str, bytes]:
     paths = [directory / file_name for file_name in _TOKENIZER_FILE_NAMES]
     with report_file_errors(f"cannot read the tokenizer of {directory}"):
-        return hash_tokenizer_files({p.name: p.read_bytes() for p in paths if p.exists()})
+        return {path.name: path.read_bytes() for path in paths if path.exists()}
+
+
+def decode_file(content: bytes) -> str:
+    return content.decode("utf-8-sig").replace("\r\n", "\n")
 
 
 def hash_tokenizer_files(files: dict[str, bytes]) -> str:
@@ -113,7 +133,7 @@ def hash_tokenizer_files(files: dict[str, bytes]) -> str:
     parts: list[object] = []
     for file_name in _TOKENIZER_FILE_NAMES:
         try:
-            text = files.get(file_name, b"").decode("utf-8-sig").replace("\r\n", "\n")
+            text = decode_file(files.get(file_name, b""))
             parts.append(json.loads(text) if text and file_name.endswith(".json") else text)
         except ValueError as error:
             raise ModelError(f"invalid {file_name}: {error}") from error

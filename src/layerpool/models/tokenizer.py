@@ -21,6 +21,8 @@ from layerpool.models.files import (
     TOKENIZER_CONFIG_FILE_NAME,
     TOKENIZER_FILE_NAME,
     ModelError,
+    decode_file,
+    load_tokenizer_files,
 )
 from layerpool.models.grammar import GrammarCompiler
 from layerpool.models.interface import JsonObject
@@ -43,15 +45,18 @@ _BYTES_BY_SYMBOL = {symbol: value for value, symbol in enumerate(list_byte_symbo
 class ModelTokenizer:
     """Implements `Tokenizer`."""
 
-    def __init__(self, directory: Path) -> None:
-        self._directory = directory
+    def __init__(self, directory: Path, files: dict[str, bytes] | None = None) -> None:
+        """`files` is an earlier result of `load_tokenizer_files(directory)`."""
+        self._files = files = load_tokenizer_files(directory) if files is None else files
         path = directory / TOKENIZER_FILE_NAME
+        if path.name not in files:
+            raise ModelError(f"cannot load tokenizer {path}: the file does not exist")
         try:
-            self._document = path.read_text("utf-8-sig")
+            self._document = decode_file(files[path.name])
             editable = tokenizers.Tokenizer.from_str(self._document)
             self._tokenizer = editable.compile()
             path = directory / TOKENIZER_CONFIG_FILE_NAME
-            self._config: JsonObject = json.loads(path.read_bytes()) if path.is_file() else {}
+            self._config: JsonObject = json.loads(files.get(path.name, b"{}"))
         except (OSError, ValueError) as error:
             raise ModelError(f"cannot load tokenizer {path}: {error}") from error
         self._added_tokens = self._tokenizer.added_tokens
@@ -100,6 +105,11 @@ class ModelTokenizer:
             return None
         suffix = self._tokenizer.decode(list(prompt_token_ids[-PROMPT_SUFFIX_TOKEN_COUNT:]), False)
         return detect_reasoning(self._reasoning_tags, suffix)
+
+    def check_template(self) -> None:
+        """Raise `TokenizationError` if there is a chat template that renders no plain message."""
+        if self._chat_template is not None:
+            self.encode_chat([{"role": "user", "content": "a"}])
 
     def encode(self, text: str) -> list[int]:
         return encode_text(self._tokenizer, text, add_special_tokens=True)
@@ -183,8 +193,8 @@ class ModelTokenizer:
         sources = {"default": configured}
         if isinstance(configured, list):
             sources = {item["name"]: item["template"] for item in configured}
-        if (path := self._directory / CHAT_TEMPLATE_FILE_NAME).is_file():
-            sources["default"] = path.read_text("utf-8-sig")
+        if CHAT_TEMPLATE_FILE_NAME in self._files:
+            sources["default"] = decode_file(self._files[CHAT_TEMPLATE_FILE_NAME])
         if not (source := sources.get("default")):
             return None
         tool_source = sources.get("tool_use") or source

@@ -10,6 +10,7 @@ from typing import TypeVar
 
 import msgspec
 
+from layerpool.durability import sync_directory as sync_directory
 from layerpool.errors import LayerpoolError
 
 FORMAT_VERSION = 1
@@ -22,15 +23,6 @@ class Document(msgspec.Struct, kw_only=True):
 
 
 DocumentT = TypeVar("DocumentT", bound=Document)
-
-
-def sync_directory(directory: Path) -> None:
-    if sys.platform != "win32":
-        descriptor = os.open(directory, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
 
 
 def write_private_file(path: Path, content: bytes, inherit_owner: bool = False) -> None:

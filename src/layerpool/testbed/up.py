@@ -72,7 +72,9 @@ def _import_model(source: str, state_directory: Path) -> Path:
     identity = str(Path(source).resolve()) if Path(source).exists() else source
     directory, source_path = state_directory / "model", state_directory / "model-source.txt"
     if (directory / MANIFEST_FILE_NAME).is_file() and source_path.is_file():
-        if (imported := source_path.read_text()) != identity:
+        if (imported := source_path.read_text()) == str(Path(source).resolve()):
+            identity = imported  # also if the checkpoint is gone
+        if imported != identity:
             raise LayerpoolError(
                 f"{state_directory} holds {imported}; use another --state-directory"
             )

@@ -1,6 +1,7 @@
 """The sampler process: `SamplerThreads` behind its standard input and output.
 
-Its arguments are a model directory and the digest of its tokenizer. It exits with its input.
+Its argument is a model directory, and its first frame has the coordinator's snapshot of that.
+It exits with its input.
 """
 
 from __future__ import annotations
@@ -17,28 +18,36 @@ import msgspec
 
 from layerpool.coordinator.samplers.frames import HEARTBEAT_INTERVAL_S, LENGTH_PREFIX, encode_frame
 from layerpool.coordinator.samplers.threads import SamplerThreads
-from layerpool.models.directory import open_model
+from layerpool.models.directory import ModelDirectory, ModelSnapshot
 from layerpool.protocol.sampler_jobs import SamplerCommand, SamplerResult
 
 GIL_SWITCH_INTERVAL_S = 0.0002  # a fast sampler takes the GIL several times for each mask
 
 
+def read_frame() -> bytes:
+    """Return no bytes at the end of the input."""
+    prefix = sys.stdin.buffer.read(LENGTH_PREFIX.size)
+    return prefix and sys.stdin.buffer.read(*LENGTH_PREFIX.unpack(prefix))
+
+
 def read_commands(handle_commands: Callable[[list[SamplerCommand]], object]) -> None:
     decoder = msgspec.msgpack.Decoder(list[SamplerCommand])
     try:
-        while prefix := sys.stdin.buffer.read(LENGTH_PREFIX.size):
-            handle_commands(decoder.decode(sys.stdin.buffer.read(*LENGTH_PREFIX.unpack(prefix))))
+        while frame := read_frame():
+            handle_commands(decoder.decode(frame))
     finally:
         os._exit(0)  # without waiting for a thread that computes a mask
 
 
-async def serve_samplers(model_directory: Path, tokenizer_digest: str) -> None:
+async def serve_samplers(model_directory: Path) -> None:
     # The pipe stays open until the exit, so that the coordinator reads the true exit code.
     output = os.fdopen(os.dup(sys.stdout.fileno()), "wb", closefd=False)
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # a library's output must not corrupt a frame
-    model = open_model(model_directory)
-    if model.tokenizer_digest != tokenizer_digest:
-        sys.exit(f"the tokenizer in {model_directory} has changed; restart the coordinator")
+    try:
+        [snapshot] = msgspec.msgpack.decode(read_frame(), type=list[ModelSnapshot])
+    except msgspec.DecodeError:  # the coordinator has ended
+        return
+    model = ModelDirectory(model_directory, False, snapshot)
 
     def write_results(results: list[SamplerResult]) -> None:
         try:
@@ -61,4 +70,4 @@ async def serve_samplers(model_directory: Path, tokenizer_digest: str) -> None:
 if __name__ == "__main__":
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # the coordinator ends this process
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
-    asyncio.run(serve_samplers(Path(sys.argv[1]), sys.argv[2]))
+    asyncio.run(serve_samplers(Path(sys.argv[1])))

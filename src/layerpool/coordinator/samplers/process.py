@@ -39,7 +39,7 @@ class SamplerProcess:
         self, model: ModelDirectory, handle_results: ResultHandler, tasks: TaskSet
     ) -> None:
         self._model = model
-        self._tokenizer_digest = model.tokenizer_digest
+        self._first_frame = encode_frame([model.snapshot])
         self._handle_results = handle_results
         self._tasks = tasks
         self._task: asyncio.Task[None] | None = None
@@ -88,14 +88,15 @@ class SamplerProcess:
         try:
             process = await asyncio.create_subprocess_exec(
                 *(sys.executable, "-P", "-m", __package__),
-                *(str(self._model.path), self._tokenizer_digest),
+                self._model.path,
                 stdin=asyncio.subprocess.PIPE,
                 stdout=asyncio.subprocess.PIPE,
             )
         except OSError as error:
             self._report_loss(f"cannot start: {error}")
             return
-        assert process.stdout is not None
+        assert process.stdin is not None and process.stdout is not None
+        process.stdin.write(self._first_frame)
         self._input, self._frame_count = process.stdin, 0
         self._send_commands()
         try:

@@ -4,13 +4,13 @@ from __future__ import annotations
 
 import contextlib
 import logging
-import os
 import shutil
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import msgspec
 
+from layerpool.durability import sync_file
 from layerpool.models.files import (
     CHAT_TEMPLATE_FILE_NAME,
     LAYERS_DIRECTORY_NAME,
@@ -81,6 +81,8 @@ def import_checkpoint(
     with report_file_errors(f"cannot import {source} into {directory}"):
         if (directory / MANIFEST_FILE_NAME).exists():
             raise ModelError(f"{directory} already holds a model; choose another directory")
+        if (directory / "config.json").exists():
+            raise ModelError(f"{directory} holds a checkpoint; choose another directory")
         kernels = Kernels(min(get_core_count(), MAX_THREAD_COUNT) if quantization else 1)
         checkpoint = open_checkpoint(source, directory)
         config = select_config(checkpoint, input_type, quantization)
@@ -110,21 +112,22 @@ def import_checkpoint(
     return manifest
 
 
-def is_import_current(source: str, directory: Path) -> bool:
+def is_import_current(source: str, directory: Path, compares_settings: bool = True) -> bool:
     """Return whether importing `source` with the default options would reproduce `directory`."""
     manifest, kernels = read_manifest(directory), Kernels(1)
     checkpoint = open_checkpoint(source, directory)
     config = select_config(checkpoint, "F32", None)
     converter = LayerConverter(checkpoint, config, kernels)
     expected = _create_manifest(checkpoint, config, manifest.layers, kernels)
-    return (
+    if compares_settings and (
         (expected.digest, expected.max_context_tokens)
-        == (manifest.digest, manifest.max_context_tokens)
-        and compute_tokenizer_digest(directory) in _list_tokenizer_digests(checkpoint)
-        and all(
-            hash_layer_blob(converter.convert_layer(index)) == layer
-            for index, layer in enumerate(manifest.layers)
-        )
+        != (manifest.digest, manifest.max_context_tokens)
+        or compute_tokenizer_digest(directory) not in _list_tokenizer_digests(checkpoint)
+    ):
+        return False
+    return manifest.layer_count == config.layer_count and all(
+        hash_layer_blob(converter.convert_layer(index)) == layer
+        for index, layer in enumerate(manifest.layers)
     )
 
 
@@ -155,7 +158,7 @@ def restore_layer_files(source: str, directory: Path, layer_indexes: list[int]) 
             if layer not in layers:
                 path.unlink()
                 raise ModelError(f"layer {index} of {source} differs from its import {directory}")
-            _sync_file(path)
+            sync_file(path)
 
 
 def count_model_bytes(config: LlamaConfig) -> int:
@@ -190,7 +193,6 @@ def _write_tokenizer_files(directory: Path, files: dict[str, bytes]) -> None:
         (directory / CHAT_TEMPLATE_FILE_NAME).unlink(missing_ok=True)  # of an interrupted import
     for file_name, content in files.items():
         (directory / file_name).write_bytes(content)
-        _sync_file(directory / file_name)
     ModelTokenizer(directory)  # raises ModelError for an invalid file
 
 
@@ -205,15 +207,8 @@ def _write_layers(
         for index in range(config.layer_count):
             chunks = map(advance, converter.convert_layer(index))
             layers.append(write_layer_blob(layers_directory, chunks))
-            _sync_file(get_layer_path(layers_directory, layers[-1]))
         cleanup.pop_all()
     return tuple(layers)
-
-
-def _sync_file(path: Path) -> None:
-    """The manifest must not reach the disk before the files that it declares complete."""
-    with path.open("rb+") as file:
-        os.fsync(file.fileno())
 
 
 @contextlib.contextmanager

@@ -1,0 +1,92 @@
+"""Model files that change, vanish or miss the disk while a pool depends on them."""
+
+import os
+import shutil
+
+import pytest
+
+from layerpool.coordinator.model_source import open_or_import_model
+from layerpool.models.directory import open_model
+from layerpool.models.files import ModelError
+from layerpool.models.llama import gguf_checkpoint, import_checkpoint
+from layerpool.models.reference import generate_reference
+from tests.coordinator.command_pool import CommandPool, read_token_ids
+from tests.coordinator.test_model_change import check_served_model, create_model
+from tests.coordinator.test_model_fence import start_first_nodes
+from tests.coordinator.test_model_source import checkpoint_path, open_checkpoint  # noqa: F401
+from tests.models.llama.test_gguf import SETTINGS, write_gguf
+
+CHAT = {"messages": [{"role": "user", "content": "Hi"}], "seed": 1, "max_tokens": 12}
+
+
+def test_coordinator_serves_the_tokenizer_files_that_it_started_with(tmp_path):
+    with CommandPool(tmp_path) as pool:
+        model_path = create_model(pool, "model", 2)
+        requests = [CHAT, CHAT | {"response_format": {"type": "json_object"}}]
+        prompt = open_model(model_path).tokenizer.encode_chat(CHAT["messages"])
+        expected = generate_reference(model_path, [r | {"prompt": prompt} for r in requests])
+        pool.start_coordinator(0, model_path)
+        pool.wait_for_log("c0", "Serving at")
+        access = pool.read_access()
+        pool.start_worker("desk", "--join", access["worker_token"])
+        pool.wait_for_status(access["admin_key"])
+        (model_path / "chat_template.jinja").write_text("edited {{ messages[0].content }}")
+        for request, token_ids in zip(requests, expected, strict=True):
+            body = request | {"stream": True, "return_token_ids": True}
+            with pool.open_request("/v1/chat/completions", access["api_key"], body) as response:
+                assert read_token_ids(response) == token_ids
+
+
+def test_change_model_refuses_a_model_without_a_usable_tokenizer(tmp_path):
+    with CommandPool(tmp_path) as pool:
+        first, second = create_model(pool, "first", 2), create_model(pool, "second", 3)
+        access = start_first_nodes(pool, first)
+        arguments = ("change-model", second, "--data-directory", tmp_path / "c0")
+        (second / "chat_template.jinja").write_text("{% if %}")
+        assert "chat template" in pool.run_command(*arguments, expected_status=1)
+        (second / "tokenizer.json").unlink()
+        assert "tokenizer.json" in pool.run_command(*arguments, expected_status=1)
+        check_served_model(pool, access, first)
+
+
+def test_import_is_durable_and_its_manifest_comes_last(checkpoint_path, monkeypatch):  # noqa: F811
+    directory, syncs = checkpoint_path.parent / "models/import", set()
+    manifest_path = directory / "manifest.json"
+    monkeypatch.setattr(
+        os, "fsync", lambda file: syncs.add((os.fstat(file).st_ino, manifest_path.exists()))
+    )
+    import_checkpoint(str(checkpoint_path), directory)
+    assert {(path.stat().st_ino, False) for path in directory.rglob("*")} <= syncs
+    assert {(path.stat().st_ino, True) for path in manifest_path.parents[:3]} <= syncs
+
+
+def test_import_with_an_empty_manifest_is_repeated(checkpoint_path):  # noqa: F811
+    model = open_checkpoint(checkpoint_path)
+    (model.path / "manifest.json").write_bytes(b"")
+    assert open_checkpoint(checkpoint_path).manifest == model.manifest
+
+
+@pytest.mark.parametrize("source", ["{}/checkpoint/", "./checkpoint", "checkpoint", "link"])
+def test_import_serves_without_its_checkpoint(checkpoint_path, tmp_path, monkeypatch, source):  # noqa: F811
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "link").symlink_to(checkpoint_path)
+    expected_path = open_or_import_model(source.format(tmp_path), tmp_path / "data").path
+    shutil.rmtree(checkpoint_path)
+    monkeypatch.delattr("layerpool.coordinator.model_source._import_checkpoint")
+    assert open_or_import_model(source.format(tmp_path), tmp_path / "data").path == expected_path
+
+
+def test_import_refuses_to_overwrite_a_checkpoint(checkpoint_path):  # noqa: F811
+    with pytest.raises(ModelError, match="holds a checkpoint"):
+        import_checkpoint(str(checkpoint_path), checkpoint_path)
+
+
+def test_gguf_import_of_an_earlier_release_survives_a_new_sibling(tmp_path, monkeypatch):
+    path, build_files = tmp_path / "model.gguf", gguf_checkpoint.build_tokenizer_files
+    write_gguf(path, SETTINGS, lambda name: "Q8_0")
+    with monkeypatch.context() as patch:
+        files = {"tokenizer_config.json": b'{"written_by": "an earlier release"}'}
+        patch.setattr(gguf_checkpoint, "build_tokenizer_files", lambda m: build_files(m) | files)
+        expected_path = open_checkpoint(path).path
+    (tmp_path / "other.gguf").touch()
+    assert open_checkpoint(path).path == expected_path
