@@ -16,6 +16,7 @@ so the drain ends under any load. `status` reports `drain_blocked`.
 ask for the whole context. The growth counts up to 8,192 tokens in all. Streams that are admitted during the drain count only
 with their usual reserve, or each new one would postpone it again.
 
-**Cost.** A drain can last as long as the running streams, and new requests may wait meanwhile. An owner's pause still does not wait.
+**Cost.** A drain can last as long as the running streams, and new requests may wait meanwhile. A pause or a shutdown has a deadline,
+so it waits for only half of its timeout, and may then still preempt.
 
 **Tests.** `tests/simulation/test_planned_moves.py`: the drain and the split. The liveness test fails if a planned move preempts.

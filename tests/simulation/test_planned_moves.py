@@ -118,6 +118,20 @@ def test_drain_waits_for_the_cache_of_running_streams_and_ends_under_load(
     pool.wait_until(lambda: all(client.is_done for client in pool.clients), 200)
 
 
+@pytest.mark.parametrize("timeout_s", [300, 20])
+def test_pause_waits_for_running_streams_for_half_of_its_timeout(start_pool, timeout_s):
+    pool = start_pool([3.1] * 3)
+    start_two_streams(pool, 70)
+    worker = pool.workers[0]
+    worker.limits = dataclasses.replace(worker.limits, pause_timeout_s=timeout_s)
+    worker.is_paused = True
+    worker.apply_limits()
+    pool.wait_until(lambda: not worker.node.owned_layers, timeout_s - 1)
+    pool.wait_until(lambda: all(client.is_done for client in pool.clients), 100)
+    if timeout_s == 300:
+        assert pool.get_status().pipelines[0].preemption_count == 0
+
+
 def test_split_waits_for_the_cache_of_running_streams(start_pool):
     pool = start_pool([3.1] * 3, pipeline_count=2, standby_mode="off")
     clients = start_two_streams(pool, 20)

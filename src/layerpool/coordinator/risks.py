@@ -65,11 +65,13 @@ def _list_single_copies(
 def _set_loss_effects(manifest: ModelManifest, usable: list[NodeStatus]) -> None:
     """If the pool can spare a node's memory, it can spare that of every smaller node."""
     may_stop = True
+    receivers = {x.name: x for x in usable if x.state != "draining" or x.owned_layers}
     for node in sorted(usable, key=lambda node: -node.memory_limit_bytes):
-        if may_stop:
-            memory_bytes = get_usable_bytes([other for other in usable if other is not node])
+        is_receiver = node.name in receivers  # a recovery uses no other node's memory
+        if may_stop and is_receiver:
+            memory_bytes = get_usable_bytes([x for x in receivers.values() if x is not node])
             may_stop = not can_hold_model(manifest, memory_bytes, manifest.min_context_tokens)
-        if may_stop:
+        if may_stop and is_receiver:
             node.loss_effect = "outage"
         elif node.loss_effect is None and node.survives_loss is not None:
             node.loss_effect = "none" if node.survives_loss else "replay"

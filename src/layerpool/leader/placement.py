@@ -278,6 +278,7 @@ class PlannerAdapter:
             },
             disk_bytes_per_s=report.disk_bytes_per_s,
             is_paused=report.is_paused,
+            is_stop_imminent=report.is_stop_imminent,
             round_trip_s=report.round_trip_s,
             failure_domain=report.failure_domain,
         )

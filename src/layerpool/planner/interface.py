@@ -47,6 +47,7 @@ class NodeView:
     round_trip_s: float = 0.0  # to other workers; 0 until the first measurement
     failure_domain: str = ""
     is_paused: bool = False  # paused by the desktop's user, so it stops computing soon
+    is_stop_imminent: bool = False  # its pause leaves no time to wait for running streams
 
 
 @dataclass(frozen=True)

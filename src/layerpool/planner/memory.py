@@ -63,7 +63,7 @@ class UsableNodes(NamedTuple):
 def select_usable_nodes(manifest: ModelManifest, view: PipelineView) -> UsableNodes:
     """A leaving owner is usable until the staying nodes have memory for its layers.
 
-    That includes the running streams' cache, except for a paused owner, which stops regardless.
+    That includes the running streams' cache, unless the owner is about to stop regardless.
     """
     min_count = manifest.min_context_tokens
     staying = sorted(name for name, node in view.nodes.items() if not node.is_leaving)
@@ -76,7 +76,7 @@ def select_usable_nodes(manifest: ModelManifest, view: PipelineView) -> UsableNo
     def select_retained_owners(token_count: int) -> set[str]:
         retained = set(leaving)
         for name in sorted(leaving, key=lambda name: (not view.nodes[name].is_paused, name)):
-            count = min_count if view.nodes[name].is_paused else token_count
+            count = min_count if view.nodes[name].is_stop_imminent else token_count
             if can_hold_model(manifest, memory_bytes, count, get_decode_layers(retained - {name})):
                 retained.remove(name)
         return retained

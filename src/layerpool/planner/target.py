@@ -82,11 +82,15 @@ class Target:
             held = [holdings[name] for name in snapshot.model.nodes]
             has_weights = snapshot.create_mask([h.layer for h in x if h.has_weights] for x in held)
             has_cache = snapshot.create_mask([h.layer for h in x if h.has_cache] for x in held)
-            is_decode = snapshot.get_owner_masks(self.plan)[0] & has_weights & has_cache
-            is_blocked = bool((snapshot.is_loaded & snapshot.is_cached)[is_decode].all())
+            is_decode, is_prompt = snapshot.get_owner_masks(self.plan) & has_weights
+            is_pending = is_decode & has_cache & ~(snapshot.is_loaded & snapshot.is_cached)
+            is_blocked = not (is_pending | (is_prompt & ~snapshot.is_loaded)).any()
         # Without a weight source, an exchange would release the only copy of some weights.
         is_blocked &= view.has_weight_source
-        self._blocked_since_s = min(self._blocked_since_s, self.now_s) if is_blocked else math.inf
+        if not is_blocked:
+            self._blocked_since_s = math.inf
+        elif not self.is_outdated:
+            self._blocked_since_s = min(self._blocked_since_s, self.now_s)
 
     def record_snapshot(self, now_s: float, snapshot: Snapshot, has_event: bool) -> bool:
         """Return whether an event, a new mode or a new running plan calls for a new search."""

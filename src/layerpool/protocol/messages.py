@@ -301,6 +301,7 @@ class WorkerReport(Message, frozen=True):
     sent_s: float = 0.0  # by its own clock: a gap shows that the worker froze, not the network
     round_trip_s: float = 0.0  # to other workers; 0 until the first link probe
     prompt_cache_layers: frozenset[int] = frozenset()  # have the prompt route's entries alone
+    is_stop_imminent: bool = False  # half of its pause's timeout has elapsed
 
     @property
     def usable_memory_bytes(self) -> int:
@@ -396,6 +397,7 @@ class CacheLengths(Message, frozen=True):
     sequence_ids: list[int]
     lengths: dict[int, bytes]  # by layer: a little-endian int32 for each sequence
     prompt_cache_layers: frozenset[int] = frozenset()  # their lengths are not those of a replica
+    is_stop_imminent: bool = False  # half of its pause's timeout has elapsed
 
 
 class CacheSegment(Record, frozen=True):

@@ -66,6 +66,8 @@ class AdmissionControl:
 
     def count_protected_growth(self, first_limited_sequence_id: float) -> int:
         """Return the entries that the admitted sequences may add, for which a move leaves room."""
+        if any(sequence.request is None for sequence in self._admitted.values()):
+            return MAX_PROTECTED_GROWTH_TOKENS  # an adopted sequence has no `max_tokens` yet
         count = sum(
             s.remaining_token_count + BLOCK_TOKEN_COUNT
             if s.sequence_id < first_limited_sequence_id

@@ -87,6 +87,7 @@ class WorkerRuntime:
         self._send_to_leader = send_to_leader
         self._limits = WorkerLimits(0, 0)
         self._stop_s = math.inf  # when the present pause times out
+        self._stop_imminent_s = math.inf  # when half of that timeout has elapsed
         self._failure_domain = settings.failure_domain
         self._populator = PagePopulator(host, cache, self._follower.request_lengths)
         self._links: dict[str, ActivationLink] = {}
@@ -116,9 +117,11 @@ class WorkerRuntime:
         self.loader.is_paused = limits.is_paused
         self.executor.cpu_fraction = limits.cpu_fraction
         if not limits.is_paused:
-            self._stop_s = math.inf
+            self._stop_s = self._stop_imminent_s = math.inf
         else:
             self._stop_s = min(self._stop_s, get_time_s() + limits.pause_timeout_s)
+            imminent_s = get_time_s() + limits.pause_timeout_s / 2
+            self._stop_imminent_s = min(self._stop_imminent_s, imminent_s)
         self._limits = limits
 
     def create_report(self, is_for_leader: bool) -> WorkerReport:
@@ -169,6 +172,7 @@ class WorkerRuntime:
             disk_bytes_per_s=self.files.read_bytes_per_s,
             pause_reason=self._limits.pause_reason,
             is_stopped=get_time_s() >= self._stop_s,
+            is_stop_imminent=get_time_s() >= self._stop_imminent_s,
             sent_s=get_time_s(),
             prompt_cache_layers=frozenset(node.caches.layers.difference(replica_layers)),
         )
