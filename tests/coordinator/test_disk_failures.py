@@ -75,6 +75,12 @@ def test_damaged_file_is_named_with_its_remedy(pool, tiny_model_path):
         saved_path.replace(path)
 
 
+def test_service_waits_for_its_data_disk(pool):
+    options = ("--manager", "systemd", "--data-directory", "/mnt/pool disk/coordinator")
+    unit_section = pool.run_command("service", "coordinator", *options).partition("[Service]")[0]
+    assert 'RequiresMountsFor="/mnt/pool disk/coordinator"' in unit_section.splitlines()
+
+
 def test_moved_data_directory_acknowledges_no_write(pool, tiny_model_path):
     pool.start_coordinator(0, tiny_model_path)
     pool.wait_for_log("c0", "Serving at")

@@ -14,6 +14,7 @@ from typer.core import TyperGroup
 
 from layerpool.cli.worker import load_config_from_parameters
 from layerpool.coordinator.config import load_coordinator_config
+from layerpool.desktop.config import get_default_data_directory
 from layerpool.desktop.logs import LogLevel
 from layerpool.desktop.service_definitions import (
     Service,
@@ -72,7 +73,8 @@ def print_service_definition(
                 f"{parameter.opts[0]} {value}: a service needs an absolute path, "
                 f"such as {value.absolute()}"
             )
-    environment = _get_service_environment(role, root_context.params, is_own_account=not account)
+    is_own_account = not account
+    environment = _get_service_environment(role, root_context.params, is_own_account)
     account = account or getpass.getuser()
     service = Service(
         role, sys.executable, [role, *context.args], environment, account, is_user_service
@@ -86,6 +88,9 @@ def print_service_definition(
     else:
         options = {"data_directory": parameters["data_directory"]}
         data_directory = load_coordinator_config(parameters["config_path"], options).data_directory
+        # In an empty mount point it would create a new pool. Another account has its own default.
+        if is_own_account or data_directory != get_default_data_directory(role):
+            service = replace(service, required_directory=os.path.abspath(data_directory))
     if manager != ServiceManager.SYSTEMD:  # only systemd keeps standard error
         environment.setdefault("LAYERPOOL_LOG_FILE", str(Path(data_directory, "layerpool.log")))
     typer.echo(_FORMATTERS[manager](service), nl=False)

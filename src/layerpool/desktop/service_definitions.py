@@ -54,6 +54,7 @@ class Service:
     is_user_service: bool  # runs in the account's login session, and needs no administrator
     niceness: int = 0
     shutdown_timeout_s: float = 20.0
+    required_directory: str | None = None  # its file system must be mounted before the start
 
     @property
     def command(self) -> list[str]:
@@ -76,6 +77,8 @@ def format_systemd_unit(service: Service) -> str:
     lines = ["[Unit]", f"Description=layerpool {service.role}", "StartLimitIntervalSec=0"]
     if not service.is_user_service:
         lines += ["Wants=network-online.target", "After=network-online.target"]
+    if service.required_directory is not None:
+        lines.append("RequiresMountsFor=" + _quote_systemd_value(service.required_directory))
     words = (_quote_systemd_value(word).replace("$", "$$") for word in service.command)
     lines += [
         "",
