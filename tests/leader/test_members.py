@@ -36,7 +36,9 @@ class ScriptedPipeline:
         self.table.token_gap_s = 0.7
         self.round_trips_s = {}
         self._requests, self._results = [], []
-        self._policy = ExclusionPolicy(self.table, lambda *item: self._requests.append(item))
+        self._policy = ExclusionPolicy(
+            self.table, lambda *item: self._requests.append(item), lambda *_: ()
+        )
         for name in names:
             self.table.connected[name] = Member(
                 name, 1, Address(name, 7410), self._create_report(name), self.now_s

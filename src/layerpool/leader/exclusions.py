@@ -7,8 +7,10 @@ import random
 from collections import deque
 from collections.abc import Callable, Collection
 
+from layerpool.leader.detours import DetourPolicy, OwnerSearch
 from layerpool.leader.members import Exclusion, FailureRecord, Member, MemberTable
 from layerpool.leader.peer_tests import ConnectivityFault, PeerTest
+from layerpool.planner.cut_links import Link
 from layerpool.protocol.messages import Message, PeerTestResult
 
 PEER_COUNT = 8
@@ -24,8 +26,12 @@ STALL_RETENTION_S = 15.0
 
 class ExclusionPolicy:
     def __init__(
-        self, members: MemberTable, send_to_worker: Callable[[str, Message], None]
+        self,
+        members: MemberTable,
+        send_to_worker: Callable[[str, Message], None],
+        find_owners: OwnerSearch,
     ) -> None:
+        self._detours = DetourPolicy(members, find_owners, self._start_link_test)
         self._members = members
         self._send_to_worker = send_to_worker
         self._generator = random.Random(0)  # spreads the tests; it need not be unpredictable
@@ -38,15 +44,20 @@ class ExclusionPolicy:
         self._is_sampling = True  # the background test is of one random pair
         self._next_sample_s = -math.inf
         self._suspects: deque[str] = deque()  # the ends of a sampled pair that failed
+        self._deferred_names: set[str] = set()  # owners in `_suspects` that were tested before
+        self._repair_test: PeerTest | None = None  # of `MemberTable.cut_links`
+        self._next_repair_test_s = -math.inf
 
     def record_result(self, source: str, result: PeerTestResult) -> None:
         tests = (self._stall_test, self._background_test, *self._return_tests.values())
-        for test in filter(None, tests):
+        for test in filter(None, (*tests, self._repair_test, self._detours.test)):
             test.record_result(source, result)
 
     def update_tests(self, now_s: float, healthy: dict[str, Member]) -> None:
         self._update_return_tests(now_s, healthy)
         self._update_background_test(now_s, healthy)
+        self._update_repair_test(now_s, healthy)
+        self._detours.update_detour(now_s)
 
     def diagnose_stall(
         self, now_s: float, suspects: list[str], healthy: dict[str, Member]
@@ -69,6 +80,8 @@ class ExclusionPolicy:
             if faults := test.find_faults(connected):
                 for fault in faults:
                     self._exclude_isolated_node(now_s, fault)
+                self._detours.record_test(now_s, test)
+                self._detours.update_detour(now_s)
                 return faults[0].explanation
             if not test.get_failed_pairs(connected):  # otherwise a link is congested: test again
                 return self._handle_unexplained_stall(now_s, suspects)
@@ -98,7 +111,9 @@ class ExclusionPolicy:
                 )
             if not test.is_finished(now_s):
                 self._return_tests[member.name] = test
-            elif fault := self._find_remaining_fault(test, record):
+                continue
+            self._detours.record_test(now_s, test)
+            if fault := self._find_remaining_fault(test, record):
                 self._exclude_isolated_node(now_s, fault, is_new_failure=False)
             else:
                 self._members.end_exclusion(now_s, member.name)
@@ -119,7 +134,8 @@ class ExclusionPolicy:
             if self._is_sampling:
                 self._suspects.extend(next(iter(test.get_failed_pairs(connected)), ())[::-1])
             elif (fault := test.find_subject_fault(healthy)) and fault.failed_share > 0.5:
-                self._exclude_isolated_node(now_s, fault)
+                self._detours.record_test(now_s, test)
+                self._handle_background_fault(now_s, fault, healthy)
         elif test is None and self._suspects:
             if suspect := healthy.get(self._suspects.popleft()):
                 self._is_sampling = False
@@ -128,10 +144,33 @@ class ExclusionPolicy:
                 )
         elif test is None and len(healthy) > 1 and now_s >= self._next_sample_s:
             self._is_sampling, self._next_sample_s = True, now_s + BACKGROUND_TEST_INTERVAL_S
+            self._deferred_names.clear()
             subject, peer = self._generator.sample(list(healthy.values()), 2)
             self._background_test = self._start_test(
                 now_s, BACKGROUND_TEST_TIMEOUT_S, [subject], {peer.name: peer}
             )
+
+    def _handle_background_fault(
+        self, now_s: float, fault: ConnectivityFault, healthy: dict[str, Member]
+    ) -> None:
+        """An owner is judged after its failed peers without layers, which may be the cause."""
+        spares = [name for name in fault.failed_peers if not healthy[name].report.owned_layers]
+        is_owner = bool(healthy[fault.name].report.owned_layers)
+        if spares and is_owner and fault.name not in self._deferred_names:
+            self._deferred_names.add(fault.name)
+            self._suspects = deque([*sorted(spares), fault.name])
+        else:
+            self._exclude_isolated_node(now_s, fault)
+            self._deferred_names.clear()  # an owner's next test may have further such peers
+
+    def _update_repair_test(self, now_s: float, healthy: dict[str, Member]) -> None:
+        links = [link for link in self._members.cut_links if link <= healthy.keys()]
+        if self._repair_test and self._repair_test.is_finished(now_s):
+            self._detours.record_test(now_s, self._repair_test)
+            self._repair_test = None
+        elif self._repair_test is None and links and now_s >= self._next_repair_test_s:
+            self._next_repair_test_s = now_s + BACKGROUND_TEST_INTERVAL_S
+            self._repair_test = self._start_link_test(now_s, links)
 
     def _exclude_isolated_node(
         self, now_s: float, fault: ConnectivityFault, is_new_failure: bool = True
@@ -153,8 +192,25 @@ class ExclusionPolicy:
         peers = [member for member in healthy.values() if member not in subjects]
         self._generator.shuffle(peers)
         peers.sort(key=lambda member: member.name not in preferred_names)
+        cut_links = self._members.cut_links
+        return self._request_test(
+            now_s, timeout_s, subjects, peers[:PEER_COUNT], lambda link: link not in cut_links
+        )
+
+    def _start_link_test(self, now_s: float, links: Collection[Link]) -> PeerTest:
+        subjects = [self._members.connected[name] for name in sorted(Link().union(*links))]
+        return self._request_test(now_s, STALL_TEST_TIMEOUT_S, subjects, [], links.__contains__)
+
+    def _request_test(
+        self,
+        now_s: float,
+        timeout_s: float,
+        subjects: list[Member],
+        peers: list[Member],
+        is_link_tested: Callable[[Link], bool],
+    ) -> PeerTest:
         self._test_count += 1
-        test = PeerTest(self._test_count, now_s, timeout_s, subjects, peers[:PEER_COUNT])
+        test = PeerTest(self._test_count, now_s, timeout_s, subjects, peers, is_link_tested)
         for name, request in test.create_requests().items():
             self._send_to_worker(name, request)
         return test

@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 from layerpool.leader.exclusions import ExclusionPolicy
 from layerpool.leader.members import Member
 from layerpool.leader.stalls import StallDetector
 from layerpool.leader.term import Phase, Term
+from layerpool.planner.cut_links import Link
 from layerpool.protocol.routes import Route, get_route_stages
 
 FENCE_TIMEOUT_S = 30.0
@@ -23,9 +25,21 @@ class Failure(NamedTuple):
 
 class FailureDetector:
     def __init__(self, term: Term) -> None:
-        self.exclusions = ExclusionPolicy(term.members, term.port.send_to_worker)
+        self.exclusions = ExclusionPolicy(term.members, term.port.send_to_worker, self._find_owners)
+        term.placement.planner.cut_links = term.members.cut_links.keys()  # a live view
         self._term = term
         self._stalls = {route: StallDetector(route) for route in Route}
+
+    def _find_owners(
+        self, memory_bytes: Mapping[str, int], cut_links: Collection[Link]
+    ) -> tuple[str, ...]:
+        placement = self._term.placement
+        owners = placement.planner.find_connected_owners(memory_bytes, cut_links)
+        # Without a weight source, an exchange of layers would release the only copy of some.
+        needs_exchange = any(
+            link.issubset(owners) and link not in self._term.members.cut_links for link in cut_links
+        )
+        return () if needs_exchange and not placement.has_weight_source else owners
 
     def reset_stall_deadlines(self, now_s: float) -> None:
         for detector in self._stalls.values():

@@ -8,6 +8,7 @@ from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from enum import Enum
 
+from layerpool.planner.cut_links import Link
 from layerpool.protocol.messages import MemberHealth, WorkerReport
 from layerpool.protocol.plans import Holding
 from layerpool.settings import Address
@@ -27,6 +28,9 @@ FAILURE_RETENTION_S = 60.0
 
 MAX_SUSPECT_DURATION_S = 90.0
 """A worker that stays silent for this long is unreachable, whatever its host does."""
+
+DETOUR_ADMISSION_S = 0.5
+"""Requests are admitted for this long while an order of stages around a cut link is tested."""
 
 FROZEN_JOB_DURATION_S = 0.6  # the rest of a prompt chunk that a freeze has interrupted
 
@@ -124,6 +128,11 @@ class FailureRecord:
     exclusion_end_s: float = -math.inf  # the earliest; a peer test must pass after it
     failed_peers: frozenset[str] = frozenset()
 
+    @property
+    def keeps_stalling(self) -> bool:
+        """Whether the node has stalled microbatches again after an exclusion for that."""
+        return self.exclusion is Exclusion.STALLED and self.failure_count > 2
+
 
 class MemberTable:
     def __init__(
@@ -136,6 +145,8 @@ class MemberTable:
         self.records: dict[str, FailureRecord] = {}
         self.drained_names: Collection[str] = ()  # by an administrator
         self.token_gap_s = 0.0
+        self.cut_links: dict[Link, str] = {}  # with explanations; the pipeline needs both ends
+        self.detour_start_s = -math.inf  # of the last shortage for which a detour was tested
         self._failure_timeout_s = failure_timeout_s
         self._can_hold_model = can_hold_model
         self._get_pinned_layers = get_pinned_layers
@@ -196,9 +207,9 @@ class MemberTable:
     def _check_timeout(self, now_s: float, member: Member) -> None:
         timeout_s = self._get_timeout_s(member)
         others = [m for m in self.connected.values() if m.last_silence_s < now_s]
-        memory_bytes = [m.report.usable_memory_bytes for m in others if self.is_healthy(m)]
+        healthy = filter(self.is_healthy, others)
         # If no failover is possible, waiting saves nothing, and delays the refusal of requests.
-        if not self._count_failures(now_s, member.name) and self._can_hold_model(memory_bytes):
+        if not self._count_failures(now_s, member.name) and self.can_hold_model(healthy):
             # A failover adds two token gaps: the discarded one, and the first of the new plan.
             spare_s = MAX_PAUSE_S - 2 * self.token_gap_s
             timeout_s = max(timeout_s, min(spare_s, MAX_FREEZE_TIMEOUT_S))
@@ -256,8 +267,7 @@ class MemberTable:
         names = [
             member.name
             for member, record in self.list_excluded_members()
-            if record.exclusion is Exclusion.INTERRUPTED
-            or (record.exclusion is Exclusion.STALLED and record.failure_count <= 2)
+            if record.exclusion is not Exclusion.ISOLATED and not record.keeps_stalling
         ]
         for name in names:
             self.end_exclusion(now_s, name)
@@ -296,7 +306,25 @@ class MemberTable:
         is_recent = now_s - record.exclusion_end_s < FAILURE_RETENTION_S
         return record.failure_count if is_recent or record.exclusion is not Exclusion.NONE else 0
 
+    def is_isolated(self, name: str) -> bool:
+        return name in self.records and self.records[name].exclusion is Exclusion.ISOLATED
+
+    def is_detour_expected(self, now_s: float) -> bool:
+        return now_s - self.detour_start_s < DETOUR_ADMISSION_S
+
     # Eligibility.
+
+    def can_hold_model(self, members: Iterable[Member]) -> bool:
+        return self._can_hold_model([member.report.usable_memory_bytes for member in members])
+
+    def list_candidate_owners(self) -> list[Member]:
+        """Return the healthy members, and those whose exclusion may end to avoid an outage."""
+        return [
+            member
+            for name, member in self.connected.items()
+            if not member.has_timed_out and not self.is_drained(member)
+            if name not in self.records or not self.records[name].keeps_stalling
+        ]
 
     def is_drained(self, member: Member) -> bool:
         """Whether the member is out of service until its drain or its pause ends."""
@@ -323,6 +351,9 @@ class MemberTable:
             explanation += f" ({failure_count} failures in a row)"
         elif record.exclusion is Exclusion.INTERRUPTED:  # it returns after one round trip
             is_excluded, explanation = False, ""
+        for link, link_explanation in self.cut_links.items():
+            if not explanation and member.name == min(link) and link <= self.connected.keys():
+                explanation = f"{link_explanation}, so the order of stages avoids that link"
         if member.liveness is Liveness.SUSPECT:
             explanation = f"{member.name} sends no heartbeats, but its host acknowledges packets"
         return MemberHealth(

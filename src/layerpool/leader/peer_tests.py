@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
 from layerpool.leader.members import Member
+from layerpool.planner.cut_links import Link
 from layerpool.protocol.messages import PeerTestRequest, PeerTestResult
 
 Pair = tuple[str, str]
@@ -27,7 +28,10 @@ class ConnectivityFault:
 
 
 class PeerTest:
-    """Each subject connects to each other participant, and each of those to it."""
+    """Each subject connects to each other participant, and each of those to it.
+
+    Links for which `is_link_tested` is false are left out.
+    """
 
     def __init__(
         self,
@@ -36,20 +40,21 @@ class PeerTest:
         timeout_s: float,
         subjects: Collection[Member],
         peers: Collection[Member],
+        is_link_tested: Callable[[Link], bool],
     ) -> None:
         self.subjects = [member.name for member in subjects]
         self._test_id = test_id
         self._start_s = start_s
         self._timeout_s = timeout_s
-        self._unacknowledged_names = set(self.subjects) if peers or len(subjects) > 1 else set()
         self._members = {member.name: member for member in (*subjects, *peers)}
         self._errors: dict[Pair, str] = {  # empty after a success
             pair: PENDING
             for subject in self.subjects
             for peer in self._members
-            if peer != subject
+            if peer != subject and is_link_tested(Link((subject, peer)))
             for pair in ((subject, peer), (peer, subject))
         }
+        self._unacknowledged_names = {name for name, _ in self._errors if name in self.subjects}
 
     def create_requests(self) -> dict[str, PeerTestRequest]:
         requests: dict[str, PeerTestRequest] = {}
@@ -80,6 +85,13 @@ class PeerTest:
 
     def get_failed_pairs(self, connected: dict[str, Member]) -> list[Pair]:
         return [pair for pair in self._get_valid_pairs(connected) if self._errors[pair]]
+
+    def describe_links(self, connected: dict[str, Member]) -> dict[Link, str]:
+        """Explain the failure of each tested link; with an empty string if both directions work."""
+        links = dict.fromkeys(map(Link, self._get_valid_pairs(connected)), "")
+        return links | {
+            Link(p): self._explain_failure(*p) for p in self.get_failed_pairs(connected)
+        }
 
     def find_subject_fault(self, connected: dict[str, Member]) -> ConnectivityFault | None:
         """Describe the failures of the first subject, if there are any."""
@@ -123,6 +135,12 @@ class PeerTest:
         valid_names = {name for name in self._members if self._is_valid(name, connected)}
         return [pair for pair in self._errors if valid_names.issuperset(pair)]
 
+    def _explain_failure(self, source: str, destination: str) -> str:
+        return (
+            f"{source} cannot connect to {destination} at {self._members[destination].address} "
+            f"({self._errors[source, destination]})"
+        )
+
     def _describe_fault(self, name: str, pairs: list[Pair]) -> ConnectivityFault | None:
         own_pairs = [pair for pair in pairs if name in pair]
         failed_pairs = [pair for pair in own_pairs if self._errors[pair]]
@@ -130,11 +148,7 @@ class PeerTest:
             return None
         peers = {node for pair in own_pairs for node in pair} - {name}
         failed_peers = frozenset(node for pair in failed_pairs for node in pair) - {name}
-        source, destination = min(failed_pairs, key=lambda pair: pair[1] != name)
-        explanation = (
-            f"{source} cannot connect to {destination} at {self._members[destination].address} "
-            f"({self._errors[source, destination]})"
-        )
+        explanation = self._explain_failure(*min(failed_pairs, key=lambda pair: pair[1] != name))
         if len(peers) > 1:
             explanation += f"; {name} fails with {len(failed_peers)} of {len(peers)} tested peers"
         return ConnectivityFault(name, explanation, failed_peers, len(failed_peers) / len(peers))

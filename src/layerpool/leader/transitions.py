@@ -174,7 +174,7 @@ class PlanTransitions:
         term, is_recovering = self._term, self._term.phase is Phase.RECOVERING
         previous_holdings = {member: member.holdings for member in healthy.values()}
         decision = term.placement.decide_placement(now_s, healthy, is_recovering)
-        self.has_enough_memory = decision.fits
+        self.has_enough_memory = decision.fits or term.members.is_detour_expected(now_s)
         is_costly = not decision.fits or (is_recovering and decision.loses_cache)
         if is_costly and term.members.end_avoidable_exclusions(now_s):
             self.has_enough_memory = True

@@ -3,12 +3,14 @@
 from __future__ import annotations
 
 import math
+from collections.abc import Collection, Mapping
 from dataclasses import replace
 
 import numpy as np
 
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.cost_model import CostModel
+from layerpool.planner.cut_links import Link, find_connected_owners
 from layerpool.planner.cutover import select_cutover, select_failover, select_holdings
 from layerpool.planner.estimation.layer_costs import scale_cost
 from layerpool.planner.estimation.load import LoadEstimator
@@ -48,6 +50,7 @@ class PipelinePlanner:
         parameters: PlannerParameters | None = None,
     ) -> None:
         self.try_run_step: StepRunner = run_step_without_limit
+        self.cut_links: Collection[Link] = ()  # no plan may send anything over them
         self._manifest = manifest
         self._standby_mode = standby_mode
         self._parameters = parameters = parameters or PlannerParameters()
@@ -135,6 +138,12 @@ class PipelinePlanner:
             self._manifest, snapshot.view, names, max(used_count, self._manifest.min_context_tokens)
         )
 
+    def find_connected_owners(
+        self, memory_bytes: Mapping[str, int], cut_links: Collection[Link]
+    ) -> tuple[str, ...]:
+        token_count = self._manifest.min_context_tokens
+        return find_connected_owners(self._manifest, memory_bytes, cut_links, token_count)
+
     def export_state(self) -> bytes:
         return encode_state(self._estimator, self._imported_nodes)
 
@@ -160,6 +169,7 @@ class PipelinePlanner:
             view.routes,
             view.needs_recovery,
             view.pinned_holdings,
+            frozenset(self.cut_links),
             view.is_rebalancing_enabled,
             self._reserve.token_count,
             self._estimator.event_count,
@@ -237,6 +247,11 @@ class PipelinePlanner:
         if not fits:
             self._snapshot = None
             return
+        cut_links = frozenset(link for link in self.cut_links if link <= view.nodes.keys())
+        usable_bytes = {name: view.nodes[name].memory_bytes for name in usable_nodes}
+        if cut_links and not self.find_connected_owners(usable_bytes, cut_links):
+            # A leaving node is the only connection between the others.
+            usable_nodes, self._vacated_capacity = sorted(view.nodes), None
         if event:
             self._cause, self._event_at_s = event, now_s
         # A throttled node probes faster without layers than it runs with their traffic.
@@ -264,6 +279,7 @@ class PipelinePlanner:
             self._standby_mode,
             np.array([node in usable_nodes for node in sorted(view.nodes)]),
             limit_token_count(manifest, view, usable_nodes, token_count),
+            cut_links,
         )
         if snapshot.lost_end_layer:
             snapshot = replace(snapshot, model=self._create_model(layer_s, snapshot.lost_end_layer))

@@ -70,6 +70,8 @@ class PlanScorer:
             + parameters.leaving_price * is_leaving_receiver * snapshot.is_usable[:, None]
             + is_decode * REPLAY_PRICE * losses * (is_needed & ~is_awaited)
         )
+        if snapshot.cut_links and view.cache_token_count and not view.needs_recovery:
+            self.prices += VIOLATION_PRICE * snapshot.is_link_cut[:, snapshot.plan[0]]
         if not horizon_s:
             is_ready = snapshot.is_loaded & (snapshot.is_cached | ~is_decode)
             self.prices += VIOLATION_PRICE * ~is_ready
@@ -127,6 +129,8 @@ class PlanScorer:
         prediction = model.predict_plans(plans, sums, has_prompt_route)
         scores = -np.log([prediction.cycle_s, prediction.smooth_cycle_s])
         prices = (self.prices.take(cells) * is_replica).sum(axis=(1, 2))
+        if snapshot.cut_links:
+            prices += VIOLATION_PRICE * snapshot.count_cut_hops(plans)
         if self._horizon_s:
             weight_bytes = snapshot.missing_weight_bytes.take(cells % snapshot.is_loaded.size)
             upload_s = self._upload_s[0] @ (weight_bytes * is_replica).sum(axis=1).T

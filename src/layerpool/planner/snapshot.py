@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from layerpool.planner.cost_model import BoolArray, CostModel, FloatArray, IntArray, Prediction
+from layerpool.planner.cut_links import Link
 from layerpool.planner.interface import NodeView, PipelineView
 from layerpool.planner.memory import count_cache_capacity, limit_token_count
 from layerpool.protocol.plans import Holding
@@ -42,6 +43,7 @@ class Snapshot:
     standby_mode: StandbyMode
     is_usable: BoolArray  # all but the leaving nodes, unless the model needs their memory
     token_count: int  # cache entries per layer to leave room for
+    cut_links: frozenset[Link] = frozenset()
 
     @cached_property
     def nodes(self) -> list[NodeView]:
@@ -209,6 +211,18 @@ class Snapshot:
     # Transfers.
 
     @cached_property
+    def is_link_cut(self) -> BoolArray:
+        """By `[node, node]`."""
+        names = self.model.nodes
+        return np.array([[Link((a, b)) in self.cut_links for b in names] for a in names])
+
+    def count_cut_hops(self, plans: IntArray) -> IntArray:
+        """Count each plan's hops and handovers of cache that cross a cut link."""
+        counts: IntArray = self.is_link_cut[plans[..., :-1], plans[..., 1:]].sum(axis=(-2, -1))
+        counts += self.is_link_cut[plans[..., 0, :], plans[..., 1, :]].sum(axis=-1)
+        return counts
+
+    @cached_property
     def copy_rates(self) -> FloatArray:
         """The bytes per second that are left for copies, by `[outgoing or incoming, node]`."""
         model, shares = self.model, np.ones((2, len(self.nodes)))
@@ -248,10 +262,11 @@ class Snapshot:
         return times_s
 
     def is_ready(self, plan: IntArray, needs_cache: bool = True) -> bool:
-        """Return whether a cutover to `plan` needs no transfer."""
+        """Return whether a cutover to `plan` needs neither a transfer nor a cut link."""
         layers = np.arange(plan.shape[1])
         return bool(
             (plan >= 0).all()
+            and not (self.cut_links and self.count_cut_hops(plan))
             and self.is_loaded[plan, layers].all()
             and (not needs_cache or self.is_cached[plan[0], layers].all())
         )

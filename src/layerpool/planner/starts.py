@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 import heapq
+from itertools import compress
 
 import numpy as np
 
 from layerpool.planner.cost_model import FloatArray, IntArray
+from layerpool.planner.cut_links import find_connected_owners
 from layerpool.planner.packing import pack_layers
 from layerpool.planner.score import VIOLATION_PRICE, PlanScorer
 from layerpool.planner.snapshot import Snapshot
@@ -85,7 +87,7 @@ def create_balanced_plans(snapshot: Snapshot) -> list[IntArray]:
         prompt_counts = _divide_layers(snapshot, capacities, loads)
         if prompt_counts.any():
             plans.append(np.array([decode_owners, np.repeat(orders[1], prompt_counts[orders[1]])]))
-    return [*plans, _fill_memory(snapshot)]
+    return [*plans, *_avoid_cut_links(snapshot), _fill_memory(snapshot)]
 
 
 def _divide_layers(snapshot: Snapshot, capacities: FloatArray, loads: FloatArray) -> IntArray:
@@ -98,6 +100,16 @@ def _divide_layers(snapshot: Snapshot, capacities: FloatArray, loads: FloatArray
     )
     nodes = [node for _, node in heapq.nsmallest(layer_count, slots)]
     return np.bincount(np.array(nodes * (len(nodes) == layer_count), int), minlength=len(factors))
+
+
+def _avoid_cut_links(snapshot: Snapshot) -> list[IntArray]:
+    manifest, cut_links = snapshot.model.manifest, snapshot.cut_links
+    memory_bytes = {n.name: n.memory_bytes for n in compress(snapshot.nodes, snapshot.is_usable)}
+    return [
+        np.array([[snapshot.model.nodes.index(name) for name in owners]] * 2)
+        for count in (snapshot.token_count, manifest.min_context_tokens)
+        if cut_links and (owners := find_connected_owners(manifest, memory_bytes, cut_links, count))
+    ]
 
 
 def _fill_memory(snapshot: Snapshot) -> IntArray:

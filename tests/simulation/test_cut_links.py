@@ -1,0 +1,93 @@
+"""Cut links between workers stop a pool only if no order of stages avoids them."""
+
+import itertools
+
+import pytest
+
+from tests.simulation import test_planned_moves
+
+start_pool = test_planned_moves.start_pool
+
+
+def cut_links(pool, names, other_names):
+    pairs = [pair for pair in itertools.product(names, other_names) if pair[0] != pair[1]]
+    pairs = sorted({*pairs, *(pair[::-1] for pair in pairs)})
+    pool.network.block_pairs(pairs)
+    pool.checker.record_fault()
+    return pairs
+
+
+def list_owners(pool):
+    return [stage.node for stage in pool.get_status().pipelines[0].stages]
+
+
+def complete_request(pool, timeout_s):
+    client = pool.start_stream(10, 4)
+    pool.wait_until(lambda: client.is_done, timeout_s)
+
+
+@pytest.mark.parametrize("reach_each_other", [False, True])
+@pytest.mark.parametrize(("slot_counts", "joiner_count"), [([8], 1), ([8], 3), ([4.1, 4.1], 4)])
+def test_unreachable_joiners_are_excluded_instead_of_the_owners(
+    start_pool, slot_counts, joiner_count, reach_each_other
+):
+    pool = start_pool(slot_counts)
+    owners = [worker.name for worker in pool.workers]
+    joiners = [pool.add_worker(0.5).name for _ in range(joiner_count)]
+    cut_links(pool, joiners, owners if reach_each_other else owners + joiners)
+    for name in joiners:
+        pool.machines[name].start_process()
+    for _ in range(360):
+        pool.run_for(0.25)
+        assert pool.coordinators[0].service.is_admitting()
+    assert [node.name for node in pool.get_status().nodes if node.state == "excluded"] == joiners
+    complete_request(pool, 5)
+
+
+@pytest.mark.parametrize("hop_index", [0, 1])
+def test_stages_are_reordered_around_a_link_whose_ends_are_both_needed(start_pool, hop_index):
+    pool = start_pool([2.1] * 3)
+    client = pool.start_stream(10, 40)
+    pool.wait_until(lambda: client.token_count, 10)
+    first, second = list_owners(pool)[hop_index : hop_index + 2]
+    pairs = cut_links(pool, [first], [second])
+    pool.wait_until(lambda: client.is_done, 60)
+    pool.run_for(20)
+    complete_request(pool, 5)
+    assert "avoids that link" in pool.get_node(min(first, second)).explanation
+    pool.network.unblock_pairs(pairs)
+    pool.wait_until(lambda: not pool.get_node(min(first, second)).explanation, 10)
+
+
+def test_worker_between_the_ends_of_a_cut_link_is_needed(start_pool):
+    pool = start_pool([2.1] * 3)
+    first, second, relay = dict.fromkeys(list_owners(pool))
+    pairs = cut_links(pool, [first], [second])
+    complete_request(pool, 60)
+    for name in (first, second):
+        pool.machines[name].memory_bytes *= 2
+        pool.machines[name].apply_limits()
+    pool.drain_worker(relay)
+    pool.run_for(90)
+    complete_request(pool, 5)
+    pool.machines[relay].process.kill()
+    pool.run_for(1)
+    assert not pool.get_status().is_admitting
+    assert pool.get_status().outage.cause == "workers_excluded"
+    pool.network.unblock_pairs(pairs)
+    pool.wait_until(lambda: pool.get_status().is_ready, 40)
+
+
+def test_partition_whose_sides_are_both_needed_moves_no_layer(start_pool):
+    pool = start_pool([1.1] * 6)
+    owners = list_owners(pool)
+    client = pool.start_stream(10, 20)
+    pool.wait_until(lambda: client.token_count, 10)
+    pairs = cut_links(pool, owners[:2], owners[2:])
+    pool.run_for(5)
+    for _ in range(80):
+        pool.run_for(0.25)
+        assert not pool.coordinators[0].service.is_admitting()
+    pool.network.unblock_pairs(pairs)
+    pool.wait_until(lambda: client.is_done, 40)
+    assert list_owners(pool) == owners
