@@ -122,3 +122,8 @@ A 3 s lease ends after more than 4 s because the election renews it. That leaves
 
 Not tested here: etcd 3.6 and later, five members, network partitions, and a power loss that drops
 unsynced writes. The tests kill and freeze processes.
+
+## Later changes
+
+Several statements above were wrong or are superseded: see bug-recovered-member-acknowledges-alone.md,
+bug-stale-log-wins-recovery.md, bug-damaged-etcd-database.md and bug-first-coordinator-old-image.md.

@@ -59,3 +59,11 @@ def test_worker_stops_an_image_that_no_coordinator_reaches(pool, tiny_model_path
     pool.start_worker("w0")
     pool.wait_for_log("c0", "this disk lacks the coordinators c1")
     pool.wait_until(lambda: get_key_status(pool, new_key) == 503)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node shows that the disk is old")
+def test_image_that_no_node_reaches_answers_nothing_from_its_store(pool, tiny_model_path):
+    _, new_key = create_pool_with_image(pool, tiny_model_path)
+    pool.kill_nodes("c1")
+    start_from_image(pool, tiny_model_path)
+    assert pool.wait_until(lambda: get_key_status(pool, new_key)) != 401

@@ -151,3 +151,17 @@ async def test_coordinator_with_unreadable_disk_is_named_and_can_be_left_out(clu
     cluster.kill_nodes(0)
     cluster.start_node(0, lost_coordinators=["c1"])
     await cluster.wait_for_output(0, "voting\n")
+
+
+async def test_member_that_cannot_start_yields_to_an_equal_log(cluster, tmp_path, monkeypatch):
+    await cluster.create_pool(3)
+    await commit_on_all_members(cluster, {"key": b"value"})
+    cluster.kill_nodes(0, 1, 2)
+    error = '{"level": "fatal", "msg": "no space left on device"}'
+    script = f"[ $# = 1 ] && exec {find_etcd_binary()} --version; echo '{error}' >&2"
+    write_script(tmp_path / "etcd-stub", script)
+    with monkeypatch.context() as patch:
+        patch.setenv("LAYERPOOL_ETCD", str(tmp_path / "etcd-stub"))
+        cluster.start_node(2)
+    await cluster.start_voters(0, 1)
+    assert (await cluster.store.get("key")).value == b"value"

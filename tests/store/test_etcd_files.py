@@ -45,7 +45,12 @@ async def test_each_fork_has_a_new_cluster_id_and_valid_checksums(cluster):
 
 async def test_flipped_bit_is_found_by_the_log_or_by_two_other_databases(cluster):
     await cluster.store.commit({"key": b"original", "deleted": b"1", "changed": b"1"})
-    lagging = read_database(await copy_flushed_directory(cluster, "lagging"), ())
+    directory = await copy_flushed_directory(cluster, "lagging")
+    lagging = read_database(directory, ())
+    flip_database_bit(directory, b"original")
+    with pytest.raises(CorruptDatabaseError, match="is not in the log"):
+        read_database(directory, read_log_tail(directory).recent_requests)
+
     revision = await cluster.store.commit({"changed": b"2" * 100_000}, ["deleted"])
     await cluster.client.call("kv/compaction", {"revision": revision, "physical": True})
     directory = await copy_flushed_directory(cluster, "compacted")
@@ -54,9 +59,16 @@ async def test_flipped_bit_is_found_by_the_log_or_by_two_other_databases(cluster
     assert compare_databases({"a": lagging, "b": intact}) == (set(), set())
 
     flip_database_bit(directory, b"original")
-    with pytest.raises(CorruptDatabaseError, match="is not in the log"):
-        read_database(directory, requests)
-    damaged = read_database(directory, ())
+    damaged = read_database(directory, requests)  # the compaction has deleted the commit's marker
     assert compare_databases({"a": lagging, "b": intact, "c": damaged}) == ({"c"}, set())
     assert compare_databases({"b": verified, "c": damaged}) == ({"c"}, set())
     assert compare_databases({"b": intact, "c": damaged}) == (set(), {"b", "c"})
+
+
+async def test_late_retry_of_a_commit_does_not_make_a_database_corrupt(cluster):
+    """The log's last file begins after `second`, and holds a repeated attempt of `first`."""
+    for key in ("first", "second", "third"):
+        await cluster.store.commit({key: b"value"})
+    directory = await copy_flushed_directory(cluster, "copy")
+    requests = [item for item in read_log_tail(directory).recent_requests if b"second" not in item]
+    assert read_database(directory, requests).revision == read_database(directory, ()).revision

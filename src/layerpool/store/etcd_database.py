@@ -39,13 +39,13 @@ class RecordDigest(NamedTuple):
     operation_index: int
     checksum: int
     end_revision: int  # a compaction below this revision keeps the record
+    is_logged: bool  # a request in the member's log has its key and value
 
 
 class DatabaseSummary(msgspec.Struct):
     revision: int = 0
     compacted_revision: int = 0
     applied_index: int = 0
-    verified_revision: int | None = None  # from here on, the records equal requests in the log
     records: list[RecordDigest] = msgspec.field(default_factory=list)
 
 
@@ -78,11 +78,15 @@ def read_database(etcd_directory: Path, recent_requests: Iterable[bytes]) -> Dat
 def compare_databases(summaries: Mapping[str, DatabaseSummary]) -> tuple[set[str], set[str]]:
     """Vote on each record. Return the names that are outvoted, and those that are in a tie.
 
-    A database abstains on a record that it has not received or may have compacted. One that has
-    verified the record against its log outweighs all that have not.
+    A database abstains on a record that it has not received or may have compacted. A record that
+    is also in the member's log breaks a tie.
     """
     checksums = {
         name: {record[:2]: record.checksum for record in summary.records}
+        for name, summary in summaries.items()
+    }
+    logged_ids = {
+        name: {record[:2] for record in summary.records if record.is_logged}
         for name, summary in summaries.items()
     }
     end_revisions: dict[tuple[int, int], int] = {}
@@ -101,9 +105,7 @@ def compare_databases(summaries: Mapping[str, DatabaseSummary]) -> tuple[set[str
             continue
         weights: Counter[int | None] = Counter()
         for name, checksum in votes.items():
-            start = summaries[name].verified_revision
-            is_verified = checksum is not None and start is not None and start <= record_id[0]
-            weights[checksum] += len(summaries) if is_verified else 1
+            weights[checksum] += 3 if record_id in logged_ids[name] else 2
         winners = [value for value, weight in weights.items() if weight == max(weights.values())]
         outvoted_names.update(name for name, checksum in votes.items() if checksum not in winners)
         if len(winners) > 1:
@@ -133,27 +135,29 @@ def _summarize_tree(tree: _Tree, logged_puts: set[int]) -> DatabaseSummary:
     summary.compacted_revision = int.from_bytes(metadata.get(b"scheduledCompactRev", b"")[:8])
     records = summary.records
     live_indexes: dict[bytes, int] = {}  # by key: the index of its last record
+    is_revision_logged = True
     for record_id, content in tree.iterate_bucket(buckets[b"key"]):
         revision, operation_index = _REVISION.unpack_from(record_id)
         if records and (revision, operation_index) <= records[-1][:2]:
             raise ValueError(f"revision {revision} is out of order")
         if revision > max(summary.revision, summary.compacted_revision, 1) + 1:
             raise ValueError(f"revision {revision - 1} is missing")
-        summary.revision = revision
+        if revision != summary.revision:
+            summary.revision, is_revision_logged = revision, True
         fields = decode_fields(content)
         key = fields[1]
         if (index := live_indexes.pop(key, None)) is not None:
             records[index] = records[index]._replace(end_revision=revision)
         if len(record_id) == _REVISION.size:
             live_indexes[key] = len(records)
-            is_logged = hash((key, fields.get(5))) in logged_puts
-            if summary.verified_revision is not None and not is_logged:
-                raise ValueError(f"the record of revision {revision} is not in the log")
-            # No commit marker is written twice, so it proves that the log covers its revision.
-            if summary.verified_revision is None and is_logged and _is_commit_marker(key):
-                summary.verified_revision = revision + 1
+        is_logged = hash((key, fields.get(5))) in logged_puts
+        is_revision_logged &= is_logged or key not in live_indexes
+        # A commit's marker is unique and written last, so its request has the revision's records.
+        # That request may be a late retry, so it proves nothing about other revisions.
+        if is_logged and _is_commit_marker(key) and not is_revision_logged:
+            raise ValueError(f"a record of revision {revision} is not in the log")
         checksum = google_crc32c.extend(google_crc32c.value(record_id), content)
-        records.append(RecordDigest(revision, operation_index, checksum, revision))
+        records.append(RecordDigest(revision, operation_index, checksum, revision, is_logged))
     summary.revision = max(summary.revision, summary.compacted_revision)
     for index in live_indexes.values():
         records[index] = records[index]._replace(end_revision=summary.revision + 1)

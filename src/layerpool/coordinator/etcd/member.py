@@ -342,7 +342,7 @@ class EtcdMember:
                     raise CorruptDatabaseError(str(error)) from error
                 raise
         except (CorruptDatabaseError, CorruptLogError) as error:
-            self._inspection = Inspection(replace(copy, is_damaged=True), None, str(error))
+            self._inspection = Inspection(replace(copy, is_damaged=True), database, str(error))
             raise EtcdError(str(error)) from error
         self._history = history
         self._uncommitted_lost_ids = select_lost_ids(reports[self._name], reports)
@@ -419,14 +419,14 @@ class EtcdMember:
 
     async def _verify_learner(self, url: str, member_id: str, history: History) -> bool:
         """Wait until the learner has caught up. Return whether it contains the previous data."""
-        copy, previous, _ = self._inspection
+        copy, previous, damage = self._inspection
         is_contained = copy is not None and is_log_contained(self._name, copy, history)
         try:
             database = await self._starter.synchronize_learner(url, member_id)
         except CorruptDatabaseError as error:
             await self._admin.transfer_leadership(url)
             raise EtcdError(f"the leader has sent a corrupt snapshot: {error}") from error
-        if previous is None or not is_contained:
+        if previous is None or damage is not None or not is_contained:
             return is_contained
         summaries = {"previous": previous, "learner": database}
         is_different = any(await asyncio.to_thread(compare_databases, summaries))
