@@ -110,3 +110,8 @@ counts, and are counted as before. `measure_throughput` had been failing on the 
 
 A 409 for a name in use would break scripts that create their keys at each run, as this project's own promise
 checker does. Creation adds a number instead, and only a rename is refused.
+
+## Reservations in the store
+
+In 0.4.0, reservations by request replaced each gateway's leased sums. See [polled tokens](bug-polled-tokens-count-twice.md),
+[freezes](bug-freeze-doubles-key-limits.md), [resumes](bug-resumes-exceed-daily-limit.md) and [lost usage](bug-usage-lost-at-stop.md).

@@ -102,6 +102,20 @@ async def test_stop_and_new_conversation_discard_no_text(chat, backend):
         await expect(chat.locator(".user")).to_have_text(texts)
 
 
+async def test_stop_releases_the_answers_daily_tokens(page, gateway, store, backend):  # noqa: F811
+    await sign_in(page, gateway.url, await ApiKeys(store).create_key("a", max_tokens_per_day=1000))
+    backend.token_limit, used_count = 2, 0
+    for index in range(4):
+        await send_message(page, "Hello", "")
+        await expect(page.locator(".assistant p")).to_have_text(["An"] * (index + 1))
+        request = backend.streams[index].request
+        used_count += len(request.prompt_token_ids)
+        assert request.max_tokens == 1000 - used_count - 2 * index
+        async with page.expect_response("**/release"):
+            await click_button(page, "Stop")
+        await wait_until(lambda: backend.streams[-1].is_closed)
+
+
 async def test_waiting_answer_shows_its_time_and_cause(chat, backend):
     backend.token_limit = 2
     await send_message(chat, "Hello", "")

@@ -142,6 +142,7 @@ class FakeBackend:
         self.tokens_per_step = 1
         self.cached_token_count = 0
         self.refusal = None
+        self.queue_limit = None
         self.drained_nodes = set()
         self.is_rebalancing_enabled = True
 
@@ -170,6 +171,9 @@ class FakeBackend:
         if self.refusal:
             raise self.refusal
         return 7
+
+    def get_queue_limit(self):
+        return self.queue_limit
 
     def check_queue(self, api_key_id, unsaved_key_ids=()):
         pass
@@ -259,6 +263,7 @@ class FaultyStore:
         self._store = store
         self.is_down = False
         self.read_count = 0
+        self._lease_ids = []
         self.commits_allowed = asyncio.Event()
         self.commits_allowed.set()
 
@@ -286,7 +291,14 @@ class FaultyStore:
 
     async def grant_lease(self, ttl_s):
         self._check()
-        return await self._store.grant_lease(ttl_s)
+        self._lease_ids.append(await self._store.grant_lease(ttl_s))
+        return self._lease_ids[-1]
+
+    async def expire_leases(self):
+        """Act as if the gateway had been cut off for longer than its leases."""
+        self.is_down = True
+        for lease_id in self._lease_ids:
+            await self._store.revoke_lease(lease_id)
 
     async def renew_lease(self, lease_id):
         self._check()
@@ -310,6 +322,7 @@ class Gateway:
     ):
         self.backend = FakeBackend()
         self.store = FaultyStore(store)
+        self.api_keys = ApiKeys(self.store)
         self.model = model or FakeModel()
         self.port = find_free_port()
         self.url = f"http://127.0.0.1:{self.port}"
@@ -318,7 +331,7 @@ class Gateway:
             self.backend,
             self.store,
             self.model,
-            ApiKeys(self.store),
+            self.api_keys,
             address,
             https or HttpsSettings(),
             stall_timeout_s,

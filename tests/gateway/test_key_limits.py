@@ -8,7 +8,9 @@ import pytest
 
 from layerpool.gateway.keys import concurrency, usage
 from layerpool.gateway.keys.api_keys import ApiKeys
+from layerpool.gateway.keys.gateway_directory import GatewayDirectory
 from layerpool.security.key_digests import get_key_id
+from layerpool.store.interface import StoreUnavailableError
 from tests.gateway.conftest import create_session
 from tests.gateway.events import join_text, read_event, read_events, read_json
 from tests.gateway.fakes import get_expected_text, wait_until
@@ -264,17 +266,121 @@ async def test_daily_limit_and_usage_by_day(start_gateway, store, admin_session,
     await read_json(admin_session.get(f"{second.url}/admin/usage?days=0"), 400)
 
 
-async def test_old_days_are_deleted_and_totals_stay(store, monkeypatch):
-    counters = usage.UsageCounters(store)
-    for day_index in (20_000, 20_001, 20_001 + usage.RETENTION_DAY_COUNT):
+async def save_days(counters, monkeypatch, day_indexes, key_count):
+    for day_index in day_indexes:
         monkeypatch.setattr(usage, "get_day_index", lambda day_index=day_index: day_index)
-        for key_index in range(100):
+        for key_index in range(key_count):
             request_id = f"cmpl-{day_index}-{key_index}"
             counters.add_usage(f"key-{key_index}", request_id, "request_count", 1, 1)
         await counters.save_usage()
-    assert not await counters.read_usage(20_000)
+
+
+async def test_old_days_are_deleted_and_totals_stay(store, monkeypatch):
+    counters = usage.UsageCounters(store)
+    day_count = usage.RETENTION_DAY_COUNT + usage.RETENTION_MARGIN_DAY_COUNT
+    await save_days(counters, monkeypatch, [19_999, 20_000, 20_001], 100)
+    await save_days(counters, monkeypatch, range(20_002, 20_002 + day_count), 1)
+    await counters.delete_expired_days()
+    assert not await counters.read_usage(19_999) and not await counters.read_usage(20_000)
     assert len(await counters.read_usage(20_001)) == 100
     assert (await counters.read_usage())["key-99"]["request_count"] == 3
+
+
+@pytest.mark.parametrize("jump_day_count", [30, 95, 365, 5000])
+async def test_clock_jump_deletes_no_usage(store, monkeypatch, jump_day_count):
+    counters, day_indexes = usage.UsageCounters(store), range(20_000 - 91, 20_001)
+    await save_days(counters, monkeypatch, [*day_indexes, 20_000 + jump_day_count], 1)
+    assert await counters.read_usage(day_indexes[0])
+    await counters.delete_expired_days()
+    assert all([await counters.read_usage(day_index) for day_index in day_indexes])
+
+
+async def test_majority_of_gateways_overrides_a_wrong_clock(start_gateway, store, monkeypatch):
+    clock = [20_000.5 * usage.DAY_S]
+    monkeypatch.setattr(usage, "get_unix_time_s", lambda: clock[0])
+    others = [GatewayDirectory(store, lambda: 20_000) for _ in range(2)]
+    secret = await ApiKeys(store).create_key("ana", max_tokens_per_day=8)
+    gateway = await start_gateway()
+    async with create_session(secret) as session:
+        await read_events(session.post(f"{gateway.url}/v1/completions", json=STREAM))
+        for other in others:
+            await other.publish_gateway()
+        await gateway.api_keys.usage.gateways.read_gateways()
+        clock[0] += 365 * usage.DAY_S
+        await read_json(session.post(f"{gateway.url}/v1/completions", json=STREAM), 429)
+
+
+@pytest.mark.parametrize("key_count", [1, 10])
+@pytest.mark.parametrize("limit_name", ["max_concurrent_requests", "max_tokens_per_day"])
+async def test_refusals_share_one_store_timeout(gateway, store, limit_name, key_count):
+    secrets = [await ApiKeys(store).create_key("a", **{limit_name: 999}) for _ in range(key_count)]
+    timeouts = []
+
+    async def time_out(*arguments, **options):
+        timeouts.append(timeout := asyncio.Event())
+        await timeout.wait()
+        raise StoreUnavailableError("the store has no majority")
+
+    async def send_request(secret, expected_status):
+        async with create_session(secret) as session:
+            url, body = f"{gateway.url}/v1/completions", STREAM | {"stream": False}
+            await read_json(session.post(url, json=body), expected_status)
+
+    await send_request(secrets[-1], 200)  # caches the keys
+    for name in ("get", "get_prefix", "commit", "grant_lease", "renew_lease"):
+        setattr(gateway.store, name, time_out)
+    tasks = [asyncio.create_task(send_request(secrets[i % key_count], 503)) for i in range(10)]
+    for _ in range(5):  # each pass ends the calls in progress; serial refusals need ten passes
+        await asyncio.wait(tasks, timeout=1)
+        for timeout in timeouts:
+            timeout.set()
+    assert all(task.done() for task in tasks)
+    await asyncio.gather(*tasks)
+
+
+@pytest.mark.parametrize("next_index", [0, 1])
+@pytest.mark.parametrize("ending", ["completed", "cancelled", "deleted"])
+async def test_response_that_ended_on_another_gateway_holds_no_slot(
+    start_gateway, store, ending, next_index
+):
+    secret = await ApiKeys(store).create_key("ana", max_concurrent_requests=1)
+    first, second = gateways = [await start_gateway() for _ in range(2)]
+    first.backend.token_limit = 0
+    body = {"input": "a", "max_output_tokens": 5, "background": True}
+    async with create_session(secret) as session:
+        response = await read_json(session.post(f"{first.url}/v1/responses", json=body))
+        url = f"{second.url}/v1/responses/{response['id']}"
+        if ending == "completed":
+            await read_events(session.get(url, params={"stream": "true"}))
+        elif ending == "cancelled":
+            await read_json(session.post(f"{url}/cancel"))
+        else:
+            await read_json(session.delete(url))
+        second.backend.token_limit = 0
+        for expected_status in (200, 429):
+            url = f"{gateways[next_index].url}/v1/responses"
+            await read_json(session.post(url, json=body), expected_status)
+
+
+async def test_request_whose_slot_was_taken_during_a_partition_waits(start_gateway, store):
+    secret = await ApiKeys(store).create_key("ana", max_concurrent_requests=2)
+    first, second = gateways = [await start_gateway() for _ in range(2)]
+    first.backend.token_limit = second.backend.token_limit = 2
+    async with create_session(secret) as session:
+
+        def post_stream(gateway):
+            return session.post(f"{gateway.url}/v1/completions", json=STREAM | {"seed": 1})
+
+        responses = [await post_stream(first), await post_stream(first)]
+        await first.store.expire_leases()
+        responses.append(await post_stream(second))
+        assert count_open_streams(gateways) == 3
+        first.store.is_down = False
+        await wait_for_stored_text(store, '"waiting_key_ids":["')
+        assert count_open_streams(gateways) == 2
+        first.backend.token_limit = second.backend.token_limit = 5
+        for response in responses:
+            assert join_text(await read_events(response)) == get_expected_text(1, 5)
 
 
 async def test_keys_without_usage_read_no_usage(gateway, admin_session, monkeypatch):

@@ -7,6 +7,7 @@ import pytest
 
 from layerpool.errors import PoolOverloadedError
 from layerpool.gateway.keys.api_keys import ApiKeys
+from layerpool.gateway.keys.queue_slots import QUEUE_PREFIX
 from layerpool.gateway.router import Router
 from layerpool.protocol.messages import CoordinatorReport, LedPipeline
 from layerpool.protocol.status import PipelineLoad
@@ -127,3 +128,37 @@ async def test_failed_save_releases_its_share_of_the_limits(api_key, gateway, le
     assert counts[api_key, 503] == KEY_LIMIT
     gateway.store.is_down = False
     assert (await send_burst(gateway, leader, [api_key]))[api_key, 200] == KEY_LIMIT
+
+
+@pytest.mark.parametrize(("key_count", "expected_count"), [(1, KEY_LIMIT), (3, POOL_LIMIT)])
+async def test_burst_on_several_gateways_fills_the_queue_exactly(
+    api_keys, start_gateway, key_count, expected_count
+):
+    gateways = [await start_gateway() for _ in range(3)]
+    directories = [gateway.api_keys.usage.gateways for gateway in gateways]
+    await wait_until(lambda: all(len(x.other_day_indexes) == 2 for x in directories))
+
+    async def send_request(gateway, api_key):
+        body = {"input": "a", "background": True}
+        async with (
+            create_session(api_key) as session,
+            session.post(f"{gateway.url}/v1/responses", json=body) as response,
+        ):
+            return api_key, response.status
+
+    for _ in range(2):  # a first token frees a slot
+        for gateway in gateways:
+            gateway.backend.queue_limit, gateway.backend.token_limit = POOL_LIMIT, 0
+        requests = [send_request(x, key) for x in gateways for key in api_keys[:key_count] * 4]
+        counts = Counter(await asyncio.gather(*requests))
+        assert {status for _, status in counts} == {200, 429}
+        assert max(counts[api_key, 200] for api_key in api_keys) <= KEY_LIMIT
+        assert sum(counts[api_key, 200] for api_key in api_keys) == expected_count
+        for gateway in gateways:
+            gateway.backend.token_limit = 1
+        async with asyncio.timeout(15):
+            while any(
+                b"key-" in entry.value
+                for entry in (await gateway.store.get_prefix(QUEUE_PREFIX)).values()
+            ):
+                await asyncio.sleep(0.02)

@@ -4,13 +4,13 @@ import asyncio
 
 import pytest
 
+from layerpool.errors import PoolOverloadedError
 from layerpool.gateway.keys import usage
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.shared_document import LEASE_TTL_S
-from layerpool.gateway.keys.token_budget import PUBLICATION_INTERVAL_S
 from layerpool.security.key_digests import get_key_id
 from tests.gateway.conftest import create_session
-from tests.gateway.events import read_json
+from tests.gateway.events import read_events, read_json
 from tests.gateway.fakes import wait_until
 
 
@@ -87,40 +87,162 @@ async def test_gateways_share_the_limit(start_gateway, store, clock):
             response.close()
         await wait_until(lambda: all(stream.is_closed for stream in streams))
         token_counts = [3 * len(streams)]
-        for gateway in gateways[:2]:  # the first one has not saved its usage yet
+        for gateway in gateways[:2]:
             gateway.backend.token_limit = 1000
             answer = await read_json(send_prompt(gateway, max_tokens=60))
             token_counts.append(answer["usage"]["total_tokens"])
     assert token_counts[1:] == [63, 37 - token_counts[0]]
 
 
-@pytest.mark.parametrize("is_concurrent", [False, True])
-async def test_disconnected_requests_resume_above_the_limit(
-    start_gateway, store, clock, monkeypatch, is_concurrent
-):
-    monkeypatch.setattr(usage, "SAVE_INTERVAL_S", 0.1)
-    gateway, request_ids = await start_gateway(), []
-    gateway.backend.token_limit = 0
-    secret = await ApiKeys(store).create_key("ana", max_tokens_per_day=100)
-    async with create_session(secret) as session:
-        for _ in range(6):  # a disconnection releases the reservation
-            body = {"prompt": "abc", "max_tokens": 70, "stream": True}
-            response = await session.post(f"{gateway.url}/v1/completions", json=body)
+async def interrupt_streams(session, gateway, stream_count, is_released=False, **fields):
+    """Close each stream before its first token, and return the ids of the admitted ones."""
+    gateway.backend.token_limit, request_ids = 0, []
+    for _ in range(stream_count):
+        body = {"prompt": "abc", "stream": True} | fields
+        response = await session.post(f"{gateway.url}/v1/completions", json=body)
+        response.close()
+        if response.status == 200:
             request_ids.append(response.headers["X-Request-Id"])
-            response.close()
             await wait_until(lambda: gateway.backend.streams[-1].is_closed)
-        gateway.backend.token_limit = 1000
-        semaphore = asyncio.Semaphore(6 if is_concurrent else 1)
+        if is_released:
+            async with session.post(f"{gateway.url}/v1/streams/{request_ids[-1]}/release") as reply:
+                assert reply.status == 204
+    gateway.backend.token_limit = 10**6
+    return request_ids
+
+
+async def measure_resumed_usage(gateway, store, stream_count, is_concurrent):
+    """Return the tokens of a key with 100 a day, after it has resumed its interrupted streams."""
+    secret = await ApiKeys(store).create_key("ana", max_tokens_per_day=100)
+    semaphore = asyncio.Semaphore(stream_count if is_concurrent else 1)
+    async with create_session(secret) as session:
 
         async def resume_stream(request_id):
             async with semaphore, session.get(f"{gateway.url}/v1/streams/{request_id}") as response:
                 return await response.text()
 
+        request_ids = await interrupt_streams(session, gateway, stream_count, max_tokens=70)
         bodies = await asyncio.gather(*map(resume_stream, request_ids))
-        assert all("[DONE]" in body and '"error"' not in body for body in bodies)
-        assert sum(len(stream.token_ids) for stream in gateway.backend.streams) == 6 * 70
-        answer = await read_json(session.post(f"{gateway.url}/v1/completions", json=body), 429)
-        assert f"used {6 * 73} of its 100" in answer["error"]["message"]
+    assert len(bodies) >= 6 and all("[DONE]" in body and '"error"' not in body for body in bodies)
+    [row] = await ApiKeys(store).list_keys()
+    generated_count = sum(len(stream.token_ids) for stream in gateway.backend.streams)
+    assert row["today_token_count"] == 3 * len(bodies) + generated_count
+    return row["today_token_count"]
+
+
+@pytest.mark.parametrize("stream_count", [6, 40])
+@pytest.mark.parametrize("is_concurrent", [False, True])
+async def test_excess_of_resumes_is_bounded(gateway, store, clock, stream_count, is_concurrent):
+    assert await measure_resumed_usage(gateway, store, stream_count, is_concurrent) <= 3 * 100
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a request after a disconnection is admitted, and the resume is never refused",
+)
+async def test_resumes_stay_within_the_limit(gateway, store, clock):
+    assert await measure_resumed_usage(gateway, store, 6, is_concurrent=False) <= 100
+
+
+async def test_released_streams_lower_no_later_answer(gateway, store, clock, admin_session):
+    secret = await ApiKeys(store).create_key("ana", max_tokens_per_day=100)
+    async with create_session(secret) as session:
+        request_ids = await interrupt_streams(session, gateway, 20, is_released=True)
+        url = f"{gateway.url}/v1/streams/{request_ids[0]}"
+        await read_json(session.get(url), 404)
+        await read_json(admin_session.post(f"{url}/release"), 404)
+        answer = await read_json(
+            session.post(f"{gateway.url}/v1/completions", json={"prompt": "a"})
+        )
+    assert answer["usage"]["total_tokens"] == 100 - 20 * 3
+
+
+async def test_many_disconnections_refuse_no_request(gateway, store, clock):
+    secret = await ApiKeys(store).create_key("ana", max_tokens_per_day=2000)
+    async with create_session(secret) as session:
+        assert len(await interrupt_streams(session, gateway, 30)) == 30
+
+
+@pytest.mark.parametrize("has_exited", [False, True])
+async def test_reservation_outlasts_the_lease_unless_the_process_has_exited(
+    start_gateway, store, clock, has_exited
+):
+    first, second = await start_gateway(), await start_gateway()
+    first.backend.token_limit = 0
+    secret = await ApiKeys(store).create_key("ana", max_tokens_per_day=100)
+    body = {"prompt": "abc"}
+    async with (
+        create_session(secret) as session,
+        session.post(f"{first.url}/v1/completions", json=body | {"stream": True}),
+    ):
+        await first.store.expire_leases()
+        if has_exited:
+            await first.stop()
+        url = f"{second.url}/v1/completions"
+        await read_json(session.post(url, json=body), 200 if has_exited else 429)
+
+
+async def test_new_limit_counts_a_running_request(gateway, session, admin_session, api_key, clock):
+    gateway.backend.token_limit = 0
+    url, body = f"{gateway.url}/v1/completions", {"prompt": "abc", "max_tokens": 87, "stream": True}
+    async with session.post(url, json=body):
+        key_url = f"{gateway.url}/admin/keys/{get_key_id(api_key)}"
+        await read_json(admin_session.patch(key_url, json={"max_tokens_per_day": 100}))
+        async with session.post(url, json=body):
+            assert [stream.request.max_tokens for stream in gateway.backend.streams] == [87, 7]
+
+
+async def test_request_that_ends_during_an_admission_counts(start_gateway, store, clock):
+    first, second = await start_gateway(), await start_gateway()
+    secret = await ApiKeys(store).create_key("ana", max_tokens_per_day=100)
+    is_reserving, may_reserve = asyncio.Event(), asyncio.Event()
+
+    async def delay_reservation(puts=(), *arguments, **options):
+        if any(name.startswith("token-reservations/") for name in puts):
+            is_reserving.set()
+            await may_reserve.wait()
+        return await store.commit(puts, *arguments, **options)
+
+    first.store.commit = delay_reservation
+    async with create_session(secret) as session:
+
+        def send_prompt(gateway):
+            body = {"prompt": "abc", "max_tokens": 57}
+            return read_json(session.post(f"{gateway.url}/v1/completions", json=body))
+
+        delayed = asyncio.create_task(send_prompt(first))
+        await is_reserving.wait()
+        assert (await send_prompt(second))["usage"]["total_tokens"] == 60
+        await second.stop()
+        may_reserve.set()
+        assert (await delayed)["usage"]["total_tokens"] == 40
+
+
+async def test_refused_request_releases_its_tokens(send_prompt, gateway):
+    gateway.backend.refusal = PoolOverloadedError("the queue is full")
+    for _ in range(5):
+        assert (await read_json(send_prompt(), 429))["error"]["code"] == "pool_overloaded"
+    gateway.backend.refusal = None
+    assert (await read_json(send_prompt(max_tokens=500)))["usage"]["total_tokens"] == 100
+
+
+async def test_response_that_all_gateways_serve_counts_once(start_gateway, store, clock):
+    gateways = [await start_gateway() for _ in range(3)]
+    for gateway in gateways:
+        gateway.backend.token_limit = 0
+    secret = await ApiKeys(store).create_key("ana", max_tokens_per_day=100)
+    async with create_session(secret) as session:
+        body = {"input": "a", "max_output_tokens": 50, "background": True}
+        response = await read_json(session.post(f"{gateways[0].url}/v1/responses", json=body))
+        path = f"/v1/responses/{response['id']}?stream=true"
+        streams = [await session.get(gateway.url + path) for gateway in gateways]
+        for gateway in gateways:
+            gateway.backend.token_limit = 1000
+        await asyncio.gather(*map(read_events, streams))
+        body = {"prompt": "abc", "max_tokens": 500}
+        answer = await read_json(session.post(f"{gateways[1].url}/v1/completions", json=body))
+    assert answer["usage"]["total_tokens"] == 100 - len("user: a\n") - 50
 
 
 async def test_streams_of_a_stopped_gateway_resume_above_the_limit(
@@ -164,7 +286,7 @@ async def test_resume_reserves_its_tokens_on_all_gateways(start_gateway, store, 
         await first.stop()
         async with session.get(f"{second.url}/v1/streams/{response.headers['X-Request-Id']}"):
             await wait_until(lambda: second.backend.streams)
-            await asyncio.sleep(4 * PUBLICATION_INTERVAL_S)
+            await asyncio.sleep(1)
             for gateway in (second, third):
                 url = f"{gateway.url}/v1/completions"
                 answer = await read_json(session.post(url, json=body), 429)

@@ -6,7 +6,12 @@ import msgspec
 import pytest
 
 from layerpool.gateway.keys import usage
-from layerpool.gateway.requests.request_store import REQUEST_PREFIX, RequestStore
+from layerpool.gateway.keys.usage_file import USAGE_FILE_NAME
+from layerpool.gateway.requests.request_store import (
+    REQUEST_PREFIX,
+    RequestStore,
+    get_write_index_key,
+)
 from layerpool.security.key_digests import get_key_id
 from layerpool.store.interface import StoreUnavailableError
 from tests.gateway.events import read_events, read_json
@@ -106,3 +111,38 @@ async def test_request_of_release_0_2_is_not_counted_again(start_gateway, store,
     await store.commit(puts, deletes=[f"requests/usage/{request_id}"])
     await read_events(await session.get(f"{second.url}/v1/streams/{request_id}"))
     assert await read_final_usage(store, api_key, second) == EXPECTED_USAGE
+
+
+async def test_answer_is_counted_in_the_store_before_it_ends(
+    gateway, store, session, api_key, monkeypatch
+):
+    monkeypatch.setattr(usage, "SAVE_TIMEOUT_S", 30, raising=False)
+    await read_json(session.post(f"{gateway.url}/v1/completions", json=BODY))
+    gateway.store.is_down = True
+    assert await read_final_usage(store, api_key, gateway) == EXPECTED_USAGE
+
+
+@pytest.mark.parametrize("has_expired", [False, True])
+async def test_usage_survives_a_stop_without_the_store_and_counts_once(
+    start_gateway, store, session, api_key, tmp_path, has_expired
+):
+    gateway = await start_gateway(data_directory=tmp_path)
+    response, request_id = await start_stream(session, gateway, 0)
+    gateway.store.is_down, gateway.backend.token_limit = True, 50
+    await read_events(response)
+    await gateway.stop()
+    content = (tmp_path / USAGE_FILE_NAME).read_bytes()
+    for _ in range(2):  # the second start finds an outdated file, as after a crash
+        (tmp_path / USAGE_FILE_NAME).write_bytes(content)
+        gateway = await start_gateway(data_directory=tmp_path)
+        assert await read_final_usage(store, api_key, gateway) == EXPECTED_USAGE
+        if has_expired:
+            keys = [f"requests/usage/{request_id}", get_write_index_key(request_id)]
+            await store.commit(deletes=keys)
+
+
+async def test_damaged_usage_file_is_reported(start_gateway, session, tmp_path, caplog):
+    (tmp_path / USAGE_FILE_NAME).write_bytes(b"[{\xff")
+    gateway = await start_gateway(data_directory=tmp_path)
+    await read_json(session.post(f"{gateway.url}/v1/completions", json=BODY))
+    assert USAGE_FILE_NAME in caplog.text

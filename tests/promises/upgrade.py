@@ -117,12 +117,12 @@ class UpgradeCheck:
                 executor.submit(self.record_stream, x, self.options.max_tokens) for x in seeds
             ]
             pool.wait_until(lambda: sum(len(x[2]) > 40 for x in self.streams) == STREAM_COUNT)
-            if not self.options.simultaneous_stop:
+            if self.options.stop_workers_first:
                 self.stop_nodes(WORKER_NAMES)
                 time.sleep(USAGE_SAVE_TIME_S)
             open_count = sum(not future.done() for future in futures)
             self.compare_values("open streams at the stop", open_count, STREAM_COUNT)
-            worker_names = WORKER_NAMES if self.options.simultaneous_stop else []
+            worker_names = [] if self.options.stop_workers_first else WORKER_NAMES
             self.stop_nodes([*self.coordinator_names, *worker_names])
             for future in futures:
                 future.result()
@@ -179,16 +179,18 @@ class UpgradeCheck:
         token_count = sum(map(len, [*self.references, self.references[0]]))
         token_count += self.response["usage"]["output_tokens"]
         self.compare_values("requests in the usage", key["request_count"], len(self.streams) + 2)
-        # Up to 0.2.0, requests have no stored usage: tokens after a checkpoint count again.
         excess_count = key["completion_token_count"] - token_count
         print(f"output tokens in the usage: {token_count} {excess_count:+}")
         self.compare_values("the usage has every output token", excess_count >= 0, True)
+        # Up to 0.2.0, requests have no stored usage: tokens after a checkpoint count again.
+        if self.release_version not in ("0.1.0", "0.2.0"):
+            self.compare_values("output tokens that count twice", max(excess_count, 0), 0)
 
     def check_old_worker(self):
         """A worker of the release is refused, and both sides say why."""
         pool, name = self.pool, "desk-old"
         pool.command = (self.options.release,)
-        version = pool.run_command("--version").split()[-1]
+        version = self.release_version
         pool.start_worker(name, "--name", name, "--join", self.access["worker_token"])
         pool.command = COMMAND
         time.sleep(USAGE_SAVE_TIME_S)
@@ -200,6 +202,7 @@ class UpgradeCheck:
 
     def run_upgrade(self):
         pool, coordinator_count = self.pool, len(self.coordinator_names)
+        self.release_version = pool.run_command("--version").split()[-1]
         self.create_pool()
         self.load_and_stop_pool()
         pool.command = COMMAND
@@ -209,8 +212,7 @@ class UpgradeCheck:
             pool.start_worker(name, "--name", name)
         self.check_stored_state(coordinator_count, len(self.streams))
         self.check_old_worker()  # waits for `USAGE_SAVE_TIME_S`
-        if coordinator_count == 1 or not self.options.simultaneous_stop:
-            self.check_usage()  # otherwise the last save may have had no majority
+        self.check_usage()
         self.stop_nodes(self.coordinator_names)
         print("restoring the release's backup")
         (pool.directory / "c0").rename(pool.directory / "c0-upgraded")
@@ -246,7 +248,9 @@ def main():
         "--max-tokens", type=int, default=4000, help="must outlast the workers' stop"
     )
     parser.add_argument(
-        "--simultaneous-stop", action="store_true", help="stop all nodes while tokens flow"
+        "--stop-workers-first",
+        action="store_true",
+        help="releases up to 0.2.0 lose usage if all nodes stop at once",
     )
     options = parser.parse_args()
     options.output_directory.mkdir(parents=True)

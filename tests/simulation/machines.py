@@ -24,6 +24,13 @@ class NullRecorder:
         return lambda *arguments, **options: None
 
 
+class NullUsage(NullRecorder):
+    gateways = SimpleNamespace(other_day_indexes={})
+
+    async def wait_for_request_save(self, request_id):
+        pass
+
+
 class TimedLayer(Layer):
     """Computes wrong values if it ends after the store has revoked its epoch."""
 
@@ -131,8 +138,7 @@ class CoordinatorMachine(machines.CoordinatorMachine):
             concurrency=recorder,
             loop_shares=LoopShares(),
             store=None,  # no key has a daily limit
-            get_daily_limit=lambda key_id: None,
-            usage=recorder,
+            usage=NullUsage(),
             is_revoked=lambda key_id: False,
             reserve_request=lambda *_: contextlib.nullcontext(),
         )

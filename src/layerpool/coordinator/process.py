@@ -148,6 +148,8 @@ async def _serve_model(
         https,
         pool_settings.stall_timeout_s,
         model_changed=model_changed,
+        advertised_host=node.address.host,
+        data_directory=Path(config.data_directory),
         get_worker_token=lambda: _format_token(node, "worker"),
     )
     access_file = _maintain_access_file(config, node, api_keys, report_ready)

@@ -194,6 +194,9 @@ class Coordinator:
         except PoolUnavailableError as error:
             raise PoolUnavailableError(str(self._describe_pool_for_refusal()[1] or error)) from None
 
+    def get_queue_limit(self) -> int | None:
+        return self._router.get_queue_limit()
+
     def check_queue(self, api_key_id: str, unsaved_key_ids: Sequence[str] = ()) -> None:
         self._router.check_queue(api_key_id, unsaved_key_ids)
 

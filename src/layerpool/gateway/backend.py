@@ -62,6 +62,9 @@ class PoolBackend(Protocol):
         opens once it is saved. These requests count for the queue limits.
         """
 
+    def get_queue_limit(self) -> int | None:
+        """Return the queue length of all available pipelines, or None if there is none."""
+
     def check_queue(self, api_key_id: str, unsaved_key_ids: Sequence[str] = ()) -> None:
         """Raise the `PoolOverloadedError` that `select_pipeline` would raise."""
 

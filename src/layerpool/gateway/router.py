@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 
 from layerpool.environment import get_time_s
 from layerpool.errors import PoolOverloadedError, PoolUnavailableError, PromptTooLargeError
+from layerpool.gateway.keys.queue_slots import describe_excess, get_key_limit
 from layerpool.models.interface import ModelManifest, TokenLogprobs
 from layerpool.protocol.block_hashes import extend_block_hashes
 from layerpool.protocol.messages import (
@@ -171,16 +172,18 @@ class Router:
         self.check_queue(api_key_id, unsaved_key_ids)
         return self._select_leader(leaders, prompt_token_count).pipeline_id
 
+    def get_queue_limit(self) -> int | None:
+        return self._max_waiting_count * len(self._get_available_leaders()) or None
+
     def check_queue(self, api_key_id: str, unsaved_key_ids: Sequence[str] = ()) -> None:
         """Raise `PoolOverloadedError` if the queue, or the key's half of it, is full.
 
-        A key can exceed its half through resumes, preemptions, or simultaneous requests to several
-        gateways. That excess does not count against the other keys.
+        A key can exceed its half through resumes and preemptions. That excess does not count
+        against the other keys.
         """
-        if not (leaders := self._get_available_leaders()):
+        if (limit := self.get_queue_limit()) is None:
             return
-        limit = self._max_waiting_count * len(leaders)
-        key_limit = max(limit // 2, 1)
+        leaders, key_limit = self._get_available_leaders(), get_key_limit(limit)
         reported_counts: Counter[str] = Counter()
         for leader in leaders:
             reported_counts.update(leader.key_waiting_counts)
@@ -194,11 +197,10 @@ class Router:
             count - sum(n - key_limit for n in key_counts.values() if n > key_limit)
             for count, key_counts in views
         )
-        if total_count + len(unsaved_key_ids) >= limit:
-            raise PoolOverloadedError(f"{limit} requests are already waiting")
         key_count = max(reported_counts[api_key_id], self._waiting_counts[api_key_id])
-        if key_count + unsaved_key_ids.count(api_key_id) >= key_limit:
-            raise PoolOverloadedError(f"{key_limit} requests of this API key are already waiting")
+        key_count += unsaved_key_ids.count(api_key_id)
+        if message := describe_excess(limit, total_count + len(unsaved_key_ids) + 1, key_count + 1):
+            raise PoolOverloadedError(message)
 
     def open_stream(
         self,

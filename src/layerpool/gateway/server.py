@@ -7,6 +7,7 @@ import contextlib
 import logging
 import sys
 from collections.abc import Callable
+from pathlib import Path
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
@@ -29,6 +30,7 @@ from layerpool.gateway.https import (
 )
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.authentication import create_authentication
+from layerpool.gateway.keys.usage_file import USAGE_FILE_NAME, UsageFile
 from layerpool.gateway.listener import Connections, open_listeners
 from layerpool.gateway.memory import reclaim_memory_forever
 from layerpool.gateway.metrics import Metrics
@@ -59,6 +61,8 @@ async def serve_gateway(
     *,
     retention_s: float = DEFAULT_RETENTION_S,
     model_changed: asyncio.Event | None = None,
+    advertised_host: str | None = None,
+    data_directory: Path | None = None,
     get_worker_token: Callable[[], str | None] = lambda: None,
 ) -> None:
     """Serve until cancelled."""
@@ -66,6 +70,10 @@ async def serve_gateway(
     model_name = model.manifest.name
     metrics = Metrics(model_name)
     requests = RequestStore(store)
+    api_keys.usage.gateways.address = Address(advertised_host or address.host, address.port)
+    usage_path = data_directory / USAGE_FILE_NAME if data_directory else None
+    usage_file = UsageFile(usage_path, api_keys.usage)
+    usage_file.restore_usage()
     registry = GenerationRegistry(
         backend, requests, model, api_keys, metrics, stall_timeout_s, retention_s
     )
@@ -113,7 +121,9 @@ async def serve_gateway(
                 tasks.create_task(registry.supervise_forever())
                 tasks.create_task(registry.follow_model_change(model_changed or asyncio.Event()))
                 tasks.create_task(registry.follow_cancellations_forever())
-                tasks.create_task(registry.token_budgets.publish_forever())
+                tasks.create_task(registry.queue_slots.publish_forever())
+                tasks.create_task(registry.enforce_concurrency_forever())
+                tasks.create_task(usage_file.write_forever())
                 tasks.create_task(event_streams.keep_alive_forever())
                 tasks.create_task(api_keys.synchronize_forever())
                 tasks.create_task(metrics.sample_forever(backend.is_ready))
@@ -123,8 +133,13 @@ async def serve_gateway(
         registry.close()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(FINAL_USAGE_TIMEOUT_S):
-                await api_keys.usage.save_usage()
-                await registry.token_budgets.publish_reservations()
+                await asyncio.gather(
+                    usage_file.write_usage(),
+                    api_keys.usage.save_usage(),
+                    registry.queue_slots.publish_counts(),
+                )
+                await usage_file.write_usage()
+        api_keys.usage.cancel_saves()
 
 
 def _redact_parser_error(record: logging.LogRecord) -> bool:

@@ -143,6 +143,9 @@ export class ChatView {
   #stopAnswer() {
     if (!this.#stream) return;
     this.#stream.stopController.abort();
+    const { streamId } = this.#stream.answer.cursor;
+    // After a failure, the answer's reserved tokens are released when it expires.
+    if (streamId) this.#api.fetchResponse("POST", `v1/streams/${streamId}/release`).catch(() => {});
     this.#endAnswer(this.#stream.answer, "Stopped.");
   }
 

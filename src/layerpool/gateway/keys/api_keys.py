@@ -17,12 +17,9 @@ from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.gateway.http import ApiError, convert_fields
 from layerpool.gateway.keys.concurrency import ConcurrencyCounter
 from layerpool.gateway.keys.loop_share import LoopShares
-from layerpool.gateway.keys.usage import (
-    UsageCounters,
-    count_tokens,
-    get_day_index,
-    select_counters,
-)
+from layerpool.gateway.keys.shared_call import SharedCall
+from layerpool.gateway.keys.usage import UsageCounters, select_counters
+from layerpool.gateway.keys.usage_store import count_tokens
 from layerpool.security.key_digests import compute_key_digest, get_key_id
 from layerpool.store.interface import Store, StoreUnavailableError
 
@@ -30,6 +27,7 @@ KEY_PREFIX = "keys/"
 NAME_CLAIM_PREFIX = "key-names/v1/"
 MAX_LABEL_LENGTH = 128
 REFRESH_INTERVAL_S = 2.0
+GATEWAY_REFRESH_INTERVAL_S = 1.0
 MIN_REFRESH_INTERVAL_S = 0.1  # bounds the store reads that unknown keys cause
 
 Label = Annotated[
@@ -78,12 +76,11 @@ class ApiKeys:
     def __init__(self, store: Store) -> None:
         self.store = store
         self._keys: dict[str, ApiKey] = {}
-        self._refresh_lock = asyncio.Lock()
-        self._next_refresh: asyncio.Task[bool] | None = None
+        self._refresh = SharedCall(self._run_refresh)
         self._last_refresh_s = -MIN_REFRESH_INTERVAL_S
         self.concurrency = ConcurrencyCounter(store, self._get_concurrency_limit)
         self.loop_shares = LoopShares()
-        self.usage = UsageCounters(store)
+        self.usage = UsageCounters(store, self.get_daily_limit)
 
     async def create_key(self, name: str, is_admin: bool = False, **settings: Any) -> str:
         """Return the new key, which cannot be recovered later. `settings` are `KeySettings`.
@@ -149,7 +146,7 @@ class ApiKeys:
                 return
 
     async def list_keys(self, includes_usage: bool = True) -> list[dict[str, Any]]:
-        """Return every key, oldest first, without digests. Reads of the usage run one at a time."""
+        """Return every key, oldest first, without digests."""
         keys, _ = await self._read_keys()
         rows = []
         for key in sorted(keys.values(), key=lambda key: (key.created_unix_s, key.name)):
@@ -157,8 +154,9 @@ class ApiKeys:
             del row["digest"], row["format_version"]
             rows.append(row)
         if includes_usage:
+            await self.usage.save_before_read()
             totals = await self.usage.read_usage()
-            today = await self.usage.read_usage(get_day_index())
+            today = await self.usage.read_usage(self.usage.get_pool_day_index())
             for row in rows:
                 row.update(select_counters(totals[row["id"]]))
                 row["today_token_count"] = count_tokens(today[row["id"]])
@@ -205,10 +203,19 @@ class ApiKeys:
         """Exchange keys, usage and request counts with the store."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.usage.save_forever())
+            tasks.create_task(self.usage.expire_days_forever())
+            tasks.create_task(self._refresh_gateways_forever())
             tasks.create_task(self.concurrency.publish_forever())
             while True:
                 await self._refresh_keys()
                 await asyncio.sleep(REFRESH_INTERVAL_S)
+
+    async def _refresh_gateways_forever(self) -> None:
+        while True:
+            with contextlib.suppress(StoreUnavailableError):
+                await self.usage.gateways.publish_gateway()
+                await self.usage.gateways.read_gateways()
+            await asyncio.sleep(GATEWAY_REFRESH_INTERVAL_S)
 
     def _get_concurrency_limit(self, key_id: str) -> int | None:
         key = self._keys.get(key_id)
@@ -236,17 +243,14 @@ class ApiKeys:
 
     async def _refresh_keys(self) -> bool:
         """Wait for a read that starts after this call. Concurrent callers share one read."""
-        if self._next_refresh is None:
-            self._next_refresh = asyncio.create_task(self._run_refresh())
-        return await asyncio.shield(self._next_refresh)
+        try:
+            await self._refresh.run_function()
+        except StoreUnavailableError:
+            return False
+        return True
 
-    async def _run_refresh(self) -> bool:
-        async with self._refresh_lock:
-            await asyncio.sleep(self._last_refresh_s + MIN_REFRESH_INTERVAL_S - get_time_s())
-            self._next_refresh = None
-            self._last_refresh_s = get_time_s()
-            try:
-                self._keys, _ = await self._read_keys()
-            except StoreUnavailableError:
-                return False
-            return True
+    async def _run_refresh(self) -> None:
+        await asyncio.sleep(self._last_refresh_s + MIN_REFRESH_INTERVAL_S - get_time_s())
+        self._last_refresh_s = get_time_s()
+        self._keys, _ = await self._read_keys()
+        self.usage.reserve_running_requests()

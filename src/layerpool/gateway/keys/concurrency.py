@@ -11,13 +11,17 @@ from __future__ import annotations
 import asyncio
 import contextlib
 from collections import Counter, defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from zlib import crc32
 
 import msgspec
 
 from layerpool.environment import get_random
+from layerpool.gateway.keys.shared_call import SharedCall
 from layerpool.gateway.keys.shared_document import SharedDocument
+from layerpool.gateway.keys.usage_store import find_ended_requests
+from layerpool.gateway.requests.request_store import RESPONSE_ID_PREFIX
 from layerpool.store.interface import Store, StoreUnavailableError
 
 CONCURRENCY_PREFIX = "concurrency/"
@@ -30,26 +34,35 @@ RESUME_STORE_TIMEOUT_S = 2.0
 
 
 class _StoredRequests(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: int = 1
-    request_hashes: dict[str, list[int]] = {}  # by key id
+    format_version: int = 2
+    request_hashes: dict[str, list[int | str]] = {}  # by key id
     waiting_key_ids: list[str] = []  # keys with a resume that waits for a slot
 
 
-def _hash_request_id(request_id: str) -> int:
-    """A hash takes a quarter of an id's bytes in the value that each admission writes."""
-    return crc32(request_id.encode())
+def _hash_request_id(request_id: str) -> int | str:
+    """A hash takes a quarter of an id's bytes in the value that each admission writes.
+
+    A response keeps its id: it can end through a gateway other than those that list it.
+    """
+    return request_id if request_id.startswith(RESPONSE_ID_PREFIX) else crc32(request_id.encode())
 
 
 class ConcurrencyCounter:
     """Uses the store only while a key for which `get_limit` is not None has requests here."""
 
     def __init__(self, store: Store, get_limit: Callable[[str], int | None]) -> None:
+        self._store = store
         self._get_limit = get_limit
         self._document = SharedDocument(
             store, CONCURRENCY_PREFIX, _StoredRequests(), self._create_document
         )
         # By key id and request hash: a reservation and a computation each hold one reference.
-        self._reference_counts: defaultdict[str, Counter[int]] = defaultdict(Counter)
+        self._reference_counts: defaultdict[str, Counter[int | str]] = defaultdict(Counter)
+        self._ended_ids: defaultdict[str, set[str]] = defaultdict(
+            set
+        )  # listed responses, by key id
+        self._ended_reads: dict[str, SharedCall] = {}  # by key id
+        self._checked_expiry_count = 0
         self._waiting_counts: Counter[str] = Counter()  # of resumes, by key id
         self._resume_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._has_changed = asyncio.Event()
@@ -72,10 +85,12 @@ class ConcurrencyCounter:
 
     async def try_add_new_requests(self, key_id: str, request_ids: Sequence[str]) -> bool:
         """Count the requests, unless they exceed the key's limit or one of its resumes waits."""
-        if self._waiting_counts[key_id] or not self._has_local_slots(key_id, len(request_ids)):
+        if self._waiting_counts[key_id]:
             return False
         if await self._try_add_requests(key_id, request_ids, is_new=True):
             return True
+        if not self._has_local_slots(key_id, len(request_ids)):
+            return False
         await asyncio.sleep(get_random().uniform(*RETRY_DELAY_RANGE_S))
         return await self._try_add_requests(key_id, request_ids, is_new=True)
 
@@ -93,6 +108,26 @@ class ConcurrencyCounter:
             self._waiting_counts[key_id] -= 1
             self._has_changed.set()
 
+    async def find_excess_requests(self, list_request_ids: Callable[[str], list[str]]) -> list[str]:
+        """Return the requests whose slots were taken while this gateway's lease had expired.
+
+        `list_request_ids` returns the requests of a key that generate here, oldest first.
+        """
+        if (expiry_count := self._document.expiry_count) == self._checked_expiry_count:
+            return []
+        await self._document.publish_document()
+        others = (await self._document.read_other_documents()).values()
+        self._checked_expiry_count = expiry_count
+        excess_ids = []
+        for key_id, counts in self._reference_counts.items():
+            remote = {x for other in others for x in other.request_hashes.get(key_id, ())}
+            if counts and remote and (limit := self._get_limit(key_id)) is not None:
+                local_ids = [
+                    x for x in list_request_ids(key_id) if _hash_request_id(x) not in remote
+                ]
+                excess_ids += local_ids[max(limit - len(remote - self._ended_ids[key_id]), 0) :]
+        return excess_ids
+
     async def publish_forever(self) -> None:
         while True:
             with contextlib.suppress(TimeoutError):
@@ -108,7 +143,23 @@ class ConcurrencyCounter:
 
     def _has_local_slots(self, key_id: str, slot_count: int) -> bool:
         limit = self._get_limit(key_id)
-        return limit is None or len(self._reference_counts[key_id]) + slot_count <= limit
+        if limit is None:
+            return True
+        hashes = self._reference_counts[key_id].keys() - self._ended_ids[key_id]
+        return len(hashes) + slot_count <= limit
+
+    async def _refresh_ended_ids(self, key_id: str, hashes: Iterable[int | str]) -> None:
+        if any(isinstance(request_hash, str) for request_hash in hashes):
+            if key_id not in self._ended_reads:
+                self._ended_reads[key_id] = SharedCall(partial(self._read_ended_ids, key_id))
+            await self._ended_reads[key_id].run_function()
+
+    async def _read_ended_ids(self, key_id: str) -> None:
+        hashes = set(self._reference_counts[key_id])
+        for other in (await self._document.read_other_documents()).values():
+            hashes.update(other.request_hashes.get(key_id, ()))
+        response_ids = sorted(x for x in hashes if isinstance(x, str))
+        self._ended_ids[key_id] = await find_ended_requests(self._store, response_ids)
 
     async def _try_add_resumed_request(self, key_id: str, request_id: str) -> bool:
         """An admitted request continues without the store; only this gateway's count applies."""
@@ -123,6 +174,8 @@ class ConcurrencyCounter:
         self, key_id: str, request_ids: Sequence[str], is_new: bool
     ) -> bool:
         if not self._has_local_slots(key_id, len(request_ids)):
+            await self._refresh_ended_ids(key_id, self._reference_counts[key_id])
+        if not self._has_local_slots(key_id, len(request_ids)):
             return False
         self.add_requests(key_id, request_ids)
         if (limit := self._get_limit(key_id)) is None:
@@ -133,7 +186,10 @@ class ConcurrencyCounter:
             others = (await self._document.read_other_documents()).values()
             hashes.update(*(other.request_hashes.get(key_id, ()) for other in others))
             must_yield = is_new and any(key_id in other.waiting_key_ids for other in others)
-            is_allowed = len(hashes) <= limit and not must_yield
+            hashes -= self._ended_ids[key_id]
+            if len(hashes) > limit:
+                await self._refresh_ended_ids(key_id, hashes)
+            is_allowed = len(hashes - self._ended_ids[key_id]) <= limit and not must_yield
         finally:
             if not is_allowed:
                 self.remove_requests(key_id, request_ids)

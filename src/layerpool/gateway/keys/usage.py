@@ -1,35 +1,47 @@
-"""Request and token counts of each API key, in total and by UTC day.
-
-Several gateways may serve one request. Each save therefore stores the request's counts in the
-commit that adds to its key's, and adds only what exceeds the stored ones (journal/api-keys.md).
-"""
+"""Request and token counts of each API key, in total and by UTC day."""
 
 from __future__ import annotations
 
 import asyncio
 import contextlib
 from collections import Counter, defaultdict
-from dataclasses import dataclass, field
-from datetime import UTC, datetime
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from itertools import chain
 from typing import Any
 
-import msgspec
-
-from layerpool.environment import get_unix_time_s
-from layerpool.gateway.requests.batch_writer import MAX_COMMIT_OPERATIONS
-from layerpool.gateway.requests.request_store import (
-    INDEX_VALUE,
-    REQUEST_USAGE_PREFIX,
-    get_write_index_key,
+from layerpool.environment import get_time_s, get_unix_time_s
+from layerpool.gateway.keys.gateway_directory import GatewayDirectory
+from layerpool.gateway.keys.usage_store import (
+    DAY_S,
+    TOTAL_PREFIX,
+    DayCounts,
+    RequestState,
+    UsageUpdate,
+    count_tokens,
+    create_puts,
+    decode_usage,
+    delete_old_days,
+    find_expired_requests,
+    format_day,
+    get_daily_prefix,
 )
+from layerpool.gateway.requests.batch_writer import (
+    MAX_BATCH_BYTES,
+    MAX_COMMIT_OPERATIONS,
+    read_entries,
+)
+from layerpool.gateway.requests.request_store import REQUEST_USAGE_PREFIX
 from layerpool.store.interface import Entry, Store, StoreUnavailableError
-from layerpool.store.validation import MAX_OPERATION_COUNT
 
-TOTAL_PREFIX = "usage/"
-DAILY_PREFIX = "daily-usage/"  # followed by the day, so that the oldest entries sort first
-SAVE_INTERVAL_S = 10.0
+MIN_SAVE_INTERVAL_S, SAVE_INTERVAL_S = 1.0, 10.0  # of a running request
+SAVED_REQUESTS_PER_S = 100  # sets the interval between those bounds
+SAVE_TIMEOUT_S = 1.0  # for which an answer or a read waits for a save
+MAX_READ_SAVE_COUNT = 500  # with more unsaved requests, a read does not save the running ones
 RETENTION_DAY_COUNT = 92
-DAY_S = 86400
+RETENTION_MARGIN_DAY_COUNT = 8  # for days that only a wrong clock has written
+RETENTION_INTERVAL_S = 3600.0
+DAY_CHANGE_MARGIN_S = 15  # exceeds the age of another gateway's published day
 USAGE_COUNTERS = (
     "request_count",
     "prompt_token_count",
@@ -38,23 +50,25 @@ USAGE_COUNTERS = (
 )
 
 
-class _StoredUsage(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: int = 1
-    counters: dict[str, int]
+@dataclass(slots=True, eq=False)
+class _TrackedRequest:
+    """A request that runs on this gateway, or has unsaved changes."""
 
+    update: UsageUpdate
+    change_count: int = 0  # since the last save
+    is_restored: bool = False  # from the file of an earlier process
+    is_entry_cached: bool = False
+    entry: Entry | None = None  # its stored counts
+    pending_save: asyncio.Future[None] | None = None  # done after a success or a failure
 
-@dataclass(slots=True)
-class _UnsavedUsage:
-    """What this gateway has counted for one request since its last save."""
-
-    key_id: str
-    request_id: str
-    increments: Counter[str] = field(default_factory=Counter)
-    totals: Counter[str] = field(default_factory=Counter)  # from the start of the request
+    def finish_save(self) -> None:
+        if self.pending_save is not None:
+            self.pending_save.set_result(None)
+            self.pending_save = None
 
 
 def get_day_index() -> int:
-    """Return the number of whole UTC days since the Unix epoch."""
+    """Return the number of whole UTC days since the Unix epoch, by the local clock."""
     return int(get_unix_time_s() // DAY_S)
 
 
@@ -62,55 +76,36 @@ def get_day_remainder_s() -> int:
     return DAY_S - int(get_unix_time_s()) % DAY_S
 
 
-def format_day(day_index: int) -> str:
-    return datetime.fromtimestamp(day_index * DAY_S, UTC).date().isoformat()
-
-
 def select_counters(usage: Counter[str]) -> dict[str, int]:
     return {name: usage[name] for name in USAGE_COUNTERS}
 
 
-def count_tokens(usage: Counter[str]) -> int:
-    """Return the tokens that count for `max_tokens_per_day`."""
-    return usage["prompt_token_count"] + usage["completion_token_count"]
-
-
-def _get_daily_prefix(day_index: int) -> str:
-    return f"{DAILY_PREFIX}{format_day(day_index)}/"
-
-
-def _decode_usage(entry: Entry | None) -> Counter[str]:
-    return Counter(msgspec.json.decode(entry.value, type=_StoredUsage).counters if entry else {})
-
-
-def _encode_usage(usage: Counter[str]) -> bytes:
-    return msgspec.json.encode(_StoredUsage(counters=dict(usage)))
-
-
-def _split_into_commits(requests: list[_UnsavedUsage]) -> list[list[_UnsavedUsage]]:
-    """Each request and each distinct key of a commit take two operations."""
-    batches: list[list[_UnsavedUsage]] = []
-    key_ids: set[str] = set()
-    for request in requests:
-        key_ids.add(request.key_id)
-        if not batches or 2 * (len(batches[-1]) + 1 + len(key_ids)) > MAX_COMMIT_OPERATIONS:
-            batches.append([])
-            key_ids = {request.key_id}
-        batches[-1].append(request)
-    return batches
-
-
 class UsageCounters:
-    """Counts locally, and adds to the stored counts periodically. Reads include both."""
+    """Counts locally, and saves a request periodically and when it stops.
 
-    def __init__(self, store: Store) -> None:
+    Only a commit can tell which tokens another gateway has counted, so reads use the store alone.
+    """
+
+    def __init__(
+        self, store: Store, get_daily_limit: Callable[[str], int | None] = lambda key_id: None
+    ) -> None:
+        self.gateways = GatewayDirectory(store, get_day_index)
         self._store = store
-        # By day index and key id, then by request id.
-        self._unsaved: defaultdict[tuple[int, str], dict[str, _UnsavedUsage]] = defaultdict(dict)
-        self._key_increments: defaultdict[tuple[int, str], Counter[str]] = defaultdict(Counter)
-        # By request id: the entries that the last save wrote, which the next one need not read.
-        self._written_entries: dict[str, Entry | None] = {}
-        self._lock = asyncio.Lock()  # during a save, a count is both stored and unsaved
+        self._get_daily_limit = get_daily_limit
+        self._requests: dict[str, _TrackedRequest] = {}
+        self._urgent_queue: dict[_TrackedRequest, None] = {}
+        self._periodic_queue: dict[_TrackedRequest, None] = {}
+        self._save_task: asyncio.Task[None] | None = None
+        self._batch_start_s = 0.0
+
+    def get_pool_day_index(self) -> int:
+        """Return the day of a majority of the gateways, or else that of the local clock."""
+        day_index, others = get_day_index(), self.gateways.other_day_indexes.values()
+        for other in others:
+            if other != day_index and 2 * list(others).count(other) > len(others) + 1:
+                distance_s = abs(get_unix_time_s() - (other + 0.5) * DAY_S) - DAY_S / 2
+                return other if distance_s > DAY_CHANGE_MARGIN_S else day_index
+        return day_index
 
     def add_usage(
         self, key_id: str, request_id: str, counter: str, amount: int, total: int | None
@@ -119,128 +114,241 @@ class UsageCounters:
 
         If `total` is None, `amount` is saved without a comparison with the stored count.
         """
-        day_index = get_day_index()
-        self._key_increments[day_index, key_id][counter] += amount
-        requests = self._unsaved[day_index, key_id]
-        if (request := requests.get(request_id)) is None:
-            request = requests[request_id] = _UnsavedUsage(key_id, request_id)
-        request.increments[counter] += amount
-        if total is not None:
-            request.totals[counter] = max(total, request.totals[counter])
+        request, day_index = self._record_change(key_id, request_id), self.get_pool_day_index()
+        if (day := request.update.days.get(day_index)) is None:
+            day = request.update.days[day_index] = DayCounts()
+        if total is None:
+            day.increments[counter] = day.increments.get(counter, 0) + amount
+        else:
+            day.totals[counter] = max(total, day.totals.get(counter, 0))
+        if counter == "request_count" and amount:  # a new request has no entry
+            request.is_entry_cached = True
 
-    def count_unsaved_tokens(self, key_id: str) -> int:
-        """Return today's tokens that other gateways cannot read from the store yet."""
-        return count_tokens(self._get_increments(get_day_index(), key_id))
+    def set_request_state(
+        self, key_id: str, request_id: str, state: RequestState, max_token_count: int = 0
+    ) -> None:
+        request = self._record_change(key_id, request_id)
+        if request.update.state != "ended":
+            request.update.state, request.update.max_token_count = state, max_token_count
+        if state != "running" or self._needs_reservation(request):
+            self._queue_saves([request], self._urgent_queue)
 
-    async def read_key_usage(self, key_id: str, day_index: int) -> Counter[str]:
-        async with self._lock:
-            entry = await self._store.get(_get_daily_prefix(day_index) + key_id)
-            return _decode_usage(entry) + self._get_increments(day_index, key_id)
+    def track_reservation(self, key_id: str, request_id: str) -> None:
+        """Keep the reservation of an admission current, even if the key's limit is removed."""
+        update = self._record_change(key_id, request_id).update
+        update.has_reservation, update.state = True, "running"
+
+    def reserve_running_requests(self) -> None:
+        """Store reservations for the requests that began before their keys had a daily limit."""
+        requests = filter(self._needs_reservation, self._requests.values())
+        self._queue_saves(requests, self._urgent_queue)
+
+    def list_unsaved_updates(self) -> list[UsageUpdate]:
+        return [request.update for request in self._requests.values() if request.change_count]
+
+    def restore_updates(self, updates: list[UsageUpdate]) -> None:
+        """Adopt the `list_unsaved_updates` of an earlier process, before any request starts."""
+        for update in updates:
+            if update.state == "running":
+                update.state = "interrupted"
+            for day in update.days.values():
+                day.increments.clear()  # that process may have saved them
+            self._requests[update.request_id] = _TrackedRequest(update, 1, is_restored=True)
+
+    async def wait_for_request_save(self, request_id: str) -> None:
+        if request := self._requests.get(request_id):
+            await self._wait_for_saves([request])
+
+    async def wait_for_key_save(self, key_id: str) -> None:
+        """Save the changes that the key's stored reservations do not cover."""
+        await self._wait_for_saves(
+            x
+            for x in self._requests.values()
+            if x.update.key_id == key_id
+            and (
+                x.update.state != "running" or self._needs_reservation(x) or x in self._urgent_queue
+            )
+        )
+
+    async def read_used_count(self, key_id: str) -> int:
+        """Return the key's stored tokens of today."""
+        entry = await self._store.get(get_daily_prefix(self.get_pool_day_index()) + key_id)
+        return count_tokens(decode_usage(entry))
+
+    async def save_before_read(self) -> None:
+        is_small = len(self._requests) <= MAX_READ_SAVE_COUNT
+        requests = self._requests.values()
+        await self._wait_for_saves(x for x in requests if is_small or x.update.state != "running")
 
     async def read_usage(self, day_index: int | None = None) -> defaultdict[str, Counter[str]]:
-        """Return the usage by key id on one day, or in total if `day_index` is None."""
-        prefix = TOTAL_PREFIX if day_index is None else _get_daily_prefix(day_index)
+        """Return the stored usage by key id on one day, or in total if `day_index` is None."""
+        prefix = TOTAL_PREFIX if day_index is None else get_daily_prefix(day_index)
         usage: defaultdict[str, Counter[str]] = defaultdict(Counter)
-        async with self._lock:
-            for store_key, entry in (await self._store.get_prefix(prefix)).items():
-                usage[store_key.removeprefix(prefix)] = _decode_usage(entry)
-            for unsaved_day_index, key_id in self._unsaved:
-                if day_index in (None, unsaved_day_index):
-                    usage[key_id] += self._get_increments(unsaved_day_index, key_id)
+        for store_key, entry in (await self._store.get_prefix(prefix)).items():
+            usage[store_key.removeprefix(prefix)] = decode_usage(entry)
         return usage
 
     async def list_daily_usage(self, day_count: int) -> list[dict[str, Any]]:
         """Return a row for each day and key with usage, from today backwards."""
-        today_index = get_day_index()
+        await self.save_before_read()
+        today_index = self.get_pool_day_index()
         return [
             {"day": format_day(day_index), "key_id": key_id, **select_counters(usage)}
             for day_index in range(today_index, today_index - day_count, -1)
             for key_id, usage in sorted((await self.read_usage(day_index)).items())
+            if usage
         ]
 
     async def save_forever(self) -> None:
         while True:
-            await asyncio.sleep(SAVE_INTERVAL_S)
             await self.save_usage()
+            interval_s = max(MIN_SAVE_INTERVAL_S, len(self._requests) / SAVED_REQUESTS_PER_S)
+            await asyncio.sleep(min(interval_s, SAVE_INTERVAL_S))
 
     async def save_usage(self) -> None:
         """Add the local counts to the stored ones, unless the store is unavailable."""
-        entries, self._written_entries = self._written_entries, {}
-        with contextlib.suppress(StoreUnavailableError):
-            for day_index in sorted({day_index for day_index, _ in self._unsaved}):
-                requests = [
-                    request
-                    for (unsaved_day_index, _), key_requests in self._unsaved.items()
-                    if unsaved_day_index == day_index
-                    for request in key_requests.values()
-                ]
-                for batch in _split_into_commits(requests):
-                    await self._save_batch(day_index, batch, entries)
-                await self._delete_expired_days()
+        if saves := self._queue_saves(self._requests.values(), self._periodic_queue):
+            await asyncio.wait(saves)
 
-    def _get_increments(self, day_index: int, key_id: str) -> Counter[str]:
-        return self._key_increments.get((day_index, key_id), Counter())
-
-    async def _save_batch(
-        self, day_index: int, batch: list[_UnsavedUsage], entries: dict[str, Entry | None]
-    ) -> None:
-        """`entries` caches the requests' stored counts, which are read again after a conflict."""
-        entries.update({x.request_id: None for x in batch if x.increments["request_count"]})
-        prefixes = TOTAL_PREFIX, _get_daily_prefix(day_index)
-        previous_key_entries = None
+    async def expire_days_forever(self) -> None:
         while True:
-            async with self._lock:
-                key_entries: dict[str, Entry | None] = {}
-                for prefix in prefixes:
-                    stored = await self._store.get_prefix(prefix)
-                    key_entries |= {prefix + x.key_id: stored.get(prefix + x.key_id) for x in batch}
-                is_stale = key_entries == previous_key_entries
-                ids = [x.request_id for x in batch if is_stale or x.request_id not in entries]
-                reads = (self._store.get(REQUEST_USAGE_PREFIX + request_id) for request_id in ids)
-                entries.update(zip(ids, await asyncio.gather(*reads), strict=True))
-                if await self._commit_batch(day_index, batch, entries, key_entries):
-                    return
-                previous_key_entries = key_entries
+            with contextlib.suppress(StoreUnavailableError):
+                await self.delete_expired_days()
+            await asyncio.sleep(RETENTION_INTERVAL_S)
 
-    async def _commit_batch(
-        self,
-        day_index: int,
-        batch: list[_UnsavedUsage],
-        request_entries: dict[str, Entry | None],
-        key_entries: dict[str, Entry | None],
-    ) -> bool:
-        entries = key_entries | {
-            REQUEST_USAGE_PREFIX + x.request_id: request_entries[x.request_id] for x in batch
-        }
-        counts = {store_key: _decode_usage(entry) for store_key, entry in entries.items()}
-        for request in batch:
-            stored = counts[REQUEST_USAGE_PREFIX + request.request_id]
-            increments = request.totals - stored if request.totals else request.increments
-            stored.update(increments)
-            for prefix in (TOTAL_PREFIX, _get_daily_prefix(day_index)):
-                counts[prefix + request.key_id] += increments
-        puts = {store_key: _encode_usage(usage) for store_key, usage in counts.items()}
-        puts |= {get_write_index_key(x.request_id): INDEX_VALUE for x in batch}  # for the expiry
+    async def delete_expired_days(self) -> None:
+        day_count = RETENTION_DAY_COUNT + RETENTION_MARGIN_DAY_COUNT
+        await delete_old_days(self._store, self.get_pool_day_index(), day_count)
+
+    def cancel_saves(self) -> None:
+        if self._save_task is not None:
+            self._save_task.cancel()
+
+    def _record_change(self, key_id: str, request_id: str) -> _TrackedRequest:
+        if (request := self._requests.get(request_id)) is None:
+            request = self._requests[request_id] = _TrackedRequest(UsageUpdate(key_id, request_id))
+        request.change_count += 1
+        return request
+
+    def _needs_reservation(self, request: _TrackedRequest) -> bool:
+        update = request.update
+        return not update.has_reservation and self._get_daily_limit(update.key_id) is not None
+
+    async def _wait_for_saves(self, requests: Iterable[_TrackedRequest]) -> None:
+        """Return early if the store fails, or has not answered for `SAVE_TIMEOUT_S`."""
+        saves = self._queue_saves(requests, self._urgent_queue)
+        if saves and get_time_s() - self._batch_start_s < SAVE_TIMEOUT_S:
+            await asyncio.wait(saves, timeout=SAVE_TIMEOUT_S)
+
+    def _queue_saves(
+        self, requests: Iterable[_TrackedRequest], queue: dict[_TrackedRequest, None]
+    ) -> list[asyncio.Future[None]]:
+        saves = []
+        for request in requests:
+            if self._needs_reservation(request):
+                request.update.has_reservation = True
+                request.change_count += 1
+            if request.change_count:
+                queue[request] = None
+                request.pending_save = request.pending_save or asyncio.Future()
+                saves.append(request.pending_save)
+        if saves and (self._save_task is None or self._save_task.done()):
+            self._batch_start_s = get_time_s()
+            self._save_task = asyncio.create_task(self._save_queued_requests())
+        return saves
+
+    async def _save_queued_requests(self) -> None:
+        """After a failure, the next periodic save queues the requests again."""
+        try:
+            with contextlib.suppress(StoreUnavailableError):
+                while batch := self._select_batch():
+                    self._batch_start_s = get_time_s()
+                    await self._try_save_batch(batch)
+        finally:
+            for request in [*self._urgent_queue, *self._periodic_queue]:
+                self._dequeue_request(request)
+
+    def _select_batch(self) -> list[_TrackedRequest]:
+        batch: dict[_TrackedRequest, None] = {}
+        store_keys: set[str] = set()
+        for request in chain(self._urgent_queue, self._periodic_queue):
+            store_keys.update(request.update.list_store_keys())
+            if batch and len(store_keys) + len(batch) + 1 > MAX_COMMIT_OPERATIONS:  # index keys
+                break
+            batch[request] = None
+        return list(batch)
+
+    def _dequeue_request(self, request: _TrackedRequest) -> None:
+        self._urgent_queue.pop(request, None)
+        self._periodic_queue.pop(request, None)
+        request.finish_save()
+        if not request.change_count and request.update.state != "running":
+            self._requests.pop(request.update.request_id, None)
+
+    async def _discard_expired_requests(self, requests: list[_TrackedRequest]) -> None:
+        """Their stored counts have expired too, so a save would count their tokens again."""
+        ids = await find_expired_requests(self._store, [x.update.request_id for x in requests])
+        for request in requests:
+            request.is_restored = False
+            if request.update.request_id in ids:
+                request.change_count = 0
+                self._dequeue_request(request)
+
+    async def _try_save_batch(self, batch: list[_TrackedRequest]) -> None:
+        """After a conflict with another commit, the requests stay in their queues."""
+        if restored := [request for request in batch if request.is_restored]:
+            await self._discard_expired_requests(restored)
+            return
+        requests = {REQUEST_USAGE_PREFIX + x.update.request_id: x for x in batch}
+        entries = {name: x.entry for name, x in requests.items() if x.is_entry_cached}
+        updates = [request.update for request in batch]
+        store_keys = {name for update in updates for name in update.list_store_keys()}
+        read_keys = sorted(store_keys - entries.keys())
+        entries |= dict.fromkeys(read_keys) | await read_entries(self._store, read_keys)
+        if not all(store_keys.issuperset(update.list_store_keys()) for update in updates):
+            return  # the day or a key's limit has changed during the read
+        puts = create_puts(updates, entries, self.gateways.local_id)
+        if len(batch) > 1 and sum(map(len, puts.values())) > MAX_BATCH_BYTES:
+            await self._try_save_batch(batch[: len(batch) // 2])
+            return
         revisions = {name: entry.revision if entry else 0 for name, entry in entries.items()}
-        snapshots = [(x, x.increments.copy(), x.totals.copy()) for x in batch]
-        if not (revision := await self._store.commit(puts, expected_revisions=revisions)):
-            return False
-        for request, increments, totals in snapshots:
-            value = puts[REQUEST_USAGE_PREFIX + request.request_id]
-            self._written_entries[request.request_id] = Entry(value, revision)
-            request.increments -= increments
-            self._key_increments[day_index, request.key_id] -= increments
-            if not request.increments and request.totals == totals:
-                del self._unsaved[day_index, request.key_id][request.request_id]
-                if not self._unsaved[day_index, request.key_id]:
-                    del self._unsaved[day_index, request.key_id]
-                    del self._key_increments[day_index, request.key_id]
-        return True
+        snapshots = [_Snapshot(request) for request in batch]
+        revision = None
+        try:
+            revision = await self._store.commit(puts, expected_revisions=revisions)
+        finally:
+            for (name, request), snapshot in zip(requests.items(), snapshots, strict=True):
+                snapshot.finish_commit(Entry(puts[name], revision) if revision else None)
+                if revision and request.pending_save is None:
+                    self._dequeue_request(request)
 
-    async def _delete_expired_days(self) -> None:
-        """Delete up to one commit of entries. Each save of new usage repeats this."""
-        oldest_keys = list(await self._store.get_prefix(DAILY_PREFIX, MAX_OPERATION_COUNT))
-        cutoff_index = get_day_index() - RETENTION_DAY_COUNT
-        expired_keys = [key for key in oldest_keys if key < _get_daily_prefix(cutoff_index)]
-        if expired_keys:
-            await self._store.commit(deletes=expired_keys)
+
+class _Snapshot:
+    """The part of a request that one commit covers. Later callers wait for the next commit."""
+
+    def __init__(self, request: _TrackedRequest) -> None:
+        self._request = request
+        self._change_count = request.change_count
+        self._days = {
+            day_index: DayCounts(day.increments.copy(), day.totals.copy())
+            for day_index, day in request.update.days.items()
+        }
+        self._save, request.pending_save = request.pending_save or asyncio.Future(), None
+
+    def finish_commit(self, entry: Entry | None) -> None:
+        """`entry` is None after a conflict or an error."""
+        request, days = self._request, self._request.update.days
+        request.entry, request.is_entry_cached = entry, entry is not None
+        if entry is None:
+            if request.pending_save is None:
+                request.pending_save = self._save
+            else:
+                request.pending_save.add_done_callback(lambda _: self._save.set_result(None))
+            return
+        self._save.set_result(None)
+        request.change_count -= self._change_count
+        for day_index, saved in self._days.items():
+            if (day := days[day_index]) == saved:
+                del days[day_index]
+            else:
+                day.increments = dict(Counter(day.increments) - Counter(saved.increments))

@@ -292,6 +292,7 @@ class CompletionsApi:
             web.post("/v1/completions", self._create_completion),
             web.post("/v1/chat/completions", self._create_chat_completion),
             web.get("/v1/streams/{id}", self._resume_stream, allow_head=False),
+            web.post("/v1/streams/{id}/release", self._release_stream),
         ]
 
     async def _create_completion(self, request: web.Request) -> web.StreamResponse:
@@ -328,6 +329,10 @@ class CompletionsApi:
                 raise ParameterError("starting_after", problem)
             self._registry.check_resume(choices, cursors)
             return await self._send_stream(request, choices, cursors)
+
+    async def _release_stream(self, request: web.Request) -> web.StreamResponse:
+        await self._registry.release_stream(request.match_info["id"], request[API_KEY])
+        return web.Response(status=204)
 
     async def _send_stream(
         self, request: web.Request, choices: list[Generation], cursors: list[int]

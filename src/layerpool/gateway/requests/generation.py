@@ -15,7 +15,7 @@ from layerpool.gateway.backend import PoolBackend, TokenStream
 from layerpool.gateway.http import ApiError
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.loop_share import REQUEST_COST, VALUES_PER_COST_UNIT
-from layerpool.gateway.keys.token_budget import TokenBudgets
+from layerpool.gateway.keys.usage_store import RequestState
 from layerpool.gateway.lazy_json import LazyArray
 from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.openai.answer_parser import CallClassifier, contains_call
@@ -52,7 +52,6 @@ class Generation:
         model: Model,
         api_keys: ApiKeys,
         metrics: Metrics,
-        token_budgets: TokenBudgets,
         wait_for_outcome: Callable[[Generation], Awaitable[None]],
     ) -> None:
         self.record = record
@@ -81,7 +80,6 @@ class Generation:
         self._model = model
         self._api_keys = api_keys
         self._metrics = metrics
-        self._token_budgets = token_budgets
         self._wait_for_outcome = wait_for_outcome
         self._created_s = self.progress_s
         self._stream: TokenStream | None = None
@@ -95,7 +93,9 @@ class Generation:
         self._final_token_count: int | None = None  # once a decoder has reached the output's end
         self._observed_count = 0
         self._accounted_count = 0
+        self._reported_token_count = 0
         self._has_prompt_usage = False
+        self._reported_state: RequestState = "interrupted"
 
     @property
     def token_ids(self) -> list[int]:
@@ -123,11 +123,8 @@ class Generation:
         return self._stream is not None or self._slot_task is not None
 
     @property
-    def unaccounted_token_count(self) -> int:
-        """The most that the running computation can still add to its key's usage."""
-        if not self.is_running:
-            return 0
-        return self.record.request.max_tokens - self._accounted_count
+    def has_slot(self) -> bool:
+        return self._stream is not None
 
     @property
     def pipeline_id(self) -> int | None:
@@ -231,10 +228,9 @@ class Generation:
             self._pipeline_id = self.saved_pipeline_id = checkpoint.pipeline_id
             self._cached_token_count = checkpoint.cached_token_count
             self._logprobs = list(checkpoint.logprobs)
-            # The gateway that saved these tokens has counted them as usage.
             self._observed_count = self._accounted_count = len(self._token_ids)
             self.progress_s = get_time_s()
-            self._scan_stop_strings(MAX_SCAN_TOKEN_COUNT)
+            self._repeat_usage(self._scan_stop_strings(MAX_SCAN_TOKEN_COUNT))
             if stream is not None:
                 stream.close()
                 self._continue_in_slot()
@@ -259,14 +255,12 @@ class Generation:
             return
         self.progress_s = get_time_s()
         concurrency, key_id = self._api_keys.concurrency, self.record.request.api_key_id
-        # Each gateway that is polled runs a background response, and would reserve it again.
-        if not has_reserved_slot and not self.record.is_background:
-            self._token_budgets.reserve_resumed_tokens(key_id, self.request_id)
         if has_reserved_slot or not concurrency.is_limited(key_id):
             concurrency.add_requests(key_id, [self.request_id])
             self._open_stream(is_new=has_reserved_slot)
         else:
             self._slot_task = asyncio.create_task(self._open_stream_with_slot())
+        self._report_state()
 
     def stop(self) -> None:
         """Stop the computation. The tokens stay, and `start_computation` continues from them."""
@@ -285,6 +279,7 @@ class Generation:
             stream.close()
             if self.is_complete and stream.repeated_token_count < len(self._token_ids):
                 self._metrics.record_completion(get_time_s() - self._created_s)
+        self._report_state()
 
     async def cancel_computation(self) -> None:
         """Stop the request on all gateways, and receive each token that its leader has sent."""
@@ -323,6 +318,7 @@ class Generation:
         self.saved_token_count = len(outcome.token_ids)
         if outcome.is_cancelled:
             self.error = ApiError(400, "cancelled", f"{self.request_id} was cancelled")
+        self._report_state()
 
     def poll_stream(self) -> None:
         """Account for new tokens, and release the stream if it has ended."""
@@ -376,6 +372,8 @@ class Generation:
             token_ids = self.token_ids[start : start + MAX_BATCH_VALUE_COUNT // token_cost]
             if not token_ids:
                 if not is_waiting:
+                    if self.outcome is not None:
+                        await self._api_keys.usage.wait_for_request_save(self.request_id)
                     return
                 if self._stream is None:
                     await self._start_stream()
@@ -400,6 +398,8 @@ class Generation:
                 texts += [token[2] for token in batch]
                 if decoder.finish_reason is not None:
                     await self.call_classifier.classify_answer("".join(texts), key_id)
+            if decoder.finish_reason is not None:  # a whole answer's usage survives a crash
+                await self._api_keys.usage.wait_for_request_save(self.request_id)
             yield batch
 
     def _open_stream(self, is_new: bool = False) -> None:
@@ -419,6 +419,7 @@ class Generation:
     def _continue_in_slot(self) -> None:
         if self.is_complete:  # by a restored checkpoint
             self._release_slot()
+            self._report_state()
         else:
             self._open_stream()
 
@@ -495,6 +496,27 @@ class Generation:
         if start == 0:
             prompt_token_count = len(self.record.request.prompt_token_ids)
             self._metrics.record_prefix_lookup(prompt_token_count, self.cached_token_count)
+
+    def _repeat_usage(self, token_count: int) -> None:
+        """Count stored tokens, unless the gateway that generated them has saved its usage."""
+        if token_count and self.record.has_stored_usage:
+            self.add_prompt_usage(is_admission=False)
+            self._add_cached_usage()
+            self._add_usage("completion_token_count", 0, token_count)
+
+    def _report_state(self) -> None:
+        state: RequestState = "running" if self.is_running else "interrupted"
+        if not self.is_running and (self.is_complete or self.outcome or self.is_deleted):
+            state = "ended"
+            if (token_count := self._scan_stop_strings(0)) > self._reported_token_count:
+                self._reported_token_count = token_count
+                self._repeat_usage(token_count)
+        if state != self._reported_state:
+            self._reported_state, request = state, self.record.request
+            max_token_count = self.record.charged_prompt_count + request.max_tokens
+            self._api_keys.usage.set_request_state(
+                request.api_key_id, self.request_id, state, max_token_count
+            )
 
     def _add_cached_usage(self) -> None:
         cached_count = self.cached_token_count

@@ -17,6 +17,7 @@ from layerpool.gateway.backend import PoolBackend
 from layerpool.gateway.http import ApiError
 from layerpool.gateway.keys.api_keys import ApiKey, ApiKeys
 from layerpool.gateway.keys.loop_share import REQUEST_COST, VALUES_PER_COST_UNIT
+from layerpool.gateway.keys.queue_slots import QueueSlots
 from layerpool.gateway.keys.token_budget import TokenBudgets
 from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.openai.parameters import GenerationBody
@@ -89,7 +90,10 @@ class GenerationRegistry:
         self._active: dict[str, Generation] = {}
         self._idle: OrderedDict[str, tuple[Generation, float, int]] = OrderedDict()
         self._idle_value_count = 0
-        self.token_budgets = TokenBudgets(api_keys, self._active.get)
+        self.token_budgets = TokenBudgets(api_keys)
+        self.queue_slots = QueueSlots(
+            api_keys.store, api_keys.usage.gateways, backend.get_queue_limit, self._is_waiting
+        )
         self.background = BackgroundResponses(requests, metrics, stall_timeout_s)
         self._model_change_error: ApiError | None = None
         self._admission_threads = FairExecutor(
@@ -132,7 +136,7 @@ class GenerationRegistry:
                 self.token_budgets.reserve_tokens(key, records)
             )
             self._check_model()
-            records = await self._reserve_and_save(records, key)
+            records = await self._reserve_and_save(records, key, reservations)
             self._check_model()
             generations = list(map(self._start_generation, records))
         return generations[0]
@@ -176,6 +180,13 @@ class GenerationRegistry:
         ):
             self._discard_generation(request_id)
             raise RequestNotFoundError(request_id)
+        may_be_released = record.api != "response" and key.max_tokens_per_day is not None
+        if (
+            may_be_released
+            and not record.choice_index
+            and await self._requests.is_released(request_id)
+        ):
+            raise RequestNotFoundError(request_id)
         self._check_model()
         generation = self._activate_generation(record)
         if generation.reader_count >= MAX_READER_COUNT:
@@ -198,12 +209,18 @@ class GenerationRegistry:
         if not (has_tokens or has_ended or is_reachable):
             raise PoolUnavailableError("this coordinator reaches no leader; resume on another one")
 
+    async def release_stream(self, request_id: str, key: ApiKey) -> None:
+        """If `key` has a daily limit, give up the completion's resume for its reservation."""
+        record = await self._load_own_record(request_id, key, ("completion", "chat"))
+        if record.choice_index:
+            raise RequestNotFoundError(request_id)
+        if key.max_tokens_per_day is not None:
+            for index in range(record.choice_count):
+                await self._requests.release_stream(get_choice_id(request_id, index))
+
     async def delete_response(self, request_id: str, key: ApiKey) -> None:
         """Stop a response of `key` and remove it from the store, also after a model change."""
-        is_valid_id = _ID_PATTERN.fullmatch(request_id)
-        record = await self._requests.load_record(request_id) if is_valid_id else None
-        if record is None or record.request.api_key_id != key.id or record.api != "response":
-            raise RequestNotFoundError(request_id)
+        record = await self._load_own_record(request_id, key, ("response",))
         known = self._get_cached_generation(request_id)
         token_ids = (known or await self._requests.load_checkpoint(request_id)).token_ids
         is_finished = record.request.is_finished(token_ids, self._model.manifest.end_token_ids)
@@ -258,6 +275,16 @@ class GenerationRegistry:
                 self._key_value_counts = value_counts
                 self._evict_idle_generations()
 
+    async def enforce_concurrency_forever(self) -> None:
+        """Make each request that has lost its concurrency slot wait for one, as a resume does."""
+        concurrency = self._api_keys.concurrency
+        while True:
+            await asyncio.sleep(SUPERVISION_INTERVAL_S)
+            with contextlib.suppress(StoreUnavailableError):
+                for request_id in await concurrency.find_excess_requests(self._list_slot_holders):
+                    self._active[request_id].stop()
+                    self._active[request_id].start_computation()
+
     async def follow_model_change(self, model_changed: asyncio.Event) -> None:
         """Once the event is set, end every unfinished request and refuse all others."""
         await model_changed.wait()
@@ -302,6 +329,17 @@ class GenerationRegistry:
                 self._metrics.record_rejection()
             raise
 
+    def _list_slot_holders(self, key_id: str) -> list[str]:
+        return [
+            request_id
+            for request_id, generation in self._active.items()
+            if generation.has_slot and generation.record.request.api_key_id == key_id
+        ]
+
+    def _is_waiting(self, request_id: str) -> bool:
+        generation = self._active.get(request_id)
+        return generation is not None and generation.is_running and not generation.token_ids
+
     def _discard_generation(self, request_id: str) -> None:
         """End and forget a deleted request."""
         if request_id in self._idle:
@@ -312,6 +350,7 @@ class GenerationRegistry:
         else:
             return
         generation.is_deleted = True
+        generation.stop()
         if not generation.is_complete:
             generation.fail(RequestNotFoundError(request_id))
 
@@ -339,6 +378,15 @@ class GenerationRegistry:
         await self._wait_for_loop_time(key, records)
         return records
 
+    async def _load_own_record(
+        self, request_id: str, key: ApiKey, apis: tuple[Api, ...]
+    ) -> RequestRecord:
+        is_valid_id = _ID_PATTERN.fullmatch(request_id)
+        record = await self._requests.load_record(request_id) if is_valid_id else None
+        if record is None or record.request.api_key_id != key.id or record.api not in apis:
+            raise RequestNotFoundError(request_id)
+        return record
+
     async def _load_request(
         self, request_id: str, key: ApiKey
     ) -> tuple[RequestRecord | None, StoredProgress]:
@@ -355,7 +403,7 @@ class GenerationRegistry:
         await self._api_keys.loop_shares.wait_for_time(key.id, cost)
 
     async def _reserve_and_save(
-        self, records: list[RequestRecord], key: ApiKey
+        self, records: list[RequestRecord], key: ApiKey, reservations: contextlib.AsyncExitStack
     ) -> list[RequestRecord]:
         """Return `records` with pipelines. The choices of one prompt share one, for its cache."""
         assigned: list[RequestRecord] = []
@@ -368,6 +416,9 @@ class GenerationRegistry:
                     pipeline_id = assigned[-1].pipeline_id
                 assigned.append(msgspec.structs.replace(record, pipeline_id=pipeline_id))
                 self._unsaved_key_ids.append(key.id)
+            request_ids = [record.request.request_id for record in records]
+            slots = self.queue_slots.reserve_slots(key.id, request_ids)
+            await reservations.enter_async_context(slots)
             await asyncio.gather(*map(self._save_now, assigned))
         finally:
             for _ in assigned:
@@ -406,7 +457,6 @@ class GenerationRegistry:
             self._model,
             self._api_keys,
             self._metrics,
-            self.token_budgets,
             self.background.wait_for_outcome,
         )
         if request_id not in self._active:

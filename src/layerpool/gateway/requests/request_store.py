@@ -108,6 +108,10 @@ class RequestRecord(msgspec.Struct, frozen=True, kw_only=True):
         return self.choice_index % self.choices_per_prompt == 0
 
     @property
+    def charged_prompt_count(self) -> int:
+        return len(self.request.prompt_token_ids) if self.is_first_of_prompt else 0
+
+    @property
     def has_stored_usage(self) -> bool:
         """Releases up to 0.2.0 counted usage without an entry under `REQUEST_USAGE_PREFIX`."""
         return self.format_version > 2
@@ -358,10 +362,20 @@ class RequestStore:
         await self.recent_tokens.remove_runs({request_id})
 
     async def is_deleted(self, request_id: str) -> bool:
+        return await self._has_marker(DELETION_PREFIX + request_id)
+
+    async def release_stream(self, request_id: str) -> None:
+        """Mark a completion as not resumable, which ends its reservation once it has stopped."""
+        await self.block_sent_tokens(request_id)
+
+    async def is_released(self, request_id: str) -> bool:
+        return await self._has_marker(CANCELLATION_PREFIX + request_id)
+
+    async def _has_marker(self, store_key: str) -> bool:
         """Return False if the store does not answer, so that a cached request still resumes."""
         with contextlib.suppress(StoreUnavailableError, TimeoutError):
             async with asyncio.timeout(OPTIONAL_READ_TIMEOUT_S):
-                return await self._store.get(DELETION_PREFIX + request_id) is not None
+                return await self._store.get(store_key) is not None
         return False
 
     async def load_cancelled_ids(self) -> set[str]:

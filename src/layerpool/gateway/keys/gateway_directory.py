@@ -1,0 +1,73 @@
+"""The gateway processes of a pool: which of them run, and which day their clocks show."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Callable
+from functools import cached_property
+
+import msgspec
+
+from layerpool.environment import get_random
+from layerpool.gateway.keys.shared_document import SharedDocument
+from layerpool.settings import Address
+from layerpool.store.interface import Store
+
+GATEWAY_PREFIX = "gateways/v1/"
+CONNECT_TIMEOUT_S = 0.5
+
+
+class _StoredGateway(msgspec.Struct, frozen=True):
+    gateway_id: str = ""
+    day_index: int = 0
+
+
+def _get_address(gateway_id: str) -> str:
+    return gateway_id.partition("@")[2]
+
+
+class GatewayDirectory:
+    def __init__(self, store: Store, get_local_day_index: Callable[[], int]) -> None:
+        self.address: Address | None = None  # of the HTTP listener; set before `local_id` is read
+        self.other_day_indexes: dict[str, int] = {}  # by the id of each gateway with a lease
+        self._document = SharedDocument(
+            store,
+            GATEWAY_PREFIX,
+            _StoredGateway(),
+            lambda: _StoredGateway(self.local_id, get_local_day_index()),
+        )
+
+    @cached_property
+    def local_id(self) -> str:
+        suffix = f"@{self.address.host}:{self.address.port}" if self.address else ""
+        return get_random().randbytes(4).hex() + suffix
+
+    async def publish_gateway(self) -> None:
+        await self._document.publish_document()
+
+    async def read_gateways(self) -> None:
+        self.other_day_indexes = {
+            other.gateway_id: other.day_index
+            for other in (await self._document.read_other_documents()).values()
+            if _get_address(other.gateway_id) != _get_address(self.local_id)
+        }
+
+    async def has_exited(self, gateway_id: str) -> bool:
+        """Whether the process is known to have ended, as of the last `read_gateways`.
+
+        An expired lease is no proof: a suspended or partitioned process continues its streams.
+        """
+        live_ids = [self.local_id, *self.other_day_indexes]
+        if gateway_id in live_ids:
+            return False
+        address = _get_address(gateway_id)
+        if not address or address in map(_get_address, live_ids):
+            return True
+        host, _, port = address.rpartition(":")
+        try:
+            async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                _, writer = await asyncio.open_connection(host, int(port))
+        except OSError as error:
+            return isinstance(error, ConnectionRefusedError)
+        writer.close()
+        return False

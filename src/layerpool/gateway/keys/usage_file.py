@@ -1,0 +1,64 @@
+"""Keeps a gateway's unsaved usage on its own disk, for a stop or a crash without the store."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import msgspec
+
+from layerpool.gateway.keys.usage import UsageCounters
+from layerpool.gateway.keys.usage_store import UsageUpdate
+from layerpool.security.files import write_private_file
+
+logger = logging.getLogger(__name__)
+
+USAGE_FILE_NAME = "unsaved-usage.v1.json"
+WRITE_INTERVAL_S = 0.25
+
+
+class UsageFile:
+    """Does nothing if `path` is None. An outdated file is harmless, as saves are idempotent."""
+
+    def __init__(self, path: Path | None, usage: UsageCounters) -> None:
+        self._path = path
+        self._usage = usage
+        self._written_content = b"[]"
+        self._has_write_failed = False
+        self._executor = ThreadPoolExecutor(1, "usage-file")  # one thread keeps the writes in order
+
+    def restore_usage(self) -> None:
+        if self._path is None or not self._path.exists():
+            return
+        try:
+            self._written_content = self._path.read_bytes()
+            updates = msgspec.json.decode(self._written_content, type=list[UsageUpdate])
+        except (OSError, ValueError, msgspec.DecodeError) as error:
+            logger.warning("The unsaved usage in %s is not counted: %s", self._path, error)
+        else:
+            self._usage.restore_updates(updates)
+
+    async def write_forever(self) -> None:
+        while True:
+            await asyncio.sleep(WRITE_INTERVAL_S)
+            await self.write_usage()
+
+    async def write_usage(self) -> None:
+        if self._path is not None:
+            content = msgspec.json.encode(self._usage.list_unsaved_updates())
+            write = self._executor.submit(self._write_content, self._path, content)
+            await asyncio.shield(asyncio.wrap_future(write))
+
+    def _write_content(self, path: Path, content: bytes) -> None:
+        if content == self._written_content:
+            return
+        try:
+            write_private_file(path, content)
+        except OSError as error:
+            if not self._has_write_failed:
+                logger.warning("Cannot write the unsaved usage to %s: %s", path, error)
+            self._has_write_failed = True
+        else:
+            self._written_content, self._has_write_failed = content, False

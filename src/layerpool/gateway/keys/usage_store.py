@@ -1,0 +1,152 @@
+"""The stored usage of keys and requests.
+
+Several gateways may serve one request. One commit therefore stores the request's counts, adds
+their increase to its key's, and subtracts it from its reservation (journal/api-keys.md).
+"""
+
+from __future__ import annotations
+
+from collections import Counter
+from datetime import UTC, datetime
+from typing import Literal
+
+import msgspec
+
+from layerpool.gateway.keys.reservations import RESERVATION_PREFIX, Reservation, decode_reservations
+from layerpool.gateway.requests.batch_writer import MAX_COMMIT_OPERATIONS, read_entries
+from layerpool.gateway.requests.request_store import (
+    CANCELLATION_PREFIX,
+    INDEX_VALUE,
+    REQUEST_USAGE_PREFIX,
+    get_write_index_key,
+)
+from layerpool.store.interface import Entry, Store
+
+TOTAL_PREFIX = "usage/"
+DAILY_PREFIX = "daily-usage/"  # followed by the day, so that the oldest entries sort first
+DAY_S = 86400
+MAX_SCAN_DAY_COUNT = 366
+
+RequestState = Literal["running", "interrupted", "ended"]
+
+
+class DayCounts(msgspec.Struct):
+    increments: dict[str, int] = {}  # since the last save; only for a request without totals
+    totals: dict[str, int] = {}  # from the start of the request
+
+
+class UsageUpdate(msgspec.Struct):
+    """What one gateway knows of one request's usage."""
+
+    key_id: str
+    request_id: str
+    days: dict[int, DayCounts] = {}  # by day index, in the order of their first tokens
+    state: RequestState = "interrupted"
+    max_token_count: int = 0  # the prompt and `max_tokens`
+    has_reservation: bool = False
+
+    def list_store_keys(self) -> list[str]:
+        """Return the keys that its commit reads and writes."""
+        prefixes = [TOTAL_PREFIX, *map(get_daily_prefix, self.days)] if self.days else []
+        prefixes += [RESERVATION_PREFIX] * self.has_reservation
+        return [REQUEST_USAGE_PREFIX + self.request_id, *(x + self.key_id for x in prefixes)]
+
+
+class _StoredUsage(msgspec.Struct, kw_only=True):
+    format_version: int = 1
+    counters: dict[str, int] = {}
+    has_ended: bool | msgspec.UnsetType = msgspec.UNSET  # only in a request's entry
+
+    def add_counts(self, increments: Counter[str]) -> None:
+        self.counters = dict(Counter(self.counters) + increments)
+
+
+def format_day(day_index: int) -> str:
+    return datetime.fromtimestamp(day_index * DAY_S, UTC).date().isoformat()
+
+
+def get_daily_prefix(day_index: int) -> str:
+    return f"{DAILY_PREFIX}{format_day(day_index)}/"
+
+
+def count_tokens(usage: Counter[str]) -> int:
+    """Return the tokens that count for `max_tokens_per_day`."""
+    return usage["prompt_token_count"] + usage["completion_token_count"]
+
+
+def decode_usage(entry: Entry | None) -> Counter[str]:
+    return Counter(_decode_entry(entry).counters)
+
+
+def _decode_entry(entry: Entry | None) -> _StoredUsage:
+    return msgspec.json.decode(entry.value, type=_StoredUsage) if entry else _StoredUsage()
+
+
+def create_puts(
+    updates: list[UsageUpdate], entries: dict[str, Entry | None], gateway_id: str
+) -> dict[str, bytes]:
+    """Return the values that apply `updates` to `entries`, which has their `list_store_keys`."""
+    reservations = {
+        k: decode_reservations(x) for k, x in entries.items() if k.startswith(RESERVATION_PREFIX)
+    }
+    values = {k: _decode_entry(entry) for k, entry in entries.items() if k not in reservations}
+    for update in updates:
+        stored = values[REQUEST_USAGE_PREFIX + update.request_id]
+        previous_count = count_tokens(Counter(stored.counters))
+        for day_index, day in update.days.items():
+            increments = Counter(day.totals) - Counter(stored.counters) + Counter(day.increments)
+            stored.add_counts(increments)
+            for prefix in (TOTAL_PREFIX, get_daily_prefix(day_index)):
+                values[prefix + update.key_id].add_counts(increments)
+        if update.state == "ended":
+            stored.has_ended = True
+        if update.has_reservation:
+            key_reservations = reservations[RESERVATION_PREFIX + update.key_id]
+            default = Reservation(update.max_token_count - previous_count, None)
+            old = key_reservations.pop(update.request_id, default)
+            token_count = old.token_count + previous_count - count_tokens(Counter(stored.counters))
+            other_id = None if old.gateway_id == gateway_id else old.gateway_id
+            if stored.has_ended is not True and token_count > 0:
+                owner_id = gateway_id if update.state == "running" else other_id
+                key_reservations[update.request_id] = Reservation(token_count, owner_id)
+    puts = {name: msgspec.json.encode(value) for name, value in (values | reservations).items()}
+    return puts | {
+        get_write_index_key(x.request_id): INDEX_VALUE for x in updates
+    }  # for the expiry
+
+
+async def find_ended_requests(store: Store, request_ids: list[str]) -> set[str]:
+    """Return those that have finished, or were cancelled or deleted, on any gateway."""
+    prefixes = REQUEST_USAGE_PREFIX, CANCELLATION_PREFIX
+    entries = await read_entries(store, [prefix + x for prefix in prefixes for x in request_ids])
+    return {
+        request_id
+        for request_id in request_ids
+        if CANCELLATION_PREFIX + request_id in entries
+        or _decode_entry(entries.get(REQUEST_USAGE_PREFIX + request_id)).has_ended is True
+    }
+
+
+async def find_expired_requests(store: Store, request_ids: list[str]) -> set[str]:
+    entries = await read_entries(store, list(map(get_write_index_key, request_ids)))
+    return {x for x in request_ids if get_write_index_key(x) not in entries}
+
+
+async def delete_old_days(store: Store, today_index: int, retained_day_count: int) -> None:
+    """Keep `retained_day_count` days with usage before `today_index`.
+
+    Days without usage do not count, so a wall clock that jumps ahead expires nothing.
+    """
+    oldest_key = min(await store.get_prefix(DAILY_PREFIX, 1), default=None)
+    if oldest_key is None or oldest_key >= get_daily_prefix(today_index - retained_day_count):
+        return
+    day_count = 0
+    for day_index in range(today_index - 1, today_index - MAX_SCAN_DAY_COUNT, -1):
+        cutoff = get_daily_prefix(day_index)
+        day_count += len(await store.get_prefix(cutoff, 1))
+        if day_count == retained_day_count:
+            while expired_keys := [
+                x for x in await store.get_prefix(DAILY_PREFIX, MAX_COMMIT_OPERATIONS) if x < cutoff
+            ]:
+                await store.commit(deletes=expired_keys)
+            return
