@@ -8,12 +8,13 @@ import pytest
 from layerpool.coordinator.model_source import open_or_import_model
 from layerpool.models.directory import open_model
 from layerpool.models.files import ModelError
-from layerpool.models.llama import gguf_checkpoint, import_checkpoint
+from layerpool.models.llama import gguf_checkpoint, import_checkpoint, tokenizer_files
 from layerpool.models.reference import generate_reference
 from tests.coordinator.command_pool import CommandPool, read_token_ids
 from tests.coordinator.test_model_change import check_served_model, create_model
 from tests.coordinator.test_model_fence import start_first_nodes
 from tests.coordinator.test_model_source import checkpoint_path, open_checkpoint  # noqa: F401
+from tests.models.llama.test_checkpoint_settings import LLAMA_CLASS, import_model
 from tests.models.llama.test_gguf import SETTINGS, write_gguf
 
 CHAT = {"messages": [{"role": "user", "content": "Hi"}], "seed": 1, "max_tokens": 12}
@@ -90,3 +91,35 @@ def test_gguf_import_of_an_earlier_release_survives_a_new_sibling(tmp_path, monk
         expected_path = open_checkpoint(path).path
     (tmp_path / "other.gguf").touch()
     assert open_checkpoint(path).path == expected_path
+
+
+def test_gguf_file_that_an_older_one_replaces_is_imported_again(tmp_path):
+    for name, token_count in (("current", 2048), ("staged", 1024)):
+        (tmp_path / name).mkdir()
+        settings = SETTINGS | {"max_position_embeddings": token_count}
+        write_gguf(tmp_path / name / "model.gguf", settings, lambda name: "Q8_0")
+    source = str(tmp_path / "current/model.gguf")
+    open_or_import_model(source, tmp_path / "data")
+    (tmp_path / "current").rename(tmp_path / "previous")
+    (tmp_path / "staged").rename(tmp_path / "current")
+    assert open_or_import_model(source, tmp_path / "data").manifest.max_context_tokens == 1024
+
+
+@pytest.mark.parametrize("is_joining", [False, True])
+def test_new_import_serves_a_pool_that_ignored_the_config(tmp_path, monkeypatch, is_joining):
+    with monkeypatch.context() as patch:
+        patch.setattr(tokenizer_files, "apply_tokenizer_config", lambda *arguments: None)
+        previous = import_model(tmp_path, "byte_fallback", LLAMA_CLASS)
+    body = {"prompt": "b<s>c</s> d", "max_tokens": 1}
+    with CommandPool(tmp_path) as pool:
+        pool.start_coordinator(0, previous.path, *["--replicated"] * is_joining)
+        pool.wait_for_log("c0", "Serving at")
+        access, index = pool.read_access(), int(is_joining)
+        if not is_joining:
+            pool.kill_nodes("c0")
+        options = ["--join", access["coordinator_token"]] * is_joining
+        pool.start_coordinator(index, tmp_path / "checkpoint", *options)
+        pool.start_worker("desk", "--join", access["worker_token"])
+        pool.wait_for_status(access["admin_key"], index=index)
+        answer = pool.send_request("/v1/completions", access["api_key"], body, index=index)
+        assert answer["usage"]["prompt_tokens"] == len(previous.tokenizer.encode(body["prompt"]))

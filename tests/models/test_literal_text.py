@@ -63,3 +63,13 @@ def test_template_splits_only_at_a_leading_block(tmp_path, is_added_token, reaso
 def test_refusal_is_the_text_of_its_message(fields):
     message = msgspec.convert({"role": "assistant"} | fields, Message)
     assert convert_messages([message]) == [{"role": "assistant", "content": "No."}]
+
+
+def test_added_character_at_the_end_leaves_the_next_control_token(tmp_path):
+    document = create_document("byte_level")
+    document["added_tokens"][-1]["content"] = "€"
+    tokenizer = write_tokenizer(tmp_path, document, chat_template="{{ messages[0].content }}</s>")
+    for content in ("5€", "€</s>€"):
+        token_ids = tokenizer.encode_chat([{"role": "user", "content": content}])
+        assert list_control_tokens(document, token_ids) == ["</s>"]
+        assert decode_all(tokenizer, token_ids[:-1]) == content

@@ -57,6 +57,7 @@ class EnrollCoordinator(Request):
     is_name_flexible: bool = False  # if the name is taken, the coordinator adds a suffix
     version: str = "0.1.0"  # that release sends neither this field nor the next
     protocol_version: int = 1
+    original_tokenizer_digest: str = ""
 
 
 class CoordinatorGrant(msgspec.Struct):
@@ -193,7 +194,13 @@ class AccessService:
                 "this pool's store is SQLite, which supports one coordinator; restart the first "
                 "coordinator with --replicated"
             )
-        policy.check_model(ModelIdentity("", request.model_digest, request.tokenizer_digest))
+        model = ModelIdentity(
+            "",
+            request.model_digest,
+            request.tokenizer_digest,
+            original_tokenizer_digest=request.original_tokenizer_digest,
+        )
+        policy.check_model(model)
         if request.is_name_flexible:
             identity = identity._replace(name=self._select_coordinator_name(request, policy))
         address = policy.coordinators.get(identity.name, request.address)

@@ -179,6 +179,7 @@ async def _enroll_coordinator(
         config.name is None,
         __version__,
         PROTOCOL_VERSION,
+        model.original_tokenizer_digest,
     )
     grant, _ = await call_with_token(
         token, lambda: [*beacon.senders, *addresses], request, CoordinatorGrant

@@ -50,6 +50,7 @@ def identify_model(model: Model) -> ModelIdentity:
         model.tokenizer_digest,
         manifest.revision,
         manifest.max_context_tokens,
+        model.original_tokenizer_digest if isinstance(model, ModelDirectory) else "",
     )
 
 
@@ -93,6 +94,8 @@ async def prepare_pool_model(
     config: CoordinatorConfig, store: Store, policies: PolicyCache, model: ModelDirectory
 ) -> ModelDirectory:
     """Return the pool's model once it can be served; that is `model` unless it was replaced."""
+    if policies.current is not None:
+        model = await asyncio.to_thread(_match_pool_tokenizer, model, policies.current)
     identity = identify_model(model)
     while (policy := policies.current) is not None and not policy.can_serve(identity):
         if policy.has_stale_plans:
@@ -140,9 +143,23 @@ def _get_pool_manifest(
     return msgspec.structs.replace(manifest, name=name, max_context_tokens=token_count)
 
 
+def _match_pool_tokenizer(model: ModelDirectory, policy: PoolPolicy) -> ModelDirectory:
+    """A pool keeps the tokenizer that an earlier release derived from the same checkpoint."""
+    if policy.model.is_same_model(identify_model(model)):
+        return model
+    original = ModelIdentity("", model.manifest.digest, model.original_tokenizer_digest)
+    if not policy.model.is_same_model(original):
+        return model
+    logger.warning(
+        "the pool's tokenizer lacks settings of tokenizer_config.json; to apply them, run "
+        "`layerpool model import`, and `layerpool change-model` with its directory"
+    )
+    return model.restore_original_tokenizer()
+
+
 def _load_model(config: CoordinatorConfig, policy: PoolPolicy) -> ModelDirectory:
     source = policy.model_source
-    model = open_or_import_model(source, Path(config.data_directory))
+    model = _match_pool_tokenizer(open_or_import_model(source, Path(config.data_directory)), policy)
     if not policy.model.is_same_model(identify_model(model)):
         raise LayerpoolError(f"{source} has other weights or another tokenizer on this machine")
     return model

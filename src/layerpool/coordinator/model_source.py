@@ -17,6 +17,7 @@ from layerpool.models.files import (
 )
 
 SOURCE_STAMP_FILE_NAME = "source.v1.stamp"
+FILE_STAMP_FILE_NAME = "source-file.v1.stamp"  # of a GGUF file, without its siblings
 _CHECKPOINT_SUFFIXES = (".json", ".jinja", ".safetensors", ".gguf")
 
 logger = logging.getLogger(__name__)
@@ -116,7 +117,7 @@ def find_current_import(source: str, first_directory: Path) -> Path:
 def _update_imports(source: Path, first_directory: Path, imports: list[Path]) -> Path:
     from layerpool.models.llama.importer import is_import_current
 
-    stamp = _compute_source_stamp(source)
+    stamp, file_stamp = _compute_source_stamp(source), _hash_file_states([source])
     for directory in imports:
         stamp_path = directory / SOURCE_STAMP_FILE_NAME
         if stamp_path.exists() and stamp_path.read_bytes() == stamp:
@@ -146,6 +147,8 @@ def _update_imports(source: Path, first_directory: Path, imports: list[Path]) ->
         )
     try:
         (directory / SOURCE_STAMP_FILE_NAME).write_bytes(stamp)
+        if source.is_file():
+            (directory / FILE_STAMP_FILE_NAME).write_bytes(file_stamp)
     except OSError as error:  # the next start compares again
         logger.warning("cannot write into %s: %s", directory, error)
     return directory
@@ -153,6 +156,8 @@ def _update_imports(source: Path, first_directory: Path, imports: list[Path]) ->
 
 def _is_unchanged_file(source: Path, directory: Path) -> bool:
     """Its import stays, although this release may derive other settings from a GGUF file."""
+    if (stamp_path := directory / FILE_STAMP_FILE_NAME).exists():
+        return stamp_path.read_bytes() == _hash_file_states([source])
     import_time_ns = (directory / MANIFEST_FILE_NAME).stat().st_mtime_ns
     return source.is_file() and source.stat().st_ctime_ns < import_time_ns
 
@@ -185,6 +190,10 @@ def _compute_source_stamp(path: Path, has_tool_template: bool = True) -> bytes:
     """A copy can preserve a file's size and modification time, but not its change time."""
     paths = sorted((path if path.is_dir() else path.parent).iterdir())
     paths += [_get_tool_template_path(path)] * has_tool_template
+    return _hash_file_states(paths)
+
+
+def _hash_file_states(paths: list[Path]) -> bytes:
     states = [
         (str(file).encode(errors="replace"), status.st_size, status.st_mtime_ns, status.st_ctime_ns)
         for file in paths
@@ -213,4 +222,4 @@ def _import_checkpoint(source: str, directory: Path) -> None:
     from layerpool.models.llama import import_checkpoint
 
     logger.info("importing checkpoint %s into %s", source, directory)
-    import_checkpoint(source, directory)
+    import_checkpoint(source, directory, saves_original_tokenizer=True)

@@ -45,6 +45,7 @@ class ModelIdentity(msgspec.Struct, frozen=True):
     tokenizer_digest: str = ""  # includes the chat template; empty in a policy of release 0.1.0
     revision: str = ""  # of its Hugging Face repository
     max_context_tokens: int = 0  # 0 if unknown
+    original_tokenizer_digest: str = ""  # of a starting coordinator, which can switch to it
 
     def is_same_model(self, other: ModelIdentity) -> bool:
         """`self` is the stored identity, whose tokenizer may be unknown."""
@@ -93,7 +94,8 @@ class PoolPolicy(Document):
         return any(known.is_same_model(model) for known in (self.model, *self.previous_models))
 
     def check_model(self, model: ModelIdentity) -> None:
-        if self.is_known_model(model):
+        original = msgspec.structs.replace(model, tokenizer_digest=model.original_tokenizer_digest)
+        if self.is_known_model(model) or self.is_known_model(original):
             return
         difference = "another tokenizer or chat template"
         if model.digest != self.model_digest:

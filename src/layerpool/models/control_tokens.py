@@ -80,7 +80,7 @@ class ControlTokens:
         self._alias_prefix = create_secret()
         pattern = _create_trie_pattern(self._ids)
         tag_pattern = _create_trie_pattern([tag for tags in REASONING_TAGS for tag in tags])
-        self._start_pattern = re.compile(f"(?s)(?={pattern}|{tag_pattern}).")
+        self._start_pattern = re.compile(f"(?s)(?=({tag_pattern}|{pattern})).")
         self._token_pattern = re.compile(f"({self._marker})?({pattern})")
         self._prefixes = {
             text[:end] for text in self._ids for end in range(1, len(text)) if not text[0].isalnum()
@@ -101,7 +101,11 @@ class ControlTokens:
             if value[start:end] in self._prefixes:
                 value = value[:start] + self._marker + value[start:]
                 break
-        return self._start_pattern.sub(lambda match: self._marker + match[0] + self._marker, value)
+        return self._start_pattern.sub(self._mark_occurrence, value)
+
+    def _mark_occurrence(self, match: re.Match[str]) -> str:
+        """After a token of one character, a second marker would mark the template's next token."""
+        return self._marker + match[0] + (self._marker if len(match[1]) > 1 else "")
 
     def expose_reasoning(self, message: dict[str, Any]) -> None:
         """Let the template find the block of reasoning that starts a marked answer."""

@@ -12,9 +12,12 @@ from typing import TYPE_CHECKING, BinaryIO
 import msgspec
 import numpy as np
 
+from layerpool.durability import sync_directory
 from layerpool.models.files import (
     CHUNK_BYTES,
     LAYERS_DIRECTORY_NAME,
+    ORIGINAL_TOKENIZER_FILE_NAME,
+    TOKENIZER_FILE_NAME,
     ModelError,
     get_layer_path,
     hash_layer_blob,
@@ -62,6 +65,23 @@ class ModelDirectory:
     @cached_property
     def tokenizer_digest(self) -> str:
         return hash_tokenizer_files(self.snapshot.tokenizer_files)
+
+    @cached_property
+    def original_tokenizer_digest(self) -> str:
+        """Return the digest with the original tokenizer.json, or "" if the import has none."""
+        if not (path := self.path / ORIGINAL_TOKENIZER_FILE_NAME).exists():
+            return ""
+        with report_file_errors(f"cannot read {path}"):
+            files = self.snapshot.tokenizer_files | {TOKENIZER_FILE_NAME: path.read_bytes()}
+        return hash_tokenizer_files(files)
+
+    def restore_original_tokenizer(self) -> ModelDirectory:
+        """Make this import equal to one of a release before 0.4.0, and open it again."""
+        with report_file_errors(f"cannot replace the tokenizer of {self.path}"):
+            (self.path / ORIGINAL_TOKENIZER_FILE_NAME).replace(self.path / TOKENIZER_FILE_NAME)
+            sync_directory(self.path)
+        snapshot = ModelSnapshot(self.manifest, load_tokenizer_files(self.path))
+        return ModelDirectory(self.path, self._derive_weights, snapshot)
 
     def limit_context(self, max_context_tokens: int) -> None:
         """Lower `manifest.max_context_tokens`, which changes neither a token nor a digest."""

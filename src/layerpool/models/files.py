@@ -20,6 +20,7 @@ FORMAT_VERSION = 1
 MANIFEST_FILE_NAME = "manifest.json"
 LAYERS_DIRECTORY_NAME = "layers"
 TOKENIZER_FILE_NAME = "tokenizer.json"
+ORIGINAL_TOKENIZER_FILE_NAME = "tokenizer.original.json"  # as releases before 0.4.0 imported it
 TOKENIZER_CONFIG_FILE_NAME = "tokenizer_config.json"
 CHAT_TEMPLATE_FILE_NAME = "chat_template.jinja"
 _TOKENIZER_FILE_NAMES = (TOKENIZER_FILE_NAME, TOKENIZER_CONFIG_FILE_NAME, CHAT_TEMPLATE_FILE_NAME)

@@ -74,10 +74,11 @@ def test_token_with_a_conflicting_id_is_refused(tmp_path, token_id):
         import_model(tmp_path, "byte_level", config)
 
 
-def test_import_that_ignored_the_config_stays_current(tmp_path, monkeypatch):
+@pytest.mark.parametrize("config", [LLAMA_CLASS, {"added_tokens_decoder": {1: {"content": "<a>"}}}])
+def test_import_that_ignored_the_config_stays_current(tmp_path, monkeypatch, config):
     with monkeypatch.context() as patch:
         patch.setattr(tokenizer_files, "apply_tokenizer_config", lambda *arguments: None)
-        previous_path = import_model(tmp_path, "byte_fallback", LLAMA_CLASS).path
+        previous_path = import_model(tmp_path, "byte_fallback", config).path
     (tmp_path / "checkpoint/config.json").touch()
     assert open_import(tmp_path).path == previous_path
     assert json.loads((previous_path / "tokenizer.json").read_text())["normalizer"]

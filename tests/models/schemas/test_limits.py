@@ -189,3 +189,19 @@ def test_grammar_of_release_0_3_0_keeps_its_masks():
         digest.update(mask.tobytes() + (b"" if fallback is None else fallback.tobytes()))
         matcher.consume_tokens([token_id])
     assert digest.hexdigest()[:16] == "f6ef8677825a4b86"
+
+
+@pytest.mark.parametrize(
+    ("pattern", "word_count"), [(r".*\bfoo\b", 4000), (r"\B.*\Bo$", 4000), (r".*\bfoo(?!d)", 300)]
+)
+def test_word_boundary_allows_a_long_string(pattern, word_count):
+    text = json.dumps("wérd " * word_count + "\nfoo")
+    assert classify_answer(STRING | {"pattern": pattern}, text) == "stop"
+    schema = {"patternProperties": {pattern: INTEGER}, "additionalProperties": False}
+    assert classify_answer(schema, f"{{{text}:1}}") == "stop"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a schema has one regex engine")
+def test_word_boundary_allows_a_long_string_beside_a_lookaround():
+    schema = STRING | {"allOf": [{"pattern": r".*\bfoo\b"}, {"pattern": "^(?!x)"}]}
+    assert classify_answer(schema, json.dumps("word " * 4000 + "\nfoo")) == "stop"

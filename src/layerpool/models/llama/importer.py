@@ -15,6 +15,7 @@ from layerpool.models.files import (
     CHAT_TEMPLATE_FILE_NAME,
     LAYERS_DIRECTORY_NAME,
     MANIFEST_FILE_NAME,
+    ORIGINAL_TOKENIZER_FILE_NAME,
     TOKENIZER_FILE_NAME,
     ModelError,
     compute_model_digest,
@@ -65,6 +66,7 @@ def import_checkpoint(
     input_type: InputType = "F32",
     quantization: Quantization | None = None,
     tokenizer_source: str | None = None,
+    saves_original_tokenizer: bool = False,
 ) -> ModelManifest:
     """Write a model directory from the checkpoint that `open_checkpoint` finds at `source`.
 
@@ -102,6 +104,11 @@ def import_checkpoint(
             count_model_bytes(config) - existing_bytes,
         )
         _write_tokenizer_files(directory, tokenizer_files)
+        if saves_original_tokenizer and isinstance(checkpoint, SafetensorsCheckpoint):
+            content = checkpoint.repository.read_file(TOKENIZER_FILE_NAME)
+            if content != tokenizer_files[TOKENIZER_FILE_NAME]:
+                (directory / ORIGINAL_TOKENIZER_FILE_NAME).write_bytes(content)
+                sync_file(directory / ORIGINAL_TOKENIZER_FILE_NAME)
         for file_name in checkpoint.weight_file_names:
             if size_bytes := checkpoint.repository.count_download_bytes([file_name]):
                 logger.info("downloading %s (%s)", file_name, format_size(size_bytes))
@@ -131,13 +138,12 @@ def is_import_current(source: str, directory: Path, compares_settings: bool = Tr
     )
 
 
-def _list_tokenizer_digests(checkpoint: Checkpoint) -> list[str]:
+def _list_tokenizer_digests(checkpoint: Checkpoint) -> Iterator[str]:
     """Releases before 0.4.0 copied tokenizer.json unchanged, and their pools must still start."""
-    variants = [checkpoint.read_tokenizer_files()]
     if isinstance(checkpoint, SafetensorsCheckpoint):
-        content = checkpoint.repository.read_file(TOKENIZER_FILE_NAME)
-        variants.append(variants[0] | {TOKENIZER_FILE_NAME: content})
-    return list(map(hash_tokenizer_files, variants))
+        files = read_tokenizer_files(checkpoint.repository, applies_config=False)
+        yield hash_tokenizer_files(files)
+    yield hash_tokenizer_files(checkpoint.read_tokenizer_files())  # can refuse the checkpoint
 
 
 def restore_layer_files(source: str, directory: Path, layer_indexes: list[int]) -> None:

@@ -20,7 +20,8 @@ SPECIAL_TOKENS_FILE_NAME = "special_tokens_map.json"
 TOOL_TEMPLATE_FILE_NAME = "additional_chat_templates/tool_use.jinja"
 
 
-def read_tokenizer_files(repository: Repository) -> dict[str, bytes]:
+def read_tokenizer_files(repository: Repository, applies_config: bool = True) -> dict[str, bytes]:
+    """Without `applies_config`, tokenizer.json is unchanged, as in releases before 0.4.0."""
     files = {TOKENIZER_FILE_NAME: repository.read_file(TOKENIZER_FILE_NAME)}
     original_config = repository.read_document(TOKENIZER_CONFIG_FILE_NAME)
     special_tokens = repository.read_document(SPECIAL_TOKENS_FILE_NAME)
@@ -34,9 +35,10 @@ def read_tokenizer_files(repository: Repository) -> dict[str, bytes]:
         config["end_tokens"] = sorted(end_tokens)
     if stop_strings := _read_stop_strings(repository):
         config["stop_strings"] = stop_strings
-    document = _read_configured_tokenizer(repository, config)
-    if document != repository.read_document(TOKENIZER_FILE_NAME):
-        files[TOKENIZER_FILE_NAME] = msgspec.json.encode(document)
+    if applies_config:
+        document = _read_configured_tokenizer(repository, config)
+        if document != repository.read_document(TOKENIZER_FILE_NAME):
+            files[TOKENIZER_FILE_NAME] = msgspec.json.encode(document)
 
     if repository.has_file(CHAT_TEMPLATE_FILE_NAME):
         files[CHAT_TEMPLATE_FILE_NAME] = repository.read_file(CHAT_TEMPLATE_FILE_NAME)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import math
 import re
 from collections.abc import Iterator
@@ -73,6 +74,23 @@ def normalize_schema(document: Schema) -> Schema:
 def list_subschemas(document: Schema) -> list[Schema]:
     """Include those that only a `$ref` identifies as schemas."""
     return list(iterate_subschemas([document, *_resolve_pointers(document)]))
+
+
+def restore_word_boundaries(document: Schema) -> Schema:
+    """Return a copy of the normalized `document` with word boundaries for their lookarounds."""
+
+    def restore_pattern(pattern: str) -> str:
+        for boundary, lookarounds in _WORD_BOUNDARIES.items():
+            pattern = pattern.replace(lookarounds, f"(?:{boundary})")
+        return pattern
+
+    restored = copy.deepcopy(document)
+    for schema in list_subschemas(restored):
+        if isinstance(pattern := schema.get("pattern"), str):
+            schema["pattern"] = restore_pattern(pattern)
+        if isinstance(members := schema.get("patternProperties"), dict):
+            schema["patternProperties"] = {restore_pattern(k): v for k, v in members.items()}
+    return restored
 
 
 def iterate_subschemas(roots: list[Schema]) -> Iterator[Schema]:

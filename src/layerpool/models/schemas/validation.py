@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import copy
 import json
 from collections import Counter
@@ -12,9 +13,10 @@ import jsonschema_rs
 from jsonschema_rs import CanonicalSchema, canonical
 
 from layerpool.errors import LayerpoolError
-from layerpool.models.schemas.documents import Schema, iterate_subschemas
+from layerpool.models.schemas.documents import Schema, iterate_subschemas, restore_word_boundaries
 
 MAX_CONDITION_COUNT = 4  # each can double the branches of the canonical form
+MAX_BACKTRACK_COUNT = 20_000_000  # of one match
 
 # `offline` keeps a `$ref` from opening a file or a URL.
 _OPTIONS: dict[str, Any] = {"validate_formats": True, "offline": True}
@@ -30,8 +32,15 @@ class InvalidSchemaError(LayerpoolError):
 
 
 def create_validator(schema: Any) -> jsonschema_rs.JsonTextValidator:
+    # Only the linear-time engine has ECMA-262's word boundaries, but it has no lookarounds.
+    with contextlib.suppress(ValueError, jsonschema_rs.ReferencingError):
+        if (restored := restore_word_boundaries(schema)) != schema:
+            return jsonschema_rs.JsonTextValidator(
+                restored, pattern_options=jsonschema_rs.RegexOptions(), **_OPTIONS
+            )
+    options = jsonschema_rs.FancyRegexOptions(backtrack_limit=MAX_BACKTRACK_COUNT)
     try:
-        return jsonschema_rs.JsonTextValidator(schema, **_OPTIONS)
+        return jsonschema_rs.JsonTextValidator(schema, pattern_options=options, **_OPTIONS)
     except (ValueError, jsonschema_rs.ReferencingError) as error:
         raise InvalidSchemaError(_describe_error(error)) from None
 
