@@ -10,6 +10,8 @@ from layerpool.protocol.messages import LogEntry, Revocation, SequenceLog
 from layerpool.scheduler.scheduler import Scheduler
 
 LOG_COPY_COUNT = 2
+MAX_LOG_TOKEN_COUNT = 4_000_000
+"""The whole log must fit in the header of one frame, at up to 5 bytes for each output token."""
 
 
 class SequenceLogWriter:
@@ -29,6 +31,9 @@ class SequenceLogWriter:
         admitted = self._scheduler.admitted
         changed = [s for s in self._scheduler.changed_sequences if admitted.get(s.sequence_id) is s]
         self._scheduler.changed_sequences.clear()
+        if sum(len(s.output_token_ids) for s in admitted.values()) > MAX_LOG_TOKEN_COUNT:
+            self._sent_counts = {}  # the copies go stale, so a new leader replays more
+            return []
         self._serial += 1
         is_new_base, self._base = base != self._base, base
         holders = sorted(holders, key=lambda member: member not in self._sent_counts)

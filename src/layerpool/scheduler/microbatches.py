@@ -6,6 +6,8 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from msgspec.structs import astuple
+
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.interface import PipelineTiming
 from layerpool.protocol.messages import Row
@@ -17,9 +19,20 @@ from layerpool.scheduler.queues import SequenceQueues
 from layerpool.scheduler.sequences import MAX_DECODE_ROW_TOKENS, Sequence
 
 MAX_MICROBATCH_BYTES = 8 * 2**20
+MAX_DECODE_ACTIVATION_BYTES = 32 * 2**20
+MAX_ROW_GROUP_HEADER_BYTES = 4 * 2**20
+"""A frame's header must hold four groups: the decodes and the prefill of both service tiers."""
 MAX_PREFILL_TOKEN_COUNT = 2048
 OVERTAKING_LENGTH_RATIO = 4
 """A prompt this many times shorter than the one in progress gets up to half of the prefill."""
+
+
+def _estimate_header_bytes(row: Row) -> int:
+    """Return an upper bound on the encoded size of `row` and its token ids."""
+    size_bytes = 128 + 5 * row.token_count + 16 * len(row.prefix)
+    if row.sampling and (options := row.sampling.row_options):
+        size_bytes += sum(len(value) for value in astuple(options) if isinstance(value, bytes))
+    return size_bytes
 
 
 @dataclass(eq=False)
@@ -35,6 +48,7 @@ class IssuedMicrobatch:
     is_deferred: bool = False  # it was split off
     is_regular: bool = True  # it has all the rows that `budget` predicts its round trip for
     attended_token_count: float = 0.0
+    header_bytes: int = 0  # an upper bound, as issued
     bottleneck_s: float = 0.0  # on the prompt route: its predicted time on the slowest stage
     sampled_token_ids: list[int] | None = None  # None until its result arrives
 
@@ -124,7 +138,15 @@ class MicrobatchBuilder:
     def _add_decode_rows(
         self, batch: IssuedMicrobatch, ready: dict[Sequence, float], max_row_count: int
     ) -> None:
-        while ready and len(batch.rows) < max_row_count:
+        max_header_bytes = batch.header_bytes + MAX_ROW_GROUP_HEADER_BYTES
+        max_token_count = len(batch.token_ids)
+        max_token_count += math.ceil(MAX_DECODE_ACTIVATION_BYTES / self._manifest.activation_bytes)
+        while (
+            ready
+            and len(batch.rows) < max_row_count
+            and batch.header_bytes < max_header_bytes
+            and len(batch.token_ids) < max_token_count
+        ):
             sequence = next(iter(ready))
             self._add_row(batch, sequence, sequence.length - sequence.issued_length)
 
@@ -139,7 +161,8 @@ class MicrobatchBuilder:
         """Add up to `max_token_count` tokens, until one layer takes `layer_duration_s`."""
         cost = timing.cost
         free_count = min(MAX_MICROBATCH_BYTES // self._manifest.activation_bytes, max_token_count)
-        while free_count > 0:
+        max_header_bytes = batch.header_bytes + MAX_ROW_GROUP_HEADER_BYTES
+        while free_count > 0 and batch.header_bytes < max_header_bytes:
             free_s = layer_duration_s
             free_s -= cost.predict_duration_s(len(batch.token_ids), batch.attended_token_count)
             if batch.rows and free_s <= 0:
@@ -177,6 +200,7 @@ class MicrobatchBuilder:
         batch.attended_token_count += token_count * (sequence.issued_length + (token_count - 1) / 2)
         row = sequence.issue_row(token_count, self._manifest.layer_count, batch.token_ids)
         batch.rows.append(row)
+        batch.header_bytes += _estimate_header_bytes(row)
         batch.sequences.append(sequence)
         sequence.needs_handover = batch.route is Route.PROMPT
         if sequence.needs_handover:

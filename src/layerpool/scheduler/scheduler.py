@@ -41,6 +41,8 @@ so the excess microbatches of slow stages would persist, and none would carry pr
 # Demand is recounted in a pass over all sequences; this keeps that to a few percent of a core.
 REFRESH_INTERVAL_PER_SEQUENCE_S = 0.0002
 MAX_REFRESH_INTERVAL_S = 0.6
+MAX_IN_FLIGHT_HEADER_BYTES = 32 * 2**20
+"""Of each route. A connection closes when its send buffer overflows."""
 DESIRED_CACHE_DECAY_S = 300.0
 MAX_QUEUED_CACHE_RATIO = 0.12
 """Of the cache in use: the most that the planner is asked to add for waiting sequences."""
@@ -307,7 +309,10 @@ class Scheduler:
     def create_microbatch(self, now_s: float) -> IssuedMicrobatch | None:
         """Return the next microbatch of either route."""
         interval_s = REFRESH_INTERVAL_PER_SEQUENCE_S * len(self.sequences)
-        if now_s - self._refreshed_s >= min(interval_s, MAX_REFRESH_INTERVAL_S):
+        # Overdue decodes bypass `microbatch_count`, so `decode_row_count` must have counted them.
+        ready_s = next(iter(self._queues.ready.values()), now_s)
+        is_stale = self._refreshed_s <= ready_s and now_s - ready_s > MAX_READY_DELAY_S
+        if is_stale or now_s - self._refreshed_s >= min(interval_s, MAX_REFRESH_INTERVAL_S):
             self.refresh_budget(now_s)
         batch = self._create_decode_microbatch(now_s) or self._create_prompt_microbatch(now_s)
         if batch:
@@ -499,12 +504,20 @@ class Scheduler:
         batch.add_demand(shared[True], ratio)
         self._builder.has_overflow = ratio > 0
 
+    def _is_route_congested(self, route: Route) -> bool:
+        header_bytes = sum(b.header_bytes for b in self.in_flight.values() if b.route is route)
+        return header_bytes >= MAX_IN_FLIGHT_HEADER_BYTES
+
     def _create_decode_microbatch(self, now_s: float) -> IssuedMicrobatch | None:
         is_full = self._awaited_count >= self.budget.microbatch_count
         interval_s = self.budget.predicted_gap_s / self.budget.microbatch_count
         max_delay_s = max(MAX_READY_DELAY_S, MIN_READY_DELAY_RATIO * interval_s)
         is_overdue = now_s - next(iter(self._queues.ready.values()), now_s) > max_delay_s
-        if self.timing is None or (is_full and not is_overdue):
+        if (
+            self.timing is None
+            or (is_full and not is_overdue)
+            or self._is_route_congested(Route.DECODE)
+        ):
             return None
         batch = IssuedMicrobatch(self.next_microbatch_id, Route.DECODE, now_s, self.budget)
         batch.is_regular = not is_full and not self._has_deferred_rows()
@@ -522,6 +535,7 @@ class Scheduler:
             or policy.timing is None
             or not policy.is_chunk_due(now_s, self._awaited_prompt_s)
             or self.handovers.is_congested(now_s)
+            or self._is_route_congested(Route.PROMPT)
         ):
             return None
         batch = IssuedMicrobatch(self.next_microbatch_id, Route.PROMPT, now_s, self.budget)

@@ -27,11 +27,6 @@ class CacheInUseError(Exception):
     """The layers' memory must grow, which has to wait until no job uses it."""
 
 
-def create_length_table() -> IndexArray:
-    """Return one length per sequence index."""
-    return np.zeros(MAX_SEQUENCE_COUNT, np.int64)
-
-
 @dataclass(eq=False)
 class LayerCache:
     memory: CacheMemory
@@ -69,7 +64,7 @@ class PagedCache:
         self._block_bytes = entry_bytes * BLOCK_TOKEN_COUNT
         self._max_block_count = max_layer_bytes // self._block_bytes
         self._block_tables = np.zeros((MAX_SEQUENCE_COUNT, blocks_per_sequence), np.int32)
-        self._block_counts = create_length_table()
+        self._block_counts: IndexArray = np.zeros(MAX_SEQUENCE_COUNT, np.int64)
         self._free_indexes = list(range(MAX_SEQUENCE_COUNT))
         self._free_blocks: list[int] = []  # a heap: reusing low blocks keeps few pages resident
         self._resident_free_blocks: set[int] = set()
@@ -131,7 +126,8 @@ class PagedCache:
             self._mapped_block_count * self._block_bytes, self._max_block_count * self._block_bytes
         )
         memory.set_huge_pages(self.uses_huge_pages)
-        self.layers[layer] = LayerCache(memory, self._get_entries(memory), create_length_table())
+        lengths = np.zeros(len(self._block_counts), np.int64)
+        self.layers[layer] = LayerCache(memory, self._get_entries(memory), lengths)
 
     def find_indexes(self, sequence_ids: Iterable[int]) -> IndexArray:
         """Return the index of each sequence, or -1 if it is not registered."""
@@ -143,6 +139,8 @@ class PagedCache:
         for sequence_id in sequence_ids:
             index = self.indexes.get(sequence_id)
             if index is None:
+                if not self._free_indexes:
+                    self._extend_sequence_tables()
                 index = self.indexes[sequence_id] = heapq.heappop(self._free_indexes)
                 self.index_limit = max(self.index_limit, index + 1)
             indexes.append(index)
@@ -335,10 +333,22 @@ class PagedCache:
         return min(block_count + 2 * MIN_SPARE_BLOCK_COUNT, self._max_block_count)
 
     def _reserve_columns(self, column_count: int) -> None:
+        if column_count > self._block_tables.shape[1]:
+            self._resize_block_tables(2 * column_count)
+
+    def _extend_sequence_tables(self) -> None:
+        """New sequences can arrive from peers long before the `LiveSequences` that frees others."""
+        row_count = len(self._block_counts)
+        self._free_indexes += range(row_count, 2 * row_count)
+        self._block_counts = np.pad(self._block_counts, (0, row_count))
+        for layer_cache in self.layers.values():
+            layer_cache.lengths = np.pad(layer_cache.lengths, (0, row_count))
+        self._resize_block_tables(self._block_tables.shape[1])
+
+    def _resize_block_tables(self, column_count: int) -> None:
         tables = self._block_tables[: self.index_limit]
-        if column_count > tables.shape[1]:
-            self._block_tables = np.zeros((MAX_SEQUENCE_COUNT, 2 * column_count), np.int32)
-            self._block_tables[: len(tables), : tables.shape[1]] = tables
+        self._block_tables = np.zeros((len(self._block_counts), column_count), np.int32)
+        self._block_tables[: len(tables), : tables.shape[1]] = tables
 
     def _reserve_blocks(self, block_count: int) -> None:
         required_count = self.used_block_count + block_count

@@ -1,0 +1,61 @@
+import msgspec
+import pytest
+
+from layerpool.models.interface import RowOptions, SamplingParameters
+from layerpool.planner.interface import PipelineTiming
+from layerpool.protocol.measurements import LayerCost
+from layerpool.scheduler.scheduler import MAX_READY_DELAY_S
+from layerpool.transport.connection import MAX_SEND_BUFFER_BYTES
+from layerpool.transport.frames import MAX_HEADER_BYTES, MAX_PAYLOAD_BYTES
+from tests.scheduler import pipeline as pipeline_module
+from tests.scheduler.pipeline import Pipeline, start_streams
+
+
+def create_single_stage_pipeline():
+    pipeline = Pipeline()
+    pipeline.scheduler.timing = PipelineTiming(LayerCost(0.005, 1e-6, 0.0), 6, 6, 0, 0, 0)
+    return pipeline
+
+
+@pytest.mark.parametrize("is_running", [False, True], ids=["prefill", "decode"])
+def test_rows_with_large_options_fit_in_frames_and_in_the_send_buffer(is_running):
+    pipeline = create_single_stage_pipeline()
+    fields = {"prompt_length": 1, "max_tokens": 20}
+    sequences = [pipeline.submit_request(str(index), **fields) for index in range(1000)]
+    pipeline.run_until(lambda: not is_running or len(pipeline.outputs) == len(sequences))
+    options = RowOptions(biased_token_ids=bytes(80_000), biases=bytes(80_000))
+    for sequence in sequences:
+        sequence.sampling = SamplingParameters(0, row_options=options)
+    batches = [batch for _ in range(3) for batch in pipeline.issue_microbatches()]
+    sizes = [len(msgspec.msgpack.encode([batch.rows, batch.token_ids])) for batch in batches]
+    assert max(sizes) < MAX_HEADER_BYTES
+    assert sum(sizes) < MAX_SEND_BUFFER_BYTES
+    for batch in batches:
+        pipeline.return_result(batch)
+    pipeline.run_until_idle()
+    assert list(pipeline.outputs.values()) == [list(range(20))] * len(sequences)
+
+
+def test_activations_of_decodes_fit_in_a_frame(monkeypatch):
+    manifest = msgspec.structs.replace(pipeline_module.MANIFEST, activation_bytes=2**19)
+    monkeypatch.setattr(pipeline_module, "MANIFEST", manifest)
+    pipeline = create_single_stage_pipeline()
+    start_streams(pipeline, 600, prompt_length=1, max_tokens=4000)
+    token_count = max(len(batch.token_ids) for batch in pipeline.issue_microbatches())
+    assert token_count * manifest.activation_bytes <= MAX_PAYLOAD_BYTES
+
+
+def test_burst_that_the_budget_has_not_counted_shares_microbatches():
+    pipeline = create_single_stage_pipeline()
+    scheduler = pipeline.scheduler
+    start_streams(pipeline, 3000, prompt_length=1, max_tokens=4000, is_batch=True)
+    stream = pipeline.submit_request("stream", max_tokens=4000)
+    pipeline.run_until(lambda: stream.output_token_ids)
+    burst = [pipeline.submit_request(str(index), prompt_length=1) for index in range(512)]
+    scheduler.refresh_budget(pipeline.now_s)
+    pipeline.run_step()
+    assert all(sequence.output_token_ids for sequence in burst)
+    now_s = pipeline.now_s + MAX_READY_DELAY_S + 0.01
+    batches = list(iter(lambda: scheduler.create_microbatch(now_s), None))
+    assert {sequence for batch in batches for sequence in batch.sequences} >= set(burst)
+    assert len(batches) <= 2
