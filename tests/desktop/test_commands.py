@@ -84,3 +84,13 @@ print(*sorted({"aiohttp", "matplotlib", "tokenizers", "zeroconf", "uvloop"} & se
 """
     result = run_python("-c", script)
     assert (result.stderr, result.stdout.strip()) == ("", "")
+
+
+@pytest.mark.parametrize("arguments", [[], [b"caf\xe9"], ["--system", b"caf\xe9", "hello"]])
+def test_chat_refuses_text_that_is_not_utf8(arguments, unused_tcp_port):
+    options = ["--url", f"http://127.0.0.1:{unused_tcp_port}", "--key", "key", *arguments]
+    command = [sys.executable, "-X", "utf8", "-m", "layerpool", "chat", *options]
+    result = subprocess.run(command, input=b"caf\xe9\n", capture_output=True, timeout=120)
+    (line,) = result.stderr.splitlines()
+    assert result.returncode == 1
+    assert line.endswith(b"is not valid UTF-8 at character 4")

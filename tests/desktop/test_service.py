@@ -77,3 +77,31 @@ def test_command_of_a_windows_task_sets_the_environment(tmp_path, print_service)
     command = [action.findtext("{*}Command"), *shlex.split(action.findtext("{*}Arguments"))]
     result = subprocess.run(command, capture_output=True, text=True, env={})
     assert f"{tmp_path}/a & b/layerpool/worker/node.pem does not exist" in result.stderr
+
+
+def test_passwords_with_a_slash_are_omitted(print_service):
+    variables = {
+        "https_proxy": "http://user:s3cret/x@proxy:3128",
+        "ALL_PROXY": "user:/s3cret@proxy",
+        "HF_ENDPOINT": "https://user:x/s3cret@mirror/path",
+        "http_proxy": "http://proxy:3128/",
+    }
+    result = print_service("service", "worker", **variables)
+    assert "s3cret" not in result.stdout + result.stderr
+    assert read_unit_environment(result.stdout)["http_proxy"] == "http://proxy:3128/"
+
+
+def test_coordinator_service_creates_no_pool_without_its_disk(tmp_path, print_service):
+    data_directory = tmp_path / "mount/coordinator"
+    arguments = ("service", "coordinator", "--data-directory", data_directory)
+    unit = print_service(*arguments).stdout
+    assert f"RequiresMountsFor={data_directory}\n" in unit
+    assert "--require-pool" not in unit
+    data_directory.mkdir(parents=True)
+    (data_directory / "coordinator.json").touch()
+    job = plistlib.loads(print_service(*arguments, "--manager", "launchd").stdout.encode())
+    data_directory.rename(tmp_path / "unmounted")
+    result = subprocess.run(job["ProgramArguments"], capture_output=True, text=True, timeout=120)
+    assert result.returncode == 1
+    assert "mount its disk" in result.stderr
+    assert not data_directory.exists()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import io
 import sys
 from typing import Annotated, Any
 
@@ -30,16 +31,20 @@ def run_chat(
     cluster: ClusterOption = None,
 ) -> None:
     """Hold a conversation with the pool's model. Each input line is one message."""
+    _validate_text(system or "", "--system")
     pool = find_pool(urls, key, cluster, is_admin=False)
     messages = [{"role": "system", "content": system}] if system else []
     options = {"temperature": temperature, "seed": seed}
 
     def send_message(text: str) -> None:
+        _validate_text(text, "the message")
         question = {"role": "user", "content": text}
         body = options | {"messages": [*messages, question]}
         answer = asyncio.run(_print_answer(pool, body, max_tokens))
         messages.extend([question, {"role": "assistant", "content": answer}])
 
+    if isinstance(sys.stdin, io.TextIOWrapper):
+        sys.stdin.reconfigure(errors="surrogateescape")  # as for the arguments
     if message is not None:
         send_message(message)
     elif not sys.stdin.isatty():
@@ -55,6 +60,13 @@ def run_chat(
                 typer.echo()
             except LayerpoolError as error:
                 typer.echo(f"error: {error}", err=True)
+
+
+def _validate_text(text: str, name: str) -> None:
+    try:
+        text.encode()
+    except UnicodeEncodeError as error:
+        raise LayerpoolError(f"{name} is not valid UTF-8 at character {error.start + 1}") from error
 
 
 def _read_message() -> str | None:

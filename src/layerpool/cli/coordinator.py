@@ -1,6 +1,7 @@
 """The commands that run on a coordinator's machine: coordinator, token, backup and restore."""
 
 import asyncio
+import os
 import shlex
 import time
 from datetime import datetime
@@ -11,6 +12,7 @@ import typer
 
 from layerpool.cli.access import DEFAULT_CLUSTER_PATH, find_coordinator_directory
 from layerpool.coordinator.config import CONFIG_VARIABLE, load_coordinator_config
+from layerpool.errors import LayerpoolError
 
 ConfigOption = Annotated[
     Path | None,
@@ -129,16 +131,28 @@ def run_coordinator(
     max_waiting_requests: Annotated[
         int | None, typer.Option(help="Queue length per pipeline; beyond it requests get a 429.")
     ] = None,
+    require_pool: Annotated[
+        bool, typer.Option("--require-pool", help="Exit instead of creating a new pool.")
+    ] = False,
 ) -> None:
     """Create a pool or join one, and serve its API. Options take precedence over the file."""
     options = {key: value for key, value in context.params.items() if key != "config_path"}
+    del options["require_pool"]
     options["etcd_endpoints"] = [url for urls in etcd_endpoints or () for url in urls.split(",")]
     config = load_coordinator_config(config_path, options)
 
     from layerpool.coordinator.policy import format_expiry, get_rolling_expiry_s
     from layerpool.coordinator.process import run_coordinator_process
-    from layerpool.coordinator.state import AccessFile, read_coordinator_state
+    from layerpool.coordinator.state import STATE_FILE_NAME, AccessFile, read_coordinator_state
     from layerpool.security.https import AUTHORITY_FILE_NAME
+
+    if require_pool and not (
+        config.join or os.path.exists(Path(config.data_directory, STATE_FILE_NAME))
+    ):
+        raise LayerpoolError(
+            f"{config.data_directory} has no accessible {STATE_FILE_NAME}; mount its disk, restore "
+            "a backup, or omit --require-pool to create a new pool"
+        )
 
     def print_instructions(access: AccessFile, path: Path) -> None:
         typer.echo(f"Serving at {access.url}. Keys and join tokens are in {path}.")

@@ -26,5 +26,5 @@ def hide_secret_arguments() -> None:
         import setproctitle
 
         process_name = setproctitle.getthreadtitle()
-        setproctitle.setproctitle(" ".join(redacted))
+        setproctitle.setproctitle(" ".join(redacted).encode(errors="replace").decode())
         setproctitle.setthreadtitle(process_name)  # `killall` and `top` use this name

@@ -13,7 +13,7 @@ import typer
 from typer.core import TyperGroup
 
 from layerpool.cli.worker import load_config_from_parameters
-from layerpool.coordinator.config import load_coordinator_config
+from layerpool.coordinator.config import CoordinatorConfig, load_coordinator_config
 from layerpool.desktop.config import get_default_data_directory
 from layerpool.desktop.logs import LogLevel
 from layerpool.desktop.service_definitions import (
@@ -88,12 +88,24 @@ def print_service_definition(
     else:
         options = {"data_directory": parameters["data_directory"]}
         data_directory = load_coordinator_config(parameters["config_path"], options).data_directory
+        # Another account has another default directory.
+        if account == getpass.getuser() or data_directory != CoordinatorConfig().data_directory:
+            service = _require_data_directory(service, data_directory)
         # In an empty mount point it would create a new pool. Another account has its own default.
         if is_own_account or data_directory != get_default_data_directory(role):
             service = replace(service, required_directory=os.path.abspath(data_directory))
     if manager != ServiceManager.SYSTEMD:  # only systemd keeps standard error
         environment.setdefault("LAYERPOOL_LOG_FILE", str(Path(data_directory, "layerpool.log")))
     typer.echo(_FORMATTERS[manager](service), nl=False)
+
+
+def _require_data_directory(service: Service, data_directory: str) -> Service:
+    """Keep a coordinator from creating a new pool while its disk is not mounted."""
+    from layerpool.coordinator.state import STATE_FILE_NAME
+
+    if os.path.exists(Path(data_directory, STATE_FILE_NAME)):  # False without access
+        service = replace(service, arguments=[*service.arguments, "--require-pool"])
+    return replace(service, required_mount_path=data_directory)
 
 
 def _get_service_environment(

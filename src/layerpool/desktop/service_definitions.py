@@ -54,6 +54,7 @@ class Service:
     is_user_service: bool  # runs in the account's login session, and needs no administrator
     niceness: int = 0
     shutdown_timeout_s: float = 20.0
+    required_mount_path: str | None = None  # its file system must be mounted before the start
     required_directory: str | None = None  # its file system must be mounted before the start
 
     @property
@@ -79,6 +80,8 @@ def format_systemd_unit(service: Service) -> str:
         lines += ["Wants=network-online.target", "After=network-online.target"]
     if service.required_directory is not None:
         lines.append("RequiresMountsFor=" + _quote_systemd_value(service.required_directory))
+    if service.required_mount_path:
+        lines.append("RequiresMountsFor=" + _quote_systemd_value(service.required_mount_path))
     words = (_quote_systemd_value(word).replace("$", "$$") for word in service.command)
     lines += [
         "",

@@ -11,7 +11,7 @@ _RELEVANT_PATTERN = re.compile(
     r"|LD_LIBRARY_PATH|SSL_CERT_(FILE|DIR)|REQUESTS_CA_BUNDLE|(?i:(https?|all|no)_proxy)"
 )
 _SECRET_NAME_PATTERN = re.compile(r".+_(TOKEN|KEY)")
-_URL_WITH_PASSWORD_PATTERN = re.compile(r"(\w+://)?[^/]+@.+")
+_URL_WITH_PASSWORD_PATTERN = re.compile(r"([^/]+|[^/]*:.*)@.+", re.DOTALL)
 _PATH_NAME_PATTERN = re.compile(
     r".+_(CONFIG|FILE|DIR|HOME|CACHE|BUNDLE|PROFILE|PATH)|TMPDIR|PYTHONPATH"
 )

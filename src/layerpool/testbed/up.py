@@ -10,7 +10,9 @@ from dataclasses import replace
 from pathlib import Path
 from typing import NoReturn
 
-from layerpool.coordinator.model_source import find_current_import
+from layerpool.coordinator.model_source import find_current_import, open_or_import_model
+from layerpool.coordinator.policy import PolicyCache
+from layerpool.coordinator.state import POLICY_FILE_NAME
 from layerpool.errors import LayerpoolError
 from layerpool.models.files import MANIFEST_FILE_NAME, read_manifest
 from layerpool.settings import DEFAULT_HTTP_PORT
@@ -47,13 +49,14 @@ def create_up_spec(
     options: PoolOptions,
     state_directory: Path,
 ) -> PoolSpec:
-    if model is not None:
-        model_path = _import_model(model, state_directory)
-    else:
-        with show_progress("Preparing the model"):
-            table = scenario.model if scenario else DEFAULT_MODEL
-            model_path = get_cached_model(table, options.scale)
-    _check_same_model(model_path, state_directory)
+    if (model_path := _find_changed_model(model, state_directory)) is None:
+        if model is not None:
+            model_path = _import_model(model, state_directory)
+        else:
+            with show_progress("Preparing the model"):
+                table = scenario.model if scenario else DEFAULT_MODEL
+                model_path = get_cached_model(table, options.scale)
+        _check_same_model(model_path, state_directory)
     if scenario:
         spec = create_pool_spec(scenario, model_path, options)
     else:
@@ -63,6 +66,23 @@ def create_up_spec(
         )
         spec = PoolSpec(model_path, workers, options=options)
     return replace(spec, preferred_http_port=DEFAULT_HTTP_PORT)
+
+
+def _find_changed_model(source: str | None, state_directory: Path) -> Path | None:
+    """Return the model of the pool's last `change-model`; `source` if that is a copy of it."""
+    paths = state_directory.glob(f"hosts/*/{POLICY_FILE_NAME}")
+    path = max(paths, key=lambda path: path.stat().st_mtime_ns, default=None)
+    if path is None or not (policy := PolicyCache(path).current) or not policy.model_source:
+        return None
+    if (
+        source
+        and Path(source, MANIFEST_FILE_NAME).is_file()
+        and read_manifest(Path(source)).digest == policy.model_digest
+    ):
+        return Path(source)
+    if source != policy.model_source:
+        logger.warning("serving %s, which `layerpool change-model` selected", policy.model_source)
+    return open_or_import_model(policy.model_source, path.parent).path
 
 
 def _import_model(source: str, state_directory: Path) -> Path:
