@@ -1,6 +1,7 @@
 import random
 from datetime import datetime, timedelta
 from itertools import pairwise
+from types import SimpleNamespace
 
 import pytest
 
@@ -150,3 +151,21 @@ def test_sampler_keeps_a_pause_when_the_overrides_file_is_corrupted(tmp_path, ca
 def test_paused_window_stops_computation_at_its_start(minutes, expected_timeout_s):
     limits = get_limits([ScheduleWindow("00:02", "06:00", paused=True)], minutes=minutes)
     assert (limits.is_paused, limits.pause_timeout_s) == (True, expected_timeout_s)
+
+
+@pytest.mark.parametrize(
+    ("samples_gb", "expected_gb"),
+    [
+        (([40] * 70 + [60] * 70) * 5 + [1] + [60] * 61, 2),
+        ([2.1], 2),
+        ([1.99] + [2.1] * 61, 2),
+        (([1] + [60] * 61) * 2, 0.9),
+    ],
+    ids=["changes above the cap", "first sample", "small gain", "repeated pressure"],
+)
+def test_only_memory_below_the_cap_is_pressure(tmp_path, monkeypatch, samples_gb, expected_gb):
+    samples, times_s = iter(samples_gb), iter(range(len(samples_gb)))
+    monkeypatch.setattr(limits_module, "measure_allocatable_bytes", lambda *_: next(samples) * GB)
+    monkeypatch.setattr(limits_module, "time", SimpleNamespace(monotonic=lambda: next(times_s)))
+    sampler = LimitSampler(WorkerConfig(data_directory=str(tmp_path), memory_gb=2))
+    assert [sampler.sample_limits() for _ in samples_gb][-1].memory_bytes == expected_gb * GB

@@ -6,7 +6,7 @@ from typing import Annotated, Any
 import typer
 
 from layerpool.desktop.config import BYTES_PER_GB, WorkerConfig, load_worker_config
-from layerpool.desktop.overrides import read_overrides, update_overrides
+from layerpool.desktop.overrides import read_or_recover_overrides, update_overrides
 from layerpool.errors import LayerpoolError
 from layerpool.settings import DEFAULT_PAUSE_TIMEOUT_S
 
@@ -154,7 +154,7 @@ def limit_worker(
     }
     if changes := {key: value for key, value in values.items() if reset or value is not None}:
         update_overrides(path, **changes)
-    overrides = read_overrides(path)
+    overrides = read_or_recover_overrides(path)
     for key, value, unit in (
         ("memory_gb", overrides.memory_bytes, BYTES_PER_GB),
         ("disk_gb", overrides.disk_bytes, BYTES_PER_GB),

@@ -10,6 +10,7 @@ from layerpool.desktop.config import WorkerConfig, get_default_name
 from layerpool.desktop.discovery import browse_coordinators
 from layerpool.desktop.joining import CoordinatorAddresses, read_join_token
 from layerpool.desktop.limits import LimitSampler
+from layerpool.desktop.logs import log_in_background
 from layerpool.desktop.operating_system import run_event_loop
 from layerpool.desktop.supervisor import (
     ShutdownRequest,
@@ -17,7 +18,7 @@ from layerpool.desktop.supervisor import (
     drain_worker,
     handle_termination_signals,
 )
-from layerpool.errors import ModelChangedError
+from layerpool.errors import LayerpoolError, ModelChangedError
 from layerpool.security.credentials import NodeCredentials
 from layerpool.security.enrollment import load_or_enroll
 from layerpool.security.tokens import parse_join_token
@@ -48,6 +49,14 @@ async def _join_pool(config: WorkerConfig) -> tuple[NodeCredentials, Coordinator
         credentials = await load_or_enroll(
             data_directory, config.name, token_text, addresses, get_default_name("worker")
         )
+    if not list(addresses):
+        message = (
+            f"{data_directory / ADDRESS_FILE_NAME} has no coordinator address; "
+            "pass --coordinator HOST:PORT or --join TOKEN once"
+        )
+        if not config.discovery:
+            raise LayerpoolError(message)
+        logger.warning("%s, unless mDNS finds one", message)
     addresses.save_addresses()
     return credentials, addresses
 
@@ -111,11 +120,10 @@ async def _serve_model(
         credentials.renew_forever(),
         _discover_coordinators(config, credentials.pool_id, add_address),
     ):
-        await apply_limits_until_shutdown(
-            worker, sampler.sample_limits, shutdown, config.keep_awake
-        )
-        await drain_worker(worker, sampler.sample_limits(), shutdown, config.shutdown_timeout_s)
+        await apply_limits_until_shutdown(worker, sampler.poll_limits, shutdown, config.keep_awake)
+        await drain_worker(worker, await sampler.poll_limits(), shutdown, config.shutdown_timeout_s)
 
 
 def run_worker_process(config: WorkerConfig) -> None:
-    run_event_loop(_serve_worker(config))
+    with log_in_background():
+        run_event_loop(_serve_worker(config))

@@ -1,5 +1,6 @@
 """The limits in force, from the configuration, the schedule, overrides and memory pressure."""
 
+import asyncio
 import logging
 import time
 from collections.abc import Sequence
@@ -15,14 +16,17 @@ from layerpool.desktop.config import (
     get_reserved_memory_bytes,
 )
 from layerpool.desktop.memory_pressure import (
+    UNLIMITED_BYTES,
     MemoryCeiling,
     measure_allocatable_bytes,
     update_ceiling,
 )
-from layerpool.desktop.overrides import Overrides, read_overrides
+from layerpool.desktop.overrides import Overrides, read_or_recover_overrides, read_overrides
 from layerpool.desktop.schedule import ScheduleWindow
 from layerpool.errors import LayerpoolError
 from layerpool.settings import DEFAULT_PAUSE_TIMEOUT_S, WorkerLimits
+
+OVERRIDES_READ_TIMEOUT_S = 0.1
 
 logger = logging.getLogger(__name__)
 
@@ -81,18 +85,34 @@ class LimitSampler:
         self._reserved_bytes = get_reserved_memory_bytes(config)
         self._process = psutil.Process()
         self._ceiling: MemoryCeiling | None = None
-        self._overrides = read_overrides(self._data_directory)
+        self._overrides = read_or_recover_overrides(self._data_directory)
         self._is_overrides_file_valid = True
+        self._refresh_task: asyncio.Task[None] | None = None
 
     def sample_limits(self) -> WorkerLimits:
+        """Blocks while the disk hangs."""
         self._refresh_overrides()
+        return self._measure_limits()
+
+    async def poll_limits(self) -> WorkerLimits:
+        """Keeps the previous overrides while the disk hangs."""
+        if self._refresh_task is None or self._refresh_task.done():
+            self._refresh_task = asyncio.create_task(asyncio.to_thread(self._refresh_overrides))
+            await asyncio.wait([self._refresh_task], timeout=OVERRIDES_READ_TIMEOUT_S)
+        return self._measure_limits()
+
+    def _measure_limits(self) -> WorkerLimits:
         allocatable_bytes = measure_allocatable_bytes(self._process, self._reserved_bytes)
-        self._ceiling = update_ceiling(self._ceiling, allocatable_bytes, time.monotonic())
+        cap_bytes, now_s = self._compute_limits(UNLIMITED_BYTES).memory_bytes, time.monotonic()
+        self._ceiling = update_ceiling(self._ceiling, allocatable_bytes, now_s, cap_bytes)
+        return self._compute_limits(self._ceiling.ceiling_bytes)
+
+    def _compute_limits(self, memory_ceiling_bytes: int) -> WorkerLimits:
         return compute_limits(
             self._caps,
             self._config.schedule,
             self._overrides,
-            self._ceiling.ceiling_bytes,
+            memory_ceiling_bytes,
             datetime.now(),
             self._config.drain_lead_s,
         )

@@ -1,13 +1,16 @@
 """Log output: text on a terminal, JSON lines elsewhere, bounded in size and rate."""
 
+import copy
 import json
 import logging
 import sys
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from enum import StrEnum
-from logging.handlers import RotatingFileHandler
+from logging.handlers import QueueHandler, QueueListener, RotatingFileHandler
 from pathlib import Path
+from queue import SimpleQueue
 
 from layerpool.desktop.disk import describe_disk_error
 from layerpool.errors import LayerpoolError
@@ -17,6 +20,7 @@ BACKUP_FILE_COUNT = 4
 MAX_FIELD_CHARACTERS = 8000
 RATE_WINDOW_S = 10.0
 MAX_RECORDS_PER_WINDOW = 500  # for each logging call site
+MAX_QUEUED_RECORD_COUNT = 10_000
 
 _QUIET_LOGGERS = ("aiohttp.access", "httpx", "httpx2", "matplotlib", "zeroconf", "filelock")
 
@@ -101,3 +105,27 @@ def configure_logging(level: LogLevel, log_file: Path | None) -> None:
     logging.getLogger("asyncio").addFilter(_is_reportable)
     for name in _QUIET_LOGGERS:
         logging.getLogger(name).setLevel(logging.WARNING)
+
+
+class _RecordQueueHandler(QueueHandler):
+    def prepare(self, record: logging.LogRecord) -> logging.LogRecord:
+        """Unlike the base class, keep `exc_info`, for which `JsonFormatter` has a field."""
+        record = copy.copy(record)
+        record.msg, record.args = record.getMessage(), None
+        return record
+
+
+@contextmanager
+def log_in_background() -> Iterator[None]:
+    """Write the log on a thread, so that a hanging disk blocks no caller."""
+    root, records = logging.getLogger(), SimpleQueue[logging.LogRecord]()
+    queue_handler = _RecordQueueHandler(records)
+    queue_handler.addFilter(lambda _: records.qsize() < MAX_QUEUED_RECORD_COUNT)
+    handlers, root.handlers = root.handlers, [queue_handler]
+    listener = QueueListener(records, *handlers)
+    listener.start()
+    try:
+        yield
+    finally:
+        root.handlers = handlers
+        listener.stop()

@@ -1,5 +1,6 @@
 """How much memory the desktop's other programs leave to the worker."""
 
+import sys
 from typing import NamedTuple
 
 import psutil
@@ -10,6 +11,7 @@ MARGIN_SHARE = 0.1
 """Share of the allocatable memory left out of each new ceiling, so that noise does not cross it."""
 MIN_RECOVERY_S = 60.0
 MAX_RECOVERY_S = 1920.0
+UNLIMITED_BYTES = sys.maxsize
 
 
 class MemoryCeiling(NamedTuple):
@@ -22,18 +24,26 @@ class MemoryCeiling(NamedTuple):
     min_surplus_target_bytes: int = 0  # the lowest target since surplus_since_s
 
 
-def _get_target_bytes(allocatable_bytes: int) -> int:
+def _get_target_bytes(allocatable_bytes: int, cap_bytes: int) -> int:
+    if allocatable_bytes >= cap_bytes:
+        return UNLIMITED_BYTES
     return max(RUNTIME_ALLOWANCE_BYTES, int(allocatable_bytes * (1 - MARGIN_SHARE)))
 
 
 def update_ceiling(
-    state: MemoryCeiling | None, allocatable_bytes: int, now_s: float
+    state: MemoryCeiling | None,
+    allocatable_bytes: int,
+    now_s: float,
+    cap_bytes: int = UNLIMITED_BYTES,
 ) -> MemoryCeiling:
-    """Return the state after the sample `allocatable_bytes`, taken at monotonic time `now_s`."""
-    target_bytes = _get_target_bytes(allocatable_bytes)
+    """Return the state after the sample `allocatable_bytes`, taken at monotonic time `now_s`.
+
+    Only a sample below `cap_bytes`, the limit without a ceiling, counts as pressure.
+    """
+    target_bytes = _get_target_bytes(allocatable_bytes, cap_bytes)
     if state is None:
         return MemoryCeiling(target_bytes)
-    if allocatable_bytes < state.ceiling_bytes:
+    if allocatable_bytes < min(state.ceiling_bytes, cap_bytes):
         if state.raised_at_s is None:
             recovery_s = state.recovery_s
         elif now_s - state.raised_at_s < MAX_RECOVERY_S:
@@ -49,6 +59,8 @@ def update_ceiling(
     target_bytes = min(target_bytes, state.min_surplus_target_bytes)
     if now_s - state.surplus_since_s < state.recovery_s:
         return state._replace(min_surplus_target_bytes=target_bytes)
+    if state.ceiling_bytes >= cap_bytes:  # the limit in force does not rise
+        return MemoryCeiling(target_bytes)
     return MemoryCeiling(target_bytes, state.recovery_s, raised_at_s=now_s)
 
 

@@ -1,5 +1,8 @@
 """Small JSON files in a worker's data directory."""
 
+import logging
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -10,6 +13,10 @@ from layerpool.security.files import write_private_file
 
 T = TypeVar("T")
 
+_WRITER = ThreadPoolExecutor(1, "state-writer")
+
+logger = logging.getLogger(__name__)
+
 
 def read_state(path: Path, struct_type: type[T]) -> T:
     """Return the content of `path`, or the defaults of `struct_type` if it does not exist."""
@@ -17,7 +24,7 @@ def read_state(path: Path, struct_type: type[T]) -> T:
         return msgspec.json.decode(path.read_bytes(), type=struct_type)
     except FileNotFoundError:
         return struct_type()
-    except (OSError, msgspec.DecodeError) as error:
+    except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
         raise LayerpoolError(f"cannot read {path}: {error}") from error
 
 
@@ -28,3 +35,18 @@ def write_state(path: Path, state: object) -> None:
         write_private_file(path, msgspec.json.encode(state), inherit_owner=True)
     except OSError as error:
         raise LayerpoolError(f"cannot write {path}: {error.strerror}") from error
+
+
+def write_state_in_background(path: Path, state: object) -> None:
+    """Return at once, since a disk can hang. Writes keep their order, and failures are logged."""
+    _WRITER.submit(_write_changed_state, path, state)
+
+
+def _write_changed_state(path: Path, state: object) -> None:
+    with suppress(OSError):
+        if path.read_bytes() == msgspec.json.encode(state):
+            return
+    try:
+        write_state(path, state)
+    except LayerpoolError as error:
+        logger.warning("%s", error)

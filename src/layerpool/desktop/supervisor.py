@@ -5,7 +5,7 @@ import dataclasses
 import logging
 import signal
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Protocol
 
@@ -59,7 +59,7 @@ def handle_termination_signals() -> Iterator[ShutdownRequest]:
 
 async def apply_limits_until_shutdown(
     worker: SupervisedWorker,
-    sample_limits: Callable[[], WorkerLimits],
+    poll_limits: Callable[[], Awaitable[WorkerLimits]],
     shutdown: ShutdownRequest,
     keep_awake: bool,
 ) -> None:
@@ -67,7 +67,7 @@ async def apply_limits_until_shutdown(
     applied_limits = None
     try:
         while not shutdown.requested.is_set():
-            limits = sample_limits()
+            limits = await poll_limits()
             if limits != applied_limits:
                 if not applied_limits or format_limits(limits) != format_limits(applied_limits):
                     logger.info("limits: %s", format_limits(limits))

@@ -14,7 +14,7 @@ from typing import Literal, cast
 import psutil
 from blake3 import blake3
 
-from layerpool.desktop.state_files import write_state
+from layerpool.desktop.state_files import write_state_in_background
 from layerpool.models.interface import Backend, ByteArray, Model, ModelManifest
 from layerpool.models.registry import create_backend
 from layerpool.security.files import sync_directory
@@ -43,7 +43,8 @@ class Directory:
 
     def __init__(self, path: Path) -> None:
         self.path = path
-        path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with contextlib.suppress(OSError):  # `_restore_directory` retries, and raises
+            path.mkdir(mode=0o700, parents=True, exist_ok=True)
 
     def _restore_directory(self) -> None:
         """The desktop's owner may delete it at any time."""
@@ -102,7 +103,8 @@ class Host:
         return True
 
     def write_state(self, path: Path, state: object) -> None:
-        write_state(path, state)
+        """Does not block."""
+        write_state_in_background(path, state)
 
     def create_verifier(self, digest: str) -> DigestVerifier:
         return DigestVerifier(digest)

@@ -80,7 +80,6 @@ class Worker:
         self._known_answer = ""
         self._port = 0
         self._addresses = dict.fromkeys(settings.coordinator_addresses)
-        self._saved_addresses: list[Address] = []
         self._signed_peer_list = b""
         try:
             self._signed_peer_list = read_state(
@@ -162,23 +161,16 @@ class Worker:
             self._endpoint.set_revoked_certificates(newest)
 
     def _save_addresses(self, addresses: list[Address]) -> None:
+        """`addresses` is empty until the coordinator has read the store."""
         for address in addresses:
             self.add_coordinator_address(address)
-        try:
-            if addresses != self._saved_addresses:
-                self._host.write_state(self._settings.data_directory / ADDRESS_FILE_NAME, addresses)
-                self._saved_addresses = addresses
-        except LayerpoolError as error:
-            logger.warning("cannot save the coordinator addresses: %s", error)
+        if addresses:
+            self._host.write_state(self._settings.data_directory / ADDRESS_FILE_NAME, addresses)
 
     def _save_peer_list(self, signed_list: bytes) -> None:
-        if signed_list not in (b"", self._signed_peer_list):
+        if signed_list:
             self._signed_peer_list = signed_list
-            path = self._settings.data_directory / PEER_LIST_FILE_NAME
-            try:
-                self._host.write_state(path, signed_list)
-            except LayerpoolError as error:
-                logger.warning("cannot save the peer list: %s", error)
+            self._host.write_state(self._settings.data_directory / PEER_LIST_FILE_NAME, signed_list)
 
     async def _maintain_connection(self, address: Address) -> None:
         last_error = ""

@@ -38,7 +38,10 @@ class WeightFiles:
         self._write_retry_s = -WRITE_RETRY_DELAY_S
         self._read_rates: deque[float] = deque(maxlen=3)
         model_names = set(map(self.get_name, range(len(manifest.layers))))
-        for name in set(self.directory.list_files()) - model_names:
+        names: list[str] = []
+        with contextlib.suppress(OSError):  # `scan_directory` records it
+            names = self.directory.list_files()
+        for name in set(names) - model_names:
             if name.endswith(".writing") or LAYER_FILE_PATTERN.fullmatch(name):  # of another model
                 with contextlib.suppress(OSError):
                     self.directory.delete_file(name)
