@@ -106,7 +106,7 @@ class LayoutManager:
             for name, report in reports.items()
         }
         if (
-            not layout.pipelines
+            not layout.next_pipeline_id  # a model change keeps it
             and len(nodes) - len(draining_names) < self._settings.min_worker_count
         ):
             return

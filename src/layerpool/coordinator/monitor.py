@@ -74,8 +74,9 @@ class PoolMonitor:
             return nodes, None, list_warnings(nodes, isolated_names, has_weight_source)
         missing_layers = set() if has_weight_source else self._find_layers_without_holder()
         states = [self._router.get_pipeline_state(key) for key in state.layout.pipelines]
+        min_worker_count = 1 if state.layout.next_pipeline_id else self._min_worker_count
         outage = diagnose_outage(
-            self._manifest, nodes, isolated_names, states, self._min_worker_count, missing_layers
+            self._manifest, nodes, isolated_names, states, min_worker_count, missing_layers
         )
         return nodes, outage, []
 
