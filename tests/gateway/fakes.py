@@ -189,6 +189,9 @@ class FakeBackend:
     def is_leader_unreachable(self):
         return False
 
+    def follow_prefix(self, request, pipeline_id):
+        return pipeline_id
+
     def is_ready(self):
         return self.refusal is None
 

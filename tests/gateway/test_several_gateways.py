@@ -3,8 +3,16 @@
 import asyncio
 import re
 
+import pytest
+
+from layerpool.gateway.requests.request_store import RequestStore
+from layerpool.gateway.router import UNREACHABLE_LEADER_TIMEOUT_S, Router
+from layerpool.protocol.messages import CoordinatorReport
 from tests.gateway.conftest import create_session
 from tests.gateway.events import read_event, read_events, read_json
+from tests.gateway.test_prefix_affinity import report_loads
+from tests.gateway.test_resume import create_stream, resume_stream
+from tests.scheduler.pipeline import MANIFEST
 
 
 async def sum_metric(session, urls, name):
@@ -53,3 +61,30 @@ async def test_refusals_by_key_limits_are_counted(gateway, admin_session):
             body = {"input": "a", "background": True}
             await read_json(session.post(f"{gateway.url}/v1/responses", json=body), status)
         assert await sum_metric(session, [gateway.url], "admission_rejections") == 1
+
+
+async def test_stored_request_names_the_pipeline_of_its_prefix(gateway, session, store):
+    gateway.backend.follow_prefix = lambda request, pipeline_id: 9
+    chunk, _ = await read_events(create_stream(session, gateway, max_tokens=1))
+    record = await RequestStore(store).load_record(chunk["id"])
+    assert record.pipeline_id == gateway.backend.streams[0].pipeline_id == 9
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first count was never saved")
+async def test_cached_tokens_survive_the_failure_of_gateway_and_leader(start_gateway, session):
+    first, second = await start_gateway(), await start_gateway()
+    first.backend.cached_token_count, first.backend.token_limit = 32, 0
+    stream = await create_stream(session, first, stream_options={"include_usage": True})
+    first.store.is_down, first.backend.token_limit = True, 200
+    expected = await read_events(stream)
+    assert await read_events(resume_stream(session, second, expected[0]["id"])) == expected
+
+
+@pytest.mark.parametrize("reaches_leader", [False, True])
+def test_gateway_without_a_leader_admits_only_during_a_failover(reaches_leader):
+    router = Router(MANIFEST, 100)
+    report_loads(router, [0])
+    router.leaders[0].reported_s -= UNREACHABLE_LEADER_TIMEOUT_S
+    report = CoordinatorReport([], 1, frozenset(), reaches_leader=reaches_leader)
+    router.handle_coordinator_report(lambda message: None, report)
+    assert router.is_admitting != reaches_leader

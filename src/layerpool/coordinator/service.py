@@ -209,6 +209,9 @@ class Coordinator:
     ) -> RoutedStream:
         return self._router.open_stream(request, known_token_ids, pipeline_id, is_new)
 
+    def follow_prefix(self, request: GenerationRequest, pipeline_id: int) -> int:
+        return self._router.follow_prefix(request, pipeline_id)
+
     def is_ready(self) -> bool:
         """A rolling restart waits for this, so the member must vote before the next one stops."""
         is_voting = self._is_voting is None or self._is_voting()
@@ -392,6 +395,7 @@ class Coordinator:
                 for name, member in leader.controller.members.connected.items()
             },
             self._has_weights,
+            reaches_leader=self._router.reaches_leader,
         )
 
     def _create_status_reply(self) -> StatusReply:

@@ -80,6 +80,9 @@ class PoolBackend(Protocol):
         Without `is_new`, the leader of `pipeline_id` may have more tokens, and their cache.
         """
 
+    def follow_prefix(self, request: GenerationRequest, pipeline_id: int) -> int:
+        """Return the pipeline that may have a prefix of a new prompt, or else `pipeline_id`."""
+
     def is_ready(self) -> bool: ...
 
     def is_admitting(self) -> bool:

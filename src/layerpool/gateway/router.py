@@ -127,6 +127,7 @@ class Router:
         # The pipelines of recent prompts, by the hash of their last whole block.
         self._affinities: OrderedDict[bytes, int] = OrderedDict()
         self._needs_routing = False
+        self._leader_reached_s = -math.inf  # when a coordinator last reported `reaches_leader`
 
     @property
     def is_ready(self) -> bool:
@@ -141,6 +142,10 @@ class Router:
         oldest_s = get_time_s() - UNREACHABLE_LEADER_TIMEOUT_S
         leaders = map(self.leaders.get, self._layout.pipelines)
         return any((r.reported_s if r else self._layout_s) < oldest_s for r in leaders)
+
+    @property
+    def reaches_leader(self) -> bool:
+        return self._has_report_within(OUTDATED_REPORT_S)
 
     def get_pipeline_state(self, pipeline_id: int) -> PipelineState | None:
         """Return None unless its leader has reported recently."""
@@ -213,8 +218,6 @@ class Router:
         if siblings:
             known_token_ids = max(siblings[0].token_ids, known_token_ids, key=len)
             pipeline_id = siblings[0].pipeline_id
-        elif len(self.leaders) > 1 and is_new and not (known_token_ids or request.is_resumed):
-            pipeline_id = self._follow_prefix(request, pipeline_id)
         stream = RoutedStream(self, request, list(known_token_ids), pipeline_id)
         if not is_new:
             stream.relocatable_s = get_time_s() + RESUME_RELOCATION_DELAY_S
@@ -271,6 +274,8 @@ class Router:
 
     def handle_coordinator_report(self, link: LeaderLink, report: CoordinatorReport) -> None:
         now_s = get_time_s()
+        if report.reaches_leader:
+            self._leader_reached_s = now_s
         led_ids = {led.pipeline_id for led in report.pipelines}
         for previous in self.leaders.values():
             if previous.link == link and previous.pipeline_id not in led_ids:
@@ -338,7 +343,14 @@ class Router:
             timeout_s = RELOCATION_DELAY_S
         return get_time_s() - leader.available_s < timeout_s
 
+    def _has_report_within(self, duration_s: float) -> bool:
+        oldest_s = get_time_s() - duration_s
+        return any(leader.reported_s > oldest_s for leader in self.leaders.values())
+
     def _get_available_leaders(self) -> list[LeaderSession]:
+        is_reached_elsewhere = get_time_s() - self._leader_reached_s < OUTDATED_REPORT_S
+        if is_reached_elsewhere and not self._has_report_within(UNREACHABLE_LEADER_TIMEOUT_S):
+            return []  # this is no failover: the other coordinator can serve new requests
         return [
             leader
             for leader in self.leaders.values()
@@ -359,10 +371,10 @@ class Router:
         relative_load = (count + extra_count) / max(load.capacity_tokens_per_s, 1e-9)
         return bool(members and members.is_dissolving), is_delayed, relative_load
 
-    def _follow_prefix(self, request: GenerationRequest, pipeline_id: int | None) -> int | None:
+    def follow_prefix(self, request: GenerationRequest, pipeline_id: int) -> int:
         """Prefer the pipeline of the longest earlier prompt that `request` continues."""
-        selected = None if pipeline_id is None else self.leaders.get(pipeline_id)
-        if selected is None or not request.cache_group:
+        selected = self.leaders.get(pipeline_id)
+        if selected is None or len(self.leaders) < 2 or not request.cache_group:
             return pipeline_id
         hashes: list[bytes] = []
         extend_block_hashes(hashes, request.cache_group, request.prompt_token_ids)

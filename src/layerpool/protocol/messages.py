@@ -524,6 +524,7 @@ class CoordinatorReport(Message, frozen=True):
     degraded_nodes: frozenset[str]
     healths: dict[str, MemberHealth] = {}
     has_weights: bool = True  # it supplies every layer to the workers of its pipelines
+    reaches_leader: bool = False  # its gateway has a current report of some pipeline
 
 
 class MemberStatus(Record, frozen=True):

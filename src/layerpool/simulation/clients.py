@@ -130,11 +130,12 @@ class SimulatedCompletion:
     async def _receive_tokens(self, machine: CoordinatorMachine, service: Coordinator) -> None:
         if self.request_id is None:
             try:
-                self._pipeline_id = service.select_pipeline(self._request.api_key_id)
+                pipeline_id = service.select_pipeline(self._request.api_key_id)
             except LayerpoolError as error:
                 status = 429 if isinstance(error, PoolOverloadedError) else 503
                 self._error = RefusedError(status, str(error))
                 return
+            self._pipeline_id = service.follow_prefix(self._request, pipeline_id)
             self.request_id = self._request.request_id
         stream = service.open_stream(self._request, list(self._token_ids), self._pipeline_id)
         try:

@@ -412,7 +412,9 @@ class GenerationRegistry:
                 pipeline_id = self._backend.select_pipeline(
                     key.id, self._unsaved_key_ids, len(record.request.prompt_token_ids)
                 )
-                if not record.is_first_of_prompt:
+                if record.is_first_of_prompt:
+                    pipeline_id = self._backend.follow_prefix(record.request, pipeline_id)
+                else:
                     pipeline_id = assigned[-1].pipeline_id
                 assigned.append(msgspec.structs.replace(record, pipeline_id=pipeline_id))
                 self._unsaved_key_ids.append(key.id)
