@@ -1,6 +1,7 @@
 """Starts, moves, backups and restores never accept a damaged, missing or foreign store."""
 
 import asyncio
+import contextlib
 import json
 import shutil
 import time
@@ -132,6 +133,23 @@ async def test_damaged_store_neither_starts_nor_backs_up(local, tmp_path, damage
     with pytest.raises(LayerpoolError, match=r"store\.sqlite.*layerpool restore"):
         async with local.open_node():
             pass
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="SQLite takes a damaged frame for the WAL's end"
+)
+async def test_damaged_wal_loses_no_write_silently(local, tmp_path):
+    crashed = LocalNode(tmp_path / "crashed")
+    async with local.open_node() as node:
+        await node.store.commit({"first": b"the first value"})
+        await node.store.commit({"second": b"1"})
+        shutil.copytree(local.directory, crashed.directory)
+    path = crashed.directory / "store.sqlite-wal"
+    path.write_bytes(path.read_bytes().replace(b"first value", b"first valte", 1))
+    with contextlib.suppress(LayerpoolError):
+        async with crashed.open_node() as node:
+            entry = await node.store.get("second")
+        assert entry is not None
 
 
 async def test_backup_detects_damage_since_the_start(local, tmp_path):
