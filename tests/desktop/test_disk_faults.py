@@ -17,7 +17,7 @@ from layerpool.cli import worker_process
 from layerpool.desktop import limits
 from layerpool.desktop.config import WorkerConfig
 from layerpool.desktop.overrides import Overrides, read_overrides, update_overrides
-from layerpool.desktop.state_files import read_state, write_state
+from layerpool.desktop.state_files import read_state
 from layerpool.errors import LayerpoolError
 from layerpool.protocol.messages import CoordinatorList
 from layerpool.security.authority import create_identity, create_pool_authority
@@ -44,9 +44,11 @@ class BlockingCall:
 
 
 def deliver_coordinator_list(data_directory, addresses):
+    """The worker has received `ADDRESSES` before."""
     settings = WorkerSettings("desk", data_directory, Address("127.0.0.1", 0), ())
     worker, connection = Worker(settings, mock.Mock(), mock.Mock()), mock.Mock()
     worker._connections[1] = connection
+    worker._handle_message(connection, CoordinatorList(ADDRESSES))
     worker._handle_message(connection, CoordinatorList(addresses, signed_peer_list=b"peers"))
 
 
@@ -62,7 +64,6 @@ def create_sampler(data_directory):
 
 
 async def test_coordinator_without_a_quorum_erases_no_address(tmp_path):
-    write_state(tmp_path / ADDRESS_FILE_NAME, ADDRESSES)
     deliver_coordinator_list(tmp_path, [])
     assert await read_saved_addresses(tmp_path) == ADDRESSES
 

@@ -314,9 +314,11 @@ def restore_pool(
 ) -> None:
     """Restore a backup into an empty data directory. Stop all coordinators first."""
     from layerpool.coordinator.backup import restore_backup
+    from layerpool.coordinator.ownership import inherit_directory_owner
 
     path = _get_data_directory(config_path, data_directory)
-    policy = asyncio.run(restore_backup(backup_path, path))
+    with inherit_directory_owner(path):
+        policy = asyncio.run(restore_backup(backup_path, path))
     typer.echo(f"Restored into {path}. Start a coordinator there with model {policy.model_name}.")
 
 

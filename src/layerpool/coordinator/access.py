@@ -201,8 +201,12 @@ class AccessService:
             original_tokenizer_digest=request.original_tokenizer_digest,
         )
         policy.check_model(model)
+        worker_names = await self._load_conflicting_names(request, policy)
         if request.is_name_flexible:
-            identity = identity._replace(name=self._select_coordinator_name(request, policy))
+            name = self._select_coordinator_name(request, policy, worker_names)
+            identity = identity._replace(name=name)
+        elif identity.name in worker_names:
+            raise LayerpoolError(f"{identity.name} is a worker's name; pass another --name")
         address = policy.coordinators.get(identity.name, request.address)
         if address != request.address:
             with contextlib.suppress(CoordinatorUnavailableError):
@@ -222,13 +226,27 @@ class AccessService:
         addresses = list(policy.coordinators.values())
         return CoordinatorGrant(self._authority, identity, self._store_kind, addresses)
 
-    def _select_coordinator_name(self, request: EnrollCoordinator, policy: PoolPolicy) -> str:
+    async def _load_conflicting_names(
+        self, request: EnrollCoordinator, policy: PoolPolicy
+    ) -> set[str]:
+        """Return the workers' names that start with `request.name`; none without a quorum."""
+        workers: dict[str, PeerIdentity] = {}
+        if policy.coordinators.get(request.name) != request.address:
+            with contextlib.suppress(StoreUnavailableError, TimeoutError):
+                async with asyncio.timeout(PROBE_TIMEOUT_S):
+                    workers = await self._load_workers(request.name)
+        names = {name for name, identity in workers.items() if not policy.is_revoked(identity)}
+        return names - policy.coordinators.keys()
+
+    def _select_coordinator_name(
+        self, request: EnrollCoordinator, policy: PoolPolicy, worker_names: set[str]
+    ) -> str:
         """A machine that has lost its disk is known by its address, not by its host name."""
         addresses = self._granted_addresses | policy.coordinators
         for name, address in addresses.items():
             if address == request.address and name not in policy.revoked_nodes:
                 return name
-        taken_names = {*addresses, *policy.revoked_nodes}
+        taken_names = {*addresses, *policy.revoked_nodes, *worker_names}
         return next(name for name in _generate_names(request.name) if name not in taken_names)
 
     async def _authorize_enrollment(

@@ -24,6 +24,7 @@ from layerpool.coordinator.control_state import (
     read_control_state,
 )
 from layerpool.coordinator.model_source import open_or_import_model, pin_source
+from layerpool.coordinator.ownership import inherit_directory_owner
 from layerpool.coordinator.policy import POLICY_KEY, ModelIdentity, PolicyCache, PoolPolicy
 from layerpool.coordinator.pool_store import open_pool_store
 from layerpool.coordinator.state import POLICY_FILE_NAME, read_coordinator_state
@@ -57,7 +58,8 @@ def identify_model(model: Model) -> ModelIdentity:
 async def request_model_change(data_directory: Path, source: str) -> ModelIdentity:
     """Import `source`, and make it the model of a running pool or of a stopped one on SQLite."""
     state = read_coordinator_state(data_directory)
-    directory = open_or_import_model(source, data_directory)
+    with inherit_directory_owner(data_directory):
+        directory = open_or_import_model(source, data_directory)
     directory.tokenizer.check_template()
     model = identify_model(directory)
     source = pin_source(source, model.revision)
@@ -66,9 +68,12 @@ async def request_model_change(data_directory: Path, source: str) -> ModelIdenti
     except CoordinatorUnavailableError:
         if state.store_kind != "sqlite":
             raise
-        async with open_pool_store(data_directory) as store:
-            policies = PolicyCache(data_directory / POLICY_FILE_NAME)
-            await policies.update_policy(store, lambda policy: policy.change_model(model, source))
+        with inherit_directory_owner(data_directory):
+            async with open_pool_store(data_directory) as store:
+                policies = PolicyCache(data_directory / POLICY_FILE_NAME)
+                await policies.update_policy(
+                    store, lambda policy: policy.change_model(model, source)
+                )
     return model
 
 
