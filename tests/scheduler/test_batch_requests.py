@@ -10,17 +10,17 @@ COST = LayerCost(0.1, 0.004, 0.0)
 DURATION_S = 120
 
 
-def measure_rates(requests):
+def measure_rates(requests, cost=COST):
     """Return the computed tokens per second of each API key."""
     pipeline = Pipeline()
     scheduler = pipeline.scheduler
-    scheduler.timing = PipelineTiming(COST, 1, 1, 0, 0, 0)
+    scheduler.timing = PipelineTiming(cost, 1, 1, 0, 0, 0)
     counts = {}
     for index, fields in enumerate(requests):
         pipeline.submit_request(str(index), **{"max_tokens": 5000} | fields)
     while pipeline.now_s < DURATION_S:
         batch = scheduler.create_microbatch(pipeline.now_s)
-        pipeline.now_s += COST.predict_duration_s(len(batch.token_ids), 0)
+        pipeline.now_s += cost.predict_duration_s(len(batch.token_ids), batch.attended_token_count)
         pipeline.return_result(batch)
         scheduler.commit_results(pipeline.now_s)
         for row, sequence in zip(batch.rows, batch.sequences, strict=True):
@@ -56,3 +56,16 @@ def test_interactive_request_takes_the_cache_of_a_batch():
     assert len(pipeline.outputs["running-2"]) < 40 and pipeline.scheduler.preemption_count == 1
     pipeline.run_until_idle()
     assert pipeline.outputs["running-2"] == list(range(40))
+
+
+def test_long_batch_prompt_beside_a_batch_stream_at_most_doubles_the_gap():
+    cost = LayerCost(0.1, 0.0005, 0.00001)
+    person = [{"api_key_id": "person", "prompt_length": 1}]
+    batch = [
+        {"api_key_id": "short", "prompt_length": 5, "is_batch": True},
+        {"api_key_id": "long", "prompt_length": 8000, "is_batch": True},
+    ]
+    together = measure_rates(person + batch, cost)
+    assert together["person"] >= 0.5 * measure_rates(person, cost)["person"]
+    assert together["short"] >= 0.5 * together["person"]
+    assert together["long"] >= 0.8 * measure_rates(person + batch[1:], cost)["long"]

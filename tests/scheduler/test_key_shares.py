@@ -1,7 +1,11 @@
 """One API key's streams keep no other key waiting, whether they run, replay or resume."""
 
+import itertools
+
 import pytest
 
+from layerpool.planner.interface import PipelineTiming
+from layerpool.protocol.measurements import LayerCost
 from layerpool.scheduler import admission
 from tests.scheduler.pipeline import Pipeline, create_request, start_streams
 
@@ -58,3 +62,21 @@ def test_few_streams_are_not_interrupted_for_another_key():
     start_streams(pipeline, 4, prompt_length=1000, max_tokens=60)
     assert measure_start_delay_s(pipeline, prompt_length=400) > MAX_START_DELAY_S
     assert pipeline.scheduler.preemption_count == 0
+
+
+@pytest.mark.parametrize("reader_count", [1, 2])
+def test_reused_prefixes_count_for_the_key_of_their_readers(reader_count):
+    pipeline = Pipeline()
+    scheduler = pipeline.scheduler
+    scheduler.timing = PipelineTiming(LayerCost(0.002, 1e-6, 0.0), 2, 6, 0, 0, 0)
+    for document, index in itertools.product(range(10), range(1 + reader_count)):
+        request = create_request(
+            f"{document}-{index}", max_tokens=500 if index else 1, cache_group="key"
+        )
+        request.prompt_token_ids[:] = [document] * 2240 + [100 + index]
+        scheduler.attach_request(pipeline.now_s, request, [])
+        pipeline.run_until(lambda request=request: request.request_id in pipeline.outputs)
+    assert scheduler.prefixes.pinned_token_count == 22_400
+    pipeline.set_capacity(scheduler.cache_token_count + 2000)
+    assert measure_start_delay_s(pipeline, prompt_length=3000) <= MAX_START_DELAY_S
+    assert 0 < scheduler.preemption_count <= 2 * reader_count

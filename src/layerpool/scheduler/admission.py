@@ -182,6 +182,7 @@ class AdmissionControl:
             ):
                 excess_counts.clear()
         victims = []
+        remaining_readers: dict[int, Counter[int]] = {}
         for sequence in self.iterate_victims():
             is_cancelled = sequence.is_detached and sequence.request is not None
             is_new = (
@@ -196,8 +197,10 @@ class AdmissionControl:
                 or excess_counts[sequence.api_key_id] >= max(sequence.reserved_token_count, 1)
             ):
                 victims.append(sequence)
-                excess_counts[sequence.api_key_id] -= sequence.reserved_token_count
-                missing_count -= sequence.reserved_token_count
+                freed_count = sequence.reserved_token_count
+                freed_count += self._prefixes.count_unpinned_tokens(sequence, remaining_readers)
+                excess_counts[sequence.api_key_id] -= freed_count
+                missing_count -= freed_count
                 if missing_count <= 0:
                     return victims
         is_all = len(victims) == len(self._admitted)
@@ -226,7 +229,9 @@ class AdmissionControl:
         return len(self._admitted) + self._prefixes.pinned_extent_count >= MAX_ADMITTED_COUNT
 
     def _count_shares(self) -> KeyShares:
-        return KeyShares([*self._admitted.values(), *self._waiting.get_sequences()])
+        sequences = [*self._admitted.values(), *self._waiting.get_sequences()]
+        interactive = (s for s in self._admitted.values() if not s.is_batch)
+        return KeyShares(sequences, self._prefixes.count_pinned_by_key(interactive))
 
     def _count_excess_tokens(self, shares: KeyShares, capacity: int) -> Counter[str]:
         """Return, by dominant key, the cache that it holds beyond its share of `capacity`."""
@@ -234,6 +239,7 @@ class AdmissionControl:
             capacity = self.reserved_token_count
         key_ids = shares.dominant_key_ids
         counts = Counter(dict.fromkeys(key_ids, -int(DOMINANT_SHARE * capacity)))
+        counts.update({key_id: shares.pinned_counts[key_id] for key_id in key_ids})
         for sequence in self._admitted.values():
             if sequence.api_key_id in key_ids:
                 counts[sequence.api_key_id] += sequence.reserved_token_count

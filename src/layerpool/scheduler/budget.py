@@ -76,6 +76,7 @@ class Budget:
     layer_duration_s: float = 0.0  # prefill fills a microbatch up to this; 0 allows none
     predicted_gap_s: float = 0.0
     batch_token_count: float | None = None  # per microbatch; None: batch rows count as any other
+    batch_duration_s: float = 0.0  # that those tokens may add to one layer, at any position
 
 
 def compute_prefill_duration_s(
@@ -120,7 +121,7 @@ class BudgetPolicy:
         prefill_count = self._compute_prefill_count(timing, demand, elapsed_s, allows_prefill)
         token_count = running_count + prefill_count
         attended_count = demand.running_token_count + prefill_count * position
-        batch_count = batch_position = 0.0
+        batch_count = batch_position = batch_duration_s = 0.0
         if max_count := batch_demand.running_count + batch_demand.prefill_token_count:
             batch_position = batch_demand.prefill_position
             if batch_demand.running_count:
@@ -133,10 +134,21 @@ class BudgetPolicy:
                 self._predict_gap_s(timing, token_count, attended_count)
                 + MIN_BATCH_GAP_RATIO * decode_gap_s,
             )
-            batch_count = self._find_token_count(
-                timing, token_count, attended_count, max_count, batch_position, gap_s
+            # A token at a later position counts as several at `batch_position`.
+            cost = timing.cost
+            token_s = max(cost.token_s + cost.context_s * batch_position, 1e-12)
+            prefill_token_s = cost.token_s + cost.context_s * batch_demand.prefill_position
+            equivalent_count = self._find_token_count(
+                timing,
+                token_count,
+                attended_count,
+                math.ceil(max_count * max(prefill_token_s / token_s, 1.0)),
+                batch_position,
+                gap_s,
             )
-            batch_count = max(batch_count, 1)
+            equivalent_count = max(equivalent_count, 1)
+            batch_count = min(equivalent_count, max_count)
+            batch_duration_s = equivalent_count * token_s
         total_count = token_count + batch_count
         total_attended_count = attended_count + batch_count * batch_position
         self._minimize_gap_s(timing, total_count, total_attended_count)
@@ -153,6 +165,7 @@ class BudgetPolicy:
             duration_s if prefill_count else 0.0,
             timing.predict_cycle_s(count, total_count, total_attended_count),
             batch_count / count if batch_count else None,
+            batch_duration_s / count,
         )
 
     def _compute_prefill_count(

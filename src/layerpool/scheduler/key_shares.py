@@ -20,8 +20,10 @@ LOW_USAGE_RATIO = 0.5
 class KeyShares:
     """The cache that each key's admitted and interrupted sequences need, at one instant."""
 
-    def __init__(self, sequences: Iterable[Sequence]) -> None:
-        self._token_counts: Counter[str] = Counter()
+    def __init__(self, sequences: Iterable[Sequence], pinned_counts: Counter[str]) -> None:
+        """`pinned_counts` has, by key, the entries of the prefixes that its sequences pin."""
+        self.pinned_counts = pinned_counts
+        self._token_counts = pinned_counts.copy()
         sequence_counts: Counter[str] = Counter()
         for sequence in sequences:
             if not sequence.is_batch and (sequence.sequence_id or sequence.has_started):

@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from itertools import islice
 
 from msgspec.structs import astuple
 
@@ -89,7 +90,7 @@ class MicrobatchBuilder:
         self._get_admissible_sequences = get_admissible_sequences
         self._admit_sequence = admit_sequence
         self._overtaking_token_count = 0  # that short prompts may take ahead of a long one
-        self._batch_token_credit = 0.0
+        self._batch_token_credit = self._batch_credit_s = 0.0
 
     def fill_decode_microbatch(self, batch: IssuedMicrobatch, timing: PipelineTiming) -> None:
         """Add decodes and, if `batch.is_regular`, prefill and the share of batch requests."""
@@ -108,18 +109,37 @@ class MicrobatchBuilder:
                 lambda s: not (is_limited and s.is_batch) and self._accepts_on_decode_route(s),
             )
         if budget.batch_token_count is not None and batch.is_regular:
-            credit = min(self._batch_token_credit, 1.0) + budget.batch_token_count
-            start_count = len(batch.token_ids)
-            allowed_count = max(int(credit), not batch.rows)
-            self._add_decode_rows(batch, self._queues.ready_batch, len(batch.rows) + allowed_count)
-            self._add_prefill_rows(
-                batch,
-                timing,
-                math.inf,
-                start_count + allowed_count - len(batch.token_ids),
-                lambda s: s.is_batch and self._accepts_on_decode_route(s),
-            )
-            self._batch_token_credit = max(credit - (len(batch.token_ids) - start_count), 0.0)
+            self._add_batch_rows(batch, timing, budget.batch_token_count)
+
+    def _add_batch_rows(
+        self, batch: IssuedMicrobatch, timing: PipelineTiming, token_count: float
+    ) -> None:
+        """Add up to `token_count` tokens and `batch_duration_s`; remainders carry over."""
+        cost, ready = timing.cost, self._queues.ready_batch
+
+        def predict_duration_s() -> float:
+            return cost.predict_duration_s(len(batch.token_ids), batch.attended_token_count)
+
+        credit = min(self._batch_token_credit, 1.0) + token_count
+        start_count = len(batch.token_ids)
+        allowed_count = max(int(credit), not batch.rows)
+        max_duration_s = predict_duration_s() + batch.budget.batch_duration_s + self._batch_credit_s
+        row_count, free_s = len(batch.rows), max_duration_s - predict_duration_s()
+        for sequence in islice(ready, allowed_count):
+            row_count += free_s > 0 or not row_count
+            free_s -= cost.token_s + cost.context_s * sequence.issued_length
+        self._add_decode_rows(batch, ready, row_count)
+        self._add_prefill_rows(
+            batch,
+            timing,
+            max_duration_s,
+            start_count + allowed_count - len(batch.token_ids),
+            lambda s: s.is_batch and self._accepts_on_decode_route(s),
+        )
+        self._batch_token_credit = max(credit - (len(batch.token_ids) - start_count), 0.0)
+        max_token_s = cost.token_s + cost.context_s * self._manifest.max_context_tokens
+        credit_s = max_duration_s - predict_duration_s()
+        self._batch_credit_s = min(max(credit_s, -max_token_s), max_token_s)
 
     def fill_prompt_microbatch(self, batch: IssuedMicrobatch, timing: PipelineTiming) -> None:
         policy = self._prompt_policy

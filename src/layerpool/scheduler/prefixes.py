@@ -9,8 +9,8 @@ from __future__ import annotations
 
 import bisect
 import math
-from collections import Counter
-from collections.abc import Callable, Collection
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 
 from layerpool.models.interface import BLOCK_TOKEN_COUNT
@@ -142,6 +142,34 @@ class PrefixCache:
             weight = min(sequence.length / HIT_RATIO_TOKEN_COUNT, 1.0)
             self.hit_ratio += weight * (sequence.prefix_length / sequence.length - self.hit_ratio)
             self._update_pending_block(sequence)
+
+    def count_pinned_by_key(self, admitted: Iterable[Sequence]) -> Counter[str]:
+        """Divide each pinned extent among its readers, in proportion to what they read."""
+        readers: defaultdict[int, Counter[str]] = defaultdict(Counter)
+        for sequence in admitted:
+            for key, length in sequence.prefix:
+                if key in self.finished:
+                    readers[key][sequence.api_key_id] += length
+        counts: Counter[str] = Counter()
+        for key, lengths in readers.items():
+            ratio = self.finished[key].pinned_length / max(lengths.total(), 1)
+            counts.update({key_id: round(ratio * length) for key_id, length in lengths.items()})
+        return counts
+
+    def count_unpinned_tokens(
+        self, sequence: Sequence, remaining_readers: dict[int, Counter[int]]
+    ) -> int:
+        """Return the entries that the release of the admitted `sequence` would unpin.
+
+        `remaining_readers` starts empty, and carries the effect of earlier calls.
+        """
+        count = 0
+        for key, length in sequence.prefix:
+            if extent := self.finished.get(key):
+                readers = remaining_readers.setdefault(key, extent.reader_lengths.copy())
+                _decrement_count(readers, length)
+                count += max(length - max(readers, default=0), 0)
+        return count
 
     def index_adopted_sequence(self, sequence: Sequence) -> None:
         """Index the prefix of an adopted sequence, whose tokens are now known."""
