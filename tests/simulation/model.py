@@ -108,5 +108,8 @@ class Model:
             config={},
         )
 
+    def list_missing_layers(self):
+        return list(range(self.manifest.layer_count))
+
     def read_weights(self, layer_index, offset, size_bytes):
         return create_weights(layer_index)[offset : offset + size_bytes]

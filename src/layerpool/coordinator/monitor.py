@@ -65,14 +65,17 @@ class PoolMonitor:
         if not self._lease.is_valid(self._lease.lease_id):
             return nodes, STORE_UNAVAILABLE, []
         # A worker asks its leader for weights, which knows no other coordinator's files.
-        has_weight_source = any(node.state == "origin" for node in nodes) or all(
-            report.has_weights for report in reports if report.pipelines
-        )
+        missing_layers: set[int] = set()
+        if all(node.state != "origin" for node in nodes):
+            missing_layers.update(
+                *(report.missing_layers for report in reports if report.pipelines)
+            )
         if self._router.is_ready:
-            if not has_weight_source:
-                self._mark_only_weight_holders(nodes)
-            return nodes, None, list_warnings(nodes, isolated_names, has_weight_source)
-        missing_layers = set() if has_weight_source else self._find_layers_without_holder()
+            if missing_layers:
+                self._mark_only_weight_holders(nodes, missing_layers)
+            return nodes, None, list_warnings(nodes, isolated_names, not missing_layers)
+        if missing_layers:
+            missing_layers.difference_update(*self._get_weight_layers().values())
         states = [self._router.get_pipeline_state(key) for key in state.layout.pipelines]
         min_worker_count = 1 if state.layout.next_pipeline_id else self._min_worker_count
         outage = diagnose_outage(
@@ -88,12 +91,8 @@ class PoolMonitor:
             if session.is_responsive and session.report
         }
 
-    def _find_layers_without_holder(self) -> set[int]:
-        layers = set(range(self._manifest.layer_count))
-        return layers.difference(*self._get_weight_layers().values())
-
-    def _mark_only_weight_holders(self, nodes: list[NodeStatus]) -> None:
-        layers = self._get_weight_layers()
+    def _mark_only_weight_holders(self, nodes: list[NodeStatus], missing_layers: set[int]) -> None:
+        layers = {name: held & missing_layers for name, held in self._get_weight_layers().items()}
         holder_counts = Counter(chain.from_iterable(layers.values()))
         for node in nodes:
             if any(holder_counts[layer] == 1 for layer in layers.get(node.name, ())):

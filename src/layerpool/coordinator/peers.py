@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import logging
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from layerpool.environment import get_time_s
@@ -41,8 +42,14 @@ class Peer:
 
 class PeerLinks:
     def __init__(
-        self, endpoint: Endpoint, router: Router, tasks: TaskSet, model: ServedModel
+        self,
+        endpoint: Endpoint,
+        router: Router,
+        tasks: TaskSet,
+        model: ServedModel,
+        filter_report: Callable[[CoordinatorReport], CoordinatorReport],
     ) -> None:
+        self._filter_report = filter_report
         self._model = model
         self._endpoint = endpoint
         self._router = router
@@ -103,6 +110,7 @@ class PeerLinks:
                 if isinstance(message, Tokens | RequestFailure):
                     self._router.handle_leader_message(message)
                 elif isinstance(message, CoordinatorReport):
+                    message = self._filter_report(message)
                     peer.report, peer.reported_s = message, get_time_s()
                     self._router.handle_coordinator_report(connection.send, message)
                 elif isinstance(message, StatusReply) and peer.status_waiters:

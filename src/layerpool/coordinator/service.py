@@ -19,6 +19,7 @@ from layerpool.coordinator.control_state import (
 )
 from layerpool.coordinator.diagnosis import USABLE_STATES
 from layerpool.coordinator.division import LayoutManager
+from layerpool.coordinator.layer_files import LayerFileMonitor
 from layerpool.coordinator.leadership import Gateway, PipelineLeader
 from layerpool.coordinator.lease import Lease, LeaseCondition
 from layerpool.coordinator.monitor import PoolMonitor, get_isolated_names, refine_pipeline_state
@@ -27,6 +28,7 @@ from layerpool.coordinator.peers import PeerLinks
 from layerpool.coordinator.risks import add_risks
 from layerpool.coordinator.samplers.pool import SamplerPool
 from layerpool.coordinator.search_budget import SearchBudget
+from layerpool.coordinator.silence import WORKER_RECONNECT_S, SilenceFilter
 from layerpool.coordinator.workers import SignedPeerLists, WorkerRegistry, WorkerSession
 from layerpool.environment import get_time_s
 from layerpool.errors import (
@@ -70,8 +72,6 @@ CONTROL_POLL_INTERVAL_S = 0.2
 REPORT_INTERVAL_S = 0.2
 LAYOUT_INTERVAL_S = 1.0
 MONITOR_INTERVAL_S = 1.0
-WORKER_RECONNECT_S = 3.0
-"""After its start, a coordinator gives the workers this long to connect before it judges them."""
 MEMBER_WAIT_S = 0.3
 SLOW_MEMBER_WAIT_S = 2.0  # replaces MEMBER_WAIT_S if a member had a long report interval
 REFUSAL_CACHE_S_PER_WORKER = 0.0005  # bounds the share of time that refusals describe the pool
@@ -114,7 +114,6 @@ class Coordinator:
         self._state = ControlState()
         self._router = Router(model.manifest, settings.pool.max_waiting_requests)
         self._served_model = ServedModel(model.manifest.digest, model.tokenizer_digest)
-        self._peers = PeerLinks(self._endpoint, self._router, self._tasks, self._served_model)
         self._directory = NodeDirectory(store)
         self._workers = WorkerRegistry(
             model.manifest,
@@ -123,6 +122,16 @@ class Coordinator:
             self._directory.record_incompatibility,
             lambda: self._lease.is_valid(self._lease.lease_id),
             peer_lists,
+        )
+        self._silence = SilenceFilter(
+            model.manifest, settings.pool.failure_timeout_s, self._workers, lambda: self._state
+        )
+        self._peers = PeerLinks(
+            self._endpoint,
+            self._router,
+            self._tasks,
+            self._served_model,
+            self._silence.filter_report,
         )
         self._monitor = PoolMonitor(
             model.manifest,
@@ -139,7 +148,7 @@ class Coordinator:
         # By pipeline. One process never reuses an epoch, even if the store is restored.
         self._max_epochs: dict[int, int] = {}
         self._gateways: set[Gateway] = set()
-        self._has_weights = self._had_weights = model.has_weights
+        self._layer_files = LayerFileMonitor(model)
         self._has_peers = False  # another coordinator has been in the pool
         self._started_s = self._eligible_s = self._layout_changed_s = get_time_s()
         self._leaders_changed_s = self._refusal_expiry_s = self._started_s
@@ -147,12 +156,11 @@ class Coordinator:
         self._last_report = self._create_report()  # as last broadcast
 
     async def run(self) -> None:
-        origin_model = self._model if self._had_weights else None
         handlers: dict[str, Handler] = {
             "control": self._workers.serve_worker,
             "peer": self._serve_gateway,
             "weights": WeightServer(
-                self._endpoint.link, lambda layer: None, origin_model
+                self._endpoint.link, lambda layer: None, self._model
             ).serve_weights,
         }
         self._apply_revoked_certificates()
@@ -165,6 +173,7 @@ class Coordinator:
             self._tasks.start_task(self._send_reports())
             self._tasks.start_task(self._maintain_layout())
             self._tasks.start_task(self._monitor_pool())
+            self._tasks.start_task(self._layer_files.scan_forever())
             try:
                 await self._tasks.supervise_tasks()
             finally:
@@ -175,6 +184,9 @@ class Coordinator:
                     await asyncio.wait_for(self._store.revoke_lease(lease_id), 1.0)
 
     # The gateway's interface.
+
+    async def wait_for_silent_workers(self) -> None:
+        await self._silence.wait_for_silent_workers(lambda: self._router.is_admitting)
 
     def select_pipeline(
         self, api_key_id: str, unsaved_key_ids: Sequence[str] = (), prompt_token_count: int = 0
@@ -229,6 +241,7 @@ class Coordinator:
         return self._has_peers and is_settled and self._router.has_unreachable_leader
 
     async def get_status(self) -> PoolStatus:
+        await self._silence.wait_for_reconnections(self.is_ready)
         replies = [*await self._peers.collect_statuses(), self._create_status_reply()]
         statuses = sorted((p for reply in replies for p in reply.pipelines), key=lambda p: p.epoch)
         pipelines = {status.pipeline_id: status for status in statuses}
@@ -287,11 +300,11 @@ class Coordinator:
 
     async def _monitor_pool(self) -> None:
         while True:
-            self._has_weights = self._had_weights and self._model.has_weights
+            has_weights = not self._layer_files.missing_layers
             sessions = self._workers.sessions.values()
             has_origin = any(s.registration.is_origin and s.is_responsive for s in sessions)
             for leader in self._leaders.values():
-                leader.controller.placement.has_weight_source = self._has_weights or has_origin
+                leader.controller.placement.has_weight_source = has_weights or has_origin
             self._monitor.log_outage(None if self.is_ready() else self._describe_pool({})[1])
             with contextlib.suppress(StoreUnavailableError):
                 await self._directory.synchronize_records(self._workers, self._pipeline_ids)
@@ -325,7 +338,7 @@ class Coordinator:
                 if health.is_excluded or health.has_timed_out
             }
             sources = self._workers.locate_weights(message.layer, degraded_nodes)
-            if self._has_weights:
+            if message.layer not in self._layer_files.missing_layers:
                 sources.fallbacks.insert(0, (self._settings.name, self._address))
             session.connection.send(sources)
         elif leader and isinstance(message, WorkerReport):
@@ -394,7 +407,7 @@ class Coordinator:
                 for leader in leaders
                 for name, member in leader.controller.members.connected.items()
             },
-            self._has_weights,
+            self._layer_files.missing_layers,
             reaches_leader=self._router.reaches_leader,
         )
 
@@ -409,7 +422,9 @@ class Coordinator:
 
     def _broadcast_report(self) -> None:
         self._last_report = report = self._create_report()
-        self._router.handle_coordinator_report(self._send_to_local_leader, report)
+        self._router.handle_coordinator_report(
+            self._send_to_local_leader, self._silence.filter_report(report)
+        )
         for gateway in self._gateways:
             gateway(report)
 

@@ -284,4 +284,7 @@ class Model(Protocol):
     def has_weights(self) -> bool:
         """Whether `read_weights` can supply every layer."""
 
+    def list_missing_layers(self) -> list[int]:
+        """Unless `has_weights`, return the layers that `read_weights` cannot supply."""
+
     def read_weights(self, layer_index: int, offset: int, size_bytes: int) -> bytes: ...

@@ -170,6 +170,7 @@ class LiveSequences(Message, frozen=True):
     # and for all of its microbatches below `next_microbatch_id`.
     prompt_lengths: dict[int, int] = {}
     next_microbatch_id: int = 0
+    pinned_ids: frozenset[int] = frozenset()  # of `max_lengths`: those that running sequences read
 
 
 class PrefixQuery(Message, frozen=True):
@@ -523,7 +524,7 @@ class CoordinatorReport(Message, frozen=True):
     worker_count: int
     degraded_nodes: frozenset[str]
     healths: dict[str, MemberHealth] = {}
-    has_weights: bool = True  # it supplies every layer to the workers of its pipelines
+    missing_layers: frozenset[int] = frozenset()  # whose weights it cannot supply to workers
     reaches_leader: bool = False  # its gateway has a current report of some pipeline
 
 

@@ -105,6 +105,9 @@ class SizeOnlyModel:
     def tokenizer(self) -> Tokenizer:
         raise NotImplementedError("a size-only model takes token ids")
 
+    def list_missing_layers(self) -> list[int]:
+        return list(range(self.manifest.layer_count))
+
     def read_weights(self, layer_index: int, offset: int, size_bytes: int) -> Any:
         return _map_zeros()[:size_bytes].data
 

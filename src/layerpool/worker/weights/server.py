@@ -21,6 +21,8 @@ from layerpool.worker.weights.files import WeightFiles
 MAX_PEER_UPLOAD_COUNT = 3  # in one traffic class
 UPLOAD_TIMEOUT_S = 1.0  # an upload without a request for this long no longer counts
 ORIGIN_EXCLUSION_S = 3.0
+MAX_MODEL_READ_COUNT = 4
+"""Below the default executor's thread count, which reads of a hanging share must not exhaust."""
 
 logger = logging.getLogger(__name__)
 
@@ -38,6 +40,7 @@ class WeightServer:
         self._origin_model = origin_model
         self._uploads: dict[Connection, tuple[TrafficClass, float]] = {}  # with the last request
         self._origin_recipients: dict[int, tuple[str, TrafficClass, float]] = {}  # by layer
+        self._model_reads = asyncio.Semaphore(MAX_MODEL_READ_COUNT)
         self._unreadable_layers: set[int] = set()  # of the origin; each is logged once
 
     async def serve_weights(self, connection: Connection) -> None:
@@ -104,7 +107,8 @@ class WeightServer:
         if offset + size_bytes > layer_files[layer].size_bytes:
             raise ProtocolError(f"invalid range in {request}")
         if model:
-            return await asyncio.to_thread(self._read_model, model, request)
+            async with self._model_reads:
+                return await asyncio.to_thread(self._read_model, model, request)
         if (weights := self._get_weights(layer)) is not None:
             return weights[offset : offset + size_bytes].data
         if files and layer in files.layers:
