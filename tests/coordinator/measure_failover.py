@@ -12,7 +12,7 @@ from pathlib import Path
 
 from layerpool.store.etcd import EtcdStore
 from layerpool.store.interface import StoreUnavailableError
-from tests.coordinator.cluster import Cluster, RecordingWriter
+from tests.coordinator.cluster import Cluster, RecordingWriter, wait_until
 
 
 async def record_successes(operation, times_s):
@@ -63,6 +63,8 @@ async def measure_pool_restart(cluster, writer, samples):
     start_s = time.monotonic()
     starting = asyncio.create_task(cluster.start_voters(0, 1, 2))
     await asyncio.sleep(0.1)
+    # The writer's client, unlike a coordinator's, would accept the answers of a single voter.
+    await wait_until(lambda: "voting\n" in cluster.format_logs())
     await writer.wait_for_writes()
     samples["all killed: restart until 20 commits"].append(time.monotonic() - start_s)
     await starting
