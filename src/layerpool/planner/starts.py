@@ -129,5 +129,7 @@ def _fill_memory(snapshot: Snapshot) -> IntArray:
         if indexes is not None:
             owners = running_owners.copy()
             owners[~is_kept] = nodes[indexes]
-            return np.array([owners, owners])
+            plan = np.array([owners, owners])
+            if snapshot.count_capacity(plan) >= count:  # the kept layers may exceed a lowered limit
+                return plan
     return np.maximum(snapshot.plan, 0)
