@@ -34,6 +34,16 @@ async def wait_until(condition, describe_failure=lambda: "timeout"):
         await asyncio.sleep(0.02)
 
 
+def suspend_processes(processes):
+    """On a busy machine, a process's threads keep running for a while after SIGSTOP was sent."""
+    for process in processes:
+        process.suspend()
+    deadline_s = time.monotonic() + TIMEOUT_S
+    while any(process.status() not in ("stopped", "zombie") for process in processes):
+        assert time.monotonic() < deadline_s
+        time.sleep(0.001)
+
+
 def flip_database_bit(etcd_directory, value):
     path = etcd_directory / "member/snap/db"
     offsets = [match.start() for match in re.finditer(value, path.read_bytes())]
@@ -134,8 +144,7 @@ class Cluster:
 
     def save_disk(self, index):
         processes = self.get_process_tree(index)
-        for process in processes:
-            process.suspend()
+        suspend_processes(processes)
         shutil.copytree(self.get_directory(index), self.directory / f"saved-{index}")
         for process in processes:
             process.resume()

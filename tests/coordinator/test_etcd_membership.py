@@ -13,7 +13,7 @@ from layerpool.security.credentials import issue_credentials
 from layerpool.store.etcd import EtcdStore
 from layerpool.store.etcd_client import EtcdClient, EtcdError
 from layerpool.store.interface import StoreUnavailableError
-from tests.coordinator.cluster import RecordingWriter, wait_until
+from tests.coordinator.cluster import RecordingWriter, suspend_processes, wait_until
 
 ALL_NAMES = ["c0", "c1", "c2"]
 
@@ -115,8 +115,7 @@ async def test_frozen_leader_neither_blocks_nor_falsely_renews_leases(cluster):
     assert await store_at_leader.renew_lease(lease_id)
 
     followers = [process for index in others for process in cluster.get_process_tree(index)]
-    for process in followers:
-        process.suspend()
+    suspend_processes(followers)
     with pytest.raises(StoreUnavailableError):
         await store_at_leader.renew_lease(lease_id)
     for process in followers:
