@@ -167,6 +167,9 @@ class FakeBackend:
             token_ids = [*script, END_TOKEN_ID]
             stream.append(token_ids[index % len(token_ids)])
 
+    async def wait_for_silent_workers(self):
+        pass
+
     def select_pipeline(self, api_key_id, unsaved_key_ids=(), prompt_token_count=0):
         if self.refusal:
             raise self.refusal

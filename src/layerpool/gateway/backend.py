@@ -53,6 +53,9 @@ class TokenStream(Protocol):
 
 
 class PoolBackend(Protocol):
+    async def wait_for_silent_workers(self) -> None:
+        """Call this before `select_pipeline`, so that a brief freeze causes no refusal."""
+
     def select_pipeline(
         self, api_key_id: str, unsaved_key_ids: Sequence[str] = (), prompt_token_count: int = 0
     ) -> int:

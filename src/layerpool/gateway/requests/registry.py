@@ -135,6 +135,7 @@ class GenerationRegistry:
             records = await reservations.enter_async_context(
                 self.token_budgets.reserve_tokens(key, records)
             )
+            await self._backend.wait_for_silent_workers()
             self._check_model()
             records = await self._reserve_and_save(records, key, reservations)
             self._check_model()
@@ -145,6 +146,7 @@ class GenerationRegistry:
         """Raise the 429 or 503 with which any new request of `key` would be refused now."""
         with self._count_rejection():
             await self.token_budgets.check_limit(key)
+            await self._backend.wait_for_silent_workers()
             self._backend.select_pipeline(key.id, self._unsaved_key_ids)
 
     async def find_generation(

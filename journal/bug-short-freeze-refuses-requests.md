@@ -1,0 +1,17 @@
+# A freeze of 0.95 s caused 503s
+
+**Found by** an independent tester (a model) of the workers' data path.
+
+**Symptom and cause.** If the pool needs a worker, its heartbeats time out after 0.7 s, so that requests are refused
+within 1 s of a lasting fault. A freeze of up to 1 s must refuse none.
+
+**Fix.** The timeout stays. A request that arrives within 0.85 s after it waits for the rest of that time, and is
+admitted if the worker returns. A closed connection is refused at once, as before.
+
+**Rejected on paper.** A timeout of 1 s: heartbeats, ticks and reports add 0.4 s of uncertainty, so it breaks one
+promise or the other.
+
+**Cost.** After a lasting freeze, `/health` fails and admission ends as early as before, but the first 503s reach
+their clients up to 0.85 s later.
+
+**Test.** `tests/simulation/test_silent_workers.py::test_only_a_long_freeze_of_a_needed_worker_causes_refusals`.
