@@ -10,6 +10,8 @@ from layerpool.leader.term import Phase, Term
 from layerpool.protocol.messages import Fence, LiveSequences, Revocation
 
 NEW_LOG_COPY_DELAY_S = 1.0
+MAX_UPDATE_INTERVAL_S = 10.0
+"""A worker that gets no message from its leader frees cache by itself."""
 MAX_PAST_FENCE_COUNT = 8
 """A worker that has missed more revocations discards its cache."""
 
@@ -21,6 +23,7 @@ class SequenceStateSender:
         self.needs_update = True  # `LiveSequences` is sent even if it has not changed
         self._term = term
         self._sent_state: object = None
+        self._sent_s = 0.0
         self._lagging_members: list[Member] = []  # lacked the epoch of the last `LiveSequences`
         self._past_fences: deque[Fence] = deque(maxlen=MAX_PAST_FENCE_COUNT)
 
@@ -64,12 +67,17 @@ class SequenceStateSender:
         live_ids, max_lengths = scheduler.get_live_sequence_ids(), scheduler.get_max_lengths()
         freed_count = scheduler.next_sequence_id - len(live_ids)
         prompt_lengths = scheduler.update_prompt_lengths(now_s)
-        state = (freed_count, max_lengths, prompt_lengths)
+        pinned_ids = frozenset(
+            k for k, e in scheduler.prefixes.finished.items() if e.reader_lengths
+        )
+        state = (freed_count, max_lengths, prompt_lengths, pinned_ids)
+        self.needs_update |= now_s - self._sent_s > MAX_UPDATE_INTERVAL_S
         epoch, members = term.epochs.live_plans[-1].epoch, term.members.connected.values()
         self.needs_update |= any(member.sent_epoch == epoch for member in self._lagging_members)
         if self.needs_update or state != self._sent_state:
             self._lagging_members = [member for member in members if member.sent_epoch != epoch]
             self.needs_update, self.freed_count, self._sent_state = False, freed_count, state
+            self._sent_s = now_s
             message = LiveSequences(
                 term.create_stamp(),
                 sorted(live_ids),
@@ -77,6 +85,7 @@ class SequenceStateSender:
                 max_lengths,
                 prompt_lengths,
                 scheduler.next_microbatch_id,
+                pinned_ids,
             )
             for name in term.members.connected:
                 term.port.send_to_worker(name, message)

@@ -17,6 +17,8 @@ from layerpool.transport.frame_reader import FrameReader
 from layerpool.transport.frames import PREFIX, Buffer, ProtocolError, decode_header, encode_frame
 from layerpool.transport.link import Link
 
+MIN_FREEZE_DURATION_S = 3.0
+"""After such a freeze of this process, a peer has half of the timeout to show that it is alive."""
 KEEP_ALIVE_INTERVAL_S = 1.0
 MAX_SILENT_INTERVAL_COUNT = 6
 MAX_SEND_BUFFER_BYTES = 128 * 2**20
@@ -49,6 +51,7 @@ class Connection:
         self._has_sent = False
         self._pacing_rate = MAX_PACING_BYTES_PER_S
         self._silent_interval_count = 0
+        self._has_frozen = False  # this process, in the last interval
         self._schedule_keep_alive()
 
     @property
@@ -141,12 +144,17 @@ class Connection:
 
     def _schedule_keep_alive(self) -> None:
         loop = asyncio.get_running_loop()
+        self._scheduled_s = loop.time()
         self._timer = loop.call_later(KEEP_ALIVE_INTERVAL_S, self._send_keep_alive)
 
     def _send_keep_alive(self) -> None:
-        self._silent_interval_count = (
-            1 if self._reader.has_received else self._silent_interval_count + 1
-        )
+        # What is read right after a freeze may be as old as the freeze.
+        is_peer_alive = self._reader.has_received and not self._has_frozen
+        self._silent_interval_count = 1 if is_peer_alive else self._silent_interval_count + 1
+        elapsed_s = asyncio.get_running_loop().time() - self._scheduled_s
+        self._has_frozen = elapsed_s > MIN_FREEZE_DURATION_S
+        if self._has_frozen:
+            self._silent_interval_count = MAX_SILENT_INTERVAL_COUNT // 2
         self._reader.has_received = False
         if self.is_closed or self._silent_interval_count > MAX_SILENT_INTERVAL_COUNT:
             self.close()

@@ -296,6 +296,27 @@ class WorkerNode:
             self.sequence_log = SequenceLogReplica()
             self._port.handle_assignment(is_new_revocation=True)
 
+    def expire_entries(self, keeps_running: bool) -> bool:
+        """Free entries without the leader's consent, and return whether there were any.
+
+        With `keeps_running`, the replicas of running sequences and of their prefixes stay.
+        """
+        message = self._live_sequences
+        expired_ids = set(self.cache.indexes)
+        if keeps_running:
+            expired_ids &= message.max_lengths.keys() - message.pinned_ids if message else set()
+        if self.jobs or not (expired_ids or self.caches.prompts.indexes):
+            return False
+        self._live_sequence_ids -= expired_ids
+        self.cache.release_sequences(sorted(expired_ids))
+        self._queue.clear()
+        self._blocked_ids.clear()
+        self.caches.clear_prompts()
+        if not keeps_running:
+            self.sequence_log = SequenceLogReplica()
+        self._port.handle_assignment(is_new_revocation=True)
+        return True
+
     # Weights.
 
     @property

@@ -32,6 +32,7 @@ from layerpool.transport.connection import CONNECTION_ERRORS, Connection, PeerRe
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.frames import ProtocolError
 from layerpool.transport.tasks import TaskSet
+from layerpool.worker.cache_expiry import CacheExpiry
 from layerpool.worker.follower_reports import FollowerSchedule
 from layerpool.worker.host import Host
 from layerpool.worker.node import LeaderMessage
@@ -79,6 +80,7 @@ class Worker:
         self._expected_model_digest = expected_model_digest
         self._known_answer = ""
         self._port = 0
+        self._cache_expiry = CacheExpiry()
         self._addresses = dict.fromkeys(settings.coordinator_addresses)
         self._signed_peer_list = b""
         try:
@@ -259,6 +261,7 @@ class Worker:
 
     def _handle_message(self, connection: Connection, message: Message) -> None:
         if isinstance(message, LeaderMessage):
+            self._cache_expiry.record_leader_message()
             self._get_runtime().node.handle_leader_message(message)
         elif isinstance(message, CoordinatorList):
             self._update_revoked_certificates(connection.peer.name, message.revoked_certificates)
@@ -306,6 +309,8 @@ class Worker:
             heartbeat_count += 1
             report: Message = OriginReport(self._weight_server.sent_bytes)
             if self._runtime:
+                leader_connection = self._connections.get(self._get_leader_incarnation())
+                self._cache_expiry.check_timeouts(self._runtime.node, leader_connection)
                 self._send_to_leader(self._runtime.create_report(is_for_leader=True))
             if heartbeat_count % HEARTBEATS_PER_FOLLOWER_REPORT == 0:
                 if self._runtime:

@@ -121,6 +121,10 @@ class CacheSet:
         for sequence_id in self.prompts.indexes:
             self.prompts.truncate_extent(sequence_id, lengths[sequence_id])
 
+    def clear_prompts(self) -> None:
+        self.demand = PromptDemand()
+        self.prompts.release_sequences(sorted(self.prompts.indexes))
+
     def truncate_sequences(self, trusted: Iterable[TrustedCache]) -> None:
         trusted = list(trusted)
         self.demand = PromptDemand()
