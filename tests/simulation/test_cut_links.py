@@ -1,9 +1,11 @@
 """Cut links between workers stop a pool only if no order of stages avoids them."""
 
 import itertools
+import math
 
 import pytest
 
+from layerpool.leader.members import Exclusion
 from tests.simulation import test_planned_moves
 
 start_pool = test_planned_moves.start_pool
@@ -91,3 +93,15 @@ def test_partition_whose_sides_are_both_needed_moves_no_layer(start_pool):
     pool.network.unblock_pairs(pairs)
     pool.wait_until(lambda: client.is_done, 40)
     assert list_owners(pool) == owners
+
+
+def test_untested_links_of_an_excluded_worker_do_not_delay_refusals(start_pool):
+    pool = start_pool([3.1] * 3)
+    name, *peers = (worker.name for worker in pool.workers)
+    cut_links(pool, [name], peers)
+    members = pool.leaders[0].controller.members
+    members.exclude_node(math.inf, name, Exclusion.ISOLATED, "no connection")  # never retested
+    complete_request(pool, 30)
+    pool.machines[peers[0]].process.set_frozen(True)
+    pool.run_for(1)
+    assert not pool.coordinators[0].service.is_admitting()

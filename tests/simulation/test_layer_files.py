@@ -21,8 +21,8 @@ def test_coordinator_supplies_the_layers_whose_files_remain(start_pool):
     assert "weights_missing" in [warning.cause for warning in pool.get_status().warnings]
 
 
-def test_hanging_model_directory_delays_no_request(start_pool):
+def test_hanging_model_directory_delays_no_request(start_pool, monkeypatch):
     pool = start_pool([3.1] * 2)
-    pool.model.has_weights, pool.model.list_missing_layers = False, lambda: sleep(60) or []
+    monkeypatch.setattr(type(pool.model), "has_weights", property(lambda _: sleep(60) or True))
     pool.run_for(10)
     complete_request(pool, 5)

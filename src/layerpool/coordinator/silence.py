@@ -79,9 +79,10 @@ class SilenceFilter:
             return bool(session and session.last_report_s > min_time_s)
 
         self._detect_freeze()
+        deadline_s = self._freeze_end_s + WORKER_RECONNECT_S
         await _poll_until(
             lambda: (
-                not self._has_frozen_recently()
+                get_time_s() >= deadline_s
                 or (is_ready() and all(map(has_reported, self._responsive_names)))
             )
         )

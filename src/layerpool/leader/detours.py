@@ -42,6 +42,7 @@ class DetourPolicy:
         self._start_link_test = start_link_test
         self._failures: dict[Link, LinkFailure] = {}
         self._owners: tuple[str, ...] = ()
+        self._candidate_count = 0
         self._shortage_start_s = math.inf
 
     def record_test(self, now_s: float, test: PeerTest) -> None:
@@ -59,11 +60,14 @@ class DetourPolicy:
             self._validate_cut_links(now_s)
         candidates = members.list_candidate_owners()
         reachable = [member for member in candidates if not members.is_isolated(member.name)]
+        has_lost_node = len(candidates) < self._candidate_count
+        self._candidate_count = len(candidates)
         if reachable == candidates or members.can_hold_model(reachable):
             self.test, self._shortage_start_s = None, math.inf
             self._expire_failures(now_s)
             return
-        self._shortage_start_s = min(self._shortage_start_s, now_s)
+        # After a heartbeat timeout, no time is left by which refusals could be delayed.
+        self._shortage_start_s = -math.inf if has_lost_node else min(self._shortage_start_s, now_s)
         if self.test is None:
             self._owners = self._find_owners(_get_memory_bytes(candidates), self._failures)
             if not self._owners:
