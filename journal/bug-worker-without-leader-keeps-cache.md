@@ -15,6 +15,6 @@ a freeze, a connection ignores the buffered data as a sign of life, and has half
 **Failed attempt.** Only shortening the timeout after a freeze: the buffered data restarted it.
 
 **Cost and limits.** An idle leader sends `LiveSequences` every 10 s. After an outage of over 30 s, prompts in progress are
-computed again. A block that was about to expire when its leader vanished stays up to 50 s longer.
+computed again. Unused blocks expire after 545 s instead of 600, which leaves time for the worker's timeout.
 
 **Tests.** `tests/simulation/test_cache_expiry.py`, and seed 2175 among the regression seeds.

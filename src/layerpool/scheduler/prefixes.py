@@ -18,8 +18,11 @@ from layerpool.protocol.block_hashes import extend_block_hashes
 from layerpool.protocol.messages import Prefix, TrustedCache
 from layerpool.scheduler.sequences import Sequence
 
-RETENTION_S = 600.0
-"""An extent that no request has used for this long is evicted. docs/api.md states it."""
+RETENTION_S = 545.0
+"""An extent that no request has used for this long is evicted.
+
+With the timeout of a worker that loses its leader, this is within the 10 minutes of docs/api.md.
+"""
 MAX_WAIT_RATIO = 4
 """A request waits for another's prompt if it shares 1 / this of what that has yet to compute."""
 HIT_RATIO_TOKEN_COUNT = 50_000  # the prompt tokens over which `hit_ratio` is averaged
