@@ -11,3 +11,7 @@
 **Cost.** A commit and a read for each batch of admissions, in pools with several coordinators. A gateway notices the first other one up to 1 s after that starts.
 
 **Tests.** `test_burst_on_several_gateways_fills_the_queue_exactly` in `tests/gateway/test_queue_limits.py`.
+
+**A bug in the first fix.** A killed gateway's counts stayed until its lease expired. Seed 801 then gave two false 429s, 11 s after a
+kill. A refusal now needs counts that were published after the request arrived, which delays it by about 0.2 s, and counts that
+stay unchanged for 3 s are ignored. `test_slots_of_a_failed_gateway_refuse_no_request` shows it.

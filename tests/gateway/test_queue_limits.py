@@ -162,3 +162,15 @@ async def test_burst_on_several_gateways_fills_the_queue_exactly(
                 for entry in (await gateway.store.get_prefix(QUEUE_PREFIX)).values()
             ):
                 await asyncio.sleep(0.02)
+
+
+async def test_slots_of_a_failed_gateway_refuse_no_request(start_gateway, session):
+    first, second = gateways = [await start_gateway() for _ in range(2)]
+    await wait_until(lambda: all(x.api_keys.usage.gateways.other_day_indexes for x in gateways))
+    for gateway in (first, second):
+        gateway.backend.queue_limit, gateway.backend.token_limit = POOL_LIMIT, 0
+        for _ in range(KEY_LIMIT):
+            body = {"input": "a", "background": True}
+            async with session.post(f"{gateway.url}/v1/responses", json=body) as response:
+                assert response.status == 200
+        gateway.store.is_down = True  # its counts stay until its lease expires

@@ -124,6 +124,7 @@ async def measure_resumed_usage(gateway, store, stream_count, is_concurrent):
         request_ids = await interrupt_streams(session, gateway, stream_count, max_tokens=70)
         bodies = await asyncio.gather(*map(resume_stream, request_ids))
     assert len(bodies) >= 6 and all("[DONE]" in body and '"error"' not in body for body in bodies)
+    await gateway.stop()  # saves the usage
     [row] = await ApiKeys(store).list_keys()
     generated_count = sum(len(stream.token_ids) for stream in gateway.backend.streams)
     assert row["today_token_count"] == 3 * len(bodies) + generated_count

@@ -146,3 +146,16 @@ async def test_damaged_usage_file_is_reported(start_gateway, session, tmp_path, 
     gateway = await start_gateway(data_directory=tmp_path)
     await read_json(session.post(f"{gateway.url}/v1/completions", json=BODY))
     assert USAGE_FILE_NAME in caplog.text
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only an answer's last token waits for its save"
+)
+async def test_unfinished_stream_counts_after_the_loss_of_its_gateway(
+    gateway, store, session, api_key
+):
+    response, _ = await start_stream(session, gateway, 0)
+    gateway.store.is_down, gateway.backend.token_limit = True, 1
+    await response.content.readuntil(b"data: ")
+    response.close()
+    assert (await read_final_usage(store, api_key, gateway))["completion_token_count"] == 1

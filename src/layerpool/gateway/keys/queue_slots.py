@@ -2,7 +2,8 @@
 
 The leaders' reports arrive too late for a burst. A gateway therefore publishes a claim, reads the
 other gateways' counts, and admits what fits beside all of them. If claims compete for the last
-slots, the gateway with the higher store key withdraws its own.
+slots, the gateway with the higher store key withdraws its own. Only counts that were published
+after a request arrived can refuse it, so those of a failed gateway never do.
 """
 
 from __future__ import annotations
@@ -25,8 +26,8 @@ from layerpool.store.interface import Store, StoreUnavailableError
 QUEUE_PREFIX = "queue-slots/v1/"
 PUBLICATION_INTERVAL_S = 0.2
 RETRY_INTERVAL_S = 0.03
-FULL_QUEUE_TIMEOUT_S = 0.3  # exceeds the time in which another gateway publishes a free slot
-CLAIM_TIMEOUT_S = 3.0  # for the claims of a gateway that has failed
+STALE_COUNTS_TIMEOUT_S = 3.0  # a gateway that has not published for this long has failed
+CLAIM_TIMEOUT_S = 5.0
 
 
 class _StoredCounts(msgspec.Struct, frozen=True):
@@ -34,6 +35,7 @@ class _StoredCounts(msgspec.Struct, frozen=True):
 
     admitted_counts: dict[str, int] = {}
     claimed_counts: dict[str, int] = {}
+    sequence_number: int = 0  # rises each `PUBLICATION_INTERVAL_S` while there are counts
 
 
 @dataclass(eq=False)
@@ -42,7 +44,8 @@ class _Admission:
     choice_count: int
     is_claimed: bool = False
     is_admitted: bool = False
-    is_queue_full: bool = False  # even without the other gateways' claims
+    is_refused: bool = False
+    first_read_s: float | None = None
     refusal: str = ""
 
 
@@ -72,11 +75,13 @@ class QueueSlots:
         self._gateways = gateways
         self._get_queue_limit = get_queue_limit
         self._is_waiting = is_waiting
+        self._sequence_number = 0
         self._document = SharedDocument(store, QUEUE_PREFIX, _StoredCounts(), self._count_requests)
         self._exchange = SharedCall(self._exchange_claims)
         self._admissions: dict[_Admission, None] = {}  # oldest first
         self._started_key_ids: dict[str, str] = {}  # by request id
         self._others: dict[str, _StoredCounts] = {}  # empty unless an admission is undecided
+        self._last_changes: dict[str, tuple[_StoredCounts, float]] = {}  # with the time of the read
 
     @contextlib.asynccontextmanager
     async def reserve_slots(self, key_id: str, request_ids: list[str]) -> AsyncIterator[None]:
@@ -94,6 +99,7 @@ class QueueSlots:
     async def publish_forever(self) -> None:
         while True:
             await asyncio.sleep(PUBLICATION_INTERVAL_S)
+            self._sequence_number += 1
             await self.publish_counts()
 
     async def publish_counts(self) -> None:
@@ -103,13 +109,11 @@ class QueueSlots:
                 await self._document.publish_document()
 
     async def _wait_for_slots(self, admission: _Admission) -> None:
-        refused_s = None
         while not admission.is_admitted:
             await self._exchange.run_function()
             if not admission.is_admitted:
-                refused_s = refused_s or get_time_s()
-                timeout_s = FULL_QUEUE_TIMEOUT_S if admission.is_queue_full else CLAIM_TIMEOUT_S
-                if get_time_s() - refused_s > timeout_s:
+                waited_s = get_time_s() - (admission.first_read_s or get_time_s())
+                if admission.is_refused or waited_s > CLAIM_TIMEOUT_S:
                     raise PoolOverloadedError(admission.refusal)
                 await asyncio.sleep(RETRY_INTERVAL_S)
 
@@ -120,15 +124,34 @@ class QueueSlots:
         for admission in pending:
             admission.is_claimed = admission in claims
         await self._document.publish_document()
-        self._others = await self._document.read_other_documents()
+        await self._read_other_counts()
         for admission in self._select_admissions(claims, self._others):
             admission.is_admitted = True
         pending = [admission for admission in pending if not admission.is_admitted]
-        counts, limit = self._sum_counts(()), self._get_queue_limit()
+        counts, limit, now_s = self._sum_counts(()), self._get_queue_limit(), get_time_s()
+        confirmed_s = min(
+            (self._last_changes[name][1] for name, x in self._others.items() if x.admitted_counts),
+            default=now_s,
+        )
         for admission in pending:
-            admission.is_queue_full = not self._check_slots(admission, counts, limit)
+            admission.first_read_s = admission.first_read_s or now_s
+            is_full = not self._check_slots(admission, counts, limit)
+            admission.is_refused = is_full and confirmed_s > admission.first_read_s
         if not pending:
             self._others = {}
+
+    async def _read_other_counts(self) -> None:
+        documents = await self._document.read_other_documents()
+        now_s, previous = get_time_s(), self._last_changes
+        self._last_changes = {
+            name: previous[name] if name in previous and previous[name][0] == x else (x, now_s)
+            for name, x in documents.items()
+        }
+        self._others = {
+            name: document
+            for name, (document, changed_s) in self._last_changes.items()
+            if now_s - changed_s < STALE_COUNTS_TIMEOUT_S
+        }
 
     def _select_admissions(
         self, admissions: Iterable[_Admission], claim_keys: Iterable[str]
@@ -173,4 +196,5 @@ class QueueSlots:
             if admission.is_admitted or admission.is_claimed:
                 counts = admitted_counts if admission.is_admitted else claimed_counts
                 counts[admission.key_id] += admission.choice_count
-        return _StoredCounts(dict(admitted_counts), dict(claimed_counts))
+        sequence_number = self._sequence_number if admitted_counts or claimed_counts else 0
+        return _StoredCounts(dict(admitted_counts), dict(claimed_counts), sequence_number)

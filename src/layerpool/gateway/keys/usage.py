@@ -311,6 +311,12 @@ class UsageCounters:
         if len(batch) > 1 and sum(map(len, puts.values())) > MAX_BATCH_BYTES:
             await self._try_save_batch(batch[: len(batch) // 2])
             return
+        is_unchanged = all(entry and entry.value == puts[name] for name, entry in entries.items())
+        if is_unchanged and all(update.state == "ended" for update in updates):
+            for request in batch:  # another read of a finished request needs no commit
+                request.change_count = 0
+                self._dequeue_request(request)
+            return
         revisions = {name: entry.revision if entry else 0 for name, entry in entries.items()}
         snapshots = [_Snapshot(request) for request in batch]
         revision = None
