@@ -1,0 +1,45 @@
+"""A render in a small pool whose memory forces second copies onto the throttled node."""
+
+import pytest
+from msgspec.structs import replace
+
+from layerpool.simulation.sweep import cases
+from layerpool.testbed.reports.ceiling import Ceiling
+from layerpool.testbed.scenario import LengthDistribution, Node
+from tests.simulation.test_throughput import LOAD, MODEL, create_scenario, run_until
+
+
+class SlowRecoveryError(Exception):
+    pass
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=SlowRecoveryError,
+    reason="the cache entries of second copies use the throttled node's CPU quota",
+)
+def test_throughput_of_three_full_nodes_returns_after_a_slowdown():
+    scenario = replace(
+        create_scenario(),
+        model=replace(
+            MODEL,
+            layer_count=12,
+            layer_weight_bytes=1_750_000_000,
+            max_context_tokens=8192,
+            batch_cost_ms=2.909,
+            token_cost_ms=0.1355,
+            context_cost_ms=0.0195,
+        ),
+        nodes=(Node("a", 10.036, 0.81), Node("b", 13.382, 0.97), Node("c", 6.691, 0.54)),
+        load=replace(
+            LOAD,
+            prompt_tokens=LengthDistribution(293, 0.9, 6000),
+            output_tokens=LengthDistribution(526, 0.7, 2000),
+        ),
+    )
+    result = cases.CaseResult(name="c")
+    with run_until(scenario, cases.HEALTHY_DURATION_S) as run:
+        case = cases.create_case(scenario, "render", ("c",))
+        cases.run_case(run, Ceiling(scenario), case, True, result)
+    if result.is_missed:
+        raise SlowRecoveryError(result)
