@@ -135,9 +135,6 @@ async def test_damaged_store_neither_starts_nor_backs_up(local, tmp_path, damage
             pass
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="SQLite takes a damaged frame for the WAL's end"
-)
 async def test_damaged_wal_loses_no_write_silently(local, tmp_path):
     crashed = LocalNode(tmp_path / "crashed")
     async with local.open_node() as node:

@@ -20,6 +20,7 @@ from typing import Any, TypeVar
 from layerpool.errors import LayerpoolError
 from layerpool.store.capacity import MEASUREMENT_INTERVAL_S, StoreCapacity
 from layerpool.store.interface import Entry, Page, StoreUnavailableError
+from layerpool.store.revision_file import REVISION_FILE_SUFFIX, RevisionFile
 from layerpool.store.validation import (
     EMPTY_MAPPING,
     get_prefix_end,
@@ -85,7 +86,7 @@ class _Lease:
 
 
 class SqliteStore:
-    """Implements `Store`. Concurrent commits share one transaction and one fsync.
+    """Implements `Store`. Concurrent commits share one transaction and its fsyncs.
 
     The file is locked for the lifetime of the object. Leases end when it is opened again.
     """
@@ -93,6 +94,7 @@ class SqliteStore:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._connection = _open_database(path)
+        self._revision_file = RevisionFile(path)
         self._file_status = path.stat()
         self._next_error_log_s = 0.0
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
@@ -150,6 +152,9 @@ class SqliteStore:
             query = "SELECT key, value, revision, checksum FROM entries"
             for row in self._connection.execute(query):
                 _check_row(*row)
+            query = "SELECT coalesce(max(revision), 0) FROM entries"
+            if self._connection.execute(query).fetchone()[0] > _read_revision(self._connection):
+                raise sqlite3.DatabaseError(f"its revision counter is too low; {_RESTORE_REMEDY}")
 
         await self._run_without_timeout(check_database, "is corrupt")
 
@@ -223,8 +228,15 @@ class SqliteStore:
         self._is_closed = True
         if self._flush_task is not None:
             await self._flush_task
-        await asyncio.wrap_future(self._executor.submit(self._connection.close))
+        await asyncio.wrap_future(self._executor.submit(self._close_files))
         self._executor.shutdown()
+
+    def _close_files(self) -> None:
+        self._connection.close()
+        with contextlib.suppress(OSError):
+            self._revision_file.close()
+            if not _add_suffix(self._path, "-wal").exists():  # the main file has every commit
+                self._revision_file.path.unlink()
 
     async def _run_without_timeout(self, function: Callable[[], T], failure: str) -> T:
         try:
@@ -303,7 +315,9 @@ class SqliteStore:
                     )
                     for operation in writes:
                         operation.result = operation.function()
-        except sqlite3.Error as error:
+                if revision := max((operation.result or 0 for operation in writes), default=0):
+                    self._revision_file.write_revision(revision)
+        except (sqlite3.Error, OSError) as error:
             is_committed = False
             for operation in writes:
                 operation.error = error
@@ -354,7 +368,7 @@ def copy_database_files(path: Path, target_path: Path) -> None:
 
     Until the WAL restarts with another header, it has each page that changes in the main file.
     """
-    wal_path, target_wal_path = (p.with_name(f"{p.name}-wal") for p in (path, target_path))
+    wal_path = _add_suffix(path, "-wal")
 
     def read_version() -> bytes | int:
         with contextlib.suppress(FileNotFoundError), wal_path.open("rb") as file:
@@ -364,7 +378,8 @@ def copy_database_files(path: Path, target_path: Path) -> None:
     for _ in range(MAX_COPY_ATTEMPT_COUNT):
         delete_database(target_path)
         version = read_version()
-        for source, target in ((path, target_path), (wal_path, target_wal_path)):
+        for suffix in (REVISION_FILE_SUFFIX, "", "-wal"):  # the revision must not exceed the WAL's
+            source, target = _add_suffix(path, suffix), _add_suffix(target_path, suffix)
             if source.exists():
                 target.touch(mode=0o600)
                 shutil.copyfile(source, target)
@@ -375,8 +390,29 @@ def copy_database_files(path: Path, target_path: Path) -> None:
 
 def delete_database(path: Path) -> None:
     """Delete the logs first: SQLite would replay them into a later file of that name."""
-    for suffix in ("-wal", "-shm", "-journal", ""):
-        path.with_name(path.name + suffix).unlink(missing_ok=True)
+    for suffix in (REVISION_FILE_SUFFIX, "-wal", "-shm", "-journal", ""):
+        _add_suffix(path, suffix).unlink(missing_ok=True)
+
+
+def _add_suffix(path: Path, suffix: str) -> Path:
+    return path.with_name(path.name + suffix)
+
+
+def _read_revision(connection: sqlite3.Connection) -> int:
+    match connection.execute("SELECT revision FROM counters").fetchall():
+        case [(int(revision),)]:
+            return revision
+    raise sqlite3.DatabaseError(f"its revision counter is invalid; {_RESTORE_REMEDY}")
+
+
+def _check_acknowledged_revision(connection: sqlite3.Connection, path: Path) -> None:
+    revision, expected_revision = _read_revision(connection), RevisionFile(path).read_revision()
+    if revision < expected_revision:
+        raise sqlite3.DatabaseError(
+            f"it has lost commits {revision + 1} to {expected_revision}, because its WAL is "
+            f"damaged or missing; {_RESTORE_REMEDY}; or, to continue without those commits, which "
+            f"may include revocations, delete *.sqlite{REVISION_FILE_SUFFIX} in the data directory"
+        )
 
 
 def _compute_checksum(key: bytes, value: bytes, revision: int) -> int:
@@ -397,6 +433,8 @@ def _check_structure(connection: sqlite3.Connection) -> None:
 
 
 def _describe_error(error: Exception) -> str:
+    if isinstance(error, UnicodeDecodeError):  # SQLite's message quotes the damaged text
+        return f"malformed database schema; {_RESTORE_REMEDY}"
     remedy = _REMEDIES.get(getattr(error, "sqlite_errorcode", 0) & 0xFF)
     return f"{error}; {remedy}" if remedy else str(error)
 
@@ -426,8 +464,9 @@ def _open_database(path: Path) -> sqlite3.Connection:
             connection.executescript(_MIGRATION_FROM_VERSION_1)
         elif version != SCHEMA_VERSION:
             raise sqlite3.DatabaseError(f"schema version is {version}; expected {SCHEMA_VERSION}")
+        _check_acknowledged_revision(connection, path)
         connection.execute("DELETE FROM entries WHERE lease_id != 0")
-    except sqlite3.Error as error:
+    except (sqlite3.Error, OSError, UnicodeDecodeError) as error:
         if connection is not None:
             connection.close()
         raise LayerpoolError(f"cannot open store {path}: {_describe_error(error)}") from error
