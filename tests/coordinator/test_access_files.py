@@ -24,6 +24,15 @@ def fail_write(*arguments, write_document=process.write_document):
 process.write_document = fail_write
 main()
 """
+EXIT_DURING_JOIN = """
+import os, sys
+from layerpool.cli.main import main
+from layerpool.coordinator import process
+
+if "--join" in sys.argv:
+    process.prepare_pool_model = lambda *arguments: os._exit(42)
+main()
+"""
 
 
 async def test_failed_write_of_the_policy_is_repeated_without_the_store(tmp_path, monkeypatch):
@@ -64,4 +73,18 @@ def test_joined_coordinator_replaces_a_lost_admin_key(tmp_path, tiny_model_path)
         pool.wait_for_log("c1", "Serving at")
         pool.wait_for_status(pool.read_access("c1")["admin_key"], lambda status: True)
     for path in tmp_path.glob("c?/etcd"):  # each holds 128 MB of preallocated logs
+        shutil.rmtree(path, ignore_errors=True)
+
+
+def test_interrupted_join_creates_no_keys(tmp_path, tiny_model_path):
+    with CommandPool(tmp_path, (sys.executable, "-c", EXIT_DURING_JOIN)) as pool:
+        pool.start_coordinator(0, tiny_model_path, "--replicated")
+        pool.wait_for_log("c0", "Serving at")
+        options = ("--join", pool.read_access()["coordinator_token"])
+        pool.start_coordinator(1, tiny_model_path, *options)
+        assert pool.processes["c1"].wait(120) == 42
+        pool.start_coordinator(1, tiny_model_path)
+        pool.wait_for_log("c1", "Serving at")
+        assert pool.read_access("c1")["admin_key"] is None
+    for path in tmp_path.glob("c?/etcd"):
         shutil.rmtree(path, ignore_errors=True)

@@ -90,3 +90,25 @@ async def test_sqlite_refuses_requests_before_its_disk_is_full(tmp_path, monkeyp
         store.reserve_space(1000)
         await store.commit(deletes=KEYS)
         store.reserve_space(len(VALUE))
+
+
+async def test_copy_batches_small_values_and_splits_a_failed_batch(cluster, monkeypatch):
+    await cluster.create_pool(1)
+    client = MeasuringClient(cluster)
+    store = EtcdStore(client, "test")
+    small_keys = [f"small/{index:04}" for index in range(1000)]
+    for start in range(0, len(small_keys), 100):
+        await store.commit(dict.fromkeys(small_keys[start : start + 100], b"1"))
+    for key in KEYS:
+        await store.commit({key: VALUE})
+    batch_sizes = []
+
+    async def read_few_large_values(keys, revision, read_keys=store._read_keys):
+        batch_sizes.append(len(keys))
+        if len({*keys} & {*KEYS}) > 4:
+            raise StoreUnavailableError("timeout")
+        return await read_keys(keys, revision)
+
+    monkeypatch.setattr(store, "_read_keys", read_few_large_values)
+    assert [key async for page in store.read_pages() for key in page] == small_keys + KEYS
+    assert len(batch_sizes) < 60

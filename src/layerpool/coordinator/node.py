@@ -68,7 +68,6 @@ class CoordinatorNode:
     store: SqliteStore | EtcdStore
     policies: PolicyCache
     member: EtcdMember | None
-    is_joining: bool  # this is its first start in an existing pool, so it creates no API keys
     rollback_detector: RollbackDetector
 
 
@@ -133,7 +132,6 @@ async def open_node(
             store,
             policies,
             member,
-            state.is_joining,
             rollback_detector,
         )
 
@@ -164,9 +162,6 @@ async def open_node(
             await register_node()
             if member is not None:
                 await member.wait_until_voting()
-        if state.is_joining:
-            state.is_joining = False
-            write_document(data_directory / STATE_FILE_NAME, state)
         tasks = [maintain_node(), credentials.renew_forever(), _monitor_disk(data_directory)]
         if isinstance(store, EtcdStore):
             tasks.append(store.measure_capacity_forever())

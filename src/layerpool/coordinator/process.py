@@ -12,6 +12,8 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
+import msgspec
+
 from layerpool.coordinator.access import format_current_token
 from layerpool.coordinator.address_change import wait_for_address_change
 from layerpool.coordinator.config import CoordinatorConfig
@@ -29,7 +31,12 @@ from layerpool.coordinator.node import (
     retry_until_available,
 )
 from layerpool.coordinator.service import Coordinator
-from layerpool.coordinator.state import ACCESS_FILE_NAME, AccessFile, read_access_file
+from layerpool.coordinator.state import (
+    ACCESS_FILE_NAME,
+    STATE_FILE_NAME,
+    AccessFile,
+    read_access_file,
+)
 from layerpool.desktop.discovery import announce_coordinator
 from layerpool.desktop.disk import describe_disk_error
 from layerpool.desktop.operating_system import (
@@ -176,7 +183,7 @@ async def _maintain_access_file(
     path = Path(config.data_directory) / ACCESS_FILE_NAME
     saved = read_access_file(path.parent)
     api_key, admin_key = (saved.api_key, saved.admin_key) if saved else (None, None)
-    if saved is None and not node.is_joining:
+    if saved is None and not node.state.is_joining:
         api_key = await retry_until_available(lambda: api_keys.create_key("default"))
         admin_key = await retry_until_available(lambda: api_keys.create_key("admin", is_admin=True))
     url = get_api_url(config, node.address.host)
@@ -186,9 +193,13 @@ async def _maintain_access_file(
             raise LayerpoolError(f"coordinator {node.credentials.identity.name} is revoked")
         tokens = _format_token(node, "worker"), _format_token(node, "coordinator")
         access = AccessFile(url, api_key, admin_key, *tokens)
-        if access != saved:
+        if access != saved or node.state.is_joining:
             try:
                 await asyncio.to_thread(write_document, path, access)
+                if node.state.is_joining:  # from now on, a missing access.json requests new keys
+                    state = msgspec.structs.replace(node.state, is_joining=False)
+                    await asyncio.to_thread(write_document, path.with_name(STATE_FILE_NAME), state)
+                    node.state.is_joining = False
             except OSError as error:
                 if not has_write_failed:
                     logger.error("cannot write %s", describe_disk_error(error, path))

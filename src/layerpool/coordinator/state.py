@@ -33,7 +33,7 @@ class CoordinatorState(Document):
     is_creator: bool = msgspec.field(name="is_founder")
     identity: PeerIdentity | None = None  # None between a restore and the first start
     local_address: Address | None = None  # for commands on this machine
-    is_joining: bool = False  # has enrolled, but has not yet finished a start
+    is_joining: bool = False  # has enrolled, but has not yet written access.json
 
 
 class AccessFile(Document):

@@ -138,15 +138,29 @@ class Connections:
                     is_tls = await _peek_first_byte(connection) == TLS_HANDSHAKE_BYTE
                     if is_tls:
                         await self._handshakes.wait_for_turn()
-                    transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
-                        lambda: protocol, connection, ssl=self._ssl_context if is_tls else None
-                    )
+                    ssl_context = self._ssl_context if is_tls else None
+                    transport = await _create_transport(connection, protocol, ssl_context)
                     close_connection = transport.abort
                     await is_authenticated.wait()
         finally:
             self._anonymous.pop(protocol, None)
             if not is_authenticated.is_set():
                 close_connection()
+
+
+async def _create_transport(
+    connection: socket.socket, protocol: asyncio.Protocol, ssl_context: ssl.SSLContext | None
+) -> asyncio.Transport:
+    try:
+        transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
+            lambda: protocol, connection, ssl=ssl_context
+        )
+    except asyncio.CancelledError:
+        # uvloop closes the transport without notifying `protocol`, whose handler may be running.
+        if isinstance(protocol, web.RequestHandler) and protocol.transport is not None:
+            protocol.connection_lost(None)
+        raise
+    return transport
 
 
 async def _peek_first_byte(connection: socket.socket) -> bytes:

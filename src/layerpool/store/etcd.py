@@ -36,7 +36,9 @@ READ_BATCH_KEY_COUNT = 64
 # etcd can neither limit a response's bytes nor report a value's size.
 READ_BATCH_BYTES = 2**22  # as estimated from the previous responses
 INITIAL_VALUE_BYTES = 2**20
-COPY_BATCH_KEY_COUNT = 4
+MIN_COPY_BATCH_KEY_COUNT = 4
+MAX_COPY_BATCH_KEY_COUNT = 32
+COPY_ESTIMATE_DECAY = 0.9  # of a value's estimated size, per batch
 MIN_KEY_PAGE_ENTRY_COUNT = 32  # etcd loads the values of such a page too
 MAX_KEY_PAGE_COUNT = 512  # for each page, etcd visits all remaining keys
 MAX_COPY_PASS_COUNT = 30
@@ -111,11 +113,9 @@ class EtcdStore:
                     copied = {key: copied[key] for key in copied if key in current}
                 keys = [key for key in current if copied.get(key) != current[key]]
                 keys.sort(key=current.__getitem__)
-                for start in range(0, len(keys), COPY_BATCH_KEY_COUNT):
-                    batch = keys[start : start + COPY_BATCH_KEY_COUNT]
-                    entries = await self._read_keys(batch, revision)
-                    yield {key: entries[key].value for key in batch}
-                    copied.update({key: current[key] for key in batch})
+                async for page in self._read_value_pages(keys, revision):
+                    yield page
+                    copied.update({key: current[key] for key in page})
                 return
         raise StoreUnavailableError(f"etcd was compacted {MAX_COPY_PASS_COUNT} times in one copy")
 
@@ -244,6 +244,24 @@ class EtcdStore:
         return self._decode_entries(
             [i for r in results for i in r["response_range"].get("kvs", [])]
         )
+
+    async def _read_value_pages(self, keys: list[str], revision: int) -> AsyncIterator[Page]:
+        """Size each batch by the previous values. A failed one may have been too large."""
+        start, key_count, value_bytes = 0, MIN_COPY_BATCH_KEY_COUNT, INITIAL_VALUE_BYTES
+        while batch := keys[start : start + key_count]:
+            try:
+                entries = await self._read_keys(batch, revision)
+            except StoreUnavailableError:
+                if key_count == MIN_COPY_BATCH_KEY_COUNT:
+                    raise
+                key_count, value_bytes = MIN_COPY_BATCH_KEY_COUNT, READ_BATCH_BYTES
+                continue
+            yield {key: entries[key].value for key in batch}
+            start += len(batch)
+            sizes = [len(entry.value) for entry in entries.values()]
+            value_bytes = max(int(COPY_ESTIMATE_DECAY * value_bytes), *sizes, 1)
+            key_count = max(READ_BATCH_BYTES // value_bytes, MIN_COPY_BATCH_KEY_COUNT)
+            key_count = min(key_count, MAX_COPY_BATCH_KEY_COUNT)
 
     async def _list_revisions(self) -> tuple[dict[str, int], int]:
         """Return the revision of each key without a lease, and that of the store."""
