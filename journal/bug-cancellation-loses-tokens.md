@@ -19,7 +19,7 @@ tokens: the cancellation would have to generate up to it, and would need workers
 
 **Cost.** Up to ten reads and writes a second for each background response with a reader, batched, and limited
 to 100,000 values a second on one gateway. Its deltas wait for up to 0.1 s and one commit, and longer at that
-limit. A cancellation waits up to 2 s for the leader. Neither was measured under load.
+limit. A cancellation waits up to 2 s for the leader. `bug-background-saves-pause-streams.md` has measurements.
 
 **Still open.** A gateway without the store sends tokens, and another one takes a cancellation after the
 leader has lost those tokens or while it cannot be reached. Nothing that the second gateway can read holds

@@ -52,8 +52,7 @@ async def _collect_response(generation: Generation, is_waiting: bool) -> JsonObj
         body = builder.create_response("cancelled" if is_cancelled else builder.status)
     else:
         failure = generation.failure
-        token_count = max(generation.sent_token_count, generation.bypassed_token_count)
-        builder = await _read_output(generation, is_waiting, token_count)
+        builder = await _read_output(generation, is_waiting, generation.visible_token_count)
         body = builder.create_response("failed" if failure else "in_progress")
         if failure:
             body["error"] = {"code": failure.code, "message": failure.message}
@@ -152,10 +151,11 @@ class ResponsesApi:
         record = generation.record
         if record.response_details is None or record.response_details.messages is None:
             raise ParameterError(name, f"the conversation of {response_id} was not stored", code)
-        if record.is_background and not (generation.outcome or generation.is_complete):
-            state = "has failed" if generation.failure else "is still in progress"
-            raise ParameterError(name, f"{response_id} {state}")
         with self._registry.attach_reader(generation):
+            await generation.find_stop_string()
+            if record.is_background and not (generation.outcome or generation.is_complete):
+                state = "has failed" if generation.failure else "is still in progress"
+                raise ParameterError(name, f"{response_id} {state}")
             if record.is_background:  # a later cancellation must not shorten this answer
                 await self._registry.background.decide_outcome(generation)
             elif not generation.is_complete:  # a refused request must not compute the rest
@@ -200,6 +200,7 @@ class ResponsesApi:
         self, request: web.Request, generation: Generation, is_waiting: bool
     ) -> web.StreamResponse:
         with self._registry.attach_reader(generation):
+            await generation.find_stop_string()
             if generation.record.is_background and (generation.is_complete or generation.is_ending):
                 await self._registry.background.decide_outcome(generation)
             elif generation.record.is_background:

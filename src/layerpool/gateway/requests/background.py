@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import math
 
 from layerpool.environment import get_time_s
 from layerpool.gateway.http import ApiError, ParameterError
@@ -19,7 +18,7 @@ from layerpool.store.interface import StoreUnavailableError
 
 RETRY_INTERVAL_S = 0.5
 LEADER_TIMEOUT_S = 2.0  # for its answer to a cancellation
-MIN_SAVE_INTERVAL_S = 0.1  # of one response
+MIN_SAVE_INTERVAL_S, MAX_SAVE_INTERVAL_S = 0.1, 1.5  # of one response; they override the rate
 MAX_SAVED_VALUES_PER_S = 100_000  # tokens and log probabilities of all responses: about 0.6 MB/s
 SAVE_OVERHEAD_VALUE_COUNT = 50
 # The timeout of a save counts intervals, so that a suspension of the process does not expire it.
@@ -32,7 +31,6 @@ class BackgroundResponses:
         self._metrics = metrics
         self._stall_timeout_s = stall_timeout_s
         self._save_tasks: dict[Generation, asyncio.Task[None]] = {}
-        self._next_save_s = -math.inf
 
     async def save_tokens(self, generation: Generation, token_count: int) -> bool:
         """Store the first `token_count` tokens and any failure. Returns False after a timeout."""
@@ -89,6 +87,7 @@ class BackgroundResponses:
             if not generation.is_complete:
                 progress = await self._requests.load_checkpoint(request_id)
                 generation.restore_checkpoint(progress)
+                await generation.find_stop_string()
                 sent_revision = progress.sent_revision
             proposal = generation.propose_outcome()
             if proposal.is_cancelled and len(proposal.token_ids) < generation.sent_token_count:
@@ -129,12 +128,13 @@ class BackgroundResponses:
             del self._save_tasks[generation]
 
     async def _wait_for_rate_limit(self, generation: Generation) -> None:
+        """Each response has an equal share of the rate, so large saves delay no small one."""
         unsaved_count = len(generation.token_ids) - generation.saved_token_count
         value_count = max(unsaved_count, 0) * generation.record.request.values_per_token
         duration_s = (SAVE_OVERHEAD_VALUE_COUNT + value_count) / MAX_SAVED_VALUES_PER_S
-        start_s = max(get_time_s(), self._next_save_s)
-        self._next_save_s = start_s + duration_s
-        generation.sent_save_s = max(start_s, generation.sent_save_s + MIN_SAVE_INTERVAL_S)
+        interval_s = max(duration_s * len(self._save_tasks), MIN_SAVE_INTERVAL_S)
+        interval_s = min(interval_s, MAX_SAVE_INTERVAL_S)
+        generation.sent_save_s = max(get_time_s(), generation.sent_save_s + interval_s)
         await asyncio.sleep(generation.sent_save_s - get_time_s())
 
     async def _try_save(self, generation: Generation) -> bool:

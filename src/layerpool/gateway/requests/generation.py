@@ -119,6 +119,13 @@ class Generation:
         return self.failure not in (None, self.saved_failure)
 
     @property
+    def visible_token_count(self) -> int:
+        """The tokens that a client may see without a further write to the store."""
+        if self.record.is_background and self.outcome is None:
+            return min(max(self.sent_token_count, self.bypassed_token_count), len(self.token_ids))
+        return len(self.token_ids)
+
+    @property
     def is_running(self) -> bool:
         return self._stream is not None or self._slot_task is not None
 
@@ -237,6 +244,13 @@ class Generation:
         if checkpoint.failure and checkpoint.failure.token_count >= len(self.token_ids):
             self._failure = self.saved_failure = checkpoint.failure
 
+    async def find_stop_string(self) -> None:
+        """Search all restored tokens, so that `is_complete` is exact."""
+        while self._scan_stop_strings(MAX_SCAN_TOKEN_COUNT) < len(self._token_ids):
+            if self._final_token_count is not None:
+                break
+            await self._wait_for_loop_time(MAX_SCAN_TOKEN_COUNT)
+
     def add_prompt_usage(self, is_admission: bool) -> None:
         """A resume repeats the totals, which the admitting gateway may have failed to save."""
         self._has_prompt_usage = True
@@ -300,12 +314,12 @@ class Generation:
 
     def fail(self, error: ApiError) -> None:
         """End every reader with `error`, after the tokens that exist."""
-        self.error = error
+        self.error, was_running = error, self.is_running
         self.stop()
         if self.record.is_background and error.status == 503:
             # Several gateways may run it. The one that stores the failure counts it.
             self._failure = Failure(error.code, str(error), len(self.token_ids))
-        else:
+        elif was_running:
             self._metrics.record_stream_error(error.code)
 
     def apply_outcome(self, outcome: Outcome) -> None:

@@ -15,8 +15,9 @@ from collections.abc import Callable
 import msgspec
 
 from layerpool.environment import get_random
+from layerpool.gateway.keys.shared_call import SharedCall
 from layerpool.gateway.requests.batch_writer import MAX_COMMIT_OPERATIONS, read_entries
-from layerpool.store.interface import Store, StoreUnavailableError
+from layerpool.store.interface import Entry, Store, StoreUnavailableError
 from layerpool.store.validation import CommitTooLargeError
 
 FORMAT_VERSION = 1
@@ -61,6 +62,8 @@ class RecentTokens:
     def __init__(self, store: Store) -> None:
         self._store = store
         self._read: asyncio.Task[list[dict[str, msgspec.Raw]] | StoreUnavailableError] | None = None
+        self._removed_ids: set[str] = set()  # for the next run of `_removal`
+        self._removal = SharedCall(self._remove_queued_runs)
 
     async def load_runs(self, request_id: str) -> list[RecentRun]:
         """Return at most one run for each gateway process that has served the request.
@@ -79,15 +82,9 @@ class RecentTokens:
 
     async def remove_runs(self, request_ids: set[str]) -> None:
         """Remove the requests from the values of all gateway processes, running or not."""
-        has_conflict = bool(request_ids)
-        while has_conflict:
-            has_conflict = False
-            for key, entry in (await self._store.get_prefix(RECENT_TOKENS_PREFIX)).items():
-                runs = _decode_runs(entry.value)
-                other_runs = {k: run for k, run in runs.items() if k not in request_ids}
-                if len(other_runs) < len(runs):
-                    puts = {key: msgspec.msgpack.encode(other_runs)}
-                    has_conflict |= not await self._store.commit(puts, [], {key: entry.revision})
+        if request_ids:
+            self._removed_ids |= request_ids
+            await self._removal.run_function()  # separate rewrites of one value would conflict
 
     async def save_forever(
         self,
@@ -117,6 +114,17 @@ class RecentTokens:
                     await self._store.commit({}, unused_keys[:MAX_COMMIT_OPERATIONS])
                     for key in unused_keys[:MAX_COMMIT_OPERATIONS]:
                         del saved_groups[key]
+
+    async def _remove_queued_runs(self) -> None:
+        request_ids, self._removed_ids = self._removed_ids, set()
+        entry: Entry | None
+        for key, entry in (await self._store.get_prefix(RECENT_TOKENS_PREFIX)).items():
+            while entry and (runs := _decode_runs(entry.value)).keys() & request_ids:
+                other_runs = {k: run for k, run in runs.items() if k not in request_ids}
+                puts = {key: msgspec.msgpack.encode(other_runs)}
+                if await self._store.commit(puts, [], {key: entry.revision}):
+                    break
+                entry = await self._store.get(key)
 
     async def _save_group(
         self, key: str, runs: dict[str, RecentRun], list_deletion_keys: Callable[[str], list[str]]

@@ -205,7 +205,9 @@ class GenerationRegistry:
 
     def check_resume(self, choices: list[Generation], cursors: list[int]) -> None:
         """Raise a 503 instead of a silent stream, so that a proxy tries another gateway."""
-        has_tokens = any(len(x.token_ids) > i + 1 for x, i in zip(choices, cursors, strict=True))
+        has_tokens = any(
+            x.visible_token_count > i + 1 for x, i in zip(choices, cursors, strict=True)
+        )
         has_ended = all(choice.is_complete or choice.error for choice in choices)
         is_reachable = self._backend.is_admitting() or not self._backend.is_leader_unreachable()
         if not (has_tokens or has_ended or is_reachable):
@@ -352,9 +354,10 @@ class GenerationRegistry:
         else:
             return
         generation.is_deleted = True
-        generation.stop()
+        generation.poll_stream()
         if not generation.is_complete:
             generation.fail(RequestNotFoundError(request_id))
+        generation.stop()
 
     def _check_model(self) -> None:
         if (error := self._model_change_error) is not None:
