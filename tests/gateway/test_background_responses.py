@@ -49,9 +49,10 @@ async def test_isolated_gateway_refuses_a_resume_with_only_unsaved_tokens(
     monkeypatch.setattr(gateway.backend, "is_admitting", lambda: False)
     monkeypatch.setattr(gateway.backend, "is_leader_unreachable", lambda: True)
     url = f"{gateway.url}/v1/responses/{response.id}?stream=true&starting_after="
-    for cursor, expected_status in ((10, 200), (23, 503)):
-        async with session.get(f"{url}{cursor}") as resumed:
-            assert resumed.status == expected_status
+    async with session.get(f"{url}10") as resumed:
+        await read_deltas(resumed, 20)
+    async with session.get(f"{url}23") as resumed:
+        assert resumed.status == 503
 
 
 @pytest.mark.parametrize("action", ["cancellation", "poll", "next_turn"])

@@ -384,6 +384,8 @@ class Generation:
                 await stream.wait_for_tokens(start)
                 self.poll_stream()
             token_ids = self.token_ids[start : start + MAX_BATCH_VALUE_COUNT // token_cost]
+            if self.record.is_background and start < self.visible_token_count:
+                del token_ids[self.visible_token_count - start :]  # these must wait for a save
             if not token_ids:
                 if not is_waiting:
                     if self.outcome is not None:
