@@ -78,6 +78,7 @@ class Pool:
         self.needs_recovery = True
         self.cutovers = []
         self.replay_count = self.replay_token_count = 0
+        self.paused_count = 0  # of the streams, which wait for their replay
         self.now_s = self.round_trip_s = 0.0
         self.decision = None
         self.transfer_factor = 1e6
@@ -158,7 +159,7 @@ class Pool:
             {name: tuple(map(Holding, held, held.values())) for name, held in pinned.items()},
             self.token_count,
             self.desired_token_count,
-            stream_count,
+            stream_count - self.paused_count,
             True,
             self.routes.prompt,
             computed_token_count=self.token_count

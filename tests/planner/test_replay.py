@@ -68,6 +68,16 @@ def test_plans_suit_the_replay_until_it_has_ended(pool):
     assert pool.run(100).predict_rate() > 1.3 * rate
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-slow-replay.md")
+def test_the_planned_load_follows_the_streams_that_have_resumed(pool):
+    remove_holders(pool, 10)
+    pool.replay_token_count, pool.paused_count = 100_000, pool.stream_count
+    run_until_recovered(pool)
+    initial_ratio = pool.run(1).planner._snapshot.model.load.prompt_ratio
+    pool.paused_count = pool.stream_count // 4
+    assert pool.run(20).planner._snapshot.model.load.prompt_ratio < initial_ratio / 2
+
+
 def test_nodes_that_join_during_a_long_replay_speed_it_up(pool):
     end_layer = remove_holders(pool, 10)
     pool.replay_token_count = 2_000_000

@@ -111,5 +111,9 @@ def test_a_drain_ends_in_the_time_of_its_transfers(disk_mb_s):
         while node.owned_layers:
             assert end_s < deadline_s
             run.advance_to(end_s := end_s + 1)
+        run.advance_to(end_s + 60)
         measurements = collect_measurements(list(run.load.iterate_records(run.start_s)), math.inf)
-        assert measurements.select_gaps(0, end_s).max() <= cases.MAX_RENDER_PAUSE_S
+        assert measurements.select_gaps(0, end_s + 60).max() <= cases.MAX_RENDER_PAUSE_S
+        ceiling_rate = Ceiling(scenario).compute_tokens_per_s({"a": 0.0}, run.stream_count)
+        tokens_per_s = measurements.count_tokens(end_s + 20, end_s + 60) / 40
+        assert tokens_per_s / ceiling_rate >= cases.RECOVERY_RATIO
