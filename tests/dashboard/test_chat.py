@@ -166,3 +166,16 @@ async def test_empty_answer_returns_the_question_with_a_note(chat, backend):
     await send_message(chat, "Hello", "")
     await expect(chat.get_by_label("Message")).to_have_value("Hello")
     assert await chat.locator("#chat-error").text_content() == "The model's answer was empty."
+
+
+async def test_reload_resumes_the_answer_of_a_key_with_a_daily_limit(page, gateway, store, backend):  # noqa: F811
+    await sign_in(page, gateway.url, await ApiKeys(store).create_key("a", max_tokens_per_day=1000))
+    backend.token_limit = 4
+    await send_message(page, "Hello", "")
+    await expect(page.locator(".assistant p")).to_have_text("An a")
+    # A real reload may abort the requests that the handler of this event sends.
+    await page.evaluate("dispatchEvent(new PageTransitionEvent('pagehide'))")
+    await wait_until(lambda: backend.streams[0].is_closed)
+    await page.reload()
+    backend.token_limit = 100
+    await expect(page.locator(".assistant p")).to_have_text("An answer.")

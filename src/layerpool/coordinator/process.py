@@ -155,6 +155,7 @@ async def _serve_model(
         https,
         pool_settings.stall_timeout_s,
         model_changed=model_changed,
+        node_name=settings.name,
         advertised_host=node.address.host,
         data_directory=Path(config.data_directory),
         get_worker_token=lambda: _format_token(node, "worker"),

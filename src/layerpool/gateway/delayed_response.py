@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any
 
 from aiohttp import web
@@ -32,14 +32,19 @@ _TIMEOUT_HEADERS = ("X-Stainless-Read-Timeout", "X-Stainless-Timeout")
 
 
 async def send_json_when_ready(
-    request: web.Request, request_id: str, body: Coroutine[Any, Any, object]
+    request: web.Request,
+    request_id: str,
+    body: Coroutine[Any, Any, object],
+    handle_unsent_id: Callable[[], None] | None = None,
 ) -> web.StreamResponse:
-    headers = {"X-Request-Id": request_id}
+    """Calls `handle_unsent_id` if an error or a disconnection precedes the `request_id` header."""
+    headers, is_id_sent = {"X-Request-Id": request_id}, False
     silence_s = _get_max_silence_s(request)
     task = asyncio.create_task(body)
     try:
         await asyncio.wait([task], timeout=silence_s)
         pieces = split_json(task.result()) if task.done() else []
+        is_id_sent = True
         content = pieces[0] if len(pieces) == 1 and isinstance(pieces[0], bytes) else None
         if content is not None and len(content) <= MAX_WRITE_BYTES:
             return web.Response(body=content, headers=headers, content_type="application/json")
@@ -70,6 +75,8 @@ async def send_json_when_ready(
         raise
     finally:
         task.cancel()
+        if handle_unsent_id and not is_id_sent:
+            handle_unsent_id()
 
 
 async def _write_data(request: web.Request, response: web.StreamResponse, data: bytes) -> None:

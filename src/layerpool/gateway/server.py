@@ -61,6 +61,7 @@ async def serve_gateway(
     *,
     retention_s: float = DEFAULT_RETENTION_S,
     model_changed: asyncio.Event | None = None,
+    node_name: str = "",
     advertised_host: str | None = None,
     data_directory: Path | None = None,
     get_worker_token: Callable[[], str | None] = lambda: None,
@@ -71,6 +72,7 @@ async def serve_gateway(
     metrics = Metrics(model_name)
     requests = RequestStore(store)
     api_keys.usage.gateways.address = Address(advertised_host or address.host, address.port)
+    api_keys.usage.gateways.node_name = node_name
     usage_path = data_directory / USAGE_FILE_NAME if data_directory else None
     usage_file = UsageFile(usage_path, api_keys.usage)
     usage_file.restore_usage()

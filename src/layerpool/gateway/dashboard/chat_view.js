@@ -46,10 +46,10 @@ export class ChatView {
     this.#render();
   }
 
-  /** Saves the text, and removes it from the page. */
-  close() {
+  /** Saves the text, and removes it from the page. With `mayResume`, a reload continues the answer. */
+  close(mayResume) {
     this.#saveText();
-    this.#stopAnswer();
+    this.#stopAnswer(mayResume);
     clearInterval(this.#timer);
     document.onvisibilitychange = null;
     getElement("chat-form").reset();
@@ -140,12 +140,14 @@ export class ChatView {
     this.#saveText();
   }
 
-  #stopAnswer() {
+  #stopAnswer(mayResume = false) {
     if (!this.#stream) return;
     this.#stream.stopController.abort();
     const { streamId } = this.#stream.answer.cursor;
     // After a failure, the answer's reserved tokens are released when it expires.
-    if (streamId) this.#api.fetchResponse("POST", `v1/streams/${streamId}/release`).catch(() => {});
+    if (streamId && !mayResume) {
+      this.#api.fetchResponse("POST", `v1/streams/${streamId}/release`).catch(() => {});
+    }
     this.#endAnswer(this.#stream.answer, "Stopped.");
   }
 

@@ -30,15 +30,15 @@ function openSession(credentials) {
     new Api(credentials.key), credentials.isAdmin, () => signOut(INVALID_KEY_MESSAGE));
 }
 
-function closeSession() {
-  session?.close();
+function closeSession({ mayResume }) {
+  session?.close(mayResume);
   session = null;
   getElement("sign-out").hidden = true;
 }
 
 /** Only a new document has an empty undo history, which holds the key and all typed text. */
 function signOut(message) {
-  closeSession();
+  closeSession({ mayResume: false });
   sessionStorage.clear(); // the key and the chat's text
   const signedOutIds = [...listSignedOutIds(), sessionId].slice(-MAX_SIGNED_OUT_COUNT);
   localStorage.setItem(SIGNED_OUT_NAME, JSON.stringify(signedOutIds));
@@ -70,7 +70,7 @@ getElement("sign-in").onsubmit = (event) => {
 };
 getElement("sign-out").onclick = () => signOut("");
 // A page in the back-forward cache would miss a sign-out on a later page of the same tab.
-window.onpagehide = closeSession;
+window.onpagehide = () => closeSession({ mayResume: true });
 window.onpageshow = ({ persisted }) => {
   if (persisted) location.reload();
 };

@@ -54,12 +54,12 @@ export class Session {
   }
 
   /** Stops polling, and removes the pool's data and all input from the page. */
-  close() {
+  close(mayResume = false) {
     this.#isClosed = true;
     window.onhashchange = window.onresize = null;
     clearInterval(this.#keysTimer);
     this.#api.close();
-    this.#chatView.close();
+    this.#chatView.close(mayResume);
     getElement("key-form").reset();
     getElement("node-filter").value = "";
     getElement("attention-filter").checked = false;

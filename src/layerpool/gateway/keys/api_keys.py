@@ -27,6 +27,7 @@ KEY_PREFIX = "keys/"
 NAME_CLAIM_PREFIX = "key-names/v1/"
 MAX_LABEL_LENGTH = 128
 REFRESH_INTERVAL_S = 2.0
+LIMIT_PROPAGATION_TIME_S = REFRESH_INTERVAL_S + 1.0  # a refresh, and the commit that follows it
 GATEWAY_REFRESH_INTERVAL_S = 1.0
 MIN_REFRESH_INTERVAL_S = 0.1  # bounds the store reads that unknown keys cause
 
@@ -68,6 +69,10 @@ def _list_names(keys: Iterable[ApiKey]) -> set[str]:
     return {_normalize_name(key.name) for key in keys if not key.is_revoked}
 
 
+def _list_limit_names(key: ApiKey) -> set[str]:
+    return {x for x in ("max_concurrent_requests", "max_tokens_per_day") if getattr(key, x)}
+
+
 def _create_not_found_error(key_id: str) -> ApiError:
     return ApiError(404, "key_not_found", f"no API key has the id {key_id[:100]!r}")
 
@@ -106,7 +111,10 @@ class ApiKeys:
         return secret
 
     async def update_key(self, key_id: str, changes: dict[str, Any]) -> KeySettings:
-        """Validate and apply `changes`, which holds any fields of `KeySettings`."""
+        """Validate and apply `changes`, which holds any fields of `KeySettings`.
+
+        After adding a limit, wait for the other gateways to store the key's running requests.
+        """
         while True:
             keys, revisions = await self._read_keys()
             if (key := keys.pop(key_id, None)) is None:
@@ -120,6 +128,9 @@ class ApiKeys:
             updated = msgspec.structs.replace(key, **msgspec.structs.asdict(settings))
             if await self._try_write_key(updated, revisions[key_id], is_renamed):
                 await self._refresh_keys()
+                has_new_limit = _list_limit_names(updated) - _list_limit_names(key)
+                if has_new_limit and self.usage.gateways.other_day_indexes:
+                    await asyncio.sleep(LIMIT_PROPAGATION_TIME_S)
                 return settings
 
     async def revoke_key(self, key_id: str) -> None:
@@ -254,3 +265,4 @@ class ApiKeys:
         self._last_refresh_s = get_time_s()
         self._keys, _ = await self._read_keys()
         self.usage.reserve_running_requests()
+        self.concurrency.publish_new_limits()

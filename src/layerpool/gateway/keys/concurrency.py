@@ -137,6 +137,11 @@ class ConcurrencyCounter:
             with contextlib.suppress(StoreUnavailableError):
                 await self._document.publish_document()
 
+    def publish_new_limits(self) -> None:
+        """Publish the requests that began before their keys had a limit."""
+        for key_id in self._reference_counts:
+            self._schedule_publication(key_id)
+
     def _schedule_publication(self, key_id: str) -> None:
         if self.is_limited(key_id):
             self._has_changed.set()

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 from collections.abc import Callable
 from functools import cached_property
+from zlib import crc32
 
 import msgspec
 
@@ -26,9 +27,14 @@ def _get_address(gateway_id: str) -> str:
     return gateway_id.partition("@")[2]
 
 
+def _get_name_hash(gateway_id: str) -> str:
+    return gateway_id.partition("@")[0].partition("/")[2]
+
+
 class GatewayDirectory:
     def __init__(self, store: Store, get_local_day_index: Callable[[], int]) -> None:
         self.address: Address | None = None  # of the HTTP listener; set before `local_id` is read
+        self.node_name = ""  # of the coordinator; set before `local_id` is read
         self.other_day_indexes: dict[str, int] = {}  # by the id of each gateway with a lease
         self._document = SharedDocument(
             store,
@@ -40,7 +46,8 @@ class GatewayDirectory:
     @cached_property
     def local_id(self) -> str:
         suffix = f"@{self.address.host}:{self.address.port}" if self.address else ""
-        return get_random().randbytes(4).hex() + suffix
+        name_hash = f"/{crc32(self.node_name.encode()):x}" if self.node_name else ""
+        return get_random().randbytes(4).hex() + name_hash + suffix
 
     async def publish_gateway(self) -> None:
         await self._document.publish_document()
@@ -63,6 +70,8 @@ class GatewayDirectory:
         address = _get_address(gateway_id)
         if not address or address in map(_get_address, live_ids):
             return True
+        if (name_hash := _get_name_hash(gateway_id)) and name_hash in map(_get_name_hash, live_ids):
+            return True  # its coordinator has restarted with another address
         host, _, port = address.rpartition(":")
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_S):

@@ -31,11 +31,13 @@ from layerpool.gateway.keys.usage_store import (
     get_daily_prefix,
 )
 from layerpool.gateway.requests.request_store import RequestRecord
+from layerpool.store.interface import StoreUnavailableError
 
 MAX_USAGE_RATIO = 3  # of a day's usage to the limit, if all interrupted requests resume
 MAX_RESERVATION_COUNT = 4096  # of one key: about 400 kB
 RELEASE_DELAY_S = 0.5  # exceeds the time in which another gateway saves a disconnection
 CLEANUP_INTERVAL_S = 60.0
+CONFLICT_TIMEOUT_S = 10.0  # on a slow link, every commit can conflict with a faster gateway's
 
 
 @dataclass(eq=False)
@@ -142,19 +144,30 @@ class TokenBudgets:
                 self._track_reservations(admission)
             raise
 
+    def release_tokens(self, records: list[RequestRecord]) -> None:
+        """End the reservations of requests that no client can resume."""
+        for request in (record.request for record in records):
+            self._usage.set_request_state(request.api_key_id, request.request_id, "ended")
+
     def _track_reservations(self, admission: _Admission) -> None:
         for record in admission.records:
             key_id, request_id = record.request.api_key_id, record.request.request_id
             self._usage.track_reservation(key_id, request_id)
-            if admission.is_abandoned:
-                self._usage.set_request_state(key_id, request_id, "ended")
+        if admission.is_abandoned:
+            self.release_tokens(admission.records)
 
     async def _reserve_batch(self, key_id: str) -> None:
         batch = list(self._pending.pop(key_id, ()))
         await self._usage.wait_for_key_save(key_id)
+        deadline_s = get_time_s() + CONFLICT_TIMEOUT_S
         while batch := [admission for admission in batch if not admission.is_abandoned]:
             if await self._try_reserve_batch(key_id, batch):
                 return
+            if get_time_s() > deadline_s:
+                raise StoreUnavailableError(
+                    f"the token reservation of {key_id} has conflicted with other commits for "
+                    f"{CONFLICT_TIMEOUT_S:g} s"
+                )
 
     async def _try_reserve_batch(self, key_id: str, batch: list[_Admission]) -> bool:
         # A save between these reads hides tokens, which fails the commit. In the opposite order

@@ -313,7 +313,9 @@ class CompletionsApi:
             if is_streamed:
                 return await self._send_stream(request, choices, [-1] * len(choices))
             completion = _collect_completion(choices)
-            return await send_json_when_ready(request, first_choice.request_id, completion)
+            records = [choice.record for choice in choices]
+            release = partial(self._registry.token_budgets.release_tokens, records)
+            return await send_json_when_ready(request, first_choice.request_id, completion, release)
 
     async def _resume_stream(self, request: web.Request) -> web.StreamResponse:
         first_choice = await self._registry.find_generation(

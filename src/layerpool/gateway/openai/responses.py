@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 from collections.abc import AsyncGenerator, AsyncIterator
+from functools import partial
 
 from aiohttp import web
 
@@ -206,7 +207,10 @@ class ResponsesApi:
             elif generation.record.is_background:
                 await self._registry.background.save_tokens(generation, len(generation.token_ids))
             body = _collect_response(generation, is_waiting)
-            return await send_json_when_ready(request, generation.request_id, body)
+            release = None
+            if is_waiting and request.method == "POST":
+                release = partial(self._registry.token_budgets.release_tokens, [generation.record])
+            return await send_json_when_ready(request, generation.request_id, body, release)
 
     async def _send_stream(
         self, request: web.Request, generation: Generation, cursor: int
