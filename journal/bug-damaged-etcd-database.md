@@ -21,7 +21,10 @@ revision is now checked only against its own request.
 etcd's own hash was rejected: it needs a running member for each copy, and equal compactions.
 
 **Limits.** A database that is damaged while its member runs is noticed only at a restart or rejoin.
-Records are compared, but not etcd's tables of leases and members.
+Records are compared, but not etcd's tables of leases and members. If the only newest log is on a
+full disk, the recovery waits for space or for `--lost-coordinator`. The expected failures are
+`test_running_member_returns_no_damaged_value` and
+`test_newest_log_on_a_full_disk_is_recovered_by_the_others`.
 
 **Cost.** Each start reads the database once, and each rejoin twice. The code depends on bbolt's format.
 

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from tests.coordinator.command_pool import CommandPool
+from tests.coordinator.command_pool import TIMEOUT_S, CommandPool
 
 
 @pytest.fixture
@@ -59,6 +59,62 @@ def test_worker_stops_an_image_that_no_coordinator_reaches(pool, tiny_model_path
     pool.start_worker("w0")
     pool.wait_for_log("c0", "this disk lacks the coordinators c1")
     pool.wait_until(lambda: get_key_status(pool, new_key) == 503)
+
+
+@pytest.mark.parametrize("witness_name", ["c1", "w0"])
+def test_image_stops_although_it_revokes_the_name_that_joined(pool, tiny_model_path, witness_name):
+    access, _ = create_pool_with_image(pool, tiny_model_path, "--replicated")
+    directory_option = ("--data-directory", pool.directory / "c0")
+    pool.run_command("token", "revoke-node", "c1", *directory_option)
+    pool.kill_nodes("c0", "c1")
+    for name in ("c1", "image"):
+        shutil.rmtree(pool.directory / name)
+    shutil.copytree(pool.directory / "c0", pool.directory / "image")
+    pool.start_coordinator(0, tiny_model_path)
+    pool.wait_until(lambda: get_key_status(pool, access["api_key"]) == 200)
+    output = pool.run_command("token", "create", "--coordinator", *directory_option)
+    token = next(word for word in output.split() if word.startswith("lpc"))
+    pool.start_coordinator(1, tiny_model_path, "--join", token)
+    pool.wait_for_log("c1", "Serving at")
+    new_key = pool.send_request("/admin/keys", access["admin_key"], {"name": "later"})["key"]
+    if witness_name == "w0":
+        pool.start_worker("w0", "--join", access["worker_token"])
+        pool.wait_until((pool.directory / "w0/signed-peer-list.v1.json").exists)
+        pool.kill_nodes("c1")
+    start_from_image(pool, tiny_model_path)
+    pool.wait_for_log("c0", "lacks the coordinators c1" if witness_name == "w0" else "and votes")
+    expected_status = 503 if witness_name == "w0" else 200
+    pool.wait_until(lambda: get_key_status(pool, new_key) == expected_status)
+
+
+async def test_worker_stops_an_image_from_before_an_existing_etcd(
+    cluster, tmp_path, tiny_model_path
+):
+    await cluster.create_pool(1)
+    etcd_options = (
+        *("--etcd-endpoints", cluster.get_url(0)),
+        *("--etcd-authority", cluster.get_directory(0) / "etcd-ca.pem"),
+        *("--etcd-certificate", cluster.get_directory(0) / "etcd.pem"),
+    )
+    (tmp_path / "pool").mkdir()
+    with CommandPool(tmp_path / "pool") as pool:
+        pool.start_coordinator(0, tiny_model_path)
+        pool.wait_for_log("c0", "Serving at")
+        pool.kill_nodes("c0")
+        shutil.copytree(pool.directory / "c0", pool.directory / "image")
+        pool.start_coordinator(0, tiny_model_path, *etcd_options)
+        pool.wait_for_log("c0", "Serving at")
+        access = pool.read_access()
+        new_key = pool.send_request("/admin/keys", access["admin_key"], {"name": "new"})["key"]
+        pool.start_worker("w0", "--join", access["worker_token"])
+        pool.wait_until((pool.directory / "w0/signed-peer-list.v1.json").exists)
+        start_from_image(pool, tiny_model_path)
+        assert pool.processes["c0"].wait(TIMEOUT_S) != 0
+        assert "pass --etcd-endpoints" in pool.read_log("c0")
+        pool.kill_nodes("w0")
+        pool.start_coordinator(0, tiny_model_path, *etcd_options)
+        pool.wait_until(lambda: get_key_status(pool, new_key) == 200)
+        assert (pool.directory / "c0/retained-store.sqlite").exists()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node shows that the disk is old")

@@ -1,5 +1,6 @@
 """Second faults during and after a recovery or a join, on real etcd members."""
 
+import asyncio
 import contextlib
 
 import pytest
@@ -7,7 +8,9 @@ import pytest
 from layerpool.coordinator.access import CreateToken, RevokeNode
 from layerpool.coordinator.backup import restore_backup, write_backup
 from layerpool.coordinator.commands import call_local_coordinator
+from layerpool.coordinator.etcd.member import CHECK_INTERVAL_S
 from layerpool.coordinator.etcd.process import find_etcd_binary
+from layerpool.errors import LayerpoolError
 from layerpool.security.rpc import CoordinatorUnavailableError
 from tests.coordinator.cluster import flip_database_bit, wait_until
 from tests.coordinator.test_etcd_version import write_script
@@ -153,15 +156,128 @@ async def test_coordinator_with_unreadable_disk_is_named_and_can_be_left_out(clu
     await cluster.wait_for_output(0, "voting\n")
 
 
-async def test_member_that_cannot_start_yields_to_an_equal_log(cluster, tmp_path, monkeypatch):
-    await cluster.create_pool(3)
-    await commit_on_all_members(cluster, {"key": b"value"})
-    cluster.kill_nodes(0, 1, 2)
+def start_node_without_space(cluster, index, tmp_path):
     error = '{"level": "fatal", "msg": "no space left on device"}'
     script = f"[ $# = 1 ] && exec {find_etcd_binary()} --version; echo '{error}' >&2"
     write_script(tmp_path / "etcd-stub", script)
-    with monkeypatch.context() as patch:
+    with pytest.MonkeyPatch.context() as patch:
         patch.setenv("LAYERPOOL_ETCD", str(tmp_path / "etcd-stub"))
+        cluster.start_node(index)
+
+
+async def test_member_that_cannot_start_yields_to_an_equal_log(cluster, tmp_path):
+    await cluster.create_pool(3)
+    await commit_on_all_members(cluster, {"key": b"value"})
+    cluster.kill_nodes(0, 1, 2)
+    start_node_without_space(cluster, 2, tmp_path)
+    await cluster.start_voters(0, 1)
+    assert (await cluster.store.get("key")).value == b"value"
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a log is recovered only on its disk")
+async def test_newest_log_on_a_full_disk_is_recovered_by_the_others(cluster, tmp_path):
+    await cluster.create_pool(3)
+    cluster.save_disk(0)
+    cluster.kill_nodes(1)
+    await cluster.store.commit({"key": b"value"})
+    cluster.kill_nodes(0, 2)
+    cluster.replace_disk(0, "old")
+    start_node_without_space(cluster, 2, tmp_path)
+    cluster.start_node(0)
+    cluster.start_node(1)
+    await cluster.wait_for_output(2, "no space left on device")
+    await asyncio.wait_for(cluster.wait_for_output(0, "voting\n"), 15)
+    assert (await cluster.store.get("key")).value == b"value"
+
+
+async def test_stalled_learner_does_not_block_another_join(cluster, tmp_path):
+    await cluster.create_pool(1)
+    with wrap_learner(tmp_path, f"touch {tmp_path}/started; exec sleep 600"):
+        cluster.start_node(1)
+    await wait_until((tmp_path / "started").exists)
+    cluster.kill_nodes(1)
+    first_process = cluster.get_process_tree(0)[0]
+    first_process.suspend()  # it would remove the learner of a coordinator that is down
+    (cluster.get_directory(1) / "etcd.discarded").touch()  # each start raises an OSError
+    cluster.start_node(1)
+    await cluster.wait_for_output(1, "the etcd member cannot start")
+    first_process.resume()
+    await cluster.start_voters(2)
+    assert await cluster.get_voter_names() == ["c0", "c2"]
+
+
+async def revoke_and_erase_node(cluster, index):
+    await call_local_coordinator(cluster.get_directory(0), RevokeNode(f"c{index}"), bool)
+    while f"c{index}" in await cluster.get_voter_names():
+        await asyncio.sleep(0.1)
+    cluster.kill_nodes(index)
+    cluster.replace_disk(index, "empty")
+
+
+async def replace_join_token(cluster):
+    request = CreateToken("coordinator", "later")
+    cluster.token = await call_local_coordinator(cluster.get_directory(0), request, str)
+
+
+async def test_learner_with_a_revoked_name_is_not_removed(cluster, tmp_path):
+    await cluster.create_pool(2)
+    await revoke_and_erase_node(cluster, 1)
+    await replace_join_token(cluster)
+    # The coordinator is suspended to delay its enrollment, as the check of a large store does.
+    with wrap_learner(tmp_path, f"mkdir {tmp_path}/suspended 2>/dev/null && kill -STOP $PPID"):
+        cluster.start_node(1)
+    await wait_until((tmp_path / "suspended").exists)
+    await asyncio.sleep(5 * CHECK_INTERVAL_S)
+    cluster.get_process_tree(1)[0].resume()
+    await cluster.wait_for_output(1, "voting\n")
+    assert "the learner was removed" not in cluster.read_log(1)
+
+
+async def test_recovery_includes_a_coordinator_that_an_old_policy_revokes(cluster):
+    await cluster.create_pool(3)
+    await revoke_and_erase_node(cluster, 2)
+    cluster.save_disk(0)
+    await replace_join_token(cluster)
+    await cluster.start_voters(2)
+    cluster.kill_nodes(1)
+    await cluster.store.commit({"key": b"on c0 and c2"})
+    cluster.kill_nodes(0, 2)
+    cluster.replace_disk(0, "old")
+    cluster.start_node(2)
+    await cluster.wait_for_output(2, "waiting for coordinators")
+    await cluster.start_voters(0, 1)
+    assert (await cluster.store.get("key")).value == b"on c0 and c2"
+
+
+async def test_source_that_cannot_commit_yields_to_an_equal_log(cluster, tmp_path, monkeypatch):
+    await cluster.create_pool(3)
+    await commit_on_all_members(cluster, {"key": b"value"})
+    cluster.kill_nodes(0, 1, 2)
+    # A directory in place of history.json makes the commit raise an OSError.
+    script = '[ $# = 1 ] || { path="$ETCD_DATA_DIR/history.json"; rm -f "$path"; mkdir "$path"; }'
+    write_script(tmp_path / "etcd-wrapper", f'{script}\nexec {find_etcd_binary()} "$@"')
+    with monkeypatch.context() as patch:
+        patch.setenv("LAYERPOOL_ETCD", str(tmp_path / "etcd-wrapper"))
         cluster.start_node(2)
+    await cluster.start_voters(0, 1)
+    assert (await cluster.store.get("key")).value == b"value"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a start verifies the database")
+async def test_running_member_returns_no_damaged_value(cluster):
+    await cluster.create_pool(1)
+    await commit_on_all_members(cluster, {"key": b"original"})
+    flip_database_bit(cluster.get_directory(0) / "etcd", b"original")
+    with contextlib.suppress(LayerpoolError):
+        assert (await cluster.store.get("key")).value == b"original"
+
+
+async def test_source_without_its_history_file_is_joined_by_the_others(cluster):
+    await cluster.create_pool(2)
+    cluster.kill_nodes(0, 1)
+    await cluster.start_voters(0, 1)  # changes etcd's cluster id
+    await commit_on_all_members(cluster, {"key": b"value"})
+    cluster.kill_nodes(0, 1)
+    (cluster.get_directory(1) / "etcd/history.json").unlink()
     await cluster.start_voters(0, 1)
     assert (await cluster.store.get("key")).value == b"value"

@@ -97,8 +97,8 @@ async def open_node(
         assert state.identity is not None
         policies = PolicyCache(data_directory / POLICY_FILE_NAME)
         credentials = issue_credentials(data_directory, state.authority, state.identity)
-        server = RpcServer(credentials, policies.is_revoked)
         peer_list = PeerList(config, address, credentials, policies, beacon, seed_addresses)
+        server = RpcServer(credentials, peer_list.is_revoked)
         rollback_detector = RollbackDetector(state, peer_list, beacon)
         if state.store_kind == "sqlite":
             await rollback_detector.check_sqlite_store(data_directory)

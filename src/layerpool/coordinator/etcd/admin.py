@@ -2,13 +2,10 @@
 
 from __future__ import annotations
 
-import asyncio
-
 from layerpool.coordinator.etcd.majority import Membership, Voter
 from layerpool.store.etcd_client import EtcdClient, EtcdError, Json
 
 REQUEST_TIMEOUT_S = 1.5
-LEARNER_RETRY_DELAY_S = 0.2
 
 
 class EtcdAdmin:
@@ -58,15 +55,3 @@ class EtcdAdmin:
         leader_url, path = urls.pop(leader_id), "maintenance/transfer-leadership"
         await self._client.post(leader_url, path, {"targetID": min(urls)}, REQUEST_TIMEOUT_S)
         return True
-
-    async def add_learner(self, url: str, peer_url: str) -> tuple[str, list[Json]]:
-        """Return its id and all members. Waits for any other learner: etcd allows only one."""
-        request = {"peerURLs": [peer_url], "isLearner": True}
-        while True:
-            try:
-                response = await self.change_member(url, "add", request)
-                return response["member"]["ID"], response["members"]
-            except EtcdError as error:
-                if "too many learner" not in str(error):
-                    raise
-            await asyncio.sleep(LEARNER_RETRY_DELAY_S)

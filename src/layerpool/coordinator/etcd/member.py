@@ -98,11 +98,13 @@ class EtcdMember:
         self._history: History | None = None  # of the etcd directory
         self._inspection = Inspection()  # of the data at the latest stop, until it is replaced
         self._stop_id: str | None = None
-        self._failure_count = 0
+        self._failure_count = 0  # excludes joins, which also fail if the cluster's source does
+        self._is_joining = False
         self._failure_times_s: dict[str, float] = {}  # by peer: since when it has not been ready
         self._has_refused_snapshot = False
         # Set while this member runs a recovery that a restart would undo.
         self._uncommitted_lost_ids: frozenset[str] | None = None
+        self._commit_error: OSError | None = None  # of that recovery
         self._replacement_lock = asyncio.Lock()
 
     def prepare_new_cluster(self) -> None:
@@ -147,7 +149,7 @@ class EtcdMember:
                         cause = describe_disk_error(error, self._data_directory)
                     self._log_warning(f"the etcd member cannot start, and retries: {cause}")
                     self._has_quorum = False
-                    self._failure_count += 1
+                    self._failure_count += not self._is_joining
                     await self.process.stop_process()
                     await asyncio.sleep(CHECK_INTERVAL_S)
                 self._has_quorum = False
@@ -212,6 +214,7 @@ class EtcdMember:
                 await self._commit_recovery()
             await self._peer_list.enroll_peer(PeerEntry(peer, request.address))
         except OSError as error:
+            self._commit_error = error
             cause = describe_disk_error(error, self._data_directory)
             raise DiskError(f"coordinator {self._name} cannot write {cause}") from error
         return self._name
@@ -220,6 +223,7 @@ class EtcdMember:
 
     async def _start_member(self) -> None:
         """Return once etcd runs as a voter."""
+        self._is_joining = False
         await self._inspect_directory()
         if self._peer_list.file.is_new_cluster:
             await self._create_cluster()
@@ -230,7 +234,9 @@ class EtcdMember:
         try:
             while True:
                 reports = await self._poll_peers()
-                if live_reports := [report for report in reports.values() if report.has_quorum]:
+                live_reports = [report for report in reports.values() if report.has_quorum]
+                self._is_joining = bool(live_reports)
+                if live_reports:
                     live_report = max(live_reports, key=lambda item: len(item.get_enrolled_names()))
                     if await self._join_cluster(live_report):
                         return
@@ -253,7 +259,7 @@ class EtcdMember:
     async def _inspect_directory(self) -> None:
         file = self._peer_list.file
         async with self._replacement_lock:
-            self._uncommitted_lost_ids = None
+            self._uncommitted_lost_ids = self._commit_error = None
             await asyncio.to_thread(self._directory.abort_replacement)
         if self._inspection.damage is None:
             self._inspection = await asyncio.to_thread(self._directory.inspect_data, file.cluster)
@@ -443,6 +449,8 @@ class EtcdMember:
         quorum_time_s, was_suspended = time.monotonic(), False
         learner_times_s: dict[str, float] = {}
         while self.process.pid is not None:
+            if self._commit_error is not None and self._uncommitted_lost_ids is not None:
+                raise self._commit_error  # a member with an equal log then repeats the recovery
             # One observation is not enough: both processes may be resuming from a common pause.
             is_suspended = self.process.is_suspended
             if is_suspended and was_suspended:
@@ -496,7 +504,8 @@ class EtcdMember:
         for member in await self._admin.list_members(self._local_url):
             entry = self._peer_list.file.peers.get(member.get("name", ""))
             is_departed = entry is not None and self._peer_list.is_revoked(entry.identity)
-            if member.get("isLearner") and not is_departed:
+            if member.get("isLearner"):
+                is_departed = False  # until its enrollment, `entry` is the name's previous holder
                 check_time_s = learner_times_s.setdefault(member["ID"], time.monotonic())
                 if time.monotonic() - check_time_s > ORPHAN_LEARNER_TIMEOUT_S:
                     learner_times_s[member["ID"]] = time.monotonic()

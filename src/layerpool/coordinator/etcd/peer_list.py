@@ -16,6 +16,7 @@ from layerpool.coordinator.etcd.recovery import (
     ClusterIdentity,
     MemberReport,
     PeerEntry,
+    is_later_revocation_list,
     is_majority,
     is_related,
 )
@@ -53,6 +54,7 @@ class MemberFile(Document, rename={"peers": "roster", "cluster": "lineage"}):
     # The certificate ids of the coordinators that a recovery has left out, until they rejoin.
     lost_ids: frozenset[str] = frozenset()
     used_lost_names: frozenset[str] = frozenset()  # of --lost-coordinator, while it is still passed
+    has_external_store: bool = False  # a worker has proved a move to an existing etcd cluster
 
 
 class GetCopyReport(Request):
@@ -101,8 +103,12 @@ class PeerList:
 
     def get_revoked_certificates(self) -> RevokedCertificates:
         """Without a majority this coordinator cannot read the store, so its own list may lag."""
-        lists = (self._policies.get_revoked_certificates(), self._reported_revocations)
-        return max(lists, key=lambda certificates: certificates.version)
+        own, reported = self._policies.get_revoked_certificates(), self._reported_revocations
+        return reported if is_later_revocation_list(reported, own) else own
+
+    def merge_revocations(self, certificates: RevokedCertificates) -> None:
+        if is_later_revocation_list(certificates, self.get_revoked_certificates()):
+            self._reported_revocations = certificates
 
     def is_revoked(self, identity: PeerIdentity) -> bool:
         return self.get_revoked_certificates().is_revoked(identity.name, get_token_id(identity))
@@ -161,9 +167,8 @@ class PeerList:
             self.call_peer(address, request, str, ENROLLMENT_TIMEOUT_S) for address in addresses
         )
         names = set(filter(None, await asyncio.gather(*calls)))
-        if live_report.entry.identity.name not in names or not (
-            self._name in enrolled_names or is_majority(names, enrolled_names)
-        ):
+        # Any one answer proves that the cluster's recovery is committed.
+        if not names or not (self._name in enrolled_names or is_majority(names, enrolled_names)):
             raise EtcdError(f"only {len(names)} coordinators have saved this one in their lists")
 
     async def call_peer(
@@ -196,6 +201,9 @@ class PeerList:
         reports: dict[str, MemberReport] = {}
         for report in filter(None, await asyncio.gather(*calls)):
             identity = report.entry.identity
+            if self.is_revoked(identity) and is_related(own, report):
+                # An old policy lacks the token that has enrolled a revoked name again.
+                self.merge_revocations(report.revoked_certificates)
             if identity.name == self._name or self.is_revoked(identity):
                 continue
             if is_related(own, report):
@@ -218,10 +226,8 @@ class PeerList:
         peers = self.file.peers
         if report.peers.get(report.entry.identity.name) != report.entry:
             return  # never a member, so its list may combine unrelated pools
-        if report.revoked_certificates.version > self._reported_revocations.version and (
-            report.history and report.history.cluster == self.file.cluster
-        ):
-            self._reported_revocations = report.revoked_certificates
+        if report.history and report.history.cluster == self.file.cluster:
+            self.merge_revocations(report.revoked_certificates)
         for name, entry in report.peers.items():
             if (
                 name not in peers

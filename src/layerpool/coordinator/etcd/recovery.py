@@ -63,7 +63,7 @@ class MemberReport(msgspec.Struct, frozen=True):
     stop_id: str | None  # set while etcd is stopped; differs between stops
     copy: LogCopy | None  # of a stopped member
     etcd_version: tuple[int, ...] = ()  # of its binary
-    failure_count: int = 0  # successive failed starts
+    failure_count: int = 0  # successive failed starts, other than joins
     revoked_certificates: RevokedCertificates = RevokedCertificates()
 
     def get_enrolled_names(self) -> set[str]:
@@ -78,6 +78,13 @@ def is_majority(names: Collection[str], enrolled_names: Collection[str]) -> bool
     return 2 * sum(name in names for name in enrolled_names) > len(enrolled_names)
 
 
+def is_later_revocation_list(later: RevokedCertificates, earlier: RevokedCertificates) -> bool:
+    """Whether `later` has every token and every revocation of `earlier`."""
+    return later.token_ids[: len(earlier.token_ids)] == earlier.token_ids and all(
+        later.token_counts.get(name, 0) >= count for name, count in earlier.token_counts.items()
+    )
+
+
 def is_related(first: MemberReport, second: MemberReport) -> bool:
     """False if a restore separates the two members: it renews the cluster and its creator."""
     if not (first.peers and second.peers):  # an empty disk
@@ -87,7 +94,8 @@ def is_related(first: MemberReport, second: MemberReport) -> bool:
         for report in (first, second)
     )
     if first.history and second.history:
-        if first.history.origin_id == second.history.origin_id:
+        common_clusters = set(first.history.list_clusters()) & set(second.history.list_clusters())
+        if common_clusters or first.history.origin_id == second.history.origin_id:
             return True
         # Two origins with one creator: its disk was rolled back to before the move to etcd.
         first_ids = {first.history.creator_id} if first.history.creator_id else first_ids
@@ -97,7 +105,7 @@ def is_related(first: MemberReport, second: MemberReport) -> bool:
 
 def is_log_contained(name: str, copy: LogCopy, history: History) -> bool:
     """Whether the newest log of `history` has every acknowledged write in the copy of `name`."""
-    if copy.position is None or copy.history.origin_id != history.origin_id:
+    if copy.position is None:
         return False
     cluster = copy.history.cluster
     for ancestor in history.ancestors:
@@ -106,7 +114,8 @@ def is_log_contained(name: str, copy: LogCopy, history: History) -> bool:
     # Of the oldest known recovery, such as one before release 0.4.0, only participants are known.
     root = history.list_clusters()[0]
     is_earlier = cluster.generation < root.generation and name in root.participants
-    return cluster == history.cluster or is_earlier
+    has_same_origin = copy.history.origin_id == history.origin_id
+    return cluster == history.cluster or (is_earlier and has_same_origin)
 
 
 def is_log_superseded(name: str, copy: LogCopy, history: History) -> bool:

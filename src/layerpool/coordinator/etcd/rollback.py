@@ -18,6 +18,7 @@ from layerpool.coordinator.beacon import Beacon
 from layerpool.coordinator.etcd.peer_list import GetCopyReport, PeerList
 from layerpool.coordinator.etcd.recovery import MemberReport, PeerEntry
 from layerpool.coordinator.state import ACCESS_FILE_NAME, SQLITE_FILE_NAME, CoordinatorState
+from layerpool.protocol.messages import RevokedCertificates
 from layerpool.security.files import sync_directory
 from layerpool.transport.tasks import wait_for_event
 
@@ -25,6 +26,12 @@ POLL_INTERVAL_S = 0.5
 SIGNATURE_BYTES = 32
 
 logger = logging.getLogger(__name__)
+
+
+class SignedPeerList(msgspec.Struct):
+    peers: dict[str, PeerEntry]
+    revoked_certificates: RevokedCertificates  # shows which of two certificates of a name is valid
+    has_external_store: bool
 
 
 class RollbackDetector:
@@ -35,19 +42,34 @@ class RollbackDetector:
         self._peers_added = asyncio.Event()
 
     def sign_peer_list(self) -> bytes:
-        """Return what a worker keeps. It is empty while this coordinator has no peer."""
-        if not self._peer_list.get_peers():
+        """Return what a worker keeps. It is empty if it would prove no rollback."""
+        peer_list = self._peer_list
+        # Only the creator's disk has ever held the store of a pool on an existing etcd cluster.
+        has_external_store = self._state.store_kind == "external" and self._state.is_creator
+        if not (has_external_store or peer_list.get_peers()):
             return b""
-        content = msgspec.json.encode(self._peer_list.get_entries(), order="deterministic")
+        document = SignedPeerList(
+            {**peer_list.get_entries(), peer_list.entry.identity.name: peer_list.entry},
+            peer_list.get_revoked_certificates(),
+            has_external_store,
+        )
+        content = msgspec.json.encode(document, order="deterministic")
         return self._compute_signature(content) + content
 
     def merge_signed_peer_list(self, signed_list: bytes) -> bool:
-        """Return whether a worker's list has added coordinators that this one did not know."""
+        """Return whether a worker's list shows coordinators or a store that this disk lacks."""
         signature, content = signed_list[:SIGNATURE_BYTES], signed_list[SIGNATURE_BYTES:]
         if not hmac.compare_digest(signature, self._compute_signature(content)):
             return False
-        peers = msgspec.json.decode(content, type=dict[str, PeerEntry])
-        return self._has_own_identity(peers) and self._add_peers(peers)
+        document = msgspec.json.decode(content, type=SignedPeerList)
+        if not self._has_own_identity(document.peers):
+            return False
+        if document.has_external_store and self._state.store_kind == "sqlite":
+            self._peer_list.file.has_external_store = True
+            self._peers_added.set()
+            return True
+        self._peer_list.merge_revocations(document.revoked_certificates)
+        return self._add_peers(document.peers)
 
     async def check_sqlite_store(self, data_directory: Path) -> None:
         """If the pool has moved to etcd since the store was written, rejoin instead of using it."""
@@ -59,7 +81,8 @@ class RollbackDetector:
         for path in data_directory.glob(f"{SQLITE_FILE_NAME}*"):
             path.rename(path.with_name(f"retained-{path.name}"))
         sync_directory(data_directory)
-        self._state.store_kind = "replicated"
+        has_external_store = self._peer_list.file.has_external_store
+        self._state.store_kind = "external" if has_external_store else "replicated"
         logger.warning(
             "this data directory predates the pool's move to etcd, so the coordinator rejoins; "
             "its outdated store is now %s, which you may delete once /health returns 200",
@@ -76,8 +99,10 @@ class RollbackDetector:
         await self._peer_list.save_file()
 
     def _is_sqlite_store_outdated(self) -> bool:
-        peers = self._peer_list.file.peers
-        return len(peers) > 1 and self._has_own_identity(peers)
+        file = self._peer_list.file
+        return file.has_external_store or (
+            len(file.peers) > 1 and self._has_own_identity(file.peers)
+        )
 
     async def _poll_senders(self) -> None:
         certificate_id = self._peer_list.entry.identity.certificate_id
@@ -95,11 +120,11 @@ class RollbackDetector:
 
     def _add_peers(self, peers: dict[str, PeerEntry]) -> bool:
         entry, file = self._peer_list.entry, self._peer_list.file
+        known_names = {peer.identity.name for peer in (entry, *self._peer_list.get_peers())}
         new_peers = {
             name: peer
             for name, peer in peers.items()
-            if name not in (*file.peers, entry.identity.name)
-            and not self._peer_list.is_revoked(peer.identity)
+            if name not in known_names and not self._peer_list.is_revoked(peer.identity)
         }
         if new_peers:
             logger.warning("this disk lacks the coordinators %s", ", ".join(sorted(new_peers)))

@@ -4,18 +4,25 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import logging
+import time
 from collections.abc import Coroutine
 from typing import Any
 
 from layerpool.coordinator.etcd.admin import EtcdAdmin
 from layerpool.coordinator.etcd.process import EtcdProcess
-from layerpool.store.etcd_client import EtcdError
+from layerpool.store.etcd_client import EtcdError, Json
 from layerpool.store.etcd_database import DatabaseSummary, read_database
 from layerpool.transport.tasks import run_concurrently
 
 POLL_INTERVAL_S = 0.1
 PROCESS_CHECK_INTERVAL_S = 0.25
 INITIAL_START_TIMEOUT_S = 30.0
+LEARNER_RETRY_DELAY_S = 0.2
+OTHER_LEARNER_TIMEOUT_S = 15.0  # plus the database's transfer at MIN_TRANSFER_BYTES_PER_S
+MIN_TRANSFER_BYTES_PER_S = 10_000_000
+
+logger = logging.getLogger(__name__)
 
 
 class EtcdStarter:
@@ -28,6 +35,7 @@ class EtcdStarter:
         self._local_url = local_url
         self._peer_url = peer_url
         self._timeout_s = INITIAL_START_TIMEOUT_S
+        self._eviction_count = 0  # of other learners, since this member's last promotion
 
     async def start_alone(self, cluster_token: str, is_recovery: bool) -> None:
         await self._process.start_process(
@@ -56,7 +64,7 @@ class EtcdStarter:
         for member in await self._admin.list_members(url):
             if member.get("name") == self._name or self._peer_url in member["peerURLs"]:
                 await self._admin.change_member(url, "remove", {"ID": member["ID"]})
-        member_id, members = await self._admin.add_learner(url, self._peer_url)
+        member_id, members = await self._add_learner(url)
         initial_cluster = [
             f"{self._name if member['ID'] == member_id else member['ID']}={member['peerURLs'][0]}"
             for member in members
@@ -65,6 +73,35 @@ class EtcdStarter:
             {"initial-cluster": ",".join(initial_cluster), "initial-cluster-state": "existing"}
         )
         return member_id
+
+    async def _add_learner(self, url: str) -> tuple[str, list[Json]]:
+        """Return its id and all members. Waits for any other learner: etcd allows only one."""
+        request = {"peerURLs": [self._peer_url], "isLearner": True}
+        start_times_s: dict[str, float] = {}  # by member id
+        while True:
+            try:
+                response = await self._admin.change_member(url, "add", request)
+                return response["member"]["ID"], response["members"]
+            except EtcdError as error:
+                if "too many learner" not in str(error):
+                    raise
+            await asyncio.sleep(LEARNER_RETRY_DELAY_S)
+            await self._evict_stalled_learner(url, start_times_s)
+
+    async def _evict_stalled_learner(self, url: str, start_times_s: dict[str, float]) -> None:
+        """Each eviction doubles the timeout, so that one of two slow learners finishes."""
+        transfer_s = int((await self._admin.get_status(url))["dbSize"]) / MIN_TRANSFER_BYTES_PER_S
+        timeout_s = (OTHER_LEARNER_TIMEOUT_S + transfer_s) * 2**self._eviction_count
+        for member in await self._admin.list_members(url):
+            start_s = start_times_s.setdefault(member["ID"], time.monotonic())
+            if member.get("isLearner") and time.monotonic() - start_s > timeout_s:
+                await self._admin.change_member(url, "remove", {"ID": member["ID"]})
+                self._eviction_count += 1
+                logger.warning(
+                    "removed the etcd learner at %s, which has not caught up within %.0f s",
+                    member["peerURLs"][0],
+                    timeout_s,
+                )
 
     async def remove_learner(self, url: str) -> None:
         """Call it after a failed join: etcd allows only one learner."""
@@ -106,6 +143,7 @@ class EtcdStarter:
                 await asyncio.sleep(POLL_INTERVAL_S)
 
         await self._supervise_step(request_promotion(), "the learner")
+        self._eviction_count = 0
 
     async def _check_learner(self, url: str, member_id: str) -> bool:
         """Return False if the member votes. Raise `EtcdError` if it cannot become a voter."""
