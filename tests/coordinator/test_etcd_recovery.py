@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import signal
 
+import msgspec
 import pytest
 
 from layerpool.coordinator.access import CreateToken, RevokeNode
@@ -10,9 +12,11 @@ from layerpool.coordinator.backup import restore_backup, write_backup
 from layerpool.coordinator.commands import call_local_coordinator
 from layerpool.coordinator.etcd.member import CHECK_INTERVAL_S
 from layerpool.coordinator.etcd.process import find_etcd_binary
+from layerpool.coordinator.policy import POLICY_KEY, PoolPolicy
 from layerpool.errors import LayerpoolError
+from layerpool.security.files import read_document
 from layerpool.security.rpc import CoordinatorUnavailableError
-from tests.coordinator.cluster import flip_database_bit, wait_until
+from tests.coordinator.cluster import flip_database_bit, suspend_processes, wait_until
 from tests.coordinator.test_etcd_version import write_script
 
 
@@ -281,3 +285,16 @@ async def test_source_without_its_history_file_is_joined_by_the_others(cluster):
     (cluster.get_directory(1) / "etcd/history.json").unlink()
     await cluster.start_voters(0, 1)
     assert (await cluster.store.get("key")).value == b"value"
+
+
+async def test_revoked_coordinator_removes_its_member_before_it_exits(cluster):
+    await cluster.create_pool(2)
+    suspend_processes(cluster.get_process_tree(0)[:1])  # c0's etcd runs, but c0 removes no member
+    policy = msgspec.json.decode((await cluster.store.get(POLICY_KEY)).value, type=PoolPolicy)
+    policy.revoked_nodes["c1"] = len(policy.tokens)
+    await cluster.store.commit({POLICY_KEY: msgspec.json.encode(policy)})
+    path = cluster.get_directory(1) / "policy.json"
+    await wait_until(lambda: read_document(path, PoolPolicy).revoked_nodes)
+    cluster.processes[1].send_signal(signal.SIGINT)
+    await wait_until(lambda: cluster.processes[1].poll() is not None)
+    assert await cluster.get_voter_names() == ["c0"]

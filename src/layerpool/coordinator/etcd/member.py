@@ -156,8 +156,18 @@ class EtcdMember:
                 await self.process.stop_process()
         finally:
             beacon_task.cancel()
-            await self.process.stop_process(is_graceful=True)
-            await self._admin.close()
+            try:
+                await self._remove_member_if_revoked()
+            finally:
+                await self.process.stop_process(is_graceful=True)
+                await self._admin.close()
+
+    async def _remove_member_if_revoked(self) -> None:
+        """Once this member has stopped, the others may lack the quorum to remove it."""
+        if self._peer_list.is_revoked(self._peer_list.entry.identity):
+            with contextlib.suppress(EtcdError):
+                member_id = (await self._admin.get_status(self._local_url))["header"]["member_id"]
+                await self._admin.change_member(self._local_url, "remove", {"ID": member_id})
 
     def _get_endpoints(self) -> list[str]:
         peers = self._peer_list.get_peers()
