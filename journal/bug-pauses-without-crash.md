@@ -1,4 +1,4 @@
-# Streams pause for over 3 s without a crash (open)
+# Streams pause for over 3 s without a crash (one cause fixed)
 
 **Found by** the simulated days of figures-0.3.0.md: nine of 40, and 5.3 s in the evening scenario.
 
@@ -9,12 +9,16 @@
 their layers. A single slowdown of the large one pauses streams for 3.8 s.
 
 **Trace.** No node is excluded, no request is preempted and no layer moves. The victim's incoming link is about half full, so this is
-not the saturated link of day 116, which has no test. The victim is 100% busy before the slowdown, at token gaps of up to 1.3 s.
-`STAGE_WORK_LIMIT_S` assumes at most 0.78 s of work on a stage in one cycle, and the work in flight takes 3.3 times as long after the slowdown.
+not the saturated link of day 116, which has no test.
 
-**Suspected cause, not confirmed.** `BudgetPolicy._get_gap_limit_s` exceeds that limit in two ways. It treats the excess of the measured gap
-over the predicted one as latency, which no slowdown scales, and it always allows 1.5 times the gap of the decodes.
+**Cause.** The pause begins 5 s after the slowdown. A prompt job gets half of the compute thread if rows are deferred while few decodes are queued,
+and keeps that share until it ends. On the throttled node one such job lasted 1.3 s, and the decodes queued behind it.
 
-**Attempts.** None.
+**Fix.** On a throttled decode owner, no background job is assured more than `MIN_PROMPT_SHARE`. With that share the longest pause was 2.8 s.
+Two other seeds give 2.5 and 2.4 s; they were not run without the fix.
 
-**Test.** `test_a_slowdown_of_the_only_standby_pauses_no_stream_under_long_prompts` in tests/simulation/test_slowdown_limits.py, an expected failure.
+**Cost.** Deferred prompt rows can stay longer on that node. That was not measured, nor was the fix on real processes or in a large pool.
+
+**Wrong guess.** The limits of `BudgetPolicy` seemed too high, but the decode route carried no prefill during the pause.
+
+**Test.** `test_a_slowdown_of_the_only_standby_pauses_no_stream_under_long_prompts` in tests/simulation/test_slowdown_limits.py fails without the fix.

@@ -9,6 +9,11 @@ further token within 570 s, and `stream_stalled` follows at 600 s.
 seem cheap. After 118 s, a desktop of speed 0.35 got seven decode layers and one prompt layer, and that plan stayed. After 420 s it was 100% busy,
 and all but two of the other 17 were below 65%.
 
+**An attempt to continue.** In `PipelinePlanner._create_model`, the prompt ratio fell linearly from `REPLAY_PROMPT_RATIO` with no running stream
+(or during a recovery) to the measured ratio with all of them. The same run then resumed half of the streams after 153 s, and all after 479 s.
+It was not kept, because `test_nodes_that_join_during_a_long_replay_speed_it_up` fails with it. That test and `test_plans_suit_the_replay_until_it_has_ended`
+report all streams as running during the replay. With `paused_count` at 199 of 200 the latter passes, but the joiners still gain nothing. That was not traced.
+
 **Lead.** Replayed tokens also fill the decode route, where each costs that desktop seven layers instead of one.
 
 **Test.** `test_the_planned_load_follows_the_streams_that_have_resumed` in tests/planner/test_replay.py, an expected failure. It checks the

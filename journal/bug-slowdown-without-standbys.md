@@ -4,6 +4,7 @@
 
 **State at fed05d0.** One simulated run of that scenario gives 70% over the 210 s after the slowdown. It is back at 80% after 80 s, and its
 longest pause is 2.6 s, so that run keeps P5. A pool of four desktops, whose victim has more cache, is still at 49% after 150 s.
+With warm standbys it recovers in 3 s.
 
 **Cause.** The victim is the only source of its layers' cache. In the large run, its outgoing link is nearly full for 80 s, in which four of
 its six layers leave. The time grows with the cache, and no plan can move a layer sooner than that link allows.

@@ -1,4 +1,4 @@
-"""Pools that miss P5 after one node drops to 30% of its speed."""
+"""Pools at the limits of P5, in which one node drops to 30% of its speed."""
 
 import pytest
 from msgspec.structs import replace
@@ -42,10 +42,6 @@ class RecoveryTimeoutError(Exception):
     pass
 
 
-class PauseLimitError(Exception):
-    pass
-
-
 def create_scenario(nodes, model=MODEL, load=LOAD):
     pool = PoolTable(pipeline_count=1, speed_noise=0.03)
     return Scenario("pool", cases.RUN_DURATION_S, model, NetworkTable(1000), nodes, load, 1, pool)
@@ -73,15 +69,11 @@ def test_throughput_returns_if_the_other_nodes_have_full_memory(seed, victim):
         raise RecoveryTimeoutError(result)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=PauseLimitError, reason="journal/bug-pauses-without-crash.md"
-)
 def test_a_slowdown_of_the_only_standby_pauses_no_stream_under_long_prompts():
     speeds = {"b": 1.0, "c": 0.9, "d": 0.9, "e": 0.8, "f": 0.8}
     nodes = (Node("a", 64, 0.5), *(Node(name, 10, speed) for name, speed in speeds.items()))
     result = measure_slowdown(create_scenario(nodes), "a")
-    if result.render_pause_s > cases.MAX_RENDER_PAUSE_S:
-        raise PauseLimitError(result)
+    assert result.render_pause_s <= cases.MAX_RENDER_PAUSE_S, result
 
 
 @pytest.mark.xfail(

@@ -186,6 +186,7 @@ class WorkerNode:
             self.plans, self.name, self._incarnation, Route.DECODE
         )
         self._sharing.is_decode_owner = bool(self.decode_layers)
+        self._sharing.is_throttled = self.name in assignment.degraded_nodes
         self.holdings = {holding.layer: holding for holding in assignment.holdings}
         self._align_layers()
         if not self.jobs:

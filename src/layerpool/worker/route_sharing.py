@@ -25,6 +25,7 @@ class RouteSharing:
 
     def __init__(self) -> None:
         self.is_decode_owner = False  # in any live plan
+        self.is_throttled = False
         self._deferred_share = 0.0  # 0 while no rows are deferred
         self._prompt_layer_s = math.inf  # duration of one layer in the last background job
         self._decode_layer_s = 1e-9  # the same in the last other job
@@ -32,7 +33,9 @@ class RouteSharing:
     def get_min_thread_share(self, microbatch: Microbatch) -> float:
         if not (microbatch.is_background and self.is_decode_owner):
             return 1.0
-        return self._deferred_share or MIN_PROMPT_SHARE
+        share = self._deferred_share or MIN_PROMPT_SHARE
+        # A job keeps its share, and a throttled one outlasts the backlog that justified it.
+        return min(share, MIN_PROMPT_SHARE) if self.is_throttled else share
 
     def select_end_layer(
         self, microbatch: Microbatch, stage_end_layer: int, jobs: list[Job]
