@@ -22,7 +22,8 @@ MIN_SAVE_INTERVAL_S, MAX_SAVE_INTERVAL_S = 0.1, 1.5  # of one response; they ove
 MAX_SAVED_VALUES_PER_S = 100_000  # tokens and log probabilities of all responses: about 0.6 MB/s
 SAVE_OVERHEAD_VALUE_COUNT = 50
 # The timeout of a save counts intervals, so that a suspension of the process does not expire it.
-SAVE_POLL_INTERVAL_S, SAVE_TIMEOUT_INTERVAL_COUNT = 0.1, 20
+# It exceeds a coordinator's lease, so that a later token is from a leader that has the store.
+SAVE_POLL_INTERVAL_S, SAVE_TIMEOUT_INTERVAL_COUNT = 0.1, 32
 
 
 class BackgroundResponses:

@@ -1,0 +1,61 @@
+"""The Responses API on a gateway that has lost the store."""
+
+import asyncio
+import re
+import time
+
+import pytest
+
+from layerpool.coordinator.lease import LEASE_TTL_S
+from layerpool.store.interface import StoreUnavailableError
+from tests.gateway.test_sent_tokens import open_background_stream, read_deltas
+
+STORE_TIMEOUT_S = 1.0
+
+
+async def test_leader_that_is_cut_off_sends_no_unsaved_token(gateway, session):
+    gateway.backend.token_limit = 2
+    stream, _ = await open_background_stream(session, gateway)
+    await read_deltas(stream, 2)
+    gateway.store.is_down, gateway.backend.token_limit = True, 4
+    await asyncio.sleep(LEASE_TTL_S - 0.3)
+    gateway.backend.token_limit = 6  # its last tokens before the lease ends
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(read_deltas(stream, 3), 2)
+    gateway.store.is_down = False
+    await read_deltas(stream, 6)
+
+
+async def send_chained_requests(session, gateway, request_count):
+    async def send_request(index):
+        body = {"input": "a", "previous_response_id": f"resp_{index:032x}"}
+        async with session.post(f"{gateway.url}/v1/responses", json=body) as response:
+            if response.status != 503:
+                raise RuntimeError(await response.text())
+
+    await asyncio.gather(*map(send_request, range(request_count)))
+
+
+@pytest.fixture
+async def slow_gateway(gateway, session, monkeypatch):
+    async def time_out(*arguments):
+        await asyncio.sleep(STORE_TIMEOUT_S)
+        raise StoreUnavailableError("no majority")
+
+    await session.get(f"{gateway.url}/v1/models")  # caches the API key
+    monkeypatch.setattr(gateway.store, "get", time_out)
+    return gateway
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a key's lookups wait in groups")
+async def test_chained_requests_share_one_store_timeout(slow_gateway, session):
+    start_s = time.monotonic()
+    await send_chained_requests(session, slow_gateway, 100)
+    assert time.monotonic() - start_s < 3 * STORE_TIMEOUT_S
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the admission counts refusals")
+async def test_refused_chained_request_counts_as_a_rejection(slow_gateway, session):
+    await send_chained_requests(session, slow_gateway, 1)
+    text = await (await session.get(f"{slow_gateway.url}/metrics")).text()
+    assert float(re.search(r"(?m)^layerpool_admission_rejections_total\S* (\S+)", text)[1]) == 1
