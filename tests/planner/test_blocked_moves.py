@@ -33,6 +33,18 @@ def test_node_whose_drain_is_blocked_gets_no_further_layers():
     assert pool.run(60, 100).routes.get_layers()["node-00"] <= layers
 
 
+def test_long_request_moves_no_layer_to_a_node_whose_drain_is_blocked():
+    pool = Pool([(1, 4 * (WEIGHT_BYTES + 2100 * 4096) / 1e9)] * 2, 8, 0).run(5)
+    pool.nodes["node-00"].is_leaving = True
+    set_memory(pool, "node-00", 9)
+    create_view = pool.run(20, 100)._create_view
+    pool._create_view = lambda: replace(
+        create_view(), desired_cache_token_count=8000, max_waiting_token_count=8000
+    )
+    pool.throttle_node("node-01", 0.3)
+    assert len(pool.run(60, 100).routes.get_layers()["node-00"]) == 4
+
+
 def test_blocked_drain_does_not_block_that_of_another_node():
     pool = Pool([(0.3, 7.2 * LAYER_GB), (1, 1.2 * LAYER_GB), (0.1, 3.2 * LAYER_GB)], 8, 4).run(5)
     assert pool.routes.get_layers().keys() >= {"node-00", "node-01"}
@@ -57,6 +69,16 @@ def test_no_exchange_releases_weights_that_have_no_other_source():
     assert "node-03" in pool.run(60, 100).routes.get_layers()
     assert not pool.needs_recovery
     assert pool.decision.admission_limit
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="has_weight_source ignores workers")
+def test_exchange_uses_the_weights_on_the_workers_disks():
+    pool = create_deadlocked_pool(stream_count=0)
+    for node in pool.nodes.values():
+        node.disk.update(range(pool.manifest.layer_count))
+    create_view = pool._create_view
+    pool._create_view = lambda: replace(create_view(), has_weight_source=False)
+    assert "node-03" not in pool.run(60, 100).routes.get_layers()
 
 
 def test_stalled_transfer_is_no_deadlock():

@@ -90,6 +90,7 @@ class PlannerAdapter:
                 computed_token_count=scheduler.committed_token_count,
                 generated_token_count=scheduler.generated_token_count,
                 growth_token_count=scheduler.growth_token_count,
+                expected_growth_token_count=scheduler.expected_growth_token_count,
                 max_waiting_token_count=scheduler.max_waiting_token_count,
                 has_weight_source=self.has_weight_source,
             ),

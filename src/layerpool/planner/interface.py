@@ -66,13 +66,14 @@ class PipelineView:
     generated_token_count: int = 0  # cumulative
     context_token_count: int = 0  # of the running streams; each counts the blocks that they share
     replay_token_count: int = 0  # that paused streams must recompute
-    growth_token_count: int = 0  # that the admitted streams are expected to add to the cache
+    growth_token_count: int = 0  # that the admitted streams may add to the cache
+    expected_growth_token_count: int = 0  # less, if recent streams ended before `max_tokens`
     max_waiting_token_count: int = 0  # the cache that the longest waiting request needs
     has_weight_source: bool = True  # a coordinator or an origin can supply every layer
 
     @property
     def required_token_count(self) -> int:
-        """The entries per layer that no planned move may take from the admitted streams."""
+        """The entries per layer that must remain for the admitted streams when a node leaves."""
         return self.cache_token_count + self.growth_token_count
 
     @property

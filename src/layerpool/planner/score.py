@@ -12,6 +12,7 @@ from layerpool.planner.interface import Routes
 from layerpool.planner.snapshot import WARM_BACKLOG_PER_SEQUENCE, Snapshot
 
 VIOLATION_PRICE = 1e3  # of a layer that breaks a constraint; finite, so that a search can repair it
+LEAVING_RECEIVER_PRICE = 100 * VIOLATION_PRICE  # above the memory violations that one layer repairs
 MAX_LEAVING_DELAY_PRICE = 0.2
 WEAK_EXPOSURE_RATIO = 0.3  # of the price of a missing second copy, for one that is slow to use
 EXCESS_EXPOSURE_RATIO = 0.05  # of that price, beyond `max_exposure_count`
@@ -62,11 +63,15 @@ class PlanScorer:
         lags_s = lags * snapshot.is_cached * model.manifest.cache_bytes_per_token / rates
         losses = snapshot.backlogs / max(view.cache_token_count, 1) * ~snapshot.is_cached
         is_leaving_receiver = snapshot.is_leaving[:, None] & ~is_running
-        self.prices: FloatArray = (  # only a recovery gives a leaving node further layers
+        # Only a plan that cannot serve the minimum context gives a leaving node further layers.
+        receiver_price = 0.0 if view.needs_recovery else LEAVING_RECEIVER_PRICE
+        if snapshot.is_plan_undersized:
+            receiver_price = VIOLATION_PRICE
+        self.prices: FloatArray = (
             parameters.move_price * ~is_running
             + parameters.copy_price_per_s * self._link_s * bool(view.running_count)
             + leaving_prices[:, None]
-            + VIOLATION_PRICE * is_leaving_receiver * (not view.needs_recovery)
+            + receiver_price * is_leaving_receiver
             + parameters.leaving_price * is_leaving_receiver * snapshot.is_usable[:, None]
             + is_decode * REPLAY_PRICE * losses * (is_needed & ~is_awaited)
         )

@@ -127,8 +127,10 @@ class Snapshot:
         if self.view.needs_recovery:
             return 0
         manifest, names = self.model.manifest, list(compress(self.model.nodes, self.is_usable))
-        count = limit_token_count(manifest, self.view, names, self.view.required_token_count)
-        return min(count, self.running_capacity)
+        count = self.view.required_token_count
+        if not self.is_leaving[self.plan].any():  # no admission limit lowers that count
+            count = self.view.cache_token_count + self.view.expected_growth_token_count
+        return min(limit_token_count(manifest, self.view, names, count), self.running_capacity)
 
     @cached_property
     def is_plan_undersized(self) -> bool:

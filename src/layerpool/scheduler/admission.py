@@ -21,6 +21,8 @@ LARGE_HEAD_RATIO = 0.1
 OVERTAKER_SIZE_RATIO = 0.1
 MAX_PROTECTED_GROWTH_TOKENS = 8192
 """Of all sequences together. Many of them rarely all reach a large `max_tokens`."""
+OUTPUT_RATIO_WEIGHT = 0.25
+"""Of each ended sequence in the moving average of output tokens over `max_tokens`."""
 ADMISSION_LIMIT_RATIO = 0.9
 """Of what a pending move leaves, so that the sequences' growth does not interrupt its transfers."""
 FULL_CACHE_SHARE = 0.75
@@ -41,6 +43,7 @@ class AdmissionControl:
         self._overtakable_head: Sequence | None = None
         self._oversized_since_s: dict[Sequence, float] = {}
         self._blocked_since_s = math.inf  # since when the head lacks memory, without any admission
+        self._output_ratio = 1.0
 
     def count_reservations(self, capacity: int, used_count: int, next_sequence_id: int) -> None:
         """Recount the reserved memory, and decide whether the queue's head may be overtaken.
@@ -75,6 +78,27 @@ class AdmissionControl:
             for s in self._admitted.values()
         )
         return min(count, MAX_PROTECTED_GROWTH_TOKENS)
+
+    def record_end(self, sequence: Sequence) -> None:
+        if sequence.request and sequence.output_token_ids:
+            ratio = len(sequence.output_token_ids) / sequence.request.max_tokens
+            self._output_ratio += OUTPUT_RATIO_WEIGHT * (ratio - self._output_ratio)
+
+    def count_expected_growth(self) -> int:
+        """Return the growth if sequences use the same share of `max_tokens` as recent ones did.
+
+        Each output is expected to double at least, which covers one that is much longer than those.
+        """
+        count = 0
+        for sequence in self._admitted.values():
+            if sequence.request is None:
+                return MAX_PROTECTED_GROWTH_TOKENS
+            if not sequence.is_detached:
+                remaining_count = sequence.remaining_token_count
+                min_count = min(len(sequence.output_token_ids), remaining_count)
+                count += max(int(self._output_ratio * remaining_count), min_count)
+                count += BLOCK_TOKEN_COUNT
+        return count
 
     def limit_capacity(self, capacity: int, limit: int | None) -> int:
         """Apply the `limit` of a pending move, which holds back no stream that has a token."""

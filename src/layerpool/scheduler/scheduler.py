@@ -69,6 +69,7 @@ class Scheduler:
         self.admission_limit: int | None = None  # a lower capacity for new requests, during a move
         self.first_limited_sequence_id: float = math.inf  # the first one admitted under that limit
         self.growth_token_count = 0  # that a move leaves room for, beyond `cache_token_count`
+        self.expected_growth_token_count = 0  # the part of that for moves that vacate no node
         self.max_waiting_token_count = 0
         self.demand = Demand()  # of both routes
         self.budget = Budget()
@@ -467,10 +468,11 @@ class Scheduler:
             self._preempt_sequence(now_s, next(victims))
         self._count_reservations()
         admission.promote_low_usage_keys(now_s, capacity)
-        self.growth_token_count = max(
-            admission.reserved_token_count - self.cache_token_count,
-            admission.count_protected_growth(self.first_limited_sequence_id),
-        )
+        min_growth_count = admission.reserved_token_count - self.cache_token_count
+        protected_count = admission.count_protected_growth(self.first_limited_sequence_id)
+        expected_count = min(protected_count, admission.count_expected_growth())
+        self.growth_token_count = max(min_growth_count, protected_count)
+        self.expected_growth_token_count = max(min_growth_count, expected_count)
         if self.timing and (
             displaced := admission.find_displaced_sequences(now_s, capacity, self.max_capacity)
         ):
@@ -620,4 +622,5 @@ class Scheduler:
         self._queues.dequeue_sequence(sequence)
         if self.admitted.pop(sequence.sequence_id, None):
             self.prefixes.release_sequence(now_s, sequence)
+            self._admission.record_end(sequence)
         del self.sequences[sequence.request_id]

@@ -1,0 +1,16 @@
+# A large `max_tokens` kept every layer on a throttled desktop
+
+**Found by:** An independent tester (a model) of the planner's fixes, on real processes.
+
+**Symptom.** In a pool with room for 8,800 cache entries and about 2,000 in use, no layer left a throttled worker in 100 s.
+The answers were short, but their `max_tokens` was 2,000. Version 0.3.0 moved two of the four layers.
+
+**Cause.** The fix in bug-drain-preempts-streams.md made every move leave room for growth to `max_tokens`. A drain limits admission,
+so that growth falls. Under steady load without a drain it never does, so no move could lower the capacity.
+
+**Fix.** Unless an owner is leaving, a stream counts with the share of `max_tokens` that recent streams have used, and at least with
+twice its output so far. Nothing changes while streams reach their `max_tokens`.
+
+**Cost.** Long answers that follow many short ones can outgrow the capacity that such a move left.
+
+**Tests.** `tests/scheduler/test_expected_growth.py`.

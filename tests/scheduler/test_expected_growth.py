@@ -1,0 +1,53 @@
+"""The growth of the running streams' cache for which a planned move leaves room."""
+
+from dataclasses import replace
+
+import pytest
+
+from tests.planner.pools import WEIGHT_BYTES, Pool
+from tests.scheduler.pipeline import Pipeline, start_streams
+
+
+def start_streams_after_short_outputs(max_tokens, stream_count=8):
+    """The earlier streams have `max_tokens`, and end after 20 tokens."""
+    pipeline = Pipeline()
+    earlier = start_streams(pipeline, 16, max_tokens=max_tokens)
+    pipeline.run_until(lambda: all(len(s.output_token_ids) >= 20 for s in earlier))
+    for sequence in earlier:
+        pipeline.scheduler.discard_request(pipeline.now_s, sequence.request_id)
+    pipeline.outputs.clear()
+    start_streams(pipeline, stream_count, max_tokens=2000)
+    pipeline.run_step()
+    return pipeline
+
+
+@pytest.mark.parametrize(("max_tokens", "is_move_expected"), [(2000, True), (20, False)])
+def test_unused_max_tokens_keep_no_layer_on_a_throttled_node(max_tokens, is_move_expected):
+    """A node has room for 10,000 entries per layer if it owns a fifth layer."""
+    scheduler = start_streams_after_short_outputs(max_tokens).scheduler
+    pool = Pool([(1, 5 * (WEIGHT_BYTES + 10_000 * 4096) / 1e9)] * 2, 8, 40, "off")
+    pool.stream_tokens, create_view = 100, pool._create_view
+    pool._create_view = lambda: replace(
+        create_view(),
+        growth_token_count=scheduler.growth_token_count,
+        expected_growth_token_count=scheduler.expected_growth_token_count,
+    )
+    assert len(pool.run(5).routes.get_layers()["node-00"]) == 4
+    pool.throttle_node("node-00", 0.3)
+    stages = pool.run(60, 100).routes.decode
+    layer_count = sum(len(stage.layers) for stage in stages if stage.node == "node-00")
+    assert layer_count == (3 if is_move_expected else 4)
+
+
+def test_long_output_among_short_ones_is_expected_to_double():
+    pipeline = start_streams_after_short_outputs(2000, stream_count=1)
+    pipeline.run_until(lambda: len(pipeline.outputs["running-0"]) > 500)
+    assert 500 <= pipeline.scheduler.expected_growth_token_count < 600
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="MAX_PROTECTED_GROWTH_TOKENS applies")
+def test_drain_leaves_room_for_the_growth_of_many_long_outputs():
+    pipeline = Pipeline()
+    start_streams(pipeline, 14, max_tokens=1500)
+    pipeline.run_step()
+    assert pipeline.scheduler.cache_token_count + pipeline.scheduler.growth_token_count >= 14 * 1500
