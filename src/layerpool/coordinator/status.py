@@ -99,7 +99,8 @@ def _get_live_state(
     if node.drain_reasons:
         # Only the leader knows that no plan which is being written gives layers to the node.
         is_drained = health.is_drained if health else not node.owned_layers
-        return "drained" if is_drained else "draining"
+        # `owned_layers` is unknown until the first report of a new session.
+        return "drained" if is_drained and session.report else "draining"
     if health and health.is_excluded:
         return "excluded"
     return "serving" if node.owned_layers else "spare"
