@@ -95,7 +95,7 @@ def test_coordinator_service_creates_no_pool_without_its_disk(tmp_path, print_se
     data_directory = tmp_path / "mount/coordinator"
     arguments = ("service", "coordinator", "--data-directory", data_directory)
     unit = print_service(*arguments).stdout
-    assert f"RequiresMountsFor={data_directory}\n" in unit
+    assert unit.count(f"RequiresMountsFor={data_directory}\n") == 1
     assert "--require-pool" not in unit
     data_directory.mkdir(parents=True)
     (data_directory / "coordinator.json").touch()

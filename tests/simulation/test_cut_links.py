@@ -105,3 +105,47 @@ def test_untested_links_of_an_excluded_worker_do_not_delay_refusals(start_pool):
     pool.machines[peers[0]].process.set_frozen(True)
     pool.run_for(1)
     assert not pool.coordinators[0].service.is_admitting()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cut link keeps a drain waiting")
+def test_drain_ends_although_the_owner_cannot_reach_the_only_spare(start_pool):
+    pool = start_pool([3.1, 2.1, 1.1])
+    name, spare = pool.workers[0].name, pool.add_worker(3.1)
+    cut_links(pool, [name], [spare.name])
+    clients = []
+    for time_s in range(130):
+        if sum(not client.is_done for client in clients) < 3:
+            clients.append(pool.start_stream(8, 20 + len(clients) % 7))
+        if time_s == 3:
+            spare.start_process()
+        if time_s == 10:
+            pool.drain_worker(name)
+        pool.run_for(1)
+    assert pool.get_node(name).state == "drained"
+    assert not any(node.explanation for node in pool.get_status().nodes)
+    pool.wait_until(lambda: all(client.is_done for client in clients), 60)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a detour has one stage for each node"
+)
+def test_one_worker_computes_two_stages_between_workers_that_reach_only_it(start_pool):
+    pool = start_pool([2.1, 2.1, 1.1, 1.1])
+    names = [worker.name for worker in pool.workers[1:]]
+    cut_links(pool, names, names)
+    client = pool.start_stream(10, 4)
+    pool.run_for(60)
+    assert client.token_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="loss_effect ignores cut links")
+def test_loss_of_the_worker_between_the_ends_of_a_cut_link_is_an_outage(start_pool):
+    pool = start_pool([2.1] * 3)
+    first, second, relay = dict.fromkeys(list_owners(pool))
+    cut_links(pool, [first], [second])
+    complete_request(pool, 60)
+    for name in (first, second):
+        pool.machines[name].memory_bytes *= 2
+        pool.machines[name].apply_limits()
+    pool.run_for(30)
+    assert pool.get_node(relay).loss_effect == "outage"

@@ -14,7 +14,6 @@ from typer.core import TyperGroup
 
 from layerpool.cli.worker import load_config_from_parameters
 from layerpool.coordinator.config import CoordinatorConfig, load_coordinator_config
-from layerpool.desktop.config import get_default_data_directory
 from layerpool.desktop.logs import LogLevel
 from layerpool.desktop.service_definitions import (
     Service,
@@ -91,9 +90,6 @@ def print_service_definition(
         # Another account has another default directory.
         if account == getpass.getuser() or data_directory != CoordinatorConfig().data_directory:
             service = _require_data_directory(service, data_directory)
-        # In an empty mount point it would create a new pool. Another account has its own default.
-        if is_own_account or data_directory != get_default_data_directory(role):
-            service = replace(service, required_directory=os.path.abspath(data_directory))
     if manager != ServiceManager.SYSTEMD:  # only systemd keeps standard error
         environment.setdefault("LAYERPOOL_LOG_FILE", str(Path(data_directory, "layerpool.log")))
     typer.echo(_FORMATTERS[manager](service), nl=False)
@@ -105,7 +101,7 @@ def _require_data_directory(service: Service, data_directory: str) -> Service:
 
     if os.path.exists(Path(data_directory, STATE_FILE_NAME)):  # False without access
         service = replace(service, arguments=[*service.arguments, "--require-pool"])
-    return replace(service, required_mount_path=data_directory)
+    return replace(service, required_mount_path=os.path.abspath(data_directory))
 
 
 def _get_service_environment(

@@ -55,7 +55,6 @@ class Service:
     niceness: int = 0
     shutdown_timeout_s: float = 20.0
     required_mount_path: str | None = None  # its file system must be mounted before the start
-    required_directory: str | None = None  # its file system must be mounted before the start
 
     @property
     def command(self) -> list[str]:
@@ -78,8 +77,6 @@ def format_systemd_unit(service: Service) -> str:
     lines = ["[Unit]", f"Description=layerpool {service.role}", "StartLimitIntervalSec=0"]
     if not service.is_user_service:
         lines += ["Wants=network-online.target", "After=network-online.target"]
-    if service.required_directory is not None:
-        lines.append("RequiresMountsFor=" + _quote_systemd_value(service.required_directory))
     if service.required_mount_path:
         lines.append("RequiresMountsFor=" + _quote_systemd_value(service.required_mount_path))
     words = (_quote_systemd_value(word).replace("$", "$$") for word in service.command)
