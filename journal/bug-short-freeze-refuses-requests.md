@@ -15,3 +15,7 @@ promise or the other.
 their clients up to 0.85 s later.
 
 **Test.** `tests/simulation/test_silent_workers.py::test_only_a_long_freeze_of_a_needed_worker_causes_refusals`.
+
+An independent tester (a model) then measured both sides on real processes. Nine freezes of 0.98 s refused nothing. After a
+lasting freeze or partition, admission ended within 0.92 s, but the first 503 arrived at 1.65 to 1.78 s, not within the
+guaranteed second. That stays open, as `test_first_refusal_arrives_within_a_second_of_a_lasting_freeze`.

@@ -80,3 +80,16 @@ def test_only_a_long_freeze_of_a_needed_worker_causes_refusals(start_pool, offse
     else:
         assert not pool.counts["refusal"]
         assert all(client.request_id for client in pool.clients)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a refusal waits until the freeze has lasted 1 s"
+)
+def test_first_refusal_arrives_within_a_second_of_a_lasting_freeze(start_pool):
+    pool = start_pool([3.1] * 2)
+    start_s = pool.clock.now_s
+    pool.workers[0].process.set_frozen(True)
+    for index in range(20):
+        pool.start_stream(4, 1)
+        pool.clock.run_until(start_s + 0.05 * (index + 1))
+    assert pool.counts["refusal"]
