@@ -41,6 +41,7 @@ async def run_node(config):
 
 if __name__ == "__main__":
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # a background shell job ignores it
     _OPTIONS.update(msgspec.json.decode(sys.argv[2]))
     schedule_kill(int(sys.argv[3]))
     asyncio.run(run_node(msgspec.json.decode(sys.argv[1], type=CoordinatorConfig)))
