@@ -11,5 +11,6 @@ The others get 20 million steps. A higher limit alone was not enough: 20,000 cha
 
 **Test.** `test_word_boundary_allows_a_long_string` in `tests/models/schemas/test_limits.py`.
 
-**Open.** A lookaround in another pattern of the schema still selects the backtracking engine for all of them, which fails on lines
-of many thousand characters: `test_word_boundary_allows_a_long_string_beside_a_lookaround`, an expected failure.
+**A second case.** A lookaround in another pattern selected the backtracking engine for the whole schema. In a schema with both, each
+`pattern` now has its own validator: `test_word_boundary_allows_a_long_string_beside_a_lookaround`. Dropping a leading `.*` would
+have passed that test too, but only for that pattern. One pattern with both still backtracks, within the documented CPU time.

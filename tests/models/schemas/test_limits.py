@@ -159,14 +159,34 @@ def test_only_ascii_forms_words(pattern, text, is_valid):
     assert (classify_answer(STRING | {"pattern": pattern}, json.dumps(text)) == "stop") == is_valid
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="jsonschema-rs refuses it")
-def test_punycode_prefix_has_any_case():
-    assert classify_answer({"format": "hostname"}, '"Xn--bcher-kva.example"') == "stop"
+@pytest.mark.parametrize(("format_name", "prefix"), [("hostname", ""), ("email", "a@")])
+@pytest.mark.parametrize(
+    ("hostname", "expected"),
+    [
+        ("Xn--bcher-kva.example", "stop"),
+        ("www.XN--BCHER-KVA.example", "stop"),
+        ("r3---sn-abc.example", "stop"),
+        ("a.ab--cd.example", "stop"),
+        ("XN--aa---o47jg78q.example", "error"),
+        ("a." * 130 + "example", "error"),
+    ],
+    ids=lambda value: value[:30],
+)
+def test_label_may_have_hyphens_after_two_characters(format_name, prefix, hostname, expected):
+    assert classify_answer({"format": format_name}, f'"{prefix}{hostname}"') == expected
 
 
-@pytest.mark.xfail(strict=True, raises=GrammarError, reason="annotations are removed first")
-def test_reference_into_an_annotation_resolves():
-    assert classify_answer({"examples": [STRING], "$ref": "#/examples/0"}, '"a"') == "stop"
+@pytest.mark.parametrize(
+    ("keywords", "pointer"),
+    [
+        ({"examples": [STRING]}, "#/examples/0"),
+        ({"contentSchema": {"properties": {"a": STRING}}}, "#/contentSchema/properties/a"),
+        ({"x-types": [STRING | {"pattern": r"\Aa\Z"}]}, "#/x-types/0"),
+    ],
+)
+def test_reference_resolves_under_any_keyword(keywords, pointer):
+    assert classify_answer(keywords | {"$ref": pointer}, '"a"') == "stop"
+    assert classify_answer(keywords | {"$ref": pointer}, "1") == "masked"
 
 
 def test_grammar_of_release_0_3_0_keeps_its_masks():
@@ -201,7 +221,8 @@ def test_word_boundary_allows_a_long_string(pattern, word_count):
     assert classify_answer(schema, f"{{{text}:1}}") == "stop"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a schema has one regex engine")
 def test_word_boundary_allows_a_long_string_beside_a_lookaround():
     schema = STRING | {"allOf": [{"pattern": r".*\bfoo\b"}, {"pattern": "^(?!x)"}]}
     assert classify_answer(schema, json.dumps("word " * 4000 + "\nfoo")) == "stop"
+    assert classify_answer(schema, '"éfoo"') == "stop"
+    assert classify_answer(schema, '"afoo"') == classify_answer(schema, '"x foo"') == "error"

@@ -55,10 +55,12 @@ class SchemaError(LayerpoolError):
 
 
 def normalize_schema(document: Schema) -> Schema:
-    """Return an equivalent schema without annotations. Raises `SchemaError`."""
+    """Return an equivalent schema without unreferenced annotations. Raises `SchemaError`."""
     normalized: Schema = _copy_value(document, depth=1)
-    for schema in iterate_subschemas([normalized, *_resolve_pointers(normalized)]):
-        _normalize_keywords(schema)
+    paths = list(_resolve_pointers(normalized))
+    referenced_ids = {id(value) for path in paths for value in path}
+    for schema in iterate_subschemas([normalized, *(path[-1] for path in paths)]):
+        _normalize_keywords(schema, referenced_ids)
     reference_depths: dict[str, int] = {}
     for value, depth in _iterate_objects(normalized, depth=1):
         if isinstance(target := value.get("$ref"), str):
@@ -73,7 +75,7 @@ def normalize_schema(document: Schema) -> Schema:
 
 def list_subschemas(document: Schema) -> list[Schema]:
     """Include those that only a `$ref` identifies as schemas."""
-    return list(iterate_subschemas([document, *_resolve_pointers(document)]))
+    return list(iterate_subschemas([document, *(path[-1] for path in _resolve_pointers(document))]))
 
 
 def restore_word_boundaries(document: Schema) -> Schema:
@@ -134,23 +136,33 @@ def _iterate_objects(value: Any, depth: int) -> Iterator[tuple[Schema, int]]:
             yield from _iterate_objects(item, depth + 1)
 
 
-def _resolve_pointers(document: Schema) -> Iterator[Schema]:
-    """Yield the targets of `$ref`, which can be under any keyword, as in OpenAPI's `components`."""
+def _resolve_pointers(document: Schema) -> Iterator[list[Any]]:
+    """Yield the values from `document` to each target of `$ref`.
+
+    A target can be under any keyword, as in OpenAPI's `components`.
+    """
     for value, _ in _iterate_objects(document, depth=1):
         if isinstance(pointer := value.get("$ref"), str) and pointer.startswith("#/"):
-            target: Any = document
+            path: list[Any] = [document]
             for part in unquote(pointer).split("/")[1:]:
                 key = part.replace("~1", "/").replace("~0", "~")
-                target = target.get(key) if isinstance(target, dict) else None
-            if isinstance(target, dict):
-                yield target
+                path.append(_get_member(path[-1], key))
+            if isinstance(path[-1], dict):
+                yield path
 
 
-def _normalize_keywords(schema: Schema) -> None:
+def _get_member(value: Any, key: str) -> Any:
+    if isinstance(value, list) and re.fullmatch("[0-9]{1,9}", key) and int(key) < len(value):
+        return value[int(key)]
+    return value.get(key) if isinstance(value, dict) else None
+
+
+def _normalize_keywords(schema: Schema, referenced_ids: set[int]) -> None:
     for keyword, value in list(schema.items()):
         is_unknown_format = keyword == "format" and str(value) not in FORMAT_PATTERNS
         is_unset = value is None and keyword != "const"
-        if keyword in _ANNOTATIONS or is_unknown_format or is_unset:
+        is_unused = keyword in _ANNOTATIONS and id(value) not in referenced_ids
+        if is_unused or is_unknown_format or is_unset:
             del schema[keyword]
     if isinstance(schema.get("pattern"), str):
         schema["pattern"] = _normalize_pattern(schema["pattern"])

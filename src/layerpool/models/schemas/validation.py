@@ -5,8 +5,10 @@ from __future__ import annotations
 import contextlib
 import copy
 import json
+import re
 from collections import Counter
-from collections.abc import Sized
+from collections.abc import Callable, Sized
+from functools import partial
 from typing import Any
 
 import jsonschema_rs
@@ -20,6 +22,7 @@ MAX_BACKTRACK_COUNT = 20_000_000  # of one match
 
 # `offline` keeps a `$ref` from opening a file or a URL.
 _OPTIONS: dict[str, Any] = {"validate_formats": True, "offline": True}
+_RESERVED_LABEL_PATTERN = re.compile(r"(?<![^.@])[0-9A-Za-z][-0-9A-Za-z]--[-0-9A-Za-z]*(?!.*@)")
 # A schema without these keywords accepts at least the same values.
 _CONDITIONAL_KEYWORDS = (
     *("not", "if", "then", "else", "contains", "dependencies", "dependentRequired"),
@@ -31,18 +34,60 @@ class InvalidSchemaError(LayerpoolError):
     """A schema is malformed, or has no instance."""
 
 
+class _PatternKeyword:
+    """Gives one `pattern` its own validator, because a validator has one regex engine."""
+
+    def __init__(self, parent_schema: Any, value: Any, schema_path: list[str | int]) -> None:
+        self._validator = create_validator({"pattern": value})
+
+    def validate(self, instance: Any) -> None:
+        try:
+            if isinstance(instance, str):
+                self._validator.validate(json.dumps(instance))
+        except jsonschema_rs.ValidationError as error:
+            raise ValueError(error.message) from None
+
+
+def _check_labels(validator: jsonschema_rs.Validator, text: str) -> bool:
+    """jsonschema-rs allows `--` after a label's second character only in a lowercase `xn--`."""
+    return validator.is_valid(_RESERVED_LABEL_PATTERN.sub(_rewrite_label, text))
+
+
+def _rewrite_label(match: re.Match[str]) -> str:
+    """Return a label that jsonschema-rs accepts exactly if the matched one is valid."""
+    label = match[0].lower()
+    if not label.startswith("xn--"):
+        return f"{label[:2]}a{label[3:]}"
+    with contextlib.suppress(UnicodeError):
+        if label[4:].encode().decode("punycode")[2:4] == "--":  # RFC 5891, section 4.2.3.1
+            return "-"
+    return label
+
+
+_FORMAT_CHECKS: dict[str, Callable[..., bool]] = {
+    name: partial(_check_labels, jsonschema_rs.validator_for({"format": name}, **_OPTIONS))
+    for name in ("email", "hostname")
+}
+
+
 def create_validator(schema: Any) -> jsonschema_rs.JsonTextValidator:
+    options: dict[str, Any] = _OPTIONS | {"formats": _FORMAT_CHECKS}
     # Only the linear-time engine has ECMA-262's word boundaries, but it has no lookarounds.
-    with contextlib.suppress(ValueError, jsonschema_rs.ReferencingError):
-        if (restored := restore_word_boundaries(schema)) != schema:
+    if (restored := restore_word_boundaries(schema)) != schema:
+        with contextlib.suppress(ValueError, jsonschema_rs.ReferencingError):
             return jsonschema_rs.JsonTextValidator(
-                restored, pattern_options=jsonschema_rs.RegexOptions(), **_OPTIONS
+                restored, pattern_options=jsonschema_rs.RegexOptions(), **options
             )
-    options = jsonschema_rs.FancyRegexOptions(backtrack_limit=MAX_BACKTRACK_COUNT)
+    options["pattern_options"] = jsonschema_rs.FancyRegexOptions(
+        backtrack_limit=MAX_BACKTRACK_COUNT
+    )
     try:
-        return jsonschema_rs.JsonTextValidator(schema, pattern_options=options, **_OPTIONS)
+        validator = jsonschema_rs.JsonTextValidator(schema, **options)
     except (ValueError, jsonschema_rs.ReferencingError) as error:
         raise InvalidSchemaError(_describe_error(error)) from None
+    if restored == schema or schema.keys() == {"pattern"}:
+        return validator
+    return jsonschema_rs.JsonTextValidator(schema, keywords={"pattern": _PatternKeyword}, **options)
 
 
 def check_unique_keys(text: str) -> None:
