@@ -1,4 +1,4 @@
-# A cancellation after an upgrade loses streamed tokens
+# A cancellation after an upgrade lost streamed tokens
 
 **Found by.** An independent tester (a model) of recent fixes, on real processes.
 
@@ -7,8 +7,12 @@ upgrade, they kept 194, and 148 with log probabilities.
 
 **Cause.** 0.3.0 sent tokens before it stored them.
 
-**Fix.** None; this is open. Nothing records how many tokens were sent, so a cancellation would have to
-compute the whole answer. Streams that were resumed instead had every token.
+**Fix.** Nothing records how many tokens 0.3.0 sent, so the sent count of its requests is their `max_tokens`. A
+cancellation generates the rest, and the response finishes. A margin above the stored tokens was rejected: 0.3.0
+also streamed while its store failed, so no margin is an upper bound.
+
+**Cost.** Such a cancellation needs workers and takes as long as the rest of the answer, which counts as usage.
+That applies only to responses that were unfinished at the upgrade. A deletion still stops one at once.
 
 **Test.** `test_cancellation_keeps_tokens_that_were_sent_before_an_upgrade` in
 `tests/gateway/test_background_responses.py`.

@@ -7,25 +7,34 @@
 
 **Cause.** The outcome held only the tokens that the cancelling gateway knew.
 
-**Fix.** A gateway writes a background response's tokens to `requests/sent/` before a stream or a poll shows
-them. That write requires that no cancellation exists, and the cancellation's commit requires the revision
-that it has read. After one conflict the cancellation blocks further writes, so a fast stream cannot starve
-it. A stream must also continue while the store accepts no writes. It does so after 2 s, but only once a newer
-token shows that its leader is in reach, or its output has ended. A cancellation therefore first ends the
-request at the leader and takes the leader's tokens.
+**Fix.** One invariant, in `gateway/requests/background.py`: the count of sent tokens is durable before a
+stream or a poll shows them, and no cancelled outcome is shorter than that count.
 
-**Rejected unbuilt.** Asking the other gateways: a dead one cannot answer. A stored upper bound on the sent
-tokens: the cancellation would have to generate up to it, and would need workers.
+- A gateway writes the tokens to `requests/sent/`. That write requires that no cancellation exists, and the
+  cancellation's commit requires the revision that it has read. After one conflict the cancellation blocks
+  further writes, so a fast stream cannot starve it.
+- With SQLite there is one gateway. If a write takes 2 s, it keeps only the count, as the name of an empty
+  file, which a full disk still accepts. The count moves to the store when that works again.
+- A cancellation that has the count but not the tokens generates them again.
 
-**Cost.** Up to ten reads and writes a second for each background response with a reader, batched, and limited
-to 100,000 values a second on one gateway. Its deltas wait for up to 0.1 s and one commit, and longer at that
-limit. A cancellation waits up to 2 s for the leader. `bug-background-saves-pause-streams.md` has measurements.
+**Incomplete first fix.** Streams continued without any durable record while the store accepted no writes, and
+a cancellation asked the leader for its tokens. That lost them when the leader was cut off or had dropped the
+request, and when the only coordinator was killed on a full disk. The question to the leader is gone.
 
-**Still open.** A gateway without the store sends tokens, and another one takes a cancellation after the
-leader has lost those tokens or while it cannot be reached. Nothing that the second gateway can read holds
-them. Closing this would stop streams during an outage of the store, or refuse cancellations while any
-coordinator is absent.
+**Why streams on etcd wait.** If a gateway sends without a write that others can read, and then dies, the store
+is the same whether it sent nothing or everything. A cancellation is then safe only if it covers the most that
+the gateway was allowed to send. Rejected unbuilt:
 
-**Tests.** `tests/gateway/test_sent_tokens.py`, with the open case as an expected failure, and
-`tests/gateway/test_several_gateways.py`. On real processes whose streaming coordinator had lost only etcd,
-one run sent 364 tokens, most of them unsaved, and the outcome had 364.
+| Alternative | Drawback |
+| --- | --- |
+| A stored bound of `max_tokens` while a stream is open | After any coordinator's death, its streams could never be cancelled. |
+| A stored bound some tokens ahead | Streams still stop at the bound, and ordinary cancellations would need workers and add tokens. |
+| Asking the other gateways | No cancellation while any coordinator is absent. |
+
+**Cost.** With etcd, a background stream pauses while its coordinator cannot write, and ends with
+`store_unavailable` after `stall_timeout_s`. Other streams continue. Each background response with a reader
+takes up to ten reads and writes a second, batched, and limited to 100,000 values a second on one gateway. Its
+deltas wait for up to 0.1 s and one commit, and longer at that limit. `bug-background-saves-pause-streams.md`
+has measurements.
+
+**Tests.** `tests/gateway/test_sent_tokens.py` and `tests/gateway/test_several_gateways.py`.

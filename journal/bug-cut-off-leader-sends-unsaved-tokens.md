@@ -9,9 +9,9 @@ through one of those stored 24 of the 144 streamed tokens.
 **Cause.** After 2 s without a save, a new token counted as proof that a leader with the store was holding the tokens. But a
 leader that is cut off generates until its 3 s lease ends.
 
-**Fix.** The wait is longer than the lease. An answer that ends within those 3 s is still sent unsaved; that is part of the
-open case of a coordinator without the store.
+**Incomplete first fix.** A wait longer than the lease. An answer that ended within those 3 s was still sent unsaved.
 
-**Cost.** A background stream pauses once for 3.2 s, instead of 2 s, when the store stops accepting writes.
+**Fix.** A gateway that shares its store sends no unsaved token; `bug-cancellation-loses-tokens.md` has the design and its cost.
 
-**Test.** `test_leader_that_is_cut_off_sends_no_unsaved_token` in `tests/gateway/test_store_outage.py`.
+**Tests.** `test_leader_that_is_cut_off_sends_no_unsaved_token` in `tests/gateway/test_store_outage.py`, and
+`test_cancellation_keeps_the_tokens_of_a_gateway_without_the_store` in `tests/gateway/test_sent_tokens.py`.

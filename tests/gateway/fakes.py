@@ -13,7 +13,6 @@ from layerpool.gateway.https import HttpsSettings
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.server import serve_gateway
 from layerpool.models.interface import ModelManifest, TokenLogprobs
-from layerpool.protocol.messages import CANCELLATION_REASON
 from layerpool.protocol.plans import Stage
 from layerpool.protocol.status import (
     Cutover,
@@ -123,9 +122,6 @@ class FakeStream:
             self._changed.clear()
             await self._changed.wait()
 
-    def cancel_request(self):
-        self.fail(CANCELLATION_REASON)
-
     def close(self):
         self.is_closed = self.is_finished = True
         self._changed.set()
@@ -134,7 +130,8 @@ class FakeStream:
 class FakeBackend:
     """Generates seeded letters, or `script` (text or token ids) followed by the end token."""
 
-    def __init__(self):
+    def __init__(self, is_only_gateway=False):
+        self._is_only_gateway = is_only_gateway
         self.streams = []
         self.script = None
         self.token_limit = 10**9  # streams pause at this length
@@ -185,6 +182,9 @@ class FakeBackend:
         self.streams.append(FakeStream(request, known_token_ids, pipeline_id))
         self.streams[-1].cached_token_count = self.cached_token_count
         return self.streams[-1]
+
+    def is_only_gateway(self):
+        return self._is_only_gateway
 
     def is_isolated(self):
         return False
@@ -326,7 +326,7 @@ class Gateway:
     def __init__(
         self, store, model=None, stall_timeout_s=60, https=None, host="127.0.0.1", **options
     ):
-        self.backend = FakeBackend()
+        self.backend = FakeBackend(options.pop("is_only_gateway", False))
         self.store = FaultyStore(store)
         self.api_keys = ApiKeys(self.store)
         self.model = model or FakeModel()

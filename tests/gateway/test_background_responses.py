@@ -2,12 +2,17 @@
 
 import asyncio
 
+import msgspec
 import pytest
 
 from layerpool.gateway.requests.recent_tokens import RECENT_TOKENS_PREFIX, RecentRun, RecentTokens
-from layerpool.gateway.requests.request_store import SENT_TOKENS_PREFIX
+from layerpool.gateway.requests.request_store import (
+    REQUEST_PREFIX,
+    SENT_TOKENS_PREFIX,
+    RequestStore,
+)
 from tests.gateway.events import read_json
-from tests.gateway.fakes import FaultyStore, wait_until
+from tests.gateway.fakes import FaultyStore, get_expected_text, wait_until
 from tests.gateway.test_answers import post_body
 from tests.gateway.test_outcomes import start_paused_response
 from tests.gateway.test_resume import wait_for_checkpoint
@@ -84,14 +89,19 @@ async def test_deletion_of_a_cancelled_response_is_no_stream_error(gateway, sess
     assert 'code="request_not_found"' not in text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 did not store sent tokens")
 async def test_cancellation_keeps_tokens_that_were_sent_before_an_upgrade(
     start_gateway, session, store
 ):
     first, second = await start_gateway(), await start_gateway()
-    first.backend.token_limit, second.backend.token_limit = 9, 0
-    stream, response = await open_background_stream(session, first, top_logprobs=1)
+    first.backend.token_limit = 9
+    stream, response = await open_background_stream(
+        session, first, top_logprobs=1, max_output_tokens=40
+    )
     await read_deltas(stream, 9)
     await first.stop()
-    await store.commit({}, [SENT_TOKENS_PREFIX + response.id])
-    assert (await response.send_cancellation(second))["usage"]["output_tokens"] == 9
+    record = await RequestStore(store).load_record(response.id)
+    value = msgspec.msgpack.encode(msgspec.structs.replace(record, format_version=3))
+    await store.commit({REQUEST_PREFIX + response.id: value}, [SENT_TOKENS_PREFIX + response.id])
+    body = await response.send_cancellation(second)
+    assert body["output"][0]["content"][0]["text"] == get_expected_text(1, 40)
+    assert body["status"] == "incomplete"

@@ -119,7 +119,8 @@ async def test_stream_adopts_the_tokens_of_a_stored_outcome(gateways, session):
     assert await read_events(paused_stream) == expected
 
 
-async def test_store_outage_delays_only_the_closing_events(gateway, session):
+async def test_store_outage_delays_only_the_closing_events(start_only_gateway, session):
+    gateway = await start_only_gateway()
     response = await start_paused_response(session, gateway)
     gateway.store.is_down = True
     await response.get_body(gateway, 503)

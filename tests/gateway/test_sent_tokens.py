@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from layerpool.gateway.requests.request_store import Checkpoint, RequestStore
-from layerpool.protocol.messages import CANCELLATION_REASON
+from layerpool.gateway.requests.sent_counts import SENT_COUNTS_DIRECTORY_NAME, SentCountFiles
 from tests.gateway.events import read_event, read_events
 from tests.gateway.fakes import get_expected_text, wait_until
 from tests.gateway.test_outcomes import PAUSE_TOKEN_COUNT, BackgroundResponse, start_paused_response
@@ -84,15 +84,6 @@ async def test_isolated_gateway_withholds_unsaved_tokens(start_gateway, session,
     assert [event["type"] for event in await read_events(stream)] == ["error"]
 
 
-async def test_stream_completes_a_cancellation_that_only_its_leader_received(gateway, session):
-    gateway.backend.token_limit = 3
-    stream, response = await open_background_stream(session, gateway)
-    await read_deltas(stream, 3)
-    gateway.backend.streams[0].fail(CANCELLATION_REASON)
-    assert [event["code"] for event in await read_events(stream)] == ["cancelled"]
-    assert (await response.get_body(gateway))["usage"]["output_tokens"] == 3
-
-
 async def test_cancellation_is_refused_without_an_oversized_checkpoint(
     start_gateway, session, monkeypatch
 ):
@@ -105,18 +96,84 @@ async def test_cancellation_is_refused_without_an_oversized_checkpoint(
     assert (await response.send_cancellation(second, 400))["error"]["code"] == "request_too_large"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="neither the store nor the leader has the tokens"
-)
-async def test_cancellation_keeps_tokens_that_only_a_gateway_without_the_store_has(
-    start_gateway, session
+@pytest.mark.parametrize("max_output_tokens", [9, 1000])
+async def test_cancellation_keeps_the_tokens_of_a_gateway_without_the_store(
+    start_gateway, session, tmp_path, max_output_tokens
 ):
-    first, second = await start_gateway(), await start_gateway()
-    first.backend.token_limit = 0
-    stream, response = await open_background_stream(session, first, max_output_tokens=9)
-    first.store.is_down, first.backend.token_limit = True, 9
-    await read_deltas(stream, 9)
-    assert (await response.send_cancellation(second))["usage"]["output_tokens"] == 9
+    """The output ends, or the leader keeps generating, while the first gateway cannot save."""
+    first = await start_gateway(stall_timeout_s=5, data_directory=tmp_path)
+    second = await start_gateway()
+    first.backend.token_limit, second.backend.token_limit = 3, 0
+    stream, response = await open_background_stream(
+        session, first, max_output_tokens=max_output_tokens
+    )
+    await read_deltas(stream, 3)
+    first.store.is_down = True
+    reader = asyncio.create_task(read_events(stream))
+    while not reader.done():
+        first.backend.token_limit += 1
+        await asyncio.sleep(0.1)
+    *events, error = await reader
+    assert error["code"] == "store_unavailable"
+    received_count = 3 + sum("token_index" in event for event in events)
+    assert (await response.send_cancellation(second))["usage"]["output_tokens"] == received_count
+
+
+@pytest.mark.parametrize("top_logprobs", [0, 1])
+@pytest.mark.parametrize("is_published", [False, True])
+async def test_cancellation_keeps_tokens_that_the_only_gateway_sent_without_the_store(
+    start_only_gateway, start_gateway, session, tmp_path, monkeypatch, is_published, top_logprobs
+):
+    first = await start_only_gateway()
+    first.backend.token_limit = 3
+    stream, response = await open_background_stream(session, first, top_logprobs=top_logprobs)
+    await read_deltas(stream, 3)
+    first.store.is_down = True
+    for first.backend.token_limit in (9, 30):
+        await read_deltas(stream, first.backend.token_limit)
+    await first.stop()
+    if not is_published:
+        monkeypatch.setattr(SentCountFiles, "publish_forever", lambda self: asyncio.sleep(0))
+    second = await start_only_gateway()
+    if is_published:
+        await wait_until(lambda: not any((tmp_path / SENT_COUNTS_DIRECTORY_NAME).iterdir()))
+        second = await start_gateway()  # as after a move to etcd
+    second.backend.token_limit = 30
+    body = await response.send_cancellation(second)
+    [part] = body["output"][0]["content"]
+    assert (body["status"], part["text"]) == ("cancelled", get_expected_text(1, 30))
+    assert len(part["logprobs"]) == 30 * top_logprobs
+
+
+async def test_only_gateway_withholds_tokens_if_its_disk_fails_too(
+    start_only_gateway, session, tmp_path
+):
+    gateway = await start_only_gateway(stall_timeout_s=3)
+    gateway.backend.token_limit = 3
+    stream, _ = await open_background_stream(session, gateway, max_output_tokens=9)
+    await read_deltas(stream, 3)
+    (tmp_path / SENT_COUNTS_DIRECTORY_NAME).rmdir()
+    gateway.store.is_down, gateway.backend.token_limit = True, 9
+    assert [event["code"] for event in await read_events(stream)] == ["store_unavailable"]
+
+
+async def test_stream_does_not_exceed_a_cancellation_that_is_being_committed(
+    start_only_gateway, session
+):
+    gateway = await start_only_gateway()
+    gateway.backend.token_limit = 3
+    stream, response = await open_background_stream(session, gateway)
+    await read_deltas(stream, 3)
+    gateway.store.commits_allowed.clear()
+    gateway.backend.token_limit = 6
+    await read_deltas(stream, 6)
+    cancellation = asyncio.create_task(response.send_cancellation(gateway))
+    await wait_until(lambda: gateway.backend.streams[0].is_closed)
+    gateway.backend.token_limit = 20
+    await asyncio.sleep(0.3)
+    gateway.store.commits_allowed.set()
+    assert (await cancellation)["usage"]["output_tokens"] == 6
+    assert [event["code"] for event in await read_events(stream)] == ["cancelled"]
 
 
 async def poll_until_status(response, gateway, status):

@@ -29,7 +29,6 @@ from layerpool.leader.term import Phase
 from layerpool.models.interface import ModelManifest
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.messages import (
-    CANCELLATION_REASON,
     Detach,
     LedPipeline,
     Message,
@@ -148,9 +147,6 @@ class PipelineLeader:
 
     def handle_gateway_message(self, gateway: Gateway, message: Submit | Detach) -> None:
         if isinstance(message, Detach):
-            if message.is_cancellation:
-                self.publish_failure(RequestFailure(message.request_id, CANCELLATION_REASON))
-                self.controller.detach_request(get_time_s(), message.request_id)
             self._unsubscribe(gateway, message.request_id, is_gateway_lost=False)
             return
         self._subscribers.setdefault(message.request.request_id, {})[gateway] = None

@@ -63,6 +63,7 @@ from layerpool.protocol.status import Diagnosis, NodeStatus, PoolStatus
 from layerpool.security.interface import Credentials, PeerIdentity
 from layerpool.settings import Address, CoordinatorSettings
 from layerpool.store.interface import Store, StoreUnavailableError
+from layerpool.store.sqlite import SqliteStore
 from layerpool.transport.connection import Connection, PeerRefusedError
 from layerpool.transport.endpoint import Endpoint, Handler
 from layerpool.transport.tasks import TaskSet
@@ -231,6 +232,9 @@ class Coordinator:
 
     def is_admitting(self) -> bool:
         return self._lease.is_valid(self._lease.lease_id) and self._router.is_admitting
+
+    def is_only_gateway(self) -> bool:
+        return isinstance(self._store, SqliteStore)
 
     def is_isolated(self) -> bool:
         return self.is_leader_unreachable() or (self._has_peers and self._lease.has_lapsed)

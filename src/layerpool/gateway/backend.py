@@ -42,12 +42,6 @@ class TokenStream(Protocol):
     async def wait_for_tokens(self, known_count: int) -> None:
         """Return once `len(token_ids) > known_count` or `is_finished`. Safe to cancel."""
 
-    def cancel_request(self) -> None:
-        """Ask the leader to end the request's streams on all gateways, after its last token.
-
-        Their `error` is `CANCELLATION_REASON`.
-        """
-
     def close(self) -> None:
         """Stop the computation and set `is_finished`. The cache is freed after a grace period."""
 
@@ -90,6 +84,9 @@ class PoolBackend(Protocol):
 
     def is_admitting(self) -> bool:
         """Return whether new requests are accepted. Unless the pool is ready, they wait."""
+
+    def is_only_gateway(self) -> bool:
+        """Return whether no other gateway can use the store while this process runs."""
 
     def is_isolated(self) -> bool:
         """Return whether another coordinator may reach a leader or the store, unlike this one."""

@@ -14,7 +14,6 @@ from layerpool.gateway.keys.queue_slots import describe_excess, get_key_limit
 from layerpool.models.interface import ModelManifest, TokenLogprobs
 from layerpool.protocol.block_hashes import extend_block_hashes
 from layerpool.protocol.messages import (
-    CANCELLATION_REASON,
     CoordinatorReport,
     Detach,
     Message,
@@ -104,9 +103,6 @@ class RoutedStream:
             if not waiter.done():
                 waiter.set_result(None)
         self._waiters.clear()
-
-    def cancel_request(self) -> None:
-        self._router.cancel_request(self.request.request_id)
 
     def close(self) -> None:
         self.is_finished = True
@@ -240,13 +236,6 @@ class Router:
             if not streams:
                 del self._streams[request_id]
                 self._detach_request(request_id)
-
-    def cancel_request(self, request_id: str) -> None:
-        leader = self._submitted_leaders.get(request_id)
-        if leader and leader.link:
-            leader.link(Detach(leader.pipeline_id, request_id, is_cancellation=True))
-        else:
-            self.handle_leader_message(RequestFailure(request_id, CANCELLATION_REASON))
 
     def handle_leader_message(self, message: Tokens | RequestFailure) -> None:
         if isinstance(message, RequestFailure):

@@ -37,9 +37,11 @@ from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.openai.completions import CompletionsApi
 from layerpool.gateway.openai.parameters import MODEL_ALIAS, check_model_name
 from layerpool.gateway.openai.responses import ResponsesApi
+from layerpool.gateway.requests.background import BackgroundResponses
 from layerpool.gateway.requests.expiry import DEFAULT_RETENTION_S, expire_requests_forever
 from layerpool.gateway.requests.registry import GenerationRegistry
 from layerpool.gateway.requests.request_store import RequestStore
+from layerpool.gateway.requests.sent_counts import SENT_COUNTS_DIRECTORY_NAME, SentCountFiles
 from layerpool.models.interface import Model, ModelManifest
 from layerpool.settings import Address
 from layerpool.store.interface import Store
@@ -76,8 +78,14 @@ async def serve_gateway(
     usage_path = data_directory / USAGE_FILE_NAME if data_directory else None
     usage_file = UsageFile(usage_path, api_keys.usage)
     usage_file.restore_usage()
+    sent_counts = None
+    if data_directory:
+        sent_counts = SentCountFiles(data_directory / SENT_COUNTS_DIRECTORY_NAME, requests)
+    background = BackgroundResponses(
+        requests, sent_counts, backend.is_only_gateway(), metrics, stall_timeout_s
+    )
     registry = GenerationRegistry(
-        backend, requests, model, api_keys, metrics, stall_timeout_s, retention_s
+        backend, requests, model, api_keys, metrics, background, stall_timeout_s, retention_s
     )
     event_streams = EventStreams(stall_timeout_s, backend.is_isolated)
 
@@ -119,6 +127,8 @@ async def serve_gateway(
                 for listener in listeners:
                     tasks.create_task(connections.accept_forever(listener, runner.server))
                 tasks.create_task(requests.write_forever())
+                if sent_counts:
+                    tasks.create_task(sent_counts.publish_forever())
                 tasks.create_task(expire_requests_forever(store, retention_s))
                 tasks.create_task(registry.supervise_forever())
                 tasks.create_task(registry.follow_model_change(model_changed or asyncio.Event()))

@@ -474,13 +474,9 @@ class Submit(Message, frozen=True):
     known_token_ids: list[int]
 
 
-CANCELLATION_REASON = "cancelled"
-
-
 class Detach(Message, frozen=True):
     pipeline_id: int
     request_id: str
-    is_cancellation: bool = False  # each gateway gets a `RequestFailure` with `CANCELLATION_REASON`
 
 
 class TokenRun(Record, frozen=True):

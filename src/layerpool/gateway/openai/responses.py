@@ -184,7 +184,7 @@ class ResponsesApi:
         if not generation.record.is_background:
             raise ApiError(400, "not_background", "only background responses can be cancelled")
         with self._registry.attach_reader(generation):
-            await self._registry.background.cancel_response(generation)
+            await self._registry.background.decide_outcome(generation)
             return await self._send_object(request, generation, is_waiting=False)
 
     async def _delete_response(self, request: web.Request) -> web.StreamResponse:

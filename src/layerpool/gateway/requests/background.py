@@ -1,7 +1,8 @@
 """What a gateway stores of a background response before a client sees it.
 
-Any other request can be computed again up to its end. A cancelled response ends with the tokens
-that the cancelling gateway finds, so each token is stored before it is sent.
+Any other request can be computed again up to its end, but a cancellation fixes a response's length.
+`Generation.sent_token_count` is therefore durable before a client sees that many tokens
+(`confirm_tokens`), and no cancelled outcome is shorter than it (`decide_outcome`).
 """
 
 from __future__ import annotations
@@ -10,25 +11,33 @@ import asyncio
 import contextlib
 
 from layerpool.environment import get_time_s
-from layerpool.gateway.http import ApiError, ParameterError
+from layerpool.gateway.http import ApiError
 from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.requests.generation import Generation
 from layerpool.gateway.requests.request_store import RequestStore
+from layerpool.gateway.requests.sent_counts import SentCountFiles
 from layerpool.store.interface import StoreUnavailableError
 
 RETRY_INTERVAL_S = 0.5
-LEADER_TIMEOUT_S = 2.0  # for its answer to a cancellation
 MIN_SAVE_INTERVAL_S, MAX_SAVE_INTERVAL_S = 0.1, 1.5  # of one response; they override the rate
 MAX_SAVED_VALUES_PER_S = 100_000  # tokens and log probabilities of all responses: about 0.6 MB/s
 SAVE_OVERHEAD_VALUE_COUNT = 50
 # The timeout of a save counts intervals, so that a suspension of the process does not expire it.
-# It exceeds a coordinator's lease, so that a later token is from a leader that has the store.
-SAVE_POLL_INTERVAL_S, SAVE_TIMEOUT_INTERVAL_COUNT = 0.1, 32
+SAVE_POLL_INTERVAL_S, SAVE_TIMEOUT_INTERVAL_COUNT = 0.1, 20
 
 
 class BackgroundResponses:
-    def __init__(self, requests: RequestStore, metrics: Metrics, stall_timeout_s: float) -> None:
+    def __init__(
+        self,
+        requests: RequestStore,
+        sent_counts: SentCountFiles | None,
+        is_only_gateway: bool,
+        metrics: Metrics,
+        stall_timeout_s: float,
+    ) -> None:
         self._requests = requests
+        self._sent_counts = sent_counts
+        self._is_only_gateway = is_only_gateway
         self._metrics = metrics
         self._stall_timeout_s = stall_timeout_s
         self._save_tasks: dict[Generation, asyncio.Task[None]] = {}
@@ -49,33 +58,23 @@ class BackgroundResponses:
     async def confirm_tokens(self, generation: Generation, token_count: int) -> None:
         """Wait until a stream may send `token_count` tokens, or the response has an outcome.
 
-        While the store accepts no writes, a stream continues with unsaved tokens. That needs a new
-        token or the output's end: an isolated gateway's client may cancel through another one.
+        Raises `ApiError` if the count is not durable within `stall_timeout_s`.
         """
-        if not generation.is_store_bypassed and not await self.save_tokens(generation, token_count):
-            known_count = len(generation.token_ids)
-            while generation.is_running and len(generation.token_ids) == known_count:
-                if generation.is_sendable(token_count) or generation.is_ending:
-                    break
-                await asyncio.wait([self.start_save(generation)], timeout=SAVE_POLL_INTERVAL_S)
-            generation.is_store_bypassed = not generation.is_sendable(token_count)
-        if generation.is_ending:
-            await self.wait_for_outcome(generation)
-        elif generation.is_store_bypassed:
-            generation.bypassed_token_count = max(generation.bypassed_token_count, token_count)
-            self.start_save(generation)
+        try:
+            async with asyncio.timeout(self._stall_timeout_s):
+                while generation.visible_token_count < min(token_count, len(generation.token_ids)):
+                    if generation.is_store_bypassed and await self._save_count_locally(generation):
+                        self.start_save(generation)
+                    elif not await self.save_tokens(generation, token_count):
+                        generation.is_store_bypassed = True
+        except TimeoutError:
+            message = f"the next token was not saved within {self._stall_timeout_s:g} s"
+            raise ApiError(503, "store_unavailable", message) from None
 
     def start_save(self, generation: Generation) -> asyncio.Task[None]:
         if generation not in self._save_tasks:
             self._save_tasks[generation] = asyncio.create_task(self._save_sent_tokens(generation))
         return self._save_tasks[generation]
-
-    async def cancel_response(self, generation: Generation) -> None:
-        """Ask the leader first: a gateway without the store streams tokens that are not saved."""
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(LEADER_TIMEOUT_S):
-                await generation.cancel_computation()
-        await self.decide_outcome(generation)
 
     async def decide_outcome(self, generation: Generation) -> None:
         """End a response: as finished if it is complete, otherwise as cancelled.
@@ -86,14 +85,13 @@ class BackgroundResponses:
         while generation.outcome is None:
             sent_revision = 0
             if not generation.is_complete:
+                local_count = self._sent_counts.get_count(request_id) if self._sent_counts else 0
                 progress = await self._requests.load_checkpoint(request_id)
                 generation.restore_checkpoint(progress)
                 await generation.find_stop_string()
+                await generation.compute_tokens(max(local_count, generation.sent_token_count))
                 sent_revision = progress.sent_revision
             proposal = generation.propose_outcome()
-            if proposal.is_cancelled and len(proposal.token_ids) < generation.sent_token_count:
-                problem = f"the state store cannot hold {generation.sent_token_count} sent tokens"
-                raise ParameterError("max_output_tokens", problem, "request_too_large")
             outcome = await self._requests.propose_outcome(request_id, proposal, sent_revision)
             if outcome is None:  # another gateway has sent further tokens
                 await self._requests.block_sent_tokens(request_id)
@@ -116,6 +114,16 @@ class BackgroundResponses:
     def close(self) -> None:
         for task in self._save_tasks.values():
             task.cancel()
+
+    async def _save_count_locally(self, generation: Generation) -> bool:
+        """Return False if another gateway could take a cancellation, or the disk fails too."""
+        if self._sent_counts is None or not self._is_only_gateway:
+            return False
+        token_count = len(generation.token_ids)
+        is_saved = await self._sent_counts.save_count(generation.request_id, token_count)
+        if is_saved:
+            generation.sent_token_count = max(generation.sent_token_count, token_count)
+        return is_saved
 
     async def _save_sent_tokens(self, generation: Generation) -> None:
         """Repeat the write until the store answers, or for `stall_timeout_s`."""

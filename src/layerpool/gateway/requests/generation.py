@@ -33,7 +33,6 @@ from layerpool.gateway.requests.request_store import (
 )
 from layerpool.models.answer_syntax import AnswerSyntax
 from layerpool.models.interface import JsonObject, Model, TokenLogprobs
-from layerpool.protocol.messages import CANCELLATION_REASON
 
 MAX_BATCH_VALUE_COUNT = 256  # tokens and log probabilities that a reader takes at once
 MAX_SCAN_TOKEN_COUNT = 64  # restored tokens that one poll searches for stop strings
@@ -66,12 +65,11 @@ class Generation:
         self.is_saving = False
         self.is_deleted = False
         # The state of a background response's `SentTokens`.
-        self.sent_token_count = 0  # these tokens are part of any outcome
+        self.sent_token_count = record.initial_sent_token_count  # any outcome has these tokens
         self.sent_save_s = -math.inf  # the start of the last write, or of a scheduled one
         self.saved_failure: Failure | None = None
         self.is_ending = False  # a cancellation or a deletion has begun, on any gateway
-        self.is_store_bypassed = False  # streams do not wait until the next write has succeeded
-        self.bypassed_token_count = 0  # the most that such a stream has sent
+        self.is_store_bypassed = False  # from a write's timeout until one has succeeded
         self._failure: Failure | None = None
         self._syntax = record.answer_syntax or AnswerSyntax()
         self.call_classifier = CallClassifier(self._syntax)
@@ -122,7 +120,7 @@ class Generation:
     def visible_token_count(self) -> int:
         """The tokens that a client may see without a further write to the store."""
         if self.record.is_background and self.outcome is None:
-            return min(max(self.sent_token_count, self.bypassed_token_count), len(self.token_ids))
+            return min(self.sent_token_count, len(self.token_ids))
         return len(self.token_ids)
 
     @property
@@ -187,6 +185,9 @@ class Generation:
         return (has_tokens and not self.has_unsaved_failure) or self.outcome is not None
 
     def propose_outcome(self) -> Outcome:
+        """Stop the computation for good, so that no stream exceeds a proposal that is in flight."""
+        self.stop()
+        self.is_ending |= not self.is_complete
         return Outcome(
             is_cancelled=not self.is_complete,
             token_ids=list(self.token_ids),
@@ -295,22 +296,15 @@ class Generation:
                 self._metrics.record_completion(get_time_s() - self._created_s)
         self._report_state()
 
-    async def cancel_computation(self) -> None:
-        """Stop the request on all gateways, and receive each token that its leader has sent."""
-        if self.is_ending or self.is_complete or self.outcome is not None:
-            return
-        if self._stream is None:
-            self.stop()
-            self._api_keys.concurrency.add_requests(
-                self.record.request.api_key_id, [self.request_id]
-            )
-            self._open_stream()
-        stream = self._stream
-        assert stream is not None
-        stream.cancel_request()
-        while not stream.is_finished:
-            await stream.wait_for_tokens(len(stream.token_ids))
-        self.poll_stream()
+    async def compute_tokens(self, token_count: int) -> None:
+        """Wait for `token_count` tokens or the output's end, or raise `ApiError`."""
+        while len(self.token_ids) < token_count and not (self.is_complete or self.outcome):
+            if (stream := self._stream) is not None:
+                await stream.wait_for_tokens(len(stream.token_ids))
+                self.poll_stream()
+            else:
+                self.is_ending = False  # it would prevent the start
+                await self._start_stream()
 
     def fail(self, error: ApiError) -> None:
         """End every reader with `error`, after the tokens that exist."""
@@ -346,9 +340,6 @@ class Generation:
             return  # the remaining tokens may contain a stop string
         if stream.is_finished or self._final_token_count is not None:
             if self.is_complete:
-                self.stop()
-            elif stream.error == CANCELLATION_REASON:
-                self.is_ending = True
                 self.stop()
             else:
                 self.fail(ApiError(503, "generation_failed", stream.error or "the stream ended"))

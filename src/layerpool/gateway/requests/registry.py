@@ -75,6 +75,7 @@ class GenerationRegistry:
         model: Model,
         api_keys: ApiKeys,
         metrics: Metrics,
+        background: BackgroundResponses,
         stall_timeout_s: float,
         retention_s: float,
     ) -> None:
@@ -94,7 +95,7 @@ class GenerationRegistry:
         self.queue_slots = QueueSlots(
             api_keys.store, api_keys.usage.gateways, backend.get_queue_limit, self._is_waiting
         )
-        self.background = BackgroundResponses(requests, metrics, stall_timeout_s)
+        self.background = background
         self._model_change_error: ApiError | None = None
         self._admission_threads = FairExecutor(
             ADMISSION_THREAD_COUNT, "admission", KEY_ADMISSION_THREAD_COUNT

@@ -117,6 +117,11 @@ class RequestRecord(msgspec.Struct, frozen=True, kw_only=True):
         return self.format_version > 2
 
     @property
+    def initial_sent_token_count(self) -> int:
+        """Releases up to 0.3.0 stored no `SentTokens`, so their clients may have any token."""
+        return 0 if self.format_version > 3 else self.request.max_tokens
+
+    @property
     def has_opening_chunk(self) -> bool:
         """The openai SDKs' stream helpers take a choice's first chunk as its initial state.
 
@@ -150,7 +155,10 @@ class Failure(msgspec.Struct, frozen=True):
 
 
 class SentTokens(Checkpoint, frozen=True, kw_only=True):
-    """The tokens of a background response, after its checkpoint, that a client may have."""
+    """A client may have `token_count` tokens of a background response.
+
+    `token_ids` continue the checkpoint, or are empty if only the count is known.
+    """
 
     first_token_index: int
     failure: Failure | None = None
@@ -158,6 +166,11 @@ class SentTokens(Checkpoint, frozen=True, kw_only=True):
     @property
     def token_count(self) -> int:
         return self.first_token_index + len(self.token_ids)
+
+    @property
+    def rank(self) -> tuple[int, bool, bool]:
+        """A write replaces only a value of a lower rank."""
+        return self.token_count, bool(self.failure), bool(self.token_ids)
 
 
 class StoredProgress(Checkpoint, frozen=True, kw_only=True):
@@ -265,8 +278,7 @@ class RequestStore:
         """Queue a write that is refused after the response's cancellation or deletion."""
 
         def should_replace(value: bytes) -> bool:
-            old = msgspec.msgpack.decode(value, type=SentTokens)
-            return (sent.token_count, bool(sent.failure)) > (old.token_count, bool(old.failure))
+            return sent.rank > msgspec.msgpack.decode(value, type=SentTokens).rank
 
         value = msgspec.msgpack.encode(sent)
         output = OutputValue(SENT_TOKENS_PREFIX + request_id, value, should_replace)
@@ -316,6 +328,11 @@ class RequestStore:
 
     async def load_outcome(self, request_id: str) -> Outcome | None:
         return await self._load_value(OUTCOME_PREFIX, request_id, Outcome, FORMAT_VERSION)
+
+    async def has_ended(self, request_id: str) -> bool:
+        """Return whether a response has an outcome, or its record was deleted."""
+        has_outcome = await self._store.get(OUTCOME_PREFIX + request_id) is not None
+        return has_outcome or await self._store.get(REQUEST_PREFIX + request_id) is None
 
     async def load_checkpoint(self, request_id: str) -> StoredProgress:
         """Return the longest prefix of the output that the store has."""
