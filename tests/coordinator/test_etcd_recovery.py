@@ -267,7 +267,6 @@ async def test_source_that_cannot_commit_yields_to_an_equal_log(cluster, tmp_pat
     assert (await cluster.store.get("key")).value == b"value"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a start verifies the database")
 async def test_running_member_returns_no_damaged_value(cluster):
     await cluster.create_pool(1)
     await commit_on_all_members(cluster, {"key": b"original"})

@@ -60,6 +60,8 @@ async def test_flipped_bit_is_found_by_the_log_or_by_two_other_databases(cluster
 
     flip_database_bit(directory, b"original")
     damaged = read_database(directory, requests)  # the compaction has deleted the commit's marker
+    assert compare_databases({"b": intact, "c": damaged, "d": damaged}) == ({"c", "d"}, set())
+    damaged.records = [record._replace(is_corrupt=False) for record in damaged.records]
     assert compare_databases({"a": lagging, "b": intact, "c": damaged}) == ({"c"}, set())
     assert compare_databases({"b": verified, "c": damaged}) == ({"c"}, set())
     assert compare_databases({"b": intact, "c": damaged}) == (set(), {"b", "c"})

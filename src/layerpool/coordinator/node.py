@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import functools
 import logging
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -17,6 +18,7 @@ from layerpool.coordinator.beacon import open_beacon
 from layerpool.coordinator.bootstrap import resolve_state, select_store_kind
 from layerpool.coordinator.commands import GetDirectoryId, get_directory_id
 from layerpool.coordinator.config import CoordinatorConfig
+from layerpool.coordinator.control_state import CONTROL_PREFIX
 from layerpool.coordinator.etcd.maintenance import EtcdMaintenance
 from layerpool.coordinator.etcd.member import EtcdMember
 from layerpool.coordinator.etcd.peer_list import PeerList
@@ -41,6 +43,7 @@ from layerpool.coordinator.state import (
 )
 from layerpool.desktop.disk import DiskError, check_directory
 from layerpool.errors import LayerpoolError
+from layerpool.gateway.keys.api_keys import KEY_PREFIX
 from layerpool.security.credentials import NodeCredentials, issue_credentials
 from layerpool.security.files import sync_directory, write_document
 from layerpool.settings import Address
@@ -48,12 +51,14 @@ from layerpool.store.etcd import EtcdStore
 from layerpool.store.etcd_client import create_external_client
 from layerpool.store.interface import StoreUnavailableError
 from layerpool.store.sqlite import SqliteStore, delete_database
-from layerpool.transport.tasks import run_in_background
+from layerpool.transport.tasks import run_concurrently, run_in_background
 
 DISK_CHECK_INTERVAL_S = 2.0
 DISK_ERROR_INTERVAL_S = 30.0
 STORE_WARNING_INTERVAL_S = 60.0
 MIN_FREE_BYTES = 20_000_000
+# The other values expire or are rewritten in use, and a request's revision gives its age.
+PERMANENT_PREFIXES = (KEY_PREFIX, "security/", "usage/", "daily-usage/", CONTROL_PREFIX)
 
 logger = logging.getLogger(__name__)
 
@@ -152,7 +157,7 @@ async def open_node(
         async def maintain_node() -> None:
             await register_node()
             if isinstance(store, EtcdStore):
-                await retry_until_available(store.remove_stale_markers)
+                await run_concurrently(_upgrade_store(store), policies.refresh_forever(store))
             await policies.refresh_forever(store)
 
         # Only the store can refuse a model: the copy of the policy may predate a change.
@@ -172,6 +177,12 @@ async def open_node(
             tasks.append(maintenance.maintain_forever())
         async with run_in_background(*tasks):
             yield node
+
+
+async def _upgrade_store(store: EtcdStore) -> None:
+    await retry_until_available(store.remove_stale_markers)
+    for prefix in PERMANENT_PREFIXES:
+        await retry_until_available(functools.partial(store.add_checksums, prefix))
 
 
 def _register_local_handlers(

@@ -16,11 +16,13 @@ from layerpool.store.etcd_client import (
     READ_HEDGE_DELAYS_S,
     VALUE_READ_REPEAT_DELAY_S,
     WRITE_HEDGE_DELAYS_S,
+    CorruptValueError,
     EtcdClient,
     EtcdError,
     Json,
     encode_base64,
 )
+from layerpool.store.etcd_value import decode_value, encode_value, has_checksum
 from layerpool.store.interface import Entry, Page, StoreUnavailableError
 from layerpool.store.validation import (
     EMPTY_MAPPING,
@@ -132,7 +134,7 @@ class EtcdStore:
             for key, revision in expected_revisions.items()
         ]
         operations = [
-            *(_create_put(self._encode_key(key), value, lease_id) for key, value in puts.items()),
+            *(self._create_value_put(key, value, lease_id) for key, value in puts.items()),
             *({"request_delete_range": {"key": self._encode_key(key)}} for key in deletes),
         ]
         try:
@@ -198,6 +200,13 @@ class EtcdStore:
                 }
                 await self._client.call("kv/txn", transaction)
 
+    async def add_checksums(self, prefix: str) -> None:
+        """Rewrite the values of releases before 0.4.0, which gives them new revisions."""
+        async for items, _ in self._read_range_pages(prefix, 0):
+            items = [item for item in items if not item["has_checksum"] and "lease" not in item]
+            for key, entry in self._decode_entries(items).items():
+                await self.commit({key: entry.value}, (), {key: entry.revision})
+
     async def close(self) -> None:
         for task in self._read_tasks:
             task.cancel()
@@ -206,7 +215,7 @@ class EtcdStore:
     async def _read_queued_keys(self) -> None:
         while batch := self._take_read_batch():
             try:
-                entries = await self._read_keys(list(dict.fromkeys(batch.values())))
+                entries = await self._read_batch(batch)
             except StoreUnavailableError as error:
                 self._size_estimates.clear()
                 # The queued reads fail now instead of after one timeout per batch.
@@ -222,6 +231,21 @@ class EtcdStore:
             for future, key in batch.items():
                 if not future.done():
                     future.set_result(entries.get(key))
+
+    async def _read_batch(self, batch: dict[asyncio.Future[Entry | None], str]) -> dict[str, Entry]:
+        """A corrupt value fails only the futures of its own key."""
+        keys = list(dict.fromkeys(batch.values()))
+        with contextlib.suppress(CorruptValueError):
+            return await self._read_keys(keys)
+        entries: dict[str, Entry] = {}
+        for key in keys:
+            try:
+                entries |= await self._read_keys([key])
+            except CorruptValueError as error:
+                for future in batch:
+                    if batch[future] == key and not future.done():
+                        future.set_exception(error)
+        return entries
 
     def _estimate_size(self, key: str) -> int:
         return self._size_estimates.get(_get_parent_key(key), INITIAL_VALUE_BYTES)
@@ -256,6 +280,8 @@ class EtcdStore:
                     raise
                 key_count, value_bytes = MIN_COPY_BATCH_KEY_COUNT, READ_BATCH_BYTES
                 continue
+            if missing_keys := set(batch) - entries.keys():
+                raise CorruptValueError(f"etcd lists the absent key {min(missing_keys)!r}")
             yield {key: entries[key].value for key in batch}
             start += len(batch)
             sizes = [len(entry.value) for entry in entries.values()]
@@ -279,12 +305,18 @@ class EtcdStore:
         request = {**_create_prefix_range(self._data_prefix + prefix), "keys_only": is_keys_only}
         remaining_count = limit or sys.maxsize
         entry_count = MIN_KEY_PAGE_ENTRY_COUNT if is_keys_only else PAGE_ENTRY_COUNT
+        listed_keys: set[str] = set()
+        key_count = 0
         while remaining_count:
             request["limit"] = min(remaining_count, entry_count)
             response = await self._call_read("kv/range", request)
             items = response.get("kvs", [])
             yield items, request.setdefault("revision", int(response["header"]["revision"]))
+            listed_keys.update(item["key"] for item in items)
+            key_count = key_count or int(response.get("count", 0))
             if not response.get("more"):
+                if is_keys_only and len(listed_keys) != key_count:  # no checksum was verified
+                    raise CorruptValueError(f"etcd lists {len(listed_keys)} of {key_count} keys")
                 return
             remaining_count -= len(items)
             if is_keys_only:
@@ -292,13 +324,19 @@ class EtcdStore:
             request["key"] = encode_base64(base64.b64decode(items[-1]["key"]) + b"\0")
 
     async def _call_read(self, path: str, body: Json) -> Json:
+        """Return the response with decoded values. A corrupt one is read from another member."""
+
         async def post_request(endpoint: str) -> Json:
             try:
-                return await self._client.post(endpoint, path, body)
+                response = await self._client.post(endpoint, path, body)
             except EtcdError as error:
                 if _COMPACTED in str(error):
                     raise _CompactedError(str(error)) from error
                 raise
+            ranges = [result["response_range"] for result in response.get("responses", [])]
+            for result in ranges or [response]:
+                decode_items(endpoint, result.get("kvs", []))
+            return response
 
         return await self._client.run_attempts(
             post_request, READ_HEDGE_DELAYS_S, VALUE_READ_REPEAT_DELAY_S
@@ -327,6 +365,8 @@ class EtcdStore:
         [result] = response["responses"]
         if response.get("succeeded"):
             [item] = result["response_range"]["kvs"]
+            if item["value"] not in (encode_base64(applied), encode_base64(conflict)):
+                raise CorruptValueError("etcd has returned a corrupt marker of a commit")
             return int(item["mod_revision"]) if item["value"] == encode_base64(applied) else None
         is_applied = result["response_txn"].get("succeeded")
         return int(response["header"]["revision"]) if is_applied else None
@@ -348,16 +388,33 @@ class EtcdStore:
 
         return await self._client.run_attempts(post_request, WRITE_HEDGE_DELAYS_S)
 
+    def _create_value_put(self, key: str, value: bytes, lease_id: int) -> Json:
+        stored = encode_value((self._data_prefix + key).encode(), value)
+        return _create_put(self._encode_key(key), stored, lease_id)
+
     def _encode_key(self, key: str) -> str:
         return encode_base64((self._data_prefix + key).encode())
 
     def _decode_entries(self, items: list[Json]) -> dict[str, Entry]:
         return {
-            base64.b64decode(item["key"]).decode().removeprefix(self._data_prefix): Entry(
-                base64.b64decode(item.get("value", "")), int(item["mod_revision"])
+            item["name"].removeprefix(self._data_prefix): Entry(
+                item["value"], int(item["mod_revision"])
             )
             for item in items
         }
+
+
+def decode_items(endpoint: str, items: list[Json]) -> None:
+    """Decode each `value` of a range in place, and add `name` (the key) and `has_checksum`."""
+    for item in items:
+        key, stored = base64.b64decode(item["key"]), base64.b64decode(item.get("value", ""))
+        item["name"], item["has_checksum"] = key.decode(errors="replace"), has_checksum(stored)
+        item["value"] = decode_value(key, stored)
+        if item["value"] is None:
+            raise CorruptValueError(
+                f"{endpoint}: the value of {item['name']!r} fails its checksum; if no other member "
+                "has an intact copy, restore a backup"
+            )
 
 
 def _get_parent_key(key: str) -> str:

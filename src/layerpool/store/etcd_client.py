@@ -40,6 +40,10 @@ class EtcdError(StoreUnavailableError):
     """One attempt failed. The message includes etcd's own."""
 
 
+class CorruptValueError(EtcdError):
+    """A member has returned a value that fails its checksum."""
+
+
 def encode_base64(value: bytes) -> str:
     return base64.b64encode(value).decode()
 
@@ -72,6 +76,11 @@ class EtcdClient:
 
     async def get_versions(self, endpoint: str, timeout_s: float) -> Json:
         return await self._send_request("GET", endpoint, "version", None, {}, timeout_s)
+
+    async def compute_hash(self, peer_url: str, revision: int, timeout_s: float) -> Json:
+        """Use the members' own request: before 3.5.10, the JSON gateway has no path for HashKV."""
+        body = msgspec.json.encode({"revision": revision})
+        return await self._send_request("GET", peer_url, "members/hashkv", body, {}, timeout_s)
 
     async def get_quota_bytes(self) -> int | None:
         """Return `--quota-backend-bytes`, or None if no endpoint's metrics state it."""
@@ -133,7 +142,7 @@ class EtcdClient:
         loop = asyncio.get_running_loop()
         deadline_s = loop.time() + CALL_TIMEOUT_S
         running: dict[asyncio.Future[T], str] = {}
-        errors: dict[str, str] = {}
+        errors: dict[str, EtcdError] = {}
         repeat_times_s: dict[str, float] = {}
         try:
             for index in itertools.count():
@@ -153,7 +162,9 @@ class EtcdClient:
                     try:
                         result = future.result()
                     except EtcdError as error:
-                        errors[endpoint] = str(error)
+                        errors[endpoint] = error
+                        if all(isinstance(errors.get(url), CorruptValueError) for url in endpoints):
+                            raise
                     else:
                         self._preferred_endpoint = endpoint
                         return result
@@ -165,7 +176,7 @@ class EtcdClient:
             for future in running:
                 if not future.cancel() and not future.cancelled():
                     future.exception()  # marks it as retrieved
-        causes = "; ".join(errors.values()) or "timeout"
+        causes = "; ".join(map(str, errors.values())) or "timeout"
         raise StoreUnavailableError(f"etcd did not answer within {CALL_TIMEOUT_S} s: {causes}")
 
 

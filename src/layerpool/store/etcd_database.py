@@ -19,6 +19,7 @@ import msgspec
 
 from layerpool.errors import LayerpoolError
 from layerpool.store.etcd_log import decode_fields, iterate_fields
+from layerpool.store.etcd_value import decode_value
 
 _PAGE_HEADER = struct.Struct("<QHHI")  # page id, flags, element count, overflow page count
 _META = struct.Struct("<8xI4xQ24xQQ")  # page size, root page id, transaction id, checksum
@@ -40,6 +41,7 @@ class RecordDigest(NamedTuple):
     checksum: int
     end_revision: int  # a compaction below this revision keeps the record
     is_logged: bool  # a request in the member's log has its key and value
+    is_corrupt: bool  # its value fails its own checksum
 
 
 class DatabaseSummary(msgspec.Struct):
@@ -79,7 +81,7 @@ def compare_databases(summaries: Mapping[str, DatabaseSummary]) -> tuple[set[str
     """Vote on each record. Return the names that are outvoted, and those that are in a tie.
 
     A database abstains on a record that it has not received or may have compacted. A record that
-    is also in the member's log breaks a tie.
+    is also in the member's log breaks a tie, and a corrupt one has no weight.
     """
     checksums = {
         name: {record[:2]: record.checksum for record in summary.records}
@@ -87,6 +89,10 @@ def compare_databases(summaries: Mapping[str, DatabaseSummary]) -> tuple[set[str
     }
     logged_ids = {
         name: {record[:2] for record in summary.records if record.is_logged}
+        for name, summary in summaries.items()
+    }
+    corrupt_ids = {
+        name: {record[:2] for record in summary.records if record.is_corrupt}
         for name, summary in summaries.items()
     }
     end_revisions: dict[tuple[int, int], int] = {}
@@ -105,7 +111,8 @@ def compare_databases(summaries: Mapping[str, DatabaseSummary]) -> tuple[set[str
             continue
         weights: Counter[int | None] = Counter()
         for name, checksum in votes.items():
-            weights[checksum] += 3 if record_id in logged_ids[name] else 2
+            weight = 3 if record_id in logged_ids[name] else 2
+            weights[checksum] += 0 if record_id in corrupt_ids[name] else weight
         winners = [value for value, weight in weights.items() if weight == max(weights.values())]
         outvoted_names.update(name for name, checksum in votes.items() if checksum not in winners)
         if len(winners) > 1:
@@ -157,7 +164,10 @@ def _summarize_tree(tree: _Tree, logged_puts: set[int]) -> DatabaseSummary:
         if is_logged and _is_commit_marker(key) and not is_revision_logged:
             raise ValueError(f"a record of revision {revision} is not in the log")
         checksum = google_crc32c.extend(google_crc32c.value(record_id), content)
-        records.append(RecordDigest(revision, operation_index, checksum, revision, is_logged))
+        is_corrupt = decode_value(key, fields.get(5, b"")) is None
+        records.append(
+            RecordDigest(revision, operation_index, checksum, revision, is_logged, is_corrupt)
+        )
     summary.revision = max(summary.revision, summary.compacted_revision)
     for index in live_indexes.values():
         records[index] = records[index]._replace(end_revision=summary.revision + 1)

@@ -2,10 +2,21 @@
 
 from __future__ import annotations
 
+import base64
+
 from layerpool.coordinator.etcd.majority import Membership, Voter
-from layerpool.store.etcd_client import EtcdClient, EtcdError, Json
+from layerpool.store.etcd import decode_items
+from layerpool.store.etcd_client import (
+    CorruptValueError,
+    EtcdClient,
+    EtcdError,
+    Json,
+    encode_base64,
+)
 
 REQUEST_TIMEOUT_S = 1.5
+SCAN_TIMEOUT_S = 60.0
+SCAN_PAGE_ENTRY_COUNT = 32
 
 
 class EtcdAdmin:
@@ -17,10 +28,36 @@ class EtcdAdmin:
 
     async def check_quorum(self, url: str) -> bool:
         try:
-            await self._client.post(url, "kv/range", {"key": "AA=="}, REQUEST_TIMEOUT_S)
+            await self.read_revision(url)
         except EtcdError:
             return False
         return True
+
+    async def read_revision(self, url: str) -> int:
+        """Return once the member has applied all that was committed before the call."""
+        response = await self._client.post(url, "kv/range", {"key": "AA=="}, REQUEST_TIMEOUT_S)
+        return int(response["header"]["revision"])
+
+    async def compute_hash(self, member: Json, revision: int) -> tuple[int, int]:
+        """Return the compacted revision, and a hash of the member's records up to `revision`."""
+        await self.read_revision(member["clientURLs"][0])
+        response = await self._client.compute_hash(member["peerURLs"][0], revision, SCAN_TIMEOUT_S)
+        return int(response.get("compact_revision", 0)), int(response.get("hash", 0))
+
+    async def has_corrupt_value(self, url: str) -> bool:
+        request = {"key": "AA==", "range_end": "AA==", "limit": SCAN_PAGE_ENTRY_COUNT}
+        while True:
+            response = await self._client.post(url, "kv/range", request, SCAN_TIMEOUT_S)
+            try:
+                decode_items(url, response.get("kvs", []))
+            except CorruptValueError:
+                return True
+            if not response.get("more"):
+                return False
+            last_key = base64.b64decode(response["kvs"][-1]["key"])
+            if last_key < base64.b64decode(str(request["key"])):
+                return True
+            request["key"] = encode_base64(last_key + b"\0")
 
     async def get_status(self, url: str) -> Json:
         return await self._client.post(url, "maintenance/status", {}, REQUEST_TIMEOUT_S)

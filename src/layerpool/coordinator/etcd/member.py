@@ -21,6 +21,7 @@ from layerpool.coordinator.beacon import Beacon
 from layerpool.coordinator.config import CoordinatorConfig
 from layerpool.coordinator.etcd.admin import EtcdAdmin
 from layerpool.coordinator.etcd.directory import REQUIRED_FREE_BYTES, EtcdDirectory, Inspection
+from layerpool.coordinator.etcd.integrity import wait_until_damaged
 from layerpool.coordinator.etcd.majority import MajorityClient, Membership
 from layerpool.coordinator.etcd.peer_list import EnrollMember, GetCopyReport, PeerList
 from layerpool.coordinator.etcd.process import (
@@ -141,6 +142,7 @@ class EtcdMember:
                     await run_concurrently(
                         self._monitor_member(),
                         self._monitor_peers(),
+                        wait_until_damaged(self._admin, self._local_url, self._get_enrolled_names),
                         return_when=asyncio.FIRST_COMPLETED,
                     )
                 except (EtcdError, DiskError, OSError) as error:
@@ -442,15 +444,17 @@ class EtcdMember:
         except CorruptDatabaseError as error:
             await self._admin.transfer_leadership(url)
             raise EtcdError(f"the leader has sent a corrupt snapshot: {error}") from error
-        if previous is None or damage is not None or not is_contained:
-            return is_contained
-        summaries = {"previous": previous, "learner": database}
-        is_different = any(await asyncio.to_thread(compare_databases, summaries))
+        is_suspect = any(record.is_corrupt for record in database.records)
+        if previous is not None and damage is None and is_contained:
+            summaries = {"previous": previous, "learner": database}
+            is_different = any(await asyncio.to_thread(compare_databases, summaries))
+            is_contained = not is_different and previous.revision <= database.revision
+            is_suspect |= is_different
         # A snapshot is the leader's database, which may be the damaged one.
-        self._has_refused_snapshot = is_different and not self._has_refused_snapshot
+        self._has_refused_snapshot = is_suspect and not self._has_refused_snapshot
         if self._has_refused_snapshot and await self._admin.transfer_leadership(url):
-            raise EtcdError("the leader's database differs from this member's previous one")
-        return not is_different and previous.revision <= database.revision
+            raise EtcdError("the leader's database is corrupt, or differs from the previous one")
+        return is_contained
 
     # Running
 
