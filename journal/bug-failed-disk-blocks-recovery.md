@@ -12,3 +12,20 @@ proceed by themselves: a read error may be temporary, and the disk may hold the 
 **Cost.** None.
 
 **Test.** `test_coordinator_with_unreadable_disk_is_named_and_can_be_left_out`.
+
+## The newest log on a full disk
+
+**Symptom.** If the coordinator that could not start etcd had the only newest log, the pool waited for
+space, and `--lost-coordinator` would have lost the writes in that log.
+
+**Cause.** A log was recovered only on its own disk.
+
+**Fix.** Once the source has passed the comparison of databases and failed to start, another stopped
+member downloads its files (`coordinator/etcd/log_transfer.py`), inspects them, and replaces its own
+log in the usual way. The logs are then equal, so the existing rule prefers the member without
+failures. No member resumes from its disk, so the foreign member id in that log does no harm.
+
+**Cost and limits.** One more transfer of the store. A member with an older etcd does not take over.
+With two coordinators there is still no majority until both have space.
+
+**Test.** `test_newest_log_on_a_full_disk_is_recovered_by_the_others`.

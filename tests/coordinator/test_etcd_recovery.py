@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import signal
 
 import msgspec
@@ -11,6 +12,7 @@ from layerpool.coordinator.access import CreateToken, RevokeNode
 from layerpool.coordinator.backup import restore_backup, write_backup
 from layerpool.coordinator.commands import call_local_coordinator
 from layerpool.coordinator.etcd.member import CHECK_INTERVAL_S
+from layerpool.coordinator.etcd.peer_list import MEMBER_FILE_NAME, MemberFile
 from layerpool.coordinator.etcd.process import find_etcd_binary
 from layerpool.coordinator.policy import POLICY_KEY, PoolPolicy
 from layerpool.errors import LayerpoolError
@@ -146,6 +148,21 @@ async def test_failed_join_blocks_no_restart_and_can_be_revoked(cluster, tmp_pat
     assert await call_local_coordinator(cluster.get_directory(0), RevokeNode("c1"), bool)
 
 
+async def test_lone_coordinator_serves_after_a_second_dies_before_its_first_vote(cluster):
+    await cluster.create_pool(1)
+    for step_count in itertools.count(1):
+        cluster.start_node(1, kill_step_count=step_count)
+        await wait_until(lambda: cluster.processes[1].poll())
+        if "c1" in read_document(cluster.get_directory(0) / MEMBER_FILE_NAME, MemberFile).peers:
+            break
+    async with asyncio.timeout(30):
+        while not await write_through_node(cluster, 0):
+            pass
+    await cluster.start_voters(1)
+    cluster.kill_nodes(1)  # it has voted, so it counts again
+    assert not await write_through_node(cluster, 0)
+
+
 async def test_coordinator_with_unreadable_disk_is_named_and_can_be_left_out(cluster):
     await cluster.create_pool(2)
     cluster.kill_nodes(0, 1)
@@ -178,7 +195,6 @@ async def test_member_that_cannot_start_yields_to_an_equal_log(cluster, tmp_path
     assert (await cluster.store.get("key")).value == b"value"
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a log is recovered only on its disk")
 async def test_newest_log_on_a_full_disk_is_recovered_by_the_others(cluster, tmp_path):
     await cluster.create_pool(3)
     cluster.save_disk(0)

@@ -45,6 +45,9 @@ class EtcdDirectory:
         self._previous_path = path.with_suffix(".previous")
         self._discarded_path = path.with_suffix(".discarded")
 
+    def get_log_path(self) -> Path:
+        return self._previous_path if self._previous_path.exists() else self._path
+
     def inspect_data(self, default_cluster: ClusterIdentity | None) -> Inspection:
         """`default_cluster` is for a directory without a history file, as before release 0.4.0."""
         history, position = None, None

@@ -22,6 +22,13 @@ from layerpool.coordinator.config import CoordinatorConfig
 from layerpool.coordinator.etcd.admin import EtcdAdmin
 from layerpool.coordinator.etcd.directory import REQUIRED_FREE_BYTES, EtcdDirectory, Inspection
 from layerpool.coordinator.etcd.integrity import wait_until_damaged
+from layerpool.coordinator.etcd.log_transfer import (
+    ListLogFiles,
+    ReadLogFile,
+    download_log,
+    list_files,
+    read_block,
+)
 from layerpool.coordinator.etcd.majority import MajorityClient, Membership
 from layerpool.coordinator.etcd.peer_list import EnrollMember, GetCopyReport, PeerList
 from layerpool.coordinator.etcd.process import (
@@ -33,9 +40,11 @@ from layerpool.coordinator.etcd.process import (
 from layerpool.coordinator.etcd.recovery import (
     ClusterIdentity,
     History,
+    LogCopy,
     MemberReport,
     PeerEntry,
     can_join,
+    can_take_over_recovery,
     extend_history,
     get_intact_copies,
     is_log_contained,
@@ -98,6 +107,7 @@ class EtcdMember:
         self._membership: Membership | None = None  # of the cluster that the store may use
         self._history: History | None = None  # of the etcd directory
         self._inspection = Inspection()  # of the data at the latest stop, until it is replaced
+        self._verified_copy: LogCopy | None = None
         self._stop_id: str | None = None
         self._failure_count = 0  # excludes joins, which also fail if the cluster's source does
         self._is_joining = False
@@ -106,6 +116,8 @@ class EtcdMember:
         # Set while this member runs a recovery that a restart would undo.
         self._uncommitted_lost_ids: frozenset[str] | None = None
         self._commit_error: OSError | None = None  # of that recovery
+        # The second coordinator of a pool, from its enrollment until its member has voted.
+        self._joining_peer: PeerEntry | None = None
         self._replacement_lock = asyncio.Lock()
 
     def prepare_new_cluster(self) -> None:
@@ -115,6 +127,8 @@ class EtcdMember:
         server.add_handler(GetCopyReport, "coordinator", self._handle_report_request)
         server.add_handler(EnrollMember, "coordinator", self._handle_enrollment)
         server.add_handler(GetDatabaseSummary, "coordinator", self._handle_summary_request)
+        server.add_handler(ListLogFiles, "coordinator", self._handle_log_request)
+        server.add_handler(ReadLogFile, "coordinator", self._handle_log_request)
 
     def create_cluster_client(self) -> EtcdClient:
         return MajorityClient(
@@ -200,6 +214,7 @@ class EtcdMember:
             self.process.version,
             self._failure_count,
             self._peer_list.get_revoked_certificates(),
+            self._verified_copy is not None and self._verified_copy == self._inspection.copy,
         )
 
     async def _poll_peers(self) -> dict[str, MemberReport]:
@@ -217,6 +232,17 @@ class EtcdMember:
             raise EtcdError(f"the etcd member of {self._name} has restarted")
         return get_summary_page(self._inspection.database, request.start_index)
 
+    async def _handle_log_request(self, request: ListLogFiles | ReadLogFile, _: object) -> object:
+        stop_id, path = self._stop_id, self._directory.get_log_path()
+        result: object
+        if isinstance(request, ListLogFiles):
+            result = await asyncio.to_thread(list_files, path)
+        else:
+            result = await asyncio.to_thread(read_block, path, request.name, request.offset)
+        if stop_id is None or stop_id != self._stop_id or request.copy != self._inspection.copy:
+            raise EtcdError(f"the etcd member of {self._name} has restarted")
+        return result
+
     async def _handle_enrollment(self, request: EnrollMember, peer: PeerIdentity) -> str:
         try:
             async with self._replacement_lock:
@@ -224,7 +250,11 @@ class EtcdMember:
                 if not self._has_quorum or token != request.cluster_token:
                     raise EtcdError(f"{self._name} has no quorum in {request.cluster_token}")
                 await self._commit_recovery()
-            await self._peer_list.enroll_peer(PeerEntry(peer, request.address))
+                entry = PeerEntry(peer, request.address)
+                if self._get_enrolled_names() == {self._name} or self._joining_peer:
+                    is_second = self._get_enrolled_names() <= {self._name, peer.name}
+                    self._joining_peer = entry if is_second else None
+                await self._peer_list.enroll_peer(entry)
         except OSError as error:
             self._commit_error = error
             cause = describe_disk_error(error, self._data_directory)
@@ -235,7 +265,7 @@ class EtcdMember:
 
     async def _start_member(self) -> None:
         """Return once etcd runs as a voter."""
-        self._is_joining = False
+        self._is_joining, self._joining_peer = False, None
         await self._inspect_directory()
         if self._peer_list.file.is_new_cluster:
             await self._create_cluster()
@@ -257,6 +287,10 @@ class EtcdMember:
                 reports = self._exclude_failing_members(reports)
                 reports[self._name] = self._create_report()
                 if self._has_all_reports(reports) and all(r.stop_id for r in reports.values()):
+                    source = reports.get(select_source(reports) or "")
+                    if source and can_take_over_recovery(reports[self._name], source):
+                        await self._copy_log(source)
+                        continue
                     # Two equal polls prove that all members were stopped at one instant.
                     if reports != previous_reports:
                         await self._beacon.wait_for_senders()  # an old peer list may be incomplete
@@ -349,6 +383,7 @@ class EtcdMember:
             check_directory(self._data_directory, REQUIRED_FREE_BYTES)
         try:
             await verify_source(self._peer_list, database, reports)
+            self._verified_copy = copy
             logger.info("recovering etcd from this member's log, at %s", copy.position)
             self._stop_id = self._membership = None
             await asyncio.to_thread(self._directory.begin_recovery)
@@ -366,6 +401,29 @@ class EtcdMember:
         self._uncommitted_lost_ids = select_lost_ids(reports[self._name], reports)
         if self._get_enrolled_names() == {self._name}:
             await self._commit_recovery()
+
+    async def _copy_log(self, source: MemberReport) -> None:
+        """Replace this member's log by that of `source`. Among equal logs, it is then preferred."""
+        assert source.copy is not None
+        history, copy, file = source.copy.history, self._inspection.copy, self._peer_list.file
+        logger.info("copying the etcd log of %s, which cannot start", source.entry.identity.name)
+        self._stop_id = None  # no member begins a recovery meanwhile
+        await asyncio.to_thread(self._directory.begin_replacement)
+        await download_log(self._peer_list, source, self.process.directory)
+        inspection = await asyncio.to_thread(self._directory.inspect_data, history.cluster)
+        if (
+            inspection.damage
+            or not inspection.copy
+            or inspection.copy.position != source.copy.position
+        ):
+            raise EtcdError(f"the copied log differs from its source: {inspection.damage}")
+        is_contained = copy is not None and is_log_contained(self._name, copy, history)
+        self._inspection = Inspection()
+        await asyncio.to_thread(self._directory.commit_replacement, history, is_contained)
+        file.cluster, file.lost_ids, self._failure_count = history.cluster, source.lost_ids, 0
+        await self._peer_list.save_file()
+        await self._inspect_directory()
+        self._stop_id = secrets.token_hex(8)
 
     async def _commit_recovery(self) -> None:
         """Call it before the recovered cluster acknowledges anything, or has a second member."""
@@ -478,6 +536,7 @@ class EtcdMember:
                 with contextlib.suppress(EtcdError):
                     self._membership = await self._admin.get_membership(self._local_url)
                     await self._remove_departed_members(learner_times_s)
+                    await self._cancel_failed_enrollment()
             elif self.is_defragmenting:
                 quorum_time_s = time.monotonic()
             else:
@@ -512,6 +571,25 @@ class EtcdMember:
         return (is_any_stopped or not reports) and not await self._admin.check_quorum(
             self._local_url
         )
+
+    async def _cancel_failed_enrollment(self) -> None:
+        """Serve alone again if the second coordinator's learner was removed before it voted."""
+        if self._joining_peer is None:
+            return
+        async with self._replacement_lock:
+            members = await self._admin.list_members(self._local_url)
+            if sum(not member.get("isLearner") for member in members) > 1:
+                self._joining_peer = None
+            elif (peer := self._joining_peer) and all(
+                get_peer_url(peer.address) not in member["peerURLs"] for member in members
+            ):
+                logger.warning(
+                    "coordinator %s has not finished its join; restart it, or revoke it",
+                    peer.identity.name,
+                )
+                self._joining_peer = None
+                self._peer_list.file.lost_ids |= {peer.identity.certificate_id}
+                await self._peer_list.save_file()
 
     async def _remove_departed_members(self, learner_times_s: dict[str, float]) -> None:
         """Remove revoked coordinators, and a dead learner, which would block every join."""

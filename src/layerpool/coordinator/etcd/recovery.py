@@ -65,6 +65,7 @@ class MemberReport(msgspec.Struct, frozen=True):
     etcd_version: tuple[int, ...] = ()  # of its binary
     failure_count: int = 0  # successive failed starts, other than joins
     revoked_certificates: RevokedCertificates = RevokedCertificates()
+    is_verified: bool = False  # `copy` was selected for a recovery, and no database contradicts it
 
     def get_enrolled_names(self) -> set[str]:
         return {
@@ -193,6 +194,18 @@ def select_source(reports: Mapping[str, MemberReport]) -> str | None:
         if names and all(is_covered(name, other) for name in names for other in names):
             return max(names, key=get_preference)
     return None
+
+
+def can_take_over_recovery(own: MemberReport, source: MemberReport) -> bool:
+    """Whether `own` should copy the log of the selected `source`, which has failed to start."""
+    return (
+        source.failure_count > 0
+        and source.is_verified
+        and own.copy != source.copy
+        and own.etcd_version[:2] >= source.etcd_version[:2]
+        and own.entry.identity.name in source.get_enrolled_names()
+        and can_join(own, source)
+    )
 
 
 def get_intact_copies(reports: Mapping[str, MemberReport]) -> dict[str, LogCopy]:
