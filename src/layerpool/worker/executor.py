@@ -11,6 +11,7 @@ from collections.abc import Callable
 from layerpool.environment import (
     BlockingQueue,
     create_queue,
+    get_process_time_s,
     get_thread_time_s,
     get_time_s,
     sleep,
@@ -27,6 +28,16 @@ MAX_PREEMPTION_S = 0.3
 """A preemptible job that has had more than its share may then wait for this long at a time."""
 MAX_PREEMPTION_DEBT_S = 0.6
 """Bounds a negative credit: short jobs cannot repay their waits, and a wait may span a freeze."""
+
+
+class _Stopwatch:
+    def __init__(self) -> None:
+        self._start_s, self._start_cpu_s = get_time_s(), get_process_time_s()
+
+    def read_times_s(self) -> tuple[float, float]:
+        """Return the elapsed time, and the busy part of it, which excludes a freeze."""
+        elapsed_s = get_time_s() - self._start_s
+        return elapsed_s, min(elapsed_s, get_process_time_s() - self._start_cpu_s)
 
 
 class Executor:
@@ -74,16 +85,16 @@ class Executor:
         probe_count = 0
         while True:
             if probe and ((self._queue.empty() and not self._postponed) or probe.has_expired):
-                start_s = get_time_s()
+                stopwatch = _Stopwatch()
                 if result := probe.run_step(probe_count + 1):
                     self.probe_result, probe, probe_count = result, None, probe_count + 1
-                self._yield_cpu(get_time_s() - start_s)
+                self._yield_cpu(stopwatch.read_times_s()[1])
                 continue
             item = self._postponed.popleft() if self._postponed else self._queue.get()
             if isinstance(item, Job):
-                duration_s = self._run_outermost_job(item)
+                busy_s = self._run_outermost_job(item)
                 del item  # it would keep the weights of released layers resident until the next job
-                self._yield_cpu(duration_s)
+                self._yield_cpu(busy_s)
             elif item == "probe":
                 probe = probe or SpeedProbe(self._backend, self._manifest)
             else:
@@ -93,42 +104,43 @@ class Executor:
         """A preemptible job's wait in the queue counts as preemption."""
         if job.is_preemptible:
             self._is_preemptible_job_queued = False
-        duration_s = self._run_timed_job(job)
+        duration_s, busy_s = self._run_timed_job(job)
         if job.is_preemptible:
             self._add_preemption_credit(job, duration_s)
         elif self._is_preemptible_job_queued:
             self._spend_preemption_credit(duration_s)
-        return duration_s
+        return busy_s
 
-    def _run_timed_job(self, job: Job) -> float:
-        """Run and report `job`, and return the time for which the CPU has not been yielded yet.
+    def _run_timed_job(self, job: Job) -> tuple[float, float]:
+        """Run and report `job`, and return the elapsed and the busy time since its last yield.
 
         The elapsed time is divided among the layers by their CPU time. A wait for the GIL or the
         CPU then slows the node, and is not charged to one layer.
         """
-        resumed_s, duration_s, preempted_cpu_s = get_time_s(), 0.0, 0.0
+        stopwatch, duration_s, preempted_cpu_s = _Stopwatch(), 0.0, 0.0
 
         def yield_thread() -> None:
-            nonlocal resumed_s, duration_s, preempted_cpu_s
-            elapsed_s, start_cpu_s = get_time_s() - resumed_s, get_thread_time_s()
-            duration_s += elapsed_s
-            self._yield_cpu(elapsed_s)
+            nonlocal stopwatch, duration_s, preempted_cpu_s
+            (elapsed_s, busy_s), start_cpu_s = stopwatch.read_times_s(), get_thread_time_s()
+            duration_s += elapsed_s + self._compute_sleep_s(busy_s)
+            self._yield_cpu(busy_s)
             self._add_preemption_credit(job, elapsed_s)
             self._run_preempting_jobs()
             preempted_cpu_s += get_thread_time_s() - start_cpu_s
-            resumed_s = get_time_s()
+            stopwatch = _Stopwatch()
 
         run_job(
             job,
             lambda: get_thread_time_s() - preempted_cpu_s,
             yield_thread if job.is_preemptible else None,
         )
-        elapsed_s = get_time_s() - resumed_s
+        elapsed_s, busy_s = stopwatch.read_times_s()
+        duration_s += elapsed_s + self._compute_sleep_s(busy_s)
         cpu_times_s = [max(cpu_s, 1e-9) for cpu_s in job.layer_durations_s]
-        scale = (duration_s + elapsed_s) / max(sum(cpu_times_s), 1e-9) / self.cpu_fraction
+        scale = duration_s / max(sum(cpu_times_s), 1e-9)
         job.layer_durations_s = [cpu_s * scale for cpu_s in cpu_times_s]
         self._loop.call_soon_threadsafe(self._on_job_finished, job)
-        return elapsed_s
+        return elapsed_s, busy_s
 
     def _add_preemption_credit(self, job: Job, duration_s: float) -> None:
         credit_s = self._preemption_credit_s + duration_s * (1 / job.min_thread_share - 1)
@@ -142,15 +154,18 @@ class Executor:
         while self._preemption_credit_s > 0 and not self._queue.empty():
             item = self._queue.get()
             if isinstance(item, Job) and not item.is_preemptible:
-                duration_s = self._run_timed_job(item)
+                duration_s, busy_s = self._run_timed_job(item)
                 del item
-                self._yield_cpu(duration_s)
+                self._yield_cpu(busy_s)
                 self._spend_preemption_credit(duration_s)
             else:
                 self._postponed.append(item)
 
+    def _compute_sleep_s(self, busy_s: float) -> float:
+        return busy_s * (1 / self.cpu_fraction - 1)
+
     def _yield_cpu(self, busy_s: float) -> None:
         slept_s = 0.0
-        while (remaining_s := busy_s * (1 / self.cpu_fraction - 1) - slept_s) > 0:
+        while (remaining_s := self._compute_sleep_s(busy_s) - slept_s) > 0:
             sleep(min(remaining_s, MAX_SLEEP_S))
             slept_s += MAX_SLEEP_S
