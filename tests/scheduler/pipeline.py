@@ -54,6 +54,7 @@ class Pipeline:
 
     def set_capacity(self, capacity):
         self.scheduler.admission_capacity = self.scheduler.preemption_capacity = capacity
+        self.scheduler.max_capacity = capacity
 
     def submit_request(self, request_id, **fields):
         return self.scheduler.attach_request(self.now_s, create_request(request_id, **fields), [])

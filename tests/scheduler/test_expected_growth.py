@@ -39,15 +39,44 @@ def test_unused_max_tokens_keep_no_layer_on_a_throttled_node(max_tokens, is_move
     assert layer_count == (3 if is_move_expected else 4)
 
 
+def test_requests_that_reach_a_small_max_tokens_do_not_raise_the_expected_growth():
+    pipeline = start_streams_after_short_outputs(2000)
+    for index in range(30):
+        pipeline.submit_request(f"short-{index}", max_tokens=8)
+    pipeline.run_until(lambda: len(pipeline.scheduler.sequences) == 8)
+    pipeline.run_step()
+    assert pipeline.scheduler.expected_growth_token_count < 1000
+
+
 def test_long_output_among_short_ones_is_expected_to_double():
     pipeline = start_streams_after_short_outputs(2000, stream_count=1)
     pipeline.run_until(lambda: len(pipeline.outputs["running-0"]) > 500)
     assert 500 <= pipeline.scheduler.expected_growth_token_count < 600
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="MAX_PROTECTED_GROWTH_TOKENS applies")
 def test_drain_leaves_room_for_the_growth_of_many_long_outputs():
     pipeline = Pipeline()
     start_streams(pipeline, 14, max_tokens=1500)
     pipeline.run_step()
     assert pipeline.scheduler.cache_token_count + pipeline.scheduler.growth_token_count >= 14 * 1500
+
+
+def test_streams_that_end_early_free_entries_for_the_growth_of_others():
+    pipeline = Pipeline(capacity=16_000)
+    for index in range(20):
+        pipeline.submit_request(f"short-{index}", prompt_length=500, max_tokens=100)
+    start_streams(pipeline, 10, max_tokens=1500)
+    pipeline.run_until(lambda: len(pipeline.outputs) == 30)
+    pipeline.run_step()
+    scheduler = pipeline.scheduler
+    assert 8192 <= scheduler.growth_token_count < 9000
+    pipeline.run_until(lambda: len(scheduler.admitted) == 10)
+    pipeline.run_step()
+    assert scheduler.cache_token_count + scheduler.growth_token_count >= 10 * 1500
+
+
+def test_drain_does_not_wait_for_max_tokens_that_no_plan_has_room_for():
+    pipeline = Pipeline(capacity=15_000)
+    start_streams(pipeline, 14, max_tokens=1500)
+    pipeline.run_step()
+    assert pipeline.scheduler.growth_token_count == 8192

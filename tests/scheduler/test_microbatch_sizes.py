@@ -4,9 +4,11 @@ import pytest
 from layerpool.models.interface import RowOptions, SamplingParameters
 from layerpool.planner.interface import PipelineTiming
 from layerpool.protocol.measurements import LayerCost
+from layerpool.scheduler.budget import Budget
 from layerpool.scheduler.scheduler import MAX_READY_DELAY_S
 from layerpool.transport.connection import MAX_SEND_BUFFER_BYTES
 from layerpool.transport.frames import MAX_HEADER_BYTES, MAX_PAYLOAD_BYTES
+from layerpool.worker.node import MAX_QUEUED_MICROBATCH_COUNT
 from tests.scheduler import pipeline as pipeline_module
 from tests.scheduler.pipeline import Pipeline, start_streams
 
@@ -59,3 +61,15 @@ def test_burst_that_the_budget_has_not_counted_shares_microbatches():
     batches = list(iter(lambda: scheduler.create_microbatch(now_s), None))
     assert {sequence for batch in batches for sequence in batch.sequences} >= set(burst)
     assert len(batches) <= 2
+
+
+def test_stalled_stage_receives_no_more_microbatches_than_its_queue_holds():
+    pipeline = Pipeline()
+    for index in range(2 * MAX_QUEUED_MICROBATCH_COUNT):
+        pipeline.submit_request(f"stream-{index}", prompt_length=1, max_tokens=1000)
+    pipeline.run_until(lambda: len(pipeline.outputs) == 2 * MAX_QUEUED_MICROBATCH_COUNT)
+    scheduler = pipeline.scheduler
+    scheduler._policy.compute_budget = lambda *_: Budget(microbatch_count=1, decode_row_count=1)
+    pipeline.now_s += 1
+    pipeline.issue_microbatches()
+    assert 1 < len(scheduler.in_flight) <= MAX_QUEUED_MICROBATCH_COUNT // 4

@@ -6,7 +6,6 @@ import math
 from collections import Counter
 from collections.abc import Iterator
 
-from layerpool.models.interface import BLOCK_TOKEN_COUNT
 from layerpool.protocol.messages import MAX_SEQUENCE_COUNT
 from layerpool.scheduler.key_shares import DOMINANT_SHARE, KeyShares
 from layerpool.scheduler.prefixes import PrefixCache
@@ -19,10 +18,6 @@ OVERSIZED_TIMEOUT_S = 30.0
 LARGE_HEAD_RATIO = 0.1
 """Of the capacity. A smaller head soon fits, so only much smaller requests may go past it."""
 OVERTAKER_SIZE_RATIO = 0.1
-MAX_PROTECTED_GROWTH_TOKENS = 8192
-"""Of all sequences together. Many of them rarely all reach a large `max_tokens`."""
-OUTPUT_RATIO_WEIGHT = 0.25
-"""Of each ended sequence in the moving average of output tokens over `max_tokens`."""
 ADMISSION_LIMIT_RATIO = 0.9
 """Of what a pending move leaves, so that the sequences' growth does not interrupt its transfers."""
 FULL_CACHE_SHARE = 0.75
@@ -43,7 +38,6 @@ class AdmissionControl:
         self._overtakable_head: Sequence | None = None
         self._oversized_since_s: dict[Sequence, float] = {}
         self._blocked_since_s = math.inf  # since when the head lacks memory, without any admission
-        self._output_ratio = 1.0
 
     def count_reservations(self, capacity: int, used_count: int, next_sequence_id: int) -> None:
         """Recount the reserved memory, and decide whether the queue's head may be overtaken.
@@ -66,39 +60,6 @@ class AdmissionControl:
         is_excluded = earlier_count > 0 and earlier_count + head.reserved_token_count > capacity
         if is_excluded or head.cache_token_count > capacity:
             self._overtakable_head = head
-
-    def count_protected_growth(self, first_limited_sequence_id: float) -> int:
-        """Return the entries that the admitted sequences may add, for which a move leaves room."""
-        if any(sequence.request is None for sequence in self._admitted.values()):
-            return MAX_PROTECTED_GROWTH_TOKENS  # an adopted sequence has no `max_tokens` yet
-        count = sum(
-            s.remaining_token_count + BLOCK_TOKEN_COUNT
-            if s.sequence_id < first_limited_sequence_id
-            else s.growth_token_count
-            for s in self._admitted.values()
-        )
-        return min(count, MAX_PROTECTED_GROWTH_TOKENS)
-
-    def record_end(self, sequence: Sequence) -> None:
-        if sequence.request and sequence.output_token_ids:
-            ratio = len(sequence.output_token_ids) / sequence.request.max_tokens
-            self._output_ratio += OUTPUT_RATIO_WEIGHT * (ratio - self._output_ratio)
-
-    def count_expected_growth(self) -> int:
-        """Return the growth if sequences use the same share of `max_tokens` as recent ones did.
-
-        Each output is expected to double at least, which covers one that is much longer than those.
-        """
-        count = 0
-        for sequence in self._admitted.values():
-            if sequence.request is None:
-                return MAX_PROTECTED_GROWTH_TOKENS
-            if not sequence.is_detached:
-                remaining_count = sequence.remaining_token_count
-                min_count = min(len(sequence.output_token_ids), remaining_count)
-                count += max(int(self._output_ratio * remaining_count), min_count)
-                count += BLOCK_TOKEN_COUNT
-        return count
 
     def limit_capacity(self, capacity: int, limit: int | None) -> int:
         """Apply the `limit` of a pending move, which holds back no stream that has a token."""

@@ -21,6 +21,7 @@ from layerpool.protocol.requests import GenerationRequest
 from layerpool.protocol.routes import Route
 from layerpool.scheduler.admission import MAX_ADMITTED_COUNT, AdmissionControl
 from layerpool.scheduler.budget import Budget, BudgetPolicy, Demand
+from layerpool.scheduler.growth import GrowthPredictor
 from layerpool.scheduler.handover import HANDOVER_TIMEOUT_S
 from layerpool.scheduler.microbatches import IssuedMicrobatch, MicrobatchBuilder
 from layerpool.scheduler.prefixes import PrefixCache
@@ -43,6 +44,8 @@ REFRESH_INTERVAL_PER_SEQUENCE_S = 0.0002
 MAX_REFRESH_INTERVAL_S = 0.6
 MAX_IN_FLIGHT_HEADER_BYTES = 32 * 2**20
 """Of each route. A connection closes when its send buffer overflows."""
+MAX_IN_FLIGHT_COUNT = 256
+"""Of each route. Splits can double it, and a worker queues `MAX_QUEUED_MICROBATCH_COUNT`."""
 DESIRED_CACHE_DECAY_S = 300.0
 MAX_QUEUED_CACHE_RATIO = 0.12
 """Of the cache in use: the most that the planner is asked to add for waiting sequences."""
@@ -86,6 +89,7 @@ class Scheduler:
         self._queues = SequenceQueues(self._prompt_policy)
         self.handovers = self._queues.handovers
         self._admission = AdmissionControl(self.admitted, self._queues.waiting, self.prefixes)
+        self._growth = GrowthPredictor(self.admitted, self.prefixes, manifest.max_context_tokens)
         self._builder = MicrobatchBuilder(
             manifest,
             self._queues,
@@ -469,8 +473,10 @@ class Scheduler:
         self._count_reservations()
         admission.promote_low_usage_keys(now_s, capacity)
         min_growth_count = admission.reserved_token_count - self.cache_token_count
-        protected_count = admission.count_protected_growth(self.first_limited_sequence_id)
-        expected_count = min(protected_count, admission.count_expected_growth())
+        protected_count = self._growth.count_protected_growth(
+            self.first_limited_sequence_id, self.max_capacity
+        )
+        expected_count = min(protected_count, self._growth.count_expected_growth())
         self.growth_token_count = max(min_growth_count, protected_count)
         self.expected_growth_token_count = max(min_growth_count, expected_count)
         if self.timing and (
@@ -507,8 +513,8 @@ class Scheduler:
         self._builder.has_overflow = ratio > 0
 
     def _is_route_congested(self, route: Route) -> bool:
-        header_bytes = sum(b.header_bytes for b in self.in_flight.values() if b.route is route)
-        return header_bytes >= MAX_IN_FLIGHT_HEADER_BYTES
+        sizes = [batch.header_bytes for batch in self.in_flight.values() if batch.route is route]
+        return len(sizes) >= MAX_IN_FLIGHT_COUNT or sum(sizes) >= MAX_IN_FLIGHT_HEADER_BYTES
 
     def _create_decode_microbatch(self, now_s: float) -> IssuedMicrobatch | None:
         is_full = self._awaited_count >= self.budget.microbatch_count
@@ -622,5 +628,5 @@ class Scheduler:
         self._queues.dequeue_sequence(sequence)
         if self.admitted.pop(sequence.sequence_id, None):
             self.prefixes.release_sequence(now_s, sequence)
-            self._admission.record_end(sequence)
+            self._growth.record_end(sequence)
         del self.sequences[sequence.request_id]

@@ -1,0 +1,95 @@
+"""Predicts by how much the admitted sequences' cache grows, for which a move leaves room."""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from collections.abc import Collection
+
+from layerpool.models.interface import BLOCK_TOKEN_COUNT
+from layerpool.scheduler.prefixes import PrefixCache
+from layerpool.scheduler.sequences import Sequence
+
+OVERCOMMITTED_GROWTH_TOKENS = 8192
+"""Of all sequences together, if no plan has room for all of them to reach `max_tokens`."""
+OUTPUT_RATIO_WEIGHT = 0.25
+"""Of each ended sequence in the moving average of output tokens over `max_tokens`."""
+
+
+class GrowthPredictor:
+    def __init__(
+        self, admitted: dict[int, Sequence], prefixes: PrefixCache, max_context_tokens: int
+    ) -> None:
+        self._admitted = admitted
+        self._prefixes = prefixes
+        self._max_context_tokens = max_context_tokens
+        # By the bit length of `max_tokens`: small limits are reached more often than large ones.
+        self._output_ratios: defaultdict[int, float] = defaultdict(lambda: 1.0)
+
+    def record_end(self, sequence: Sequence) -> None:
+        if sequence.request and sequence.output_token_ids:
+            ratio = len(sequence.output_token_ids) / sequence.request.max_tokens
+            key = sequence.request.max_tokens.bit_length()
+            self._output_ratios[key] += OUTPUT_RATIO_WEIGHT * (ratio - self._output_ratios[key])
+
+    def count_protected_growth(self, first_limited_sequence_id: float, max_capacity: int) -> int:
+        """Return the entries that the admitted sequences may add before they end.
+
+        Those from `first_limited_sequence_id` on were admitted for the memory that a drain leaves,
+        and count only with their reserve. A peak above `max_capacity` would preempt with any plan.
+        """
+        sequences = self._admitted.values()
+        protected = [s for s in sequences if s.sequence_id < first_limited_sequence_id]
+        limited_count = sum(
+            s.growth_token_count for s in sequences if s.sequence_id >= first_limited_sequence_id
+        )
+        total_count = limited_count + sum(map(self._count_max_growth, protected))
+        min_count = min(total_count, OVERCOMMITTED_GROWTH_TOKENS)
+        if total_count == min_count:
+            return total_count
+        peak_count = self._count_peak_growth(protected)
+        used_count = self._prefixes.pinned_token_count + sum(s.cache_token_count for s in protected)
+        if used_count + peak_count > max_capacity:
+            return min_count
+        return max(min_count, peak_count + limited_count)
+
+    def count_expected_growth(self) -> int:
+        """Return the growth if sequences use the same share of `max_tokens` as similar ones did.
+
+        Each output is expected to double at least, which covers one that is far longer than those.
+        """
+        count = 0
+        for sequence in self._admitted.values():
+            if sequence.request is None:
+                count += self._count_max_growth(sequence)
+            elif not sequence.is_detached:
+                remaining_count = sequence.remaining_token_count
+                min_count = min(len(sequence.output_token_ids), remaining_count)
+                ratio = self._output_ratios[sequence.request.max_tokens.bit_length()]
+                count += max(int(ratio * remaining_count), min_count)
+                count += BLOCK_TOKEN_COUNT
+        return count
+
+    def _count_max_growth(self, sequence: Sequence) -> int:
+        if sequence.request is None:  # an adopted sequence has no `max_tokens` yet
+            return self._max_context_tokens - sequence.length
+        return sequence.remaining_token_count + BLOCK_TOKEN_COUNT
+
+    def _count_peak_growth(self, sequences: Collection[Sequence]) -> int:
+        """Interactive streams get one token in each cycle, and free their entries when they end.
+
+        Any other sequence may be slower, so it counts with its final length throughout.
+        """
+        constant_count, streams = 0, []
+        for sequence in sequences:
+            growth_count = self._count_max_growth(sequence)
+            is_delayed = sequence.is_batch or sequence.is_detached or not sequence.is_decoding
+            if is_delayed or sequence.sampling_index is not None:
+                constant_count += growth_count
+            else:
+                shared_count = self._prefixes.extents[sequence.sequence_id].pinned_length
+                streams.append((growth_count, sequence.cache_token_count - shared_count))
+        peak_count = freed_count = 0
+        for index, (growth_count, owned_count) in enumerate(sorted(streams)):
+            peak_count = max(peak_count, growth_count * (len(streams) - index) - freed_count)
+            freed_count += owned_count
+        return constant_count + peak_count
