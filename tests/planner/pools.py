@@ -188,6 +188,7 @@ class Pool:
             node.disk_bytes_per_s,
             self.round_trip_s,
             node.failure_domain,
+            is_drained=node.is_leaving,
         )
 
     def _apply_decision(self, decision):

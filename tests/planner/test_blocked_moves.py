@@ -56,28 +56,44 @@ def test_full_nodes_exchange_layers_once_the_running_streams_have_ended():
     pool = create_deadlocked_pool(stream_count=2).run(60, 100)
     assert "node-03" in pool.routes.get_layers()
     assert not pool.needs_recovery
+    assert pool.planner.get_drain_obstacle("node-03") == "running_requests"
     held_back_decision, pool.stream_count = pool.decision, 0
     assert "node-03" not in pool.run(30, 100).routes.get_layers()
     assert (pool.needs_recovery, pool.replay_count) == (False, 0)
     assert (held_back_decision.admission_limit, pool.decision.admission_limit) == (0, None)
 
 
+def remove_layer_files(pool, missing_layers, has_disks):
+    """The coordinator lacks `missing_layers`, and so do the workers' disks unless `has_disks`."""
+    create_view = pool._create_view
+
+    def create_view_without_files():
+        view = create_view()
+        nodes = {
+            name: replace(node, disk_layers=node.disk_layers - missing_layers)
+            for name, node in view.nodes.items()
+        }
+        return replace(
+            view, nodes=view.nodes if has_disks else nodes, missing_layers=missing_layers
+        )
+
+    pool._create_view = create_view_without_files
+
+
 def test_no_exchange_releases_weights_that_have_no_other_source():
     pool = create_deadlocked_pool(stream_count=0)
-    create_view = pool._create_view
-    pool._create_view = lambda: replace(create_view(), has_weight_source=False)
+    remove_layer_files(pool, frozenset([9]), has_disks=False)
     assert "node-03" in pool.run(60, 100).routes.get_layers()
     assert not pool.needs_recovery
     assert pool.decision.admission_limit
+    assert pool.planner.get_drain_obstacle("node-03") == "weights_missing"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="has_weight_source ignores workers")
 def test_exchange_uses_the_weights_on_the_workers_disks():
     pool = create_deadlocked_pool(stream_count=0)
     for node in pool.nodes.values():
         node.disk.update(range(pool.manifest.layer_count))
-    create_view = pool._create_view
-    pool._create_view = lambda: replace(create_view(), has_weight_source=False)
+    remove_layer_files(pool, frozenset(range(pool.manifest.layer_count)), has_disks=True)
     assert "node-03" not in pool.run(60, 100).routes.get_layers()
 
 
@@ -107,3 +123,34 @@ def test_plan_without_room_for_one_request_is_replaced(capacity, waiting_count):
         min_count = max(waiting_count, manifest.min_context_tokens)
         assert count_cache_capacity(manifest, memory_bytes, holdings) >= min_count
     assert not pool.needs_recovery
+
+
+def lose_owner_during_a_drain(standby_mode):
+    """Only the drained node-00 and the lost node-01 have cache; node-02 has just joined."""
+    pool = Pool([(1, 20 * LAYER_GB)] * 2, 8, 20, standby_mode).run(5).run(20, 100)
+    layers = pool.routes.get_layers()["node-00"]
+    pool.nodes["node-00"].is_leaving = True
+    pool.add_node("node-02", 0.2, 20 * LAYER_GB)
+    pool.remove_node("node-01")
+    while pool.run(0.1, 10).needs_recovery:
+        assert pool.now_s < 200
+    return pool, pool.routes.get_layers().get("node-00", frozenset()) - layers
+
+
+def test_recovery_gives_a_drained_node_no_layer_although_that_is_fastest():
+    assert not lose_owner_during_a_drain("weights")[1]
+
+
+def test_recovery_uses_the_only_cache_on_a_drained_node():
+    assert lose_owner_during_a_drain("warm")[0].replay_count == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an owner sends its cache")
+def test_drained_node_with_the_only_cache_gets_no_layer():
+    assert not lose_owner_during_a_drain("warm")[1]
+
+
+def test_first_target_of_a_drain_in_a_small_pool_moves_every_layer():
+    pool = Pool([(1, 30 * LAYER_GB), (1, 30 * LAYER_GB)], 8, 100).run(5).run(20, 100)
+    pool.nodes["node-00"].is_leaving = True
+    assert "node-00" not in pool.run(5, 100).routes.get_layers()

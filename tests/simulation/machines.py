@@ -144,7 +144,14 @@ class CoordinatorMachine(machines.CoordinatorMachine):
         )
         stall_timeout_s = self.settings.pool.stall_timeout_s
         self.registry = GenerationRegistry(
-            service, requests, self.model, api_keys, recorder, stall_timeout_s, RETENTION_S
+            service,
+            requests,
+            self.model,
+            api_keys,
+            recorder,
+            recorder,
+            stall_timeout_s,
+            RETENTION_S,
         )
         self.start_task(requests.write_forever())
         self.start_task(self.registry.supervise_forever())

@@ -23,6 +23,10 @@ def list_owners(pool):
     return [stage.node for stage in pool.get_status().pipelines[0].stages]
 
 
+def list_warnings(pool):
+    return {warning.cause: warning.message for warning in pool.get_status().warnings}
+
+
 def complete_request(pool, timeout_s):
     client = pool.start_stream(10, 4)
     pool.wait_until(lambda: client.is_done, timeout_s)
@@ -57,6 +61,7 @@ def test_stages_are_reordered_around_a_link_whose_ends_are_both_needed(start_poo
     pool.run_for(20)
     complete_request(pool, 5)
     assert "avoids that link" in pool.get_node(min(first, second)).explanation
+    assert {"link_cut", "worker_error"} & set(list_warnings(pool)) == {"link_cut"}
     pool.network.unblock_pairs(pairs)
     pool.wait_until(lambda: not pool.get_node(min(first, second)).explanation, 10)
 
@@ -72,6 +77,7 @@ def test_worker_between_the_ends_of_a_cut_link_is_needed(start_pool):
     pool.drain_worker(relay)
     pool.run_for(90)
     complete_request(pool, 5)
+    assert "cannot reach each other" in list_warnings(pool)["drain_blocked"]
     pool.machines[relay].process.kill()
     pool.run_for(1)
     assert not pool.get_status().is_admitting
@@ -107,7 +113,6 @@ def test_untested_links_of_an_excluded_worker_do_not_delay_refusals(start_pool):
     assert not pool.coordinators[0].service.is_admitting()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cut link keeps a drain waiting")
 def test_drain_ends_although_the_owner_cannot_reach_the_only_spare(start_pool):
     pool = start_pool([3.1, 2.1, 1.1])
     name, spare = pool.workers[0].name, pool.add_worker(3.1)
@@ -126,9 +131,6 @@ def test_drain_ends_although_the_owner_cannot_reach_the_only_spare(start_pool):
     pool.wait_until(lambda: all(client.is_done for client in clients), 60)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a detour has one stage for each node"
-)
 def test_one_worker_computes_two_stages_between_workers_that_reach_only_it(start_pool):
     pool = start_pool([2.1, 2.1, 1.1, 1.1])
     names = [worker.name for worker in pool.workers[1:]]
@@ -138,7 +140,6 @@ def test_one_worker_computes_two_stages_between_workers_that_reach_only_it(start
     assert client.token_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="loss_effect ignores cut links")
 def test_loss_of_the_worker_between_the_ends_of_a_cut_link_is_an_outage(start_pool):
     pool = start_pool([2.1] * 3)
     first, second, relay = dict.fromkeys(list_owners(pool))

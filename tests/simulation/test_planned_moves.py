@@ -199,3 +199,30 @@ def test_loss_of_the_only_holder_of_some_weights_is_an_outage(start_pool):
     pool.machines[name].process.kill()
     pool.run_for(20)
     assert not pool.get_status().is_ready
+
+
+@pytest.mark.parametrize("fault", ["kill", "lower_limit"])
+def test_drained_worker_gets_no_layers_as_a_last_resort(start_pool, fault):
+    pool = start_pool([3.1] * 2)
+    drained, other = pool.workers
+    layers = pool.get_node(drained.name).owned_layers
+    pool.drain_worker(drained.name)
+    pool.run_for(2)
+    drained.memory_bytes *= 3
+    drained.apply_limits()
+    pool.run_for(2)
+    assert pool.get_node(other.name).loss_effect == "outage"
+    if fault == "kill":
+        other.process.kill()
+    else:
+        other.memory_bytes = 3 * (LAYER_BYTES + 32 * ENTRY_BYTES)
+        other.apply_limits()
+    pool.run_for(60)
+    status = pool.get_status()
+    assert pool.get_node(drained.name).owned_layers == layers
+    assert not status.is_admitting
+    assert f"Drained or paused: {drained.name}" in status.outage.message
+    pool.store.commit({}, [DRAINED_PREFIX + drained.name])
+    pool.wait_until(lambda: pool.get_status().is_ready, 30)
+    client = pool.start_stream(100, 4)
+    pool.wait_until(lambda: client.is_done, 30)

@@ -6,7 +6,8 @@ import math
 from collections.abc import Collection, Iterator
 
 from layerpool.models.interface import ModelManifest
-from layerpool.planner.packing import count_missing_bytes
+from layerpool.planner.memory import find_retained_owners
+from layerpool.planner.packing import can_hold_model, count_missing_bytes
 from layerpool.protocol.status import Diagnosis, NodeState, NodeStatus, PipelineState, format_layers
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
 
@@ -21,6 +22,9 @@ STORE_UNAVAILABLE = Diagnosis(
 WEIGHTS_REMEDY = (
     "Restart the coordinators, which import deleted layer files again from their checkpoint, or "
     "start an origin or a desktop that has the weights."
+)
+LINK_REMEDY = (
+    "Open the worker's port in its firewall, and check its advertise_host and its network."
 )
 NO_LEADER = Diagnosis(
     "no_leader",
@@ -53,6 +57,11 @@ def diagnose_outage(
     is_memory_known = all(node.memory_limit_bytes for node in usable)  # not for a starting worker
     if is_memory_known and (missing_bytes := count_missing_memory(manifest, usable)):
         return _diagnose_shortage(workers, isolated_names, bool(usable), missing_bytes)
+    # A leader counts only the decode route's layers of a drained worker, unlike `owned_layers`.
+    staying = [node for node in usable if not has_pending_drain(node)]
+    is_short = set(pipeline_states) == {"insufficient_memory"} and staying != usable
+    if is_short and is_memory_known and (missing_bytes := count_missing_memory(manifest, staying)):
+        return _diagnose_shortage(workers, isolated_names, True, missing_bytes)
     if error := _diagnose_errors(usable):
         return error
     if not pipeline_states and len(usable) < min_worker_count:
@@ -85,9 +94,10 @@ def list_warnings(
 ) -> list[Diagnosis]:
     """Return the faults that need an administrator, although the pool serves."""
     faults = _diagnose_absences([node for node in nodes if not node.is_origin], isolated_names)
-    errors = _diagnose_errors([node for node in nodes if node.state in USABLE_STATES])
+    usable = [node for node in nodes if node.state in USABLE_STATES]
+    errors, links = _diagnose_errors(usable), _diagnose_cut_links(usable)
     weights = _diagnose_weight_sources(nodes, has_weight_source)
-    return [d for d in (*faults, errors, weights) if d and d.cause != "workers_drained"]
+    return [d for d in (*faults, errors, links, weights) if d and d.cause != "workers_drained"]
 
 
 def _diagnose_weight_sources(nodes: list[NodeStatus], has_weight_source: bool) -> Diagnosis | None:
@@ -137,7 +147,7 @@ def _diagnose_absences(
         yield Diagnosis(
             "workers_excluded",
             f"Workers cannot reach each other: {_join_explanations(isolated)}.",
-            "Open the worker's port in its firewall, and check its advertise_host and its network.",
+            LINK_REMEDY,
         )
     if unreliable := [node for node in excluded if node.name not in isolated_names]:
         yield Diagnosis(
@@ -164,7 +174,11 @@ def _diagnose_absences(
             dashboard_remedy="Start those desktops and their workers, or select “Remove” for one "
             "that will not return.",
         )
-    if drained := [node for node in nodes if node.state == "drained" or is_switched_off(node)]:
+    if drained := [
+        node
+        for node in nodes
+        if node.state == "drained" or has_pending_drain(node) or is_switched_off(node)
+    ]:
         items = [f"{node.name} ({', '.join(node.drain_reasons)})" for node in drained]
         yield Diagnosis(
             "workers_drained",
@@ -177,7 +191,9 @@ def _diagnose_absences(
 
 
 def _diagnose_errors(nodes: list[NodeStatus]) -> Diagnosis | None:
-    if items := [f"{node.name}: {node.explanation}" for node in nodes if node.explanation]:
+    if items := [
+        f"{x.name}: {x.explanation}" for x in nodes if x.explanation and not x.has_cut_link
+    ]:
         return Diagnosis(
             "worker_error",
             f"Workers report errors: {_join_items(items, '; ')}.",
@@ -186,13 +202,35 @@ def _diagnose_errors(nodes: list[NodeStatus]) -> Diagnosis | None:
     return None
 
 
+def _diagnose_cut_links(nodes: list[NodeStatus]) -> Diagnosis | None:
+    if ends := [node for node in nodes if node.has_cut_link]:
+        return Diagnosis("link_cut", f"A link is cut: {_join_explanations(ends)}.", LINK_REMEDY)
+    return None
+
+
+def has_pending_drain(node: NodeStatus) -> bool:
+    return node.state == "draining" and "administrator" in node.drain_reasons
+
+
 def is_switched_off(node: NodeStatus) -> bool:
     """Whether `node` was out of service before it disconnected, and so is no fault."""
     return node.state == "unreachable" and bool(set(node.drain_reasons) - {"shutdown"})
 
 
-def get_usable_bytes(nodes: list[NodeStatus]) -> list[int]:
-    return [max(node.memory_limit_bytes - RUNTIME_ALLOWANCE_BYTES, 0) for node in nodes]
+def can_nodes_serve(manifest: ModelManifest, nodes: list[NodeStatus]) -> bool:
+    token_count = manifest.min_context_tokens
+    memory_bytes, retained_layers = _divide_memory(manifest, nodes, token_count)
+    return can_hold_model(manifest, memory_bytes, token_count, retained_layers)
+
+
+def _divide_memory(
+    manifest: ModelManifest, nodes: list[NodeStatus], token_count: int
+) -> tuple[list[int], Collection[int]]:
+    """Return the memory that any layer may use, and the layers that drained nodes can keep."""
+    sizes = {x.name: max(x.memory_limit_bytes - RUNTIME_ALLOWANCE_BYTES, 0) for x in nodes}
+    drained_layers = {node.name: node.owned_layers for node in nodes if has_pending_drain(node)}
+    memory_bytes = [size for name, size in sizes.items() if name not in drained_layers]
+    return memory_bytes, find_retained_owners(manifest, sizes, drained_layers, token_count)
 
 
 def count_missing_memory(
@@ -200,7 +238,8 @@ def count_missing_memory(
 ) -> int:
     """Return the memory limit of a worker that `nodes` lack for the model and its cache, or 0."""
     token_count = max(token_count, manifest.min_context_tokens)
-    missing_bytes = count_missing_bytes(manifest, get_usable_bytes(nodes), token_count)
+    memory_bytes, retained_layers = _divide_memory(manifest, nodes, token_count)
+    missing_bytes = count_missing_bytes(manifest, memory_bytes, token_count, retained_layers)
     return missing_bytes and missing_bytes + RUNTIME_ALLOWANCE_BYTES
 
 

@@ -3,21 +3,24 @@
 from __future__ import annotations
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 
 from msgspec.structs import replace
 
 from layerpool.coordinator.diagnosis import (
+    LINK_REMEDY,
     USABLE_STATES,
+    WEIGHTS_REMEDY,
+    can_nodes_serve,
     count_missing_memory,
     format_memory,
-    get_usable_bytes,
+    has_pending_drain,
     join_names,
 )
 from layerpool.models.interface import ModelManifest
-from layerpool.planner.packing import can_hold_model
 from layerpool.protocol.status import (
     Diagnosis,
+    DrainObstacle,
     NodeStatus,
     PipelineStatus,
     PoolStatus,
@@ -31,6 +34,18 @@ REBALANCING_OFF = Diagnosis(
     dashboard_remedy="Select “Turn rebalancing on” below.",
 )
 
+DRAIN_OBSTACLES: dict[DrainObstacle, tuple[str, str]] = {  # the cause and the remedy
+    "cut_link": ("the other desktops cannot reach each other", LINK_REMEDY),
+    "running_requests": (
+        "its layers can move only while no request is running",
+        "The drain continues when the running requests have ended. New ones wait until then.",
+    ),
+    "weights_missing": (
+        "the other desktops must exchange layers, and no disk has the files of some",
+        WEIGHTS_REMEDY,
+    ),
+}
+
 
 def add_risks(manifest: ModelManifest, status: PoolStatus) -> PoolStatus:
     """Complete a status that has the leaders' view of every node."""
@@ -41,9 +56,10 @@ def add_risks(manifest: ModelManifest, status: PoolStatus) -> PoolStatus:
     ]
     warnings = list(status.warnings)
     if status.outage is None and all(node.memory_limit_bytes for node in usable):
-        _set_loss_effects(manifest, usable)
+        _set_loss_effects(manifest, usable, pipelines[0].relay_nodes if len(pipelines) == 1 else [])
         warnings += _diagnose_drains(manifest, usable)
         warnings += _diagnose_deferred_drains(manifest, pipelines, usable)
+        warnings += _diagnose_drain_obstacles(pipelines, usable)
         warnings += _diagnose_redundancy(pipelines, usable)
     if not status.is_rebalancing_enabled:
         warnings.append(REBALANCING_OFF)
@@ -62,16 +78,23 @@ def _list_single_copies(
     return [layer for layer in range(manifest.layer_count) if copy_counts[layer] == 1]
 
 
-def _set_loss_effects(manifest: ModelManifest, usable: list[NodeStatus]) -> None:
-    """If the pool can spare a node's memory, it can spare that of every smaller node."""
+def _set_loss_effects(
+    manifest: ModelManifest, usable: list[NodeStatus], relay_names: Collection[str] = ()
+) -> None:
+    """If the pool can spare a node's memory, it can spare that of every smaller node.
+
+    A drained node has memory only for its own layers, so that says nothing about others.
+    """
     may_stop = True
     receivers = {x.name: x for x in usable if x.state != "draining" or x.owned_layers}
     for node in sorted(usable, key=lambda node: -node.memory_limit_bytes):
         is_receiver = node.name in receivers  # a recovery uses no other node's memory
-        if may_stop and is_receiver:
-            memory_bytes = get_usable_bytes([x for x in receivers.values() if x is not node])
-            may_stop = not can_hold_model(manifest, memory_bytes, manifest.min_context_tokens)
-        if may_stop and is_receiver:
+        is_needed = False
+        if is_receiver and (may_stop or has_pending_drain(node)):
+            others = [x for x in receivers.values() if x is not node]
+            is_needed = not can_nodes_serve(manifest, others)
+            may_stop &= is_needed or has_pending_drain(node)
+        if is_needed or node.name in relay_names:
             node.loss_effect = "outage"
         elif node.loss_effect is None and node.survives_loss is not None:
             node.loss_effect = "none" if node.survives_loss else "replay"
@@ -125,6 +148,19 @@ def _diagnose_deferred_drains(
             "The drain continues when enough of them have ended. New requests may wait until then.",
             max_missing_bytes,
         )
+
+
+def _diagnose_drain_obstacles(
+    pipelines: list[PipelineStatus], usable: list[NodeStatus]
+) -> Iterator[Diagnosis]:
+    obstacles = {name: x for pipeline in pipelines for name, x in pipeline.drain_obstacles.items()}
+    drained = [node for node in _list_drained_nodes(usable) if not node.is_drain_blocked]
+    for obstacle, (cause, remedy) in DRAIN_OBSTACLES.items():
+        if nodes := [node for node in drained if obstacles.get(node.name) == obstacle]:
+            for node in nodes:
+                node.is_drain_blocked = obstacle != "running_requests"
+            message = f"{join_names(nodes)} cannot be taken out yet: {cause}."
+            yield Diagnosis("drain_blocked", message, remedy)
 
 
 def _diagnose_redundancy(

@@ -304,11 +304,11 @@ class Coordinator:
 
     async def _monitor_pool(self) -> None:
         while True:
-            has_weights = not self._layer_files.missing_layers
             sessions = self._workers.sessions.values()
             has_origin = any(s.registration.is_origin and s.is_responsive for s in sessions)
+            missing_layers = frozenset() if has_origin else self._layer_files.missing_layers
             for leader in self._leaders.values():
-                leader.controller.placement.has_weight_source = has_weights or has_origin
+                leader.controller.placement.missing_layers = missing_layers
             self._monitor.log_outage(None if self.is_ready() else self._describe_pool({})[1])
             with contextlib.suppress(StoreUnavailableError):
                 await self._directory.synchronize_records(self._workers, self._pipeline_ids)

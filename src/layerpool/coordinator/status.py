@@ -38,6 +38,8 @@ def describe_nodes(
         if health:
             node.failure_count = health.failure_count
             node.explanation = health.explanation or node.explanation
+            is_in_use = not (health.is_excluded or health.has_timed_out)
+            node.has_cut_link = is_in_use and bool(health.explanation)
         if session and name in live_names and not (health and health.has_timed_out):
             node.state = _get_live_state(node, session, health)
             node.last_seen_unix_time_s, node.was_in_service = None, False

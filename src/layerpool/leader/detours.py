@@ -84,7 +84,7 @@ class DetourPolicy:
                 self._admit_owners(now_s)
 
     def _list_hops(self) -> list[Link]:
-        return [Link(pair) for pair in pairwise(dict.fromkeys(self._owners))]
+        return [Link((a, b)) for a, b in pairwise(self._owners) if a != b]
 
     def _expire_failures(self, now_s: float) -> None:
         self._failures = {

@@ -47,10 +47,12 @@ class ExclusionPolicy:
         self._deferred_names: set[str] = set()  # owners in `_suspects` that were tested before
         self._repair_test: PeerTest | None = None  # of `MemberTable.cut_links`
         self._next_repair_test_s = -math.inf
+        self._copy_test: PeerTest | None = None
+        self._next_copy_test_s = -math.inf
 
     def record_result(self, source: str, result: PeerTestResult) -> None:
         tests = (self._stall_test, self._background_test, *self._return_tests.values())
-        for test in filter(None, (*tests, self._repair_test, self._detours.test)):
+        for test in filter(None, (*tests, self._repair_test, self._copy_test, self._detours.test)):
             test.record_result(source, result)
 
     def update_tests(self, now_s: float, healthy: dict[str, Member]) -> None:
@@ -58,6 +60,18 @@ class ExclusionPolicy:
         self._update_background_test(now_s, healthy)
         self._update_repair_test(now_s, healthy)
         self._detours.update_detour(now_s)
+
+    def update_copy_test(self, now_s: float, links: Collection[Link]) -> None:
+        """Test the `links` of copies that do not advance. No stall reveals that those are cut."""
+        members = self._members
+        links = set(links).difference(members.cut_links)
+        if (test := self._copy_test) and test.is_finished(now_s):
+            self._copy_test, self._next_copy_test_s = None, now_s + BACKGROUND_TEST_INTERVAL_S
+            self._detours.record_test(now_s, test)
+            results = test.describe_links(members.connected)
+            members.cut_links.update((link, error) for link, error in results.items() if error)
+        elif test is None and links and now_s >= self._next_copy_test_s:
+            self._copy_test = self._start_link_test(now_s, links, BACKGROUND_TEST_TIMEOUT_S)
 
     def diagnose_stall(
         self, now_s: float, suspects: list[str], healthy: dict[str, Member]
@@ -197,9 +211,11 @@ class ExclusionPolicy:
             now_s, timeout_s, subjects, peers[:PEER_COUNT], lambda link: link not in cut_links
         )
 
-    def _start_link_test(self, now_s: float, links: Collection[Link]) -> PeerTest:
+    def _start_link_test(
+        self, now_s: float, links: Collection[Link], timeout_s: float = STALL_TEST_TIMEOUT_S
+    ) -> PeerTest:
         subjects = [self._members.connected[name] for name in sorted(Link().union(*links))]
-        return self._request_test(now_s, STALL_TEST_TIMEOUT_S, subjects, [], links.__contains__)
+        return self._request_test(now_s, timeout_s, subjects, [], links.__contains__)
 
     def _request_test(
         self,

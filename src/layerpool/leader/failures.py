@@ -39,7 +39,7 @@ class FailureDetector:
         needs_exchange = any(
             link.issubset(owners) and link not in self._term.members.cut_links for link in cut_links
         )
-        return () if needs_exchange and not placement.has_weight_source else owners
+        return () if needs_exchange and not placement.can_reload_layers() else owners
 
     def reset_stall_deadlines(self, now_s: float) -> None:
         for detector in self._stalls.values():

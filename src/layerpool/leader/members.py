@@ -138,14 +138,14 @@ class MemberTable:
     def __init__(
         self,
         failure_timeout_s: float,
-        can_hold_model: Callable[[list[int]], bool],
+        can_hold_model: Callable[[list[Member]], bool],
         get_pinned_layers: Callable[[Member], frozenset[int]],
     ) -> None:
         self.connected: dict[str, Member] = {}
         self.records: dict[str, FailureRecord] = {}
         self.drained_names: Collection[str] = ()  # by an administrator
         self.token_gap_s = 0.0
-        self.cut_links: dict[Link, str] = {}  # with explanations; the pipeline needs both ends
+        self.cut_links: dict[Link, str] = {}  # with explanations; both ends stay in service
         self.detour_start_s = -math.inf  # of the last shortage for which a detour was tested
         self._failure_timeout_s = failure_timeout_s
         self._can_hold_model = can_hold_model
@@ -315,7 +315,7 @@ class MemberTable:
     # Eligibility.
 
     def can_hold_model(self, members: Iterable[Member]) -> bool:
-        return self._can_hold_model([member.report.usable_memory_bytes for member in members])
+        return self._can_hold_model(list(members))
 
     def list_candidate_owners(self) -> list[Member]:
         """Return the healthy members, and those whose exclusion may end to avoid an outage."""
@@ -351,9 +351,8 @@ class MemberTable:
             explanation += f" ({failure_count} failures in a row)"
         elif record.exclusion is Exclusion.INTERRUPTED:  # it returns after one round trip
             is_excluded, explanation = False, ""
-        for link, link_explanation in self.cut_links.items():
-            if not explanation and member.name == min(link) and link <= self.connected.keys():
-                explanation = f"{link_explanation}, so the order of stages avoids that link"
+        if not (explanation or member.report.error):
+            explanation = self._explain_cut_link(member)
         if member.liveness is Liveness.SUSPECT:
             explanation = f"{member.name} sends no heartbeats, but its host acknowledges packets"
         return MemberHealth(
@@ -364,6 +363,16 @@ class MemberTable:
             explanation=explanation,
             failure_count=failure_count,
         )
+
+    def _explain_cut_link(self, member: Member) -> str:
+        """Each link between two members that are in service is reported for one of them."""
+        for link, explanation in self.cut_links.items():
+            if member.name == min(link) and all(
+                name in self.connected and not self.is_drained(self.connected[name])
+                for name in link
+            ):
+                return f"{explanation}, so the order of stages avoids that link"
+        return ""
 
     def _is_draining(self, member: Member) -> bool:
         return member.report.is_paused or member.name in self.drained_names

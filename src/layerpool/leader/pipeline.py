@@ -21,7 +21,6 @@ from layerpool.leader.takeover import Takeover
 from layerpool.leader.term import Phase, PipelinePort, Term
 from layerpool.leader.transitions import PlanTransitions
 from layerpool.models.interface import ModelManifest
-from layerpool.planner.packing import can_hold_model
 from layerpool.protocol import epochs
 from layerpool.protocol.epochs import Stamp, Verdict
 from layerpool.protocol.messages import (
@@ -61,12 +60,14 @@ class PipelineController:
         self.parameters = ParameterTable(identity.pipeline_id, self.scheduler)
         logprobs = LogprobTable()
         self.epochs = EpochManager(identity, stored_plan)
-        self.members = MemberTable(
+        self.placement = PlannerAdapter(
+            manifest, settings, self.scheduler, self.epochs, lambda: self.members.drained_names
+        )
+        self.members: MemberTable = MemberTable(
             settings.failure_timeout_s,
-            lambda sizes: can_hold_model(manifest, sizes, manifest.min_context_tokens),
+            self.placement.can_hold_model,
             self.epochs.get_pinned_layers,
         )
-        self.placement = PlannerAdapter(manifest, settings, self.scheduler, self.epochs)
         self.term = term = Term(
             identity, port, self.scheduler, self.epochs, self.members, self.placement
         )
@@ -132,6 +133,7 @@ class PipelineController:
         )
 
     def get_status(self) -> PipelineStatus:
+        planner, names = self.placement.planner, sorted(self.members.connected)
         return PipelineStatus(
             pipeline_id=self.term.identity.pipeline_id,
             epoch=self.epochs.last_plan.epoch if self.epochs.last_plan else 0,
@@ -145,6 +147,12 @@ class PipelineController:
             preemption_count=self.scheduler.preemption_count,
             cutovers=list(self.epochs.cutovers),
             prompt_stages=list(self.epochs.prompt_stages),
+            relay_nodes=list(filter(planner.is_only_relay, names)),
+            drain_obstacles={
+                name: obstacle
+                for name in self.placement.leaving_nodes
+                if (obstacle := planner.get_drain_obstacle(name))
+            },
         )
 
     # Requests.
@@ -249,6 +257,7 @@ class PipelineController:
         healthy = self.members.update_healthy_members(now_s)
         self.members.update_suspects(now_s, self.term.port.retain_connection)
         self._failures.exclusions.update_tests(now_s, healthy)
+        self._failures.exclusions.update_copy_test(now_s, self.placement.list_idle_links(healthy))
         self._enforce_context_limit(now_s, healthy)
         self._transitions.update_plans(now_s)
         self._dispatcher.advance_microbatches(now_s)

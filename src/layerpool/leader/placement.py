@@ -4,19 +4,24 @@ from __future__ import annotations
 
 import math
 from collections import deque
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from layerpool.leader.epochs import EpochManager
 from layerpool.leader.members import Member
 from layerpool.leader.slowdowns import SlowdownMonitor
 from layerpool.models.interface import ModelManifest
+from layerpool.planner.cut_links import Link
 from layerpool.planner.interface import Decision, NodeView, PipelineView, Routes
-from layerpool.planner.memory import count_cache_capacity, count_pipeline_capacity
+from layerpool.planner.memory import (
+    can_serve_during_drains,
+    count_cache_capacity,
+    count_pipeline_capacity,
+)
 from layerpool.planner.packing import count_max_tokens
 from layerpool.planner.pipeline import PipelinePlanner
 from layerpool.planner.snapshot import get_warm_backlog_limit
 from layerpool.protocol.messages import MemberStatus
-from layerpool.protocol.plans import Holding
+from layerpool.protocol.plans import Holding, get_owners
 from layerpool.protocol.routes import Route
 from layerpool.scheduler.scheduler import Scheduler
 from layerpool.settings import PoolSettings
@@ -38,16 +43,18 @@ class PlannerAdapter:
         settings: PoolSettings,
         scheduler: Scheduler,
         epochs: EpochManager,
+        get_drained_names: Callable[[], Collection[str]],
     ) -> None:
         self.planner = PipelinePlanner(manifest, settings.standby_mode)
         self.is_rebalancing_enabled = True
         self.slowdowns = SlowdownMonitor(self.planner)
         self.leaving_nodes: Collection[str] = ()
-        self.has_weight_source = True
+        self.missing_layers: frozenset[int] = frozenset()  # no coordinator or origin has them
         self._leaving_names: set[str] = set()  # at the last decision with an admission limit
         self._manifest = manifest
         self._scheduler = scheduler
         self._epochs = epochs
+        self._get_drained_names = get_drained_names
         self._views: dict[str, NodeView] = {}
         self._timing_key: object = None  # of the scheduler's timing, which takes 1 ms to compute
         self._typical_link_rate = 0.0
@@ -63,8 +70,13 @@ class PlannerAdapter:
         recent_count = self._count_recent_entries(now_s)
         expected_counts = [count - recent_count for count in scheduler.count_trusted_entries()]
         link_rates = self._round_link_rates(healthy)
+        vacated_layers = {
+            layer
+            for layer, owner in get_owners(self._epochs.stages).items()
+            if owner in self.leaving_nodes and expected_counts[layer] > 0 and not needs_recovery
+        }
         self._views = {
-            name: self._create_view(member, expected_counts, link_rates[name])
+            name: self._create_view(member, expected_counts, link_rates[name], vacated_layers)
             for name, member in healthy.items()
         }
         is_unsettled = len(self._epochs.live_plans) > 1 and not needs_recovery
@@ -92,7 +104,7 @@ class PlannerAdapter:
                 growth_token_count=scheduler.growth_token_count,
                 expected_growth_token_count=scheduler.expected_growth_token_count,
                 max_waiting_token_count=scheduler.max_waiting_token_count,
-                has_weight_source=self.has_weight_source,
+                missing_layers=self.missing_layers,
             ),
         )
         self._set_admission_limit(decision.admission_limit)
@@ -103,6 +115,37 @@ class PlannerAdapter:
             ):
                 member.holdings = decision.holdings.get(name, ())
         return decision
+
+    def can_hold_model(self, members: list[Member]) -> bool:
+        memory_bytes = {member.name: member.report.usable_memory_bytes for member in members}
+        layers = Routes(self._epochs.stages).get_layers()
+        drained_layers = {name: layers.get(name, frozenset()) for name in self._get_drained_names()}
+        token_count = self._manifest.min_context_tokens
+        return can_serve_during_drains(self._manifest, memory_bytes, drained_layers, token_count)
+
+    def can_reload_layers(self) -> bool:
+        return all(map(self._find_file_holder, self.missing_layers))
+
+    def list_pinned_files(self, member: Member) -> list[int]:
+        """Return the `missing_layers` whose files `member` keeps on its disk for the pipeline."""
+        return [i for i in sorted(self.missing_layers) if self._find_file_holder(i) == member.name]
+
+    def _find_file_holder(self, layer: int) -> str | None:
+        holders = [view for view in self._views.values() if layer in view.disk_layers]
+        return min(holders, key=lambda view: (view.is_leaving, view.name)).name if holders else None
+
+    def list_idle_links(self, healthy: dict[str, Member]) -> set[Link]:
+        """Return the links of the copies of cache that a move waits for without any progress."""
+        if not self.planner.has_idle_copies():
+            return set()
+        owners = get_owners(self._epochs.stages)
+        return {
+            Link((name, owners[layer]))
+            for name, member in healthy.items()
+            for layer in {h.layer for h in member.holdings or () if h.has_cache}
+            - self._get_warm_layers(member)
+            if owners[layer] != name and owners[layer] in healthy
+        }
 
     def _set_admission_limit(self, limit: int | None) -> None:
         """A drain does not wait for the growth of sequences that were admitted under its limit."""
@@ -260,8 +303,9 @@ class PlannerAdapter:
         }
 
     def _create_view(
-        self, member: Member, expected_counts: list[int], link_rate: float
+        self, member: Member, expected_counts: list[int], link_rate: float, vacated_layers: set[int]
     ) -> NodeView:
+        """An empty copy of `vacated_layers` is cold at any backlog, since its link may be cut."""
         report = member.report
         return NodeView(
             name=member.name,
@@ -273,12 +317,14 @@ class PlannerAdapter:
             cache_backlogs={
                 layer: max(expected_counts[layer] - count * member.has_valid_cache, 0)
                 for layer, count in report.cached_token_counts.items()
+                if count or layer not in vacated_layers
             },
             received_weight_bytes={
                 t.layer: t.completed_bytes for t in report.transfers if t.kind == "weights"
             },
             disk_bytes_per_s=report.disk_bytes_per_s,
             is_paused=report.is_paused,
+            is_drained=member.name in self._get_drained_names(),
             is_stop_imminent=report.is_stop_imminent,
             round_trip_s=report.round_trip_s,
             failure_domain=report.failure_domain,

@@ -48,6 +48,7 @@ class NodeView:
     failure_domain: str = ""
     is_paused: bool = False  # paused by the desktop's user, so it stops computing soon
     is_stop_imminent: bool = False  # its pause leaves no time to wait for running streams
+    is_drained: bool = False  # by an administrator; it is also `is_leaving`
 
 
 @dataclass(frozen=True)
@@ -69,7 +70,20 @@ class PipelineView:
     growth_token_count: int = 0  # that the admitted streams may add to the cache
     expected_growth_token_count: int = 0  # less, if recent streams ended before `max_tokens`
     max_waiting_token_count: int = 0  # the cache that the longest waiting request needs
-    has_weight_source: bool = True  # a coordinator or an origin can supply every layer
+    missing_layers: frozenset[int] = frozenset()  # that no coordinator or origin can supply
+
+    @property
+    def has_weight_source(self) -> bool:
+        """Whether every layer can be loaded again after its release."""
+        return not self.missing_layers.difference(*(n.disk_layers for n in self.nodes.values()))
+
+    @property
+    def drained_layers(self) -> dict[str, frozenset[int]]:
+        """For each drained node, the only layers that it may own: those that it decodes now."""
+        layers = Routes(self.stages).get_layers()
+        return {
+            n.name: layers.get(n.name, frozenset()) for n in self.nodes.values() if n.is_drained
+        }
 
     @property
     def required_token_count(self) -> int:

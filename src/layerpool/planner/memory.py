@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
-from collections.abc import Collection, Iterable
+from bisect import bisect_left
+from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.estimation.window import WindowMaximum
 from layerpool.planner.interface import PipelineView
-from layerpool.planner.packing import can_hold_model, count_max_tokens
+from layerpool.planner.packing import can_hold_model, count_max_tokens, select_retained_layers
 from layerpool.planner.parameters import PlannerParameters
 from layerpool.protocol.plans import Holding
 
@@ -51,7 +52,36 @@ def count_pipeline_capacity(
 def can_serve(
     manifest: ModelManifest, view: PipelineView, nodes: Iterable[str], token_count: int
 ) -> bool:
-    return can_hold_model(manifest, (view.nodes[node].memory_bytes for node in nodes), token_count)
+    memory_bytes = {node: view.nodes[node].memory_bytes for node in nodes}
+    return can_serve_during_drains(manifest, memory_bytes, view.drained_layers, token_count)
+
+
+def can_serve_during_drains(
+    manifest: ModelManifest,
+    memory_bytes: Mapping[str, int],
+    drained_layers: Mapping[str, Collection[int]],
+    token_count: int,
+) -> bool:
+    """The memory of each node in `drained_layers` counts only for those layers."""
+    retained = find_retained_owners(manifest, memory_bytes, drained_layers, token_count)
+    sizes = (size for name, size in memory_bytes.items() if name not in drained_layers)
+    return can_hold_model(manifest, sizes, token_count, retained)
+
+
+def find_retained_owners(
+    manifest: ModelManifest,
+    memory_bytes: Mapping[str, int],
+    drained_layers: Mapping[str, Collection[int]],
+    token_count: int,
+) -> dict[int, str]:
+    """Return, by layer, the drained node in `memory_bytes` that can keep it."""
+    return {
+        layer: name
+        for name, layers in drained_layers.items()
+        for layer in select_retained_layers(
+            manifest, memory_bytes.get(name, 0), layers, token_count
+        )
+    }
 
 
 class UsableNodes(NamedTuple):
@@ -95,8 +125,11 @@ def limit_token_count(
 ) -> int:
     """Return the largest count up to `token_count` with which `nodes` hold the model."""
     if not can_serve(manifest, view, nodes, token_count):
-        memory_bytes = [view.nodes[node].memory_bytes for node in nodes]
-        token_count = min(token_count, count_max_tokens(manifest, memory_bytes))
+        counts = range(token_count)
+        token_count = bisect_left(
+            counts, True, key=lambda n: not can_serve(manifest, view, nodes, n)
+        )
+        token_count -= 1
     return max(token_count, manifest.min_context_tokens)
 
 

@@ -71,7 +71,10 @@ def create_target_scorer(target: Target) -> PlanScorer:
         horizon_s = parameters.slowdown_horizon_s
     if not view.stages or not (view.running_count or view.needs_recovery):
         horizon_s = IDLE_HORIZON_S
-    leaving_prices = _get_leaving_prices(target, parameters.leaving_price)
+    leaving_price = parameters.leaving_price
+    if target.mode is Mode.VACATING:  # in a small pool, one layer can be worth more than that
+        leaving_price = max(leaving_price, 1 / snapshot.is_usable.sum())
+    leaving_prices = _get_leaving_prices(target, leaving_price)
     return PlanScorer(snapshot, horizon_s, reservations, leaving_prices)
 
 

@@ -51,6 +51,18 @@ def can_hold_model(
     return pack_layers(manifest, list(memory_bytes), token_count, excluded_layers) is not None
 
 
+def select_retained_layers(
+    manifest: ModelManifest, memory_bytes: int, layers: Iterable[int], token_count: int
+) -> list[int]:
+    """Return those of its `layers` that a drained node has memory for, the largest first."""
+    sizes, retained = _get_layer_sizes(manifest, token_count, ()), []
+    for layer in sorted(layers, key=lambda layer: (-sizes[layer], layer)):
+        if sizes[layer] <= memory_bytes:
+            memory_bytes -= sizes[layer]
+            retained.append(layer)
+    return retained
+
+
 def count_max_tokens(
     manifest: ModelManifest, memory_bytes: Sequence[int], excluded_layers: Collection[int] = ()
 ) -> int:
@@ -63,11 +75,17 @@ def count_max_tokens(
     return bisect_left(range(max_count + 1), True, key=is_too_large) - 1
 
 
-def count_missing_bytes(manifest: ModelManifest, memory_bytes: list[int], token_count: int) -> int:
+def count_missing_bytes(
+    manifest: ModelManifest,
+    memory_bytes: list[int],
+    token_count: int,
+    excluded_layers: Collection[int] = (),
+) -> int:
     """Return the memory of one more node from which on the nodes hold the model; 0 if they do."""
-    if can_hold_model(manifest, memory_bytes, token_count):
+    if can_hold_model(manifest, memory_bytes, token_count, excluded_layers):
         return 0
-    return _count_missing_bytes(_get_layer_sizes(manifest, token_count, ()), tuple(memory_bytes))
+    sizes = _get_layer_sizes(manifest, token_count, excluded_layers)
+    return _count_missing_bytes(sizes, tuple(memory_bytes))
 
 
 @lru_cache(maxsize=256)

@@ -30,6 +30,7 @@ from layerpool.planner.replanning import Replanner, StepRunner, run_step_without
 from layerpool.planner.snapshot import Snapshot
 from layerpool.planner.target import Mode, Target
 from layerpool.protocol.measurements import ProbeResult, StageSample
+from layerpool.protocol.status import DrainObstacle
 from layerpool.settings import StandbyMode
 
 EVALUATION_INTERVAL_S = 0.5
@@ -39,6 +40,7 @@ MAX_PROBE_BIAS = 2.0  # of a throttled node's probed speed over its speed under 
 REPLAY_PROMPT_RATIO = 5.0  # replayed tokens in one cycle, for each running or paused stream
 REPLAY_SKIP_FACTOR = 12.0  # by which the layers past the last lost one have fewer prompt tokens
 MIN_REPLAY_RATIO = 0.05  # of the cache; the usual plans return while the rest is replayed
+MAX_IDLE_COPY_S = 3.0  # after which the links of a vacating plan's copies are tested
 EXCHANGE_REASON = "Desktops with full memory exchanged layers"
 
 
@@ -65,6 +67,8 @@ class PipelinePlanner:
         self._snapshot: Snapshot | None = None
         self._decision = Decision(fits=False, holdings={})
         self._vacated_capacity: int | None = None
+        self._relay_names: list[str] = []  # leaving nodes that alone connect the others
+        self._drained_layers: Mapping[str, frozenset[int]] = {}
         self._replay_end_layer = 0  # while the running plan replays the layers below it
         self._view_key: object = None
         self.evaluated_at_s = self._searched_at_s = self._moved_at_s = -math.inf
@@ -134,15 +138,44 @@ class PipelinePlanner:
         is_other = snapshot.is_usable & [name != node for name in snapshot.model.nodes]
         names = [snapshot.model.nodes[index] for index in np.flatnonzero(is_other)]
         used_count = min(snapshot.view.cache_token_count, snapshot.token_count)
+        if self.is_only_relay(node):
+            return False
         return bool(snapshot.is_cached[is_other].any(axis=0).all()) and can_serve(
             self._manifest, snapshot.view, names, max(used_count, self._manifest.min_context_tokens)
         )
 
+    def is_only_relay(self, node: str) -> bool:
+        """Whether the other nodes hold the model, but only in plans that cross a cut link."""
+        snapshot = self._snapshot
+        if not (snapshot and snapshot.cut_links):
+            return False
+        view, token_count = snapshot.view, self._manifest.min_context_tokens
+        names = view.nodes.keys() - {node}
+        fits = can_serve(self._manifest, view, names, token_count)
+        return fits and not self._are_connected(view, names, snapshot.cut_links)
+
+    def has_idle_copies(self) -> bool:
+        """Whether layers must leave a node, and no transfer advances."""
+        target = self._target
+        is_vacating = self._snapshot is not None and target.mode is Mode.VACATING
+        return is_vacating and target.idle_s > MAX_IDLE_COPY_S
+
+    def get_drain_obstacle(self, node: str) -> DrainObstacle | None:
+        """Return why a leaving node keeps layers that the others have memory for."""
+        if self._snapshot is None or node not in self._snapshot.view.routes.get_layers():
+            return None
+        if node in self._relay_names:
+            return "cut_link"
+        if not self._target.is_blocked:
+            return None
+        return "running_requests" if self._target.is_deadlocked else "weights_missing"
+
     def find_connected_owners(
         self, memory_bytes: Mapping[str, int], cut_links: Collection[Link]
     ) -> tuple[str, ...]:
-        token_count = self._manifest.min_context_tokens
-        return find_connected_owners(self._manifest, memory_bytes, cut_links, token_count)
+        manifest, layers = self._manifest, self._drained_layers
+        token_count = manifest.min_context_tokens
+        return find_connected_owners(manifest, memory_bytes, cut_links, token_count, layers)
 
     def export_state(self) -> bytes:
         return encode_state(self._estimator, self._imported_nodes)
@@ -158,6 +191,7 @@ class PipelinePlanner:
     def compute_decision(self, now_s: float, view: PipelineView) -> Decision:
         if not view.stages or not view.routes.get_layers().keys() <= view.nodes.keys():
             view = replace(view, needs_recovery=True)
+        self._drained_layers = view.drained_layers
         self._estimator.update_scale(now_s)
         self._load.record_view(now_s, view)
         self._network.record_view(now_s, view)
@@ -170,6 +204,7 @@ class PipelinePlanner:
             view.needs_recovery,
             view.pinned_holdings,
             frozenset(self.cut_links),
+            self._drained_layers,
             view.is_rebalancing_enabled,
             self._reserve.token_count,
             self._estimator.event_count,
@@ -248,10 +283,9 @@ class PipelinePlanner:
             self._snapshot = None
             return
         cut_links = frozenset(link for link in self.cut_links if link <= view.nodes.keys())
-        usable_bytes = {name: view.nodes[name].memory_bytes for name in usable_nodes}
-        if cut_links and not self.find_connected_owners(usable_bytes, cut_links):
-            # A leaving node is the only connection between the others.
-            usable_nodes, self._vacated_capacity = sorted(view.nodes), None
+        self._relay_names = self._select_relays(view, usable_nodes, cut_links)
+        if self._relay_names:
+            usable_nodes, self._vacated_capacity = sorted(usable_nodes + self._relay_names), None
         if event:
             self._cause, self._event_at_s = event, now_s
         # A throttled node probes faster without layers than it runs with their traffic.
@@ -286,6 +320,24 @@ class PipelinePlanner:
         has_event, self._snapshot = bool(event) or not self._snapshot, snapshot
         self._replanner.min_gain = self._get_min_gain(now_s, view)
         self._schedule_search(now_s, self._target.record_snapshot(now_s, snapshot, has_event))
+
+    def _select_relays(
+        self, view: PipelineView, usable_nodes: list[str], cut_links: Collection[Link]
+    ) -> list[str]:
+        """Return the leaving nodes without which every plan crosses a cut link."""
+        if not cut_links or self._are_connected(view, usable_nodes, cut_links):
+            return []
+        relays = view.nodes.keys() - usable_nodes
+        for name in sorted(relays):
+            if self._are_connected(view, (relays - {name}).union(usable_nodes), cut_links):
+                relays.remove(name)
+        return sorted(relays)
+
+    def _are_connected(
+        self, view: PipelineView, names: Collection[str], cut_links: Collection[Link]
+    ) -> bool:
+        memory_bytes = {name: view.nodes[name].memory_bytes for name in names}
+        return bool(self.find_connected_owners(memory_bytes, cut_links))
 
     def _schedule_search(self, now_s: float, has_changed: bool) -> None:
         """The search is random, so it is repeated, most often right after a change."""

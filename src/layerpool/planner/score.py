@@ -63,7 +63,7 @@ class PlanScorer:
         lags_s = lags * snapshot.is_cached * model.manifest.cache_bytes_per_token / rates
         losses = snapshot.backlogs / max(view.cache_token_count, 1) * ~snapshot.is_cached
         is_leaving_receiver = snapshot.is_leaving[:, None] & ~is_running
-        # Only a plan that cannot serve the minimum context gives a leaving node further layers.
+        # A leaving node that is not drained gets layers only if the pipeline could not serve.
         receiver_price = 0.0 if view.needs_recovery else LEAVING_RECEIVER_PRICE
         if snapshot.is_plan_undersized:
             receiver_price = VIOLATION_PRICE
@@ -72,11 +72,14 @@ class PlanScorer:
             + parameters.copy_price_per_s * self._link_s * bool(view.running_count)
             + leaving_prices[:, None]
             + receiver_price * is_leaving_receiver
+            + LEAVING_RECEIVER_PRICE * snapshot.is_forbidden
             + parameters.leaving_price * is_leaving_receiver * snapshot.is_usable[:, None]
             + is_decode * REPLAY_PRICE * losses * (is_needed & ~is_awaited)
         )
+        if snapshot.cut_links:
+            self.prices += VIOLATION_PRICE * snapshot.is_download_cut
         if snapshot.cut_links and view.cache_token_count and not view.needs_recovery:
-            self.prices += VIOLATION_PRICE * snapshot.is_link_cut[:, snapshot.plan[0]]
+            self.prices += VIOLATION_PRICE * snapshot.is_copy_cut
         if not horizon_s:
             is_ready = snapshot.is_loaded & (snapshot.is_cached | ~is_decode)
             self.prices += VIOLATION_PRICE * ~is_ready

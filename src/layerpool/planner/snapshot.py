@@ -68,6 +68,20 @@ class Snapshot:
     def is_leaving(self) -> BoolArray:
         return np.array([node.is_leaving for node in self.nodes])
 
+    @cached_property
+    def is_forbidden(self) -> BoolArray:
+        """By `[route, node, layer]`: the layers that a drained node must not get.
+
+        A recovery may use its cache if no other node has one, since all streams would replay.
+        """
+        layers = self.view.drained_layers
+        is_drained = np.array([node.is_drained for node in self.nodes])
+        is_allowed = self.create_mask(layers.get(node.name, ()) for node in self.nodes)
+        if self.view.needs_recovery and self.view.cache_token_count:
+            is_allowed |= self.is_cached & ~self.is_cached[~is_drained].any(axis=0)
+        is_forbidden: BoolArray = is_drained[:, None] & ~is_allowed
+        return np.array([is_forbidden, is_forbidden & ~self.get_owner_masks(self.plan)[1]])
+
     def create_mask(self, layers_by_node: Iterable[Iterable[int]]) -> BoolArray:
         mask = np.zeros((len(self.nodes), self.plan.shape[1]), np.bool_)
         for row, layers in zip(mask, layers_by_node, strict=True):
@@ -218,6 +232,21 @@ class Snapshot:
         names = self.model.nodes
         return np.array([[Link((a, b)) in self.cut_links for b in names] for a in names])
 
+    @cached_property
+    def is_copy_cut(self) -> BoolArray:
+        """Whether a cut link separates the node from the layer's decode owner."""
+        is_copy_cut: BoolArray = self.is_link_cut[:, self.plan[0]]
+        return is_copy_cut
+
+    @cached_property
+    def is_download_cut(self) -> BoolArray:
+        """Whether only nodes behind cut links have the layer's weights."""
+        has_source = ~self.is_link_cut @ (self.is_loaded | self.is_stored)
+        is_cut: BoolArray = ~has_source & self.create_mask(
+            self.view.missing_layers for _ in self.nodes
+        )
+        return is_cut
+
     def count_cut_hops(self, plans: IntArray) -> IntArray:
         """Count each plan's hops and handovers of cache that cross a cut link."""
         counts: IntArray = self.is_link_cut[plans[..., :-1], plans[..., 1:]].sum(axis=(-2, -1))
@@ -264,11 +293,12 @@ class Snapshot:
         return times_s
 
     def is_ready(self, plan: IntArray, needs_cache: bool = True) -> bool:
-        """Return whether a cutover to `plan` needs neither a transfer nor a cut link."""
+        """Return whether a cutover to `plan` needs neither a transfer nor a forbidden part."""
         layers = np.arange(plan.shape[1])
         return bool(
             (plan >= 0).all()
             and not (self.cut_links and self.count_cut_hops(plan))
+            and not self.is_forbidden[[[0], [1]], plan, layers].any()
             and self.is_loaded[plan, layers].all()
             and (not needs_cache or self.is_cached[plan[0], layers].all())
         )

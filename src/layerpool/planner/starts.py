@@ -9,6 +9,7 @@ import numpy as np
 
 from layerpool.planner.cost_model import FloatArray, IntArray
 from layerpool.planner.cut_links import find_connected_owners
+from layerpool.planner.memory import find_retained_owners
 from layerpool.planner.packing import pack_layers
 from layerpool.planner.score import VIOLATION_PRICE, PlanScorer
 from layerpool.planner.snapshot import Snapshot
@@ -105,10 +106,12 @@ def _divide_layers(snapshot: Snapshot, capacities: FloatArray, loads: FloatArray
 def _avoid_cut_links(snapshot: Snapshot) -> list[IntArray]:
     manifest, cut_links = snapshot.model.manifest, snapshot.cut_links
     memory_bytes = {n.name: n.memory_bytes for n in compress(snapshot.nodes, snapshot.is_usable)}
+    layers = snapshot.view.drained_layers
     return [
         np.array([[snapshot.model.nodes.index(name) for name in owners]] * 2)
         for count in (snapshot.token_count, manifest.min_context_tokens)
-        if cut_links and (owners := find_connected_owners(manifest, memory_bytes, cut_links, count))
+        if cut_links
+        if (owners := find_connected_owners(manifest, memory_bytes, cut_links, count, layers))
     ]
 
 
@@ -118,10 +121,17 @@ def _fill_memory(snapshot: Snapshot) -> IntArray:
     is_retained = (snapshot.is_usable & snapshot.is_leaving)[running_owners] & (running_owners >= 0)
     min_count = max(snapshot.min_capacity, min(snapshot.token_count, manifest.max_context_tokens))
     token_count = max(snapshot.token_count, min_count)
+    usable_bytes = {n.name: n.memory_bytes for n in compress(snapshot.nodes, snapshot.is_usable)}
+    layers = find_retained_owners(manifest, usable_bytes, snapshot.view.drained_layers, token_count)
+    is_drained = np.array([node.is_drained for node in snapshot.nodes])
     for is_receiver, is_kept, count in (
         (~snapshot.is_leaving, is_retained, token_count),
         (~snapshot.is_leaving, is_retained, min_count),
-        (snapshot.is_usable, np.zeros_like(is_retained), token_count),
+        (
+            snapshot.is_usable & ~is_drained,
+            np.isin(range(len(is_retained)), [*layers]),
+            token_count,
+        ),
     ):
         nodes = np.flatnonzero(is_receiver)
         memory_bytes = [snapshot.nodes[node].memory_bytes for node in nodes]

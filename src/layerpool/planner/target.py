@@ -66,8 +66,18 @@ class Target:
 
     @property
     def is_deadlocked(self) -> bool:
-        """Whether an overdue move has had no memory for any transfer for `stall_timeout_s`."""
+        """Without a weight source, an exchange would release the only copy of some weights."""
+        return self.is_blocked and self.snapshot.view.has_weight_source
+
+    @property
+    def is_blocked(self) -> bool:
+        """Whether an overdue move has had no possible transfer for `stall_timeout_s`."""
         return self.now_s - self._blocked_since_s > self._parameters.stall_timeout_s
+
+    @property
+    def idle_s(self) -> float:
+        """The time since a transfer last advanced, or since the pool changed."""
+        return self.now_s - self._transferred_at_s
 
     @property
     def needs_stop(self) -> bool:
@@ -84,9 +94,8 @@ class Target:
             has_cache = snapshot.create_mask([h.layer for h in x if h.has_cache] for x in held)
             is_decode, is_prompt = snapshot.get_owner_masks(self.plan) & has_weights
             is_pending = is_decode & has_cache & ~(snapshot.is_loaded & snapshot.is_cached)
+            is_pending &= ~snapshot.is_copy_cut
             is_blocked = not (is_pending | (is_prompt & ~snapshot.is_loaded)).any()
-        # Without a weight source, an exchange would release the only copy of some weights.
-        is_blocked &= view.has_weight_source
         if not is_blocked:
             self._blocked_since_s = math.inf
         elif not self.is_outdated:
@@ -139,7 +148,7 @@ class Target:
         if has_progress:
             self._transferred_at_s = self.now_s
         self._stalled_names.intersection_update(self._leaving_since_s)
-        if self.now_s - self._transferred_at_s > self._parameters.stall_timeout_s:
+        if self.idle_s > self._parameters.stall_timeout_s:
             self._stalled_names.update(self._leaving_since_s)
 
     def _update_eviction(self) -> None:

@@ -30,6 +30,7 @@ DiagnosisCause = Literal[
     "workers_excluded",
     "workers_incompatible",
     "worker_error",
+    "link_cut",
     "insufficient_memory",
     "loading",
     "no_leader",
@@ -39,6 +40,11 @@ DiagnosisCause = Literal[
     "single_copy",
     "drain_blocked",
     "rebalancing_off",
+]
+DrainObstacle = Literal[
+    "cut_link",  # every plan without the worker crosses one
+    "running_requests",  # the others can exchange layers only after those have ended
+    "weights_missing",  # that exchange would release the only copy of some weights
 ]
 LossEffect = Literal[
     "none",  # streams continue on warm standbys
@@ -109,6 +115,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     survives_loss: bool | None = None  # its pipeline would continue without a replay
     loss_effect: LossEffect | None = None  # of losing it now; None while that is unknown
     is_drain_blocked: bool = False  # it keeps its layers, because they fit nowhere else
+    has_cut_link: bool = False  # `explanation` names a link that the plans avoid
     is_origin: bool = False  # also while it is unreachable
     was_in_service: bool = False  # it became unreachable with layers, or without a drain reason
 
@@ -137,6 +144,8 @@ class PipelineStatus(msgspec.Struct, kw_only=True):
     cutovers: list[Cutover]  # the most recent ones, oldest first
     prompt_stages: list[Stage] = []  # empty if `stages` computes the prompts too
     single_copy_layers: list[int] = []  # their cache is on one node only
+    relay_nodes: list[str] = []  # without one of them, every plan crosses a cut link
+    drain_obstacles: dict[str, DrainObstacle] = {}  # by leaving node; other than a lack of memory
 
 
 class PoolStatus(msgspec.Struct, kw_only=True):
