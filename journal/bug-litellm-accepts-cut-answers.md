@@ -7,11 +7,20 @@ after the early 200 became an answer without text.
 
 **Cause.** LiteLLM's default asynchronous transport suppresses the exception for an incomplete body.
 
-**Fix.** The body with the error object is no longer valid JSON. For streams, the manual names
-`litellm.disable_aiohttp_transport`.
+**Fix.** The body with the error object is no longer valid JSON. A stream whose request has the headers of
+LiteLLM's asynchronous calls ends each write inside a two-byte character of a comment, and the next write
+completes it. After a kill, the openai package fails to decode that last line and raises an error. At a clean stop,
+these streams get the error `coordinator_stopped`.
 
-**Still open.** Streams with the default transport. A killed coordinator can send nothing, and an error event
-at a clean stop would keep released clients from resuming.
+**Rejected.** HTTP framing cannot help: aiohttp reports a short chunked, sized or compressed body with the one
+exception that LiteLLM suppresses. A pending `data: {` was tried, and is dropped silently. An error event for
+all clients would keep released ones from resuming, and the split character would break clients that decode each
+read on its own.
 
-**Tests.** The `test_litellm_` tests in `tests/gateway/test_request_ends.py`; the open case is an expected
-failure.
+**Limits.** A reader so slow that its socket buffers are full can be cut at another byte. LiteLLM's `hosted_vllm/`
+provider ignores both the cut and error events, whatever is sent.
+
+**Cost.** Five bytes for each write of those streams.
+
+**Tests.** The `test_litellm_` tests and `test_guarded_stream_has_the_events_of_a_plain_one` in
+`tests/gateway/test_request_ends.py`.

@@ -13,8 +13,11 @@ saves it in an early checkpoint.
 named the pipeline that was selected before prefix affinity moved it, so an early resume computed it on both.
 Affinity now applies before the request is saved.
 
-**Still open.** If a gateway and the leader both fail before any token is saved, the request is computed
-again, and the count is that of the new computation.
+**Incomplete second fix.** If a gateway and the leader both failed right after a short answer, nothing had saved
+the count. The last token now waits for the request's first checkpoint, for up to 1 s and alongside its usage.
+
+**Still open.** If the store refuses that checkpoint too, a resume reports the count of its own computation. The count
+is unknown at the admission, so the only remedy is to withhold the end of every answer while the store fails.
 
 **Tests.** `test_repeated_run_has_the_cached_token_count` in `tests/leader/test_logprobs.py`, and
 `tests/gateway/test_several_gateways.py`.

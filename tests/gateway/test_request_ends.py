@@ -10,6 +10,8 @@ import time
 import pytest
 
 from layerpool.errors import PoolUnavailableError
+from layerpool.gateway.delayed_response import UNKNOWN_TIMEOUT_SILENCE_S
+from layerpool.gateway.event_stream import EventStreams
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.openai.text import OutputDecoder
 from layerpool.gateway.requests.recent_tokens import RecentTokens
@@ -120,6 +122,18 @@ async def test_node_client_with_a_constructor_timeout_gets_a_longer_answer(gatew
     assert len(gateway.backend.streams) == 1
 
 
+@pytest.mark.parametrize("retry_count", [0, 1])
+async def test_proxy_can_repeat_the_first_attempt_of_a_node_client(gateway, session, retry_count):
+    gateway.backend.token_limit = 1
+    session.headers.update({"X-Stainless-Lang": "js", "X-Proxy-Retries-503": "true"})
+    session.headers["X-Stainless-Retry-Count"] = str(retry_count)
+    task = asyncio.ensure_future(post_body(session, gateway, prompt="a"))
+    await asyncio.wait([task], timeout=15 if retry_count else 2 * UNKNOWN_TIMEOUT_SILENCE_S)
+    assert task.done() == bool(retry_count)
+    gateway.backend.token_limit = 10**9
+    await (await task).json()
+
+
 async def test_malformed_requests_are_logged_without_their_text(gateway, api_key, caplog):
     content = '{"prompt": "a", "user": "GET confidential"}'
     for data in (
@@ -158,6 +172,26 @@ async def test_only_a_refusal_has_the_status_that_the_proxy_retries(gateway, ses
     await read_json(post_body(session, gateway, prompt="a"), 503)
 
 
+async def test_proxy_does_not_retry_a_failure_of_the_previous_response(gateway, session):
+    session.headers["X-Proxy-Retries-503"] = "true"
+    gateway.backend.token_limit = 1
+    async with post_body(session, gateway, input="a", stream=True) as stream:
+        response_id = stream.headers["X-Request-Id"]
+    await wait_until(lambda: gateway.backend.streams[0].is_closed)
+    gateway.backend.failure = "no memory"
+    pending = post_body(session, gateway, input="b", previous_response_id=response_id)
+    assert (await read_json(pending, 500))["error"]["code"] == "generation_failed"
+
+
+@pytest.mark.parametrize("path", [b"/v1/completions", b"/absent"])
+async def test_expect_header_with_invalid_utf8_is_refused(gateway, caplog, path):
+    reader, writer = await asyncio.open_connection("127.0.0.1", gateway.port)
+    writer.write(b"POST %b HTTP/1.1\r\nHost: localhost\r\nExpect: \xff\r\n\r\n" % path)
+    assert b" 417 " in await reader.readline()
+    writer.close()
+    assert "Traceback" not in caplog.text
+
+
 async def test_isolated_gateway_refuses_a_resume_without_tokens(gateway, session):
     gateway.backend.token_limit = 1
     async with post_body(session, gateway, prompt="a", stream=True) as stream:
@@ -187,24 +221,41 @@ async def test_litellm_raises_an_error_after_the_whitespace(start_gateway, api_k
         )
 
 
-IGNORES_CUT = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="LiteLLM's default transport ignores a cut"
-)
+async def open_litellm_stream(litellm, url, api_key):
+    options = {"api_base": f"{url}/v1", "api_key": api_key, "max_retries": 0, "seed": 1}
+    return await litellm.acompletion("openai/fake", MESSAGES, stream=True, max_tokens=9, **options)
 
 
-@pytest.mark.parametrize("uses_httpx", [True, pytest.param(False, marks=IGNORES_CUT)])
+@pytest.mark.parametrize("uses_httpx", [True, False])
+@pytest.mark.parametrize("is_clean_stop", [True, False])
+@pytest.mark.parametrize("token_count", [0, 5])
 async def test_litellm_raises_an_error_for_a_cut_stream(
-    gateway, api_key, litellm, monkeypatch, uses_httpx
+    gateway, api_key, litellm, monkeypatch, uses_httpx, is_clean_stop, token_count
 ):
     monkeypatch.setattr(litellm, "disable_aiohttp_transport", uses_httpx)
-    gateway.backend.token_limit = 5
-    stream = await litellm.acompletion(
-        "openai/fake", MESSAGES, api_base=f"{gateway.url}/v1", api_key=api_key, stream=True
-    )
-    await anext(stream)
+    if not is_clean_stop:  # the connection then closes as after a kill
+        monkeypatch.setattr(EventStreams, "announce_stop", lambda self: asyncio.sleep(0))
+    gateway.backend.token_limit = token_count
+    stream = await open_litellm_stream(litellm, gateway.url, api_key)
+    if token_count:
+        await anext(stream)
     stop_task = asyncio.create_task(gateway.stop())
+    message = "the coordinator has stopped" if is_clean_stop else "APIConnectionError"
     try:
-        with pytest.raises(Exception, match="APIConnectionError"):
+        with pytest.raises(Exception, match=message):
             _ = [chunk async for chunk in stream]
     finally:
         await stop_task
+
+
+async def test_guarded_stream_has_the_events_of_a_plain_one(gateway, session):
+    gateway.backend.token_limit = 3
+    headers = {"X-Stainless-Async": "async:asyncio", "X-Stainless-Raw-Response": "true"}
+    body = {"prompt": "a", "max_tokens": 9, "stream": True}
+    stream = await session.post(f"{gateway.url}/v1/completions", json=body, headers=headers)
+    content = await stream.content.readuntil(b"keep-alive")
+    gateway.backend.token_limit = 9
+    lines = (content + await stream.content.read()).decode().split("\n")
+    resumed = await session.get(f"{gateway.url}/v1/streams/{stream.headers['X-Request-Id']}")
+    expected_lines = (await resumed.text()).split("\n")
+    assert [x for x in lines if x and x[0] != ":"] == [x for x in expected_lines if x]

@@ -70,7 +70,21 @@ async def test_stored_request_names_the_pipeline_of_its_prefix(gateway, session,
     assert record.pipeline_id == gateway.backend.streams[0].pipeline_id == 9
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first count was never saved")
+@pytest.mark.parametrize("cached_counts", [(32, 0), (0, 32)])
+async def test_cached_tokens_survive_a_failure_right_after_the_answer(
+    start_gateway, session, monkeypatch, cached_counts
+):
+    monkeypatch.setattr("layerpool.gateway.requests.registry.SUPERVISION_INTERVAL_S", 3600)
+    monkeypatch.setattr("layerpool.gateway.requests.recent_tokens.MIN_WRITE_INTERVAL_S", 3600)
+    first, second = await start_gateway(), await start_gateway()
+    first.backend.cached_token_count, second.backend.cached_token_count = cached_counts
+    stream = await create_stream(session, first, stream_options={"include_usage": True})
+    expected = await read_events(stream)
+    await first.stop()
+    assert await read_events(resume_stream(session, second, expected[0]["id"])) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the store refused the first count")
 async def test_cached_tokens_survive_the_failure_of_gateway_and_leader(start_gateway, session):
     first, second = await start_gateway(), await start_gateway()
     first.backend.cached_token_count, first.backend.token_limit = 32, 0

@@ -7,8 +7,11 @@ import time
 import pytest
 
 from layerpool.coordinator.lease import LEASE_TTL_S
+from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.store.interface import StoreUnavailableError
+from tests.gateway.events import read_json
 from tests.gateway.test_sent_tokens import open_background_stream, read_deltas
+from tests.gateway.test_several_gateways import sum_metric
 
 STORE_TIMEOUT_S = 1.0
 
@@ -47,14 +50,43 @@ async def slow_gateway(gateway, session, monkeypatch):
     return gateway
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a key's lookups wait in groups")
 async def test_chained_requests_share_one_store_timeout(slow_gateway, session):
     start_s = time.monotonic()
     await send_chained_requests(session, slow_gateway, 100)
     assert time.monotonic() - start_s < 3 * STORE_TIMEOUT_S
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the admission counts refusals")
+async def test_resumes_share_one_store_timeout(slow_gateway, session):
+    urls = [f"{slow_gateway.url}/v1/streams/cmpl-{index:032x}" for index in range(100)]
+    start_s = time.monotonic()
+    await asyncio.gather(*(read_json(session.get(url), 503) for url in urls))
+    assert time.monotonic() - start_s < 3 * STORE_TIMEOUT_S
+
+
+async def test_cached_previous_response_adds_no_store_timeout(gateway, session, monkeypatch):
+    url = f"{gateway.url}/v1/responses"
+    response = await read_json(session.post(url, json={"input": "a", "max_output_tokens": 1}))
+
+    async def fail_read(key):
+        raise StoreUnavailableError("no majority")
+
+    monkeypatch.setattr(gateway.store, "get", fail_read)
+    gateway.store.commits_allowed.clear()  # an admission would wait for a second timeout
+    async with asyncio.timeout(5):
+        body = {"input": "b", "previous_response_id": response["id"]}
+        await read_json(session.post(url, json=body), 503)
+
+
+async def test_only_refusals_count_as_rejections(gateway, session, store):
+    gateway.backend.token_limit, gateway.backend.failure = 1, "no memory"
+    url = f"{gateway.url}/v1/completions"
+    await read_json(session.post(url, json={"prompt": "a"}), 503)
+    gateway.store.is_down = True
+    headers = {"Authorization": f"Bearer {await ApiKeys(store).create_key('new')}"}
+    await read_json(session.post(url, json={"prompt": "a"}, headers=headers), 503)
+    assert await sum_metric(session, [gateway.url], "admission_rejections") == 1
+
+
 async def test_refused_chained_request_counts_as_a_rejection(slow_gateway, session):
     await send_chained_requests(session, slow_gateway, 1)
     text = await (await session.get(f"{slow_gateway.url}/metrics")).text()

@@ -15,7 +15,7 @@ from typing import Any
 from aiohttp import web
 from msgspec.json import encode as encode_json
 
-from layerpool.gateway.http import ApiError
+from layerpool.gateway.http import PROXY_RETRY_HEADER, ApiError
 from layerpool.gateway.lazy_json import encode_pieces, split_json
 
 MAX_SILENCE_S = 240.0  # Node's fetch waits 300 s for the headers
@@ -26,8 +26,8 @@ MAX_WRITE_BYTES = 2**16  # each write has its own timeout
 
 WRITE_TIMEOUT_S = web.AppKey("write_timeout_s", float)
 
-_PROXY_RETRY_HEADER = "X-Proxy-Retries-503"
 _SDK_HEADER = "X-Stainless-Lang"
+_RETRY_COUNT_HEADER = "X-Stainless-Retry-Count"
 _TIMEOUT_HEADERS = ("X-Stainless-Read-Timeout", "X-Stainless-Timeout")
 
 
@@ -69,10 +69,6 @@ async def send_json_when_ready(
                 if request.transport is not None:
                     request.transport.close()
         return response
-    except ApiError as error:
-        if error.status == 503 and _PROXY_RETRY_HEADER in request.headers:
-            raise ApiError(500, error.code, str(error)) from None  # a retry would compute it again
-        raise
     finally:
         task.cancel()
         if handle_unsent_id and not is_id_sent:
@@ -96,6 +92,9 @@ def _get_max_silence_s(request: web.Request) -> float | None:
     for name in _TIMEOUT_HEADERS:
         with contextlib.suppress(KeyError, ValueError):
             return max(MIN_SILENCE_S, min(MAX_SILENCE_S, float(request.headers[name]) / 2))
-    if request.headers.get(_SDK_HEADER) == "js":
+    # The proxy can repeat a request after a coordinator's failure only before its status.
+    is_first_attempt = request.headers.get(_RETRY_COUNT_HEADER, "0") == "0"
+    needs_failover = is_first_attempt and PROXY_RETRY_HEADER in request.headers
+    if request.headers.get(_SDK_HEADER) == "js" and not needs_failover:
         return UNKNOWN_TIMEOUT_SILENCE_S
     return MAX_SILENCE_S if _SDK_HEADER in request.headers else None

@@ -7,14 +7,19 @@ import contextlib
 from collections.abc import AsyncGenerator, Callable
 
 from aiohttp import web
+from msgspec.json import encode as encode_json
 
 from layerpool.environment import get_time_s
+from layerpool.gateway.http import ApiError
 
 KEEP_ALIVE_INTERVAL_S = 1.0
 CHECK_INTERVAL_S = 0.25
 CHECK_BATCH_SIZE = 128  # keep-alive comments between yields to the event loop
 KEEP_ALIVE_COMMENT = b": keep-alive\n\n"
 
+# A guard is a comment that is split inside a character. A body that ends after its first part is
+# invalid UTF-8, so the client's parser raises an error even if its transport does not.
+_GUARD_START, _GUARD_END = b": \xc2", b"\xa0\n"
 _LINE_FEED = ord("\n")
 _HEADERS = {
     "Content-Type": "text/event-stream; charset=utf-8",
@@ -23,19 +28,41 @@ _HEADERS = {
 }
 
 
-class _Connection:
-    __slots__ = ("is_inside_event", "last_write_s", "response", "transport")
+def may_ignore_cut(request: web.Request) -> bool:
+    """Return whether the headers are those of LiteLLM's asynchronous calls of the openai package.
 
-    def __init__(self, response: web.StreamResponse, transport: asyncio.Transport) -> None:
+    LiteLLM's transport turns a lost connection into the end of the body, and it then reports the
+    answer as complete.
+    """
+    is_asynchronous = request.headers.get("X-Stainless-Async", "").startswith("async")
+    return is_asynchronous and request.headers.get("X-Stainless-Raw-Response") == "true"
+
+
+class _Connection:
+    __slots__ = ("has_guard", "is_inside_event", "last_write_s", "response", "transport")
+
+    def __init__(
+        self, response: web.StreamResponse, transport: asyncio.Transport, has_guard: bool
+    ) -> None:
         self.response = response
         self.transport = transport
+        self.has_guard = has_guard
         self.is_inside_event = False  # a large event is written in pieces
         self.last_write_s = get_time_s()
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether a small event can be written now, and without a suspension."""
+        return self.transport.get_write_buffer_size() == 0 and not self.is_inside_event
+
+    def add_guard(self, data: bytes) -> bytes:
+        """With `has_guard`, `data` must consist of whole events."""
+        return _GUARD_END + data + _GUARD_START if self.has_guard else data
 
     async def write_events(self, events: AsyncGenerator[bytes]) -> None:
         async for data in events:
             self.last_write_s, self.is_inside_event = get_time_s(), data[-1] != _LINE_FEED
-            await self.response.write(data)
+            await self.response.write(self.add_guard(data))
 
 
 class EventStreams:
@@ -45,19 +72,28 @@ class EventStreams:
         self._connections: set[_Connection] = set()
 
     async def send(
-        self, request: web.Request, request_id: str, events: AsyncGenerator[bytes]
+        self,
+        request: web.Request,
+        request_id: str,
+        events: AsyncGenerator[bytes],
+        has_guard: bool = False,
     ) -> web.StreamResponse:
         """Send the headers at once, then `events`. A full socket buffer suspends the iteration."""
         response = web.StreamResponse(headers={**_HEADERS, "X-Request-Id": request_id})
         transport = request.transport
         if transport is None:
             return response
-        connection = _Connection(response, transport)
+        connection = _Connection(response, transport, has_guard)
         try:
             await response.prepare(request)
+            if has_guard:
+                await response.write(_GUARD_START)
             self._connections.add(connection)
             # In the handler's task, each token would resume the coroutines of all middlewares.
             await asyncio.create_task(connection.write_events(events))
+            if has_guard:
+                self._connections.discard(connection)
+                await response.write(_GUARD_END)
         except ConnectionError:
             pass
         finally:
@@ -78,11 +114,23 @@ class EventStreams:
                 if index % CHECK_BATCH_SIZE == 0:
                     await asyncio.sleep(0)
 
+    async def announce_stop(self) -> None:
+        """End each guarded stream with an error event.
+
+        Other clients detect the cut, and those that resume after one would give up after an error.
+        """
+        error = ApiError(503, "coordinator_stopped", "the coordinator has stopped")
+        event = b"data: %b\n\n" % encode_json({"error": error.to_json()})
+        for connection in [item for item in self._connections if item.has_guard and item.is_idle]:
+            with contextlib.suppress(ConnectionError):
+                await connection.response.write(connection.add_guard(event))
+            connection.transport.close()
+
     async def _send_keep_alive(self, connection: _Connection) -> None:
         now_s = get_time_s()
-        if connection.transport.get_write_buffer_size() == 0 and not connection.is_inside_event:
+        if connection.is_idle:
             connection.last_write_s = now_s
             with contextlib.suppress(ConnectionError):
-                await connection.response.write(KEEP_ALIVE_COMMENT)  # empty buffer: no suspension
+                await connection.response.write(connection.add_guard(KEEP_ALIVE_COMMENT))
         elif now_s - connection.last_write_s > self._write_timeout_s:
             connection.transport.abort()

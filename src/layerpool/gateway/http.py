@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import re
+from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
 
 import msgspec
@@ -21,7 +22,9 @@ from layerpool.models.exact_json import encode_exact_json
 from layerpool.store.interface import StoreUnavailableError
 
 RETRY_AFTER_S = 2
+PROXY_RETRY_HEADER = "X-Proxy-Retries-503"
 
+_COMPUTATION_ERROR_CODES = ("stream_stalled", "generation_failed")
 _ERROR_TYPES = {401: "authentication_error", 403: "permission_error", 429: "rate_limit_error"}
 _STATUS_AND_CODE: dict[type[LayerpoolError], tuple[int, str]] = {
     PoolUnavailableError: (503, "pool_unavailable"),
@@ -33,6 +36,7 @@ _STATUS_AND_CODE: dict[type[LayerpoolError], tuple[int, str]] = {
 }
 
 T = TypeVar("T")
+RequestHandler = Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]
 
 
 class ApiError(LayerpoolError):
@@ -82,6 +86,8 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
     except ApiError as error:
         # A traceback references the decoded body, and often forms a cycle through a future.
         error.__traceback__ = error.__context__ = None
+        if error.code in _COMPUTATION_ERROR_CODES and PROXY_RETRY_HEADER in request.headers:
+            error = ApiError(500, error.code, str(error))  # a retry would compute it again
         return _create_error_response(error)
     except LayerpoolError as error:
         status, code = _STATUS_AND_CODE.get(type(error), (400, "invalid_request"))
@@ -90,6 +96,20 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
         message = f"{request.method} {request.path}: {error.reason}"
         code = error.reason.lower().replace(" ", "_")
         return _create_error_response(ApiError(error.status, code, message))
+
+
+def check_expect_header(handler: RequestHandler) -> RequestHandler:
+    """aiohttp quotes `Expect` in its 417 before any middleware, which fails for invalid UTF-8."""
+
+    async def handle_request(request: web.BaseRequest) -> web.StreamResponse:
+        if request.headers.get("Expect", "").isascii():
+            return await handler(request)
+        error = ApiError(417, "expectation_failed", "the `Expect` header must be `100-continue`")
+        response = _create_error_response(error)
+        response.force_close()
+        return response
+
+    return handle_request
 
 
 def _create_error_response(api_error: ApiError) -> web.Response:

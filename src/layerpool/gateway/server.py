@@ -21,7 +21,7 @@ from layerpool.gateway.cors import add_cors_headers, answer_preflight
 from layerpool.gateway.dashboard import get_dashboard_routes
 from layerpool.gateway.delayed_response import WRITE_TIMEOUT_S
 from layerpool.gateway.event_stream import EventStreams
-from layerpool.gateway.http import convert_errors, create_json_response
+from layerpool.gateway.http import check_expect_header, convert_errors, create_json_response
 from layerpool.gateway.https import (
     HttpsSettings,
     create_authority_route,
@@ -37,6 +37,7 @@ from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.openai.completions import CompletionsApi
 from layerpool.gateway.openai.parameters import MODEL_ALIAS, check_model_name
 from layerpool.gateway.openai.responses import ResponsesApi
+from layerpool.gateway.rejections import create_rejection_counter
 from layerpool.gateway.requests.background import BackgroundResponses
 from layerpool.gateway.requests.expiry import DEFAULT_RETENTION_S, expire_requests_forever
 from layerpool.gateway.requests.registry import GenerationRegistry
@@ -97,6 +98,7 @@ async def serve_gateway(
     application = web.Application(
         middlewares=[
             connections.close_anonymous,
+            create_rejection_counter(metrics),
             convert_errors,
             *([] if https.allows_plain_http else [require_https]),
             answer_preflight,
@@ -122,6 +124,7 @@ async def serve_gateway(
     await runner.setup()
     try:
         assert runner.server is not None
+        runner.server.request_handler = check_expect_header(runner.server.request_handler)
         with open_listeners(address) as listeners:
             async with asyncio.TaskGroup() as tasks:
                 for listener in listeners:
@@ -141,6 +144,7 @@ async def serve_gateway(
                 tasks.create_task(metrics.sample_forever(backend.is_ready))
                 tasks.create_task(reclaim_memory_forever(runner.server))
     finally:
+        await event_streams.announce_stop()
         await runner.cleanup()
         registry.close()
         with contextlib.suppress(TimeoutError):

@@ -13,7 +13,7 @@ from msgspec.json import encode as encode_json
 
 from layerpool.gateway.bodies import read_json_object, reserve_body
 from layerpool.gateway.delayed_response import send_json_when_ready
-from layerpool.gateway.event_stream import EventStreams
+from layerpool.gateway.event_stream import EventStreams, may_ignore_cut
 from layerpool.gateway.http import ApiError, ParameterError
 from layerpool.gateway.keys.authentication import API_KEY
 from layerpool.gateway.openai.answer_parser import AnswerDelta, AnswerParser, CallDelta, ToolCall
@@ -26,6 +26,7 @@ from layerpool.gateway.openai.parameters import (
     parse_cursors,
 )
 from layerpool.gateway.openai.text import FinishReason
+from layerpool.gateway.rejections import IS_ADMITTED
 from layerpool.gateway.requests.generation import Generation, OutputToken
 from layerpool.gateway.requests.registry import GenerationRegistry
 from layerpool.gateway.requests.request_store import Api, RequestRecord
@@ -307,6 +308,7 @@ class CompletionsApi:
         async with reserve_body(request):
             body = parse_body(await read_json_object(request), body_type, self._model_name)
             first_choice = await self._registry.admit_request(api, body, request[API_KEY])
+        request[IS_ADMITTED] = True
         is_streamed = body.stream
         del body
         async with self._registry.attach_choices(first_choice, request[API_KEY]) as choices:
@@ -340,4 +342,6 @@ class CompletionsApi:
         self, request: web.Request, choices: list[Generation], cursors: list[int]
     ) -> web.StreamResponse:
         events = generate_chunks(choices, cursors)
-        return await self._event_streams.send(request, choices[0].request_id, events)
+        return await self._event_streams.send(
+            request, choices[0].request_id, events, may_ignore_cut(request)
+        )

@@ -17,6 +17,7 @@ from layerpool.gateway.lazy_json import Piece, encode_pieces, split_json
 from layerpool.gateway.openai.conversation import create_assistant_message
 from layerpool.gateway.openai.parameters import ResponseBody, parse_body, parse_cursors
 from layerpool.gateway.openai.response_events import Event, ResponseBuilder
+from layerpool.gateway.rejections import IS_ADMITTED
 from layerpool.gateway.requests.generation import Generation
 from layerpool.gateway.requests.registry import GenerationRegistry
 from layerpool.gateway.requests.request_store import RequestNotFoundError
@@ -138,15 +139,14 @@ class ResponsesApi:
         generation = await self._registry.admit_request(
             "response", body, request[API_KEY], history, _ECHOED_DEFAULTS | echoed_fields
         )
+        request[IS_ADMITTED] = True
         return generation, body.stream
 
     async def _load_history(self, request: web.Request, response_id: str) -> list[JsonObject]:
         """Return the conversation of a response, including its answer."""
         name, code = "previous_response_id", "previous_response_not_found"
         try:
-            generation = await self._registry.find_generation(
-                response_id, request[API_KEY], ("response",), is_streamed=False
-            )
+            generation = await self._registry.find_previous_response(response_id, request[API_KEY])
         except RequestNotFoundError as error:
             raise ParameterError(name, str(error), code) from None
         record = generation.record

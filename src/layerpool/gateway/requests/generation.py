@@ -15,12 +15,14 @@ from layerpool.gateway.backend import PoolBackend, TokenStream
 from layerpool.gateway.http import ApiError
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.loop_share import REQUEST_COST, VALUES_PER_COST_UNIT
+from layerpool.gateway.keys.usage import SAVE_TIMEOUT_S
 from layerpool.gateway.keys.usage_store import RequestState
 from layerpool.gateway.lazy_json import LazyArray
 from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.openai.answer_parser import CallClassifier, contains_call
 from layerpool.gateway.openai.logprobs import create_logprob_entry
 from layerpool.gateway.openai.text import FinishReason, OutputDecoder
+from layerpool.gateway.requests.batch_writer import WriteResult
 from layerpool.gateway.requests.recent_tokens import MAX_RUN_TOKEN_COUNT, RecentRun
 from layerpool.gateway.requests.request_store import (
     Checkpoint,
@@ -52,6 +54,7 @@ class Generation:
         api_keys: ApiKeys,
         metrics: Metrics,
         wait_for_outcome: Callable[[Generation], Awaitable[None]],
+        save_checkpoint: Callable[[Generation], asyncio.Future[WriteResult]],
     ) -> None:
         self.record = record
         self.request_id = record.request.request_id
@@ -79,6 +82,7 @@ class Generation:
         self._api_keys = api_keys
         self._metrics = metrics
         self._wait_for_outcome = wait_for_outcome
+        self._save_checkpoint = save_checkpoint
         self._created_s = self.progress_s
         self._stream: TokenStream | None = None
         self._slot_task: asyncio.Task[None] | None = None  # waits for a concurrency slot
@@ -405,9 +409,21 @@ class Generation:
                 texts += [token[2] for token in batch]
                 if decoder.finish_reason is not None:
                     await self.call_classifier.classify_answer("".join(texts), key_id)
-            if decoder.finish_reason is not None:  # a whole answer's usage survives a crash
-                await self._api_keys.usage.wait_for_request_save(self.request_id)
+            if decoder.finish_reason is not None:
+                await self._wait_for_final_saves()
             yield batch
+
+    async def _wait_for_final_saves(self) -> None:
+        """A whole answer's usage survives a crash, unless the store fails too.
+
+        That includes `cached_token_count`, which a new computation would not reproduce.
+        """
+        needs_checkpoint = not (self.saved_token_count or self.record.is_background)
+        writes = [self._save_checkpoint(self)] if needs_checkpoint else []
+        deadline_s = get_time_s() + SAVE_TIMEOUT_S
+        await self._api_keys.usage.wait_for_request_save(self.request_id)
+        if writes and not writes[0].done():
+            await asyncio.wait(writes, timeout=deadline_s - get_time_s())
 
     def _open_stream(self, is_new: bool = False) -> None:
         """Only known tokens give a resume priority: a client's cursor cannot be verified."""

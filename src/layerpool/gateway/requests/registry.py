@@ -103,6 +103,7 @@ class GenerationRegistry:
         self._lookup_semaphores: defaultdict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MAX_KEY_LOOKUP_COUNT)
         )
+        self._lookup_error: StoreUnavailableError | None = None  # the most recent one
         self._key_value_counts: Counter[str] = Counter()  # of the active generations
 
     async def admit_request(
@@ -129,7 +130,6 @@ class GenerationRegistry:
         )
         choice_ids = [get_choice_id(admission.request_id, i) for i in range(body.count_choices())]
         async with contextlib.AsyncExitStack() as reservations:
-            reservations.enter_context(self._count_rejection())
             await self.token_budgets.check_limit(key)
             await reservations.enter_async_context(self._api_keys.reserve_request(key, choice_ids))
             records = await self._create_records(admission)
@@ -145,10 +145,14 @@ class GenerationRegistry:
 
     async def check_admission(self, key: ApiKey) -> None:
         """Raise the 429 or 503 with which any new request of `key` would be refused now."""
-        with self._count_rejection():
-            await self.token_budgets.check_limit(key)
-            await self._backend.wait_for_silent_workers()
-            self._backend.select_pipeline(key.id, self._unsaved_key_ids)
+        await self.token_budgets.check_limit(key)
+        await self._backend.wait_for_silent_workers()
+        self._backend.select_pipeline(key.id, self._unsaved_key_ids)
+
+    async def find_previous_response(self, request_id: str, key: ApiKey) -> Generation:
+        """A new request needs the store, so no optional read may precede the store's timeout."""
+        await self._requests.check_availability()
+        return await self.find_generation(request_id, key, ("response",), is_streamed=False)
 
     async def find_generation(
         self, request_id: str, key: ApiKey, apis: tuple[Api, ...], is_streamed: bool = True
@@ -320,20 +324,6 @@ class GenerationRegistry:
         self.background.close()
         self._admission_threads.close()
 
-    @contextlib.contextmanager
-    def _count_rejection(self) -> Iterator[None]:
-        try:
-            yield
-        except (
-            ApiError,
-            PoolUnavailableError,
-            PoolOverloadedError,
-            StoreUnavailableError,
-        ) as error:
-            if not isinstance(error, ApiError) or error.status in (429, 503):
-                self._metrics.record_rejection()
-            raise
-
     def _list_slot_holders(self, key_id: str) -> list[str]:
         return [
             request_id
@@ -396,11 +386,20 @@ class GenerationRegistry:
     async def _load_request(
         self, request_id: str, key: ApiKey
     ) -> tuple[RequestRecord | None, StoredProgress]:
+        """A store error also fails the lookups in the queue, so none waits for two timeouts."""
+        previous_error = self._lookup_error
         async with self._lookup_semaphores[key.id]:
+            if self._lookup_error is not previous_error:
+                raise StoreUnavailableError(str(self._lookup_error))
             self._check_memory(key)
-            record, checkpoint = await asyncio.gather(
-                self._requests.load_record(request_id), self._requests.load_checkpoint(request_id)
-            )
+            try:
+                record, checkpoint = await asyncio.gather(
+                    self._requests.load_record(request_id),
+                    self._requests.load_checkpoint(request_id),
+                )
+            except StoreUnavailableError as error:
+                self._lookup_error = StoreUnavailableError(str(error))  # without its traceback
+                raise
             await self._wait_for_loop_time(key, [record] if record else [])
         return record, checkpoint
 
@@ -466,6 +465,7 @@ class GenerationRegistry:
             self._api_keys,
             self._metrics,
             self.background.wait_for_outcome,
+            self._save_checkpoint,
         )
         if request_id not in self._active:
             self._key_value_counts[record.request.api_key_id] += generation.value_count
@@ -502,7 +502,7 @@ class GenerationRegistry:
             self._idle[generation.request_id] = (generation, now_s, generation.value_count)
             self._idle_value_count += generation.value_count
 
-    def _save_checkpoint(self, generation: Generation) -> None:
+    def _save_checkpoint(self, generation: Generation) -> asyncio.Future[WriteResult]:
         checkpoint = generation.create_checkpoint()
         token_count, now_s = len(checkpoint.token_ids), get_time_s()
 
@@ -519,9 +519,11 @@ class GenerationRegistry:
         generation.is_saving = True
         # Without new tokens only the retention time restarts: another gateway may be ahead.
         has_changed = token_count > generation.saved_token_count or generation.has_moved
-        self._requests.save_request(
+        write = self._requests.save_request(
             generation.request_id, checkpoint=checkpoint if has_changed else None
-        ).add_done_callback(finish_write)
+        )
+        write.add_done_callback(finish_write)
+        return write
 
     def _evict_idle_generations(self) -> None:
         oldest_s = get_time_s() - self._idle_cache_time_s

@@ -317,6 +317,10 @@ class RequestStore:
             return record
         return msgspec.structs.replace(record, answer_syntax=convert_call_heads(record.call_heads))
 
+    async def check_availability(self) -> None:
+        """Raise `StoreUnavailableError` unless the store answers a read."""
+        await self._store.get(MODEL_CHANGE_KEY)
+
     async def check_model(self, record: RequestRecord, model: Model) -> None:
         """Raise `OutdatedRequestError` unless `model` gives the tokens and the text of `record`."""
         if record.tokenizer_digest:
