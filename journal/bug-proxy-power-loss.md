@@ -10,4 +10,5 @@
 `proxy_socket_keepalive` takes no intervals. With them, a stream was cut after 22 s, and a request without
 streaming was answered after 27 s.
 
-**Test.** That one run in network namespaces. The test suite has no test of it.
+**Test.** `test_documented_proxy_cuts_the_stream_of_a_coordinator_without_power` in `tests/gateway/test_proxy.py`, which
+needs root.

@@ -16,11 +16,16 @@ NGINX = shutil.which("nginx") or shutil.which("nginx", path="/usr/sbin")
 needs_nginx = pytest.mark.skipif(NGINX is None, reason="needs nginx")
 
 
+def read_documented_block(language):
+    manual = (Path(__file__).parents[2] / "docs/deployment.md").read_text(encoding="utf-8")
+    section = manual.partition("## One URL for clients")[2]
+    return re.search(rf"```{language}\n(.*?)```", section, re.DOTALL)[1]
+
+
 @contextlib.contextmanager
 def run_proxy(pool, directory):
     """Yield the proxy's URL. A coordinator's certificate stands in for the office's."""
-    manual = (Path(__file__).parents[2] / "docs/deployment.md").read_text(encoding="utf-8")
-    recipe = re.search(r"```nginx\n(.*?)```", manual, re.DOTALL)[1]
+    recipe = read_documented_block("nginx")
     upstreams = (url.removeprefix("http://") for url in pool.urls)
     recipe = re.sub(r"192\.168\.1\.\d+:8000", lambda _: next(upstreams), recipe)
     recipe = re.sub(r"office\.(pem|key)", "https.pem", recipe)
