@@ -79,6 +79,21 @@ def test_reader_before_the_history_does_not_pause_another_reader():
     assert first == second == list(range(TOKEN_COUNT))
 
 
+@pytest.mark.parametrize("remaining_index", [20, 30])
+def test_backfill_ends_with_the_last_reader_that_needs_it(remaining_index):
+    leader = Leader()
+    first = leader.attach_reader(30)
+    leader.run_until(lambda: len(first) == 35)
+    second = leader.attach_reader(remaining_index)
+    leader.attach_reader(0)
+    leader.run_step()
+    leader.readers.pop()
+    leader.requests.limit_backfill(leader.now_s, "a", remaining_index)
+    assert ("a/backfill" in leader.scheduler.sequences) == (remaining_index < 30)
+    leader.run_until_idle()
+    assert first == second == list(range(TOKEN_COUNT))
+
+
 @pytest.mark.parametrize("token_count", [20, TOKEN_COUNT])
 def test_resume_uses_the_history_of_a_detached_request(token_count):
     leader = Leader()
@@ -135,3 +150,18 @@ def test_restarted_sequence_keeps_the_priority_of_a_resume():
     leader.detach_readers()
     leader.attach_reader(0)
     assert leader.scheduler.sequences["a"].is_replay
+
+
+def test_remaining_readers_get_all_tokens_after_another_one_leaves():
+    for seed in range(200):
+        leader, generator = Leader(), random.Random(seed)
+        first_indexes = [generator.randrange(TOKEN_COUNT) for _ in range(3)]
+        for first_index in first_indexes:
+            leader.attach_reader(first_index)
+            for _ in range(generator.choice([0, 1, 3, 20])):
+                leader.run_step()
+        index = generator.randrange(3)
+        del leader.readers[index], first_indexes[index]
+        leader.requests.limit_backfill(leader.now_s, "a", min(first_indexes))
+        leader.run_until_idle()
+        assert leader.readers == [list(range(TOKEN_COUNT))] * 2, seed

@@ -88,7 +88,8 @@ class PipelineLeader:
         self._workers = workers
         self._plan_key = get_plan_key(self.pipeline_id)
         self._planner_key = get_planner_key(self.pipeline_id)
-        self._subscribers: dict[str, dict[Gateway, None]] = {}  # oldest first
+        # By request id: its gateways, oldest first, with the token count that each submitted.
+        self._subscribers: dict[str, dict[Gateway, int]] = {}
         self._plans_to_write: asyncio.Queue[Plan] = asyncio.Queue()
         self._has_new_plan = asyncio.Event()
         entry = stored_entries.get(self._plan_key)
@@ -149,7 +150,8 @@ class PipelineLeader:
         if isinstance(message, Detach):
             self._unsubscribe(gateway, message.request_id, is_gateway_lost=False)
             return
-        self._subscribers.setdefault(message.request.request_id, {})[gateway] = None
+        gateways = self._subscribers.setdefault(message.request.request_id, {})
+        gateways[gateway] = len(message.known_token_ids)
         self.controller.attach_request(get_time_s(), message.request, message.known_token_ids)
 
     def remove_gateway(self, gateway: Gateway) -> None:
@@ -159,7 +161,9 @@ class PipelineLeader:
     def _unsubscribe(self, gateway: Gateway, request_id: str, is_gateway_lost: bool) -> None:
         if (gateways := self._subscribers.get(request_id)) is not None:
             gateways.pop(gateway, None)
-            if not gateways:
+            if gateways:
+                self.controller.limit_backfill(get_time_s(), request_id, min(gateways.values()))
+            else:
                 del self._subscribers[request_id]
                 self.controller.detach_request(get_time_s(), request_id, is_gateway_lost)
 

@@ -170,6 +170,9 @@ class PipelineController:
     def detach_request(self, now_s: float, request_id: str, is_gateway_lost: bool = False) -> None:
         self._requests.detach_request(now_s, request_id, is_gateway_lost)
 
+    def limit_backfill(self, now_s: float, request_id: str, first_index: int) -> None:
+        self._requests.limit_backfill(now_s, request_id, first_index)
+
     def handle_sampler_results(self, now_s: float, results: list[SamplerResult]) -> None:
         for failure in self.parameters.record_results(now_s, results):
             self._requests.fail_request(now_s, failure)

@@ -95,6 +95,18 @@ class RequestTable:
             delivery.detached_token_count = len(delivery.output)
             self._stop_backfill(now_s, delivery)
 
+    def limit_backfill(self, now_s: float, request_id: str, first_index: int) -> None:
+        """Stop a backfill unless a remaining reader, which began at `first_index`, needs it."""
+        delivery = self._deliveries.get(request_id)
+        if delivery is None or not delivery.has_backfill:
+            return
+        token_count = len(delivery.output)
+        if self._logprobs.find_missing_index(request_id, first_index, token_count) == token_count:
+            self._stop_backfill(now_s, delivery)
+            # The backfill's last results may be recorded, but not yet published.
+            if runs := self._create_runs(now_s, delivery, first_index, token_count):
+                self.publish_runs(runs)
+
     def fail_request(self, now_s: float, failure: RequestFailure) -> None:
         request_id = failure.request_id.removesuffix(BACKFILL_SUFFIX)
         for name in (request_id, request_id + BACKFILL_SUFFIX):
