@@ -37,4 +37,4 @@ takes up to ten reads and writes a second, batched, and limited to 100,000 value
 deltas wait for up to 0.1 s and one commit, and longer at that limit. `bug-background-saves-pause-streams.md`
 has measurements.
 
-**Tests.** `tests/gateway/test_sent_tokens.py` and `tests/gateway/test_several_gateways.py`.
+**Tests.** `tests/gateway/test_sent_tokens.py`; on real processes, `test_full_disk.py` and `test_several_gateways.py`.

@@ -145,6 +145,16 @@ async def test_cancellation_keeps_tokens_that_the_only_gateway_sent_without_the_
     assert len(part["logprobs"]) == 30 * top_logprobs
 
 
+async def test_response_that_ended_before_a_store_outage_is_streamed(gateway, session, store):
+    response = await start_paused_response(session, gateway, token_count=9)
+    gateway.backend.token_limit = 9
+    await wait_for_checkpoint(store, response.id, 9)
+    await asyncio.sleep(1)
+    gateway.store.is_down = True
+    async with response.open_stream(gateway) as stream:
+        await read_deltas(stream, 9)
+
+
 async def test_only_gateway_withholds_tokens_if_its_disk_fails_too(
     start_only_gateway, session, tmp_path
 ):

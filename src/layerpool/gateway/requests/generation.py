@@ -121,6 +121,12 @@ class Generation:
         return self.failure not in (None, self.saved_failure)
 
     @property
+    def has_unsaved_end(self) -> bool:
+        """Whether a stream of a complete background response would still depend on the store."""
+        is_withheld = self.visible_token_count < len(self.token_ids)
+        return is_withheld and self.is_complete and not self.is_ending
+
+    @property
     def visible_token_count(self) -> int:
         """The tokens that a client may see without a further write to the store."""
         if self.record.is_background and self.outcome is None:

@@ -485,7 +485,7 @@ class GenerationRegistry:
                 generation.fail(ApiError(401, "invalid_api_key", "the API key was revoked"))
         if generation.is_saving or generation.is_deleted:
             return
-        if generation.has_unsaved_failure:
+        if generation.has_unsaved_failure or generation.has_unsaved_end:
             self.background.start_save(generation)
         unsaved_count = len(generation.token_ids) - generation.saved_token_count
         # With log probabilities, no recent run stores the cached token count.
