@@ -150,3 +150,18 @@ def test_loss_of_the_worker_between_the_ends_of_a_cut_link_is_an_outage(start_po
         pool.machines[name].apply_limits()
     pool.run_for(30)
     assert pool.get_node(relay).loss_effect == "outage"
+
+
+def test_spare_that_is_excluded_for_its_link_to_a_drained_worker_takes_its_layers(start_pool):
+    pool = start_pool([3.1] * 2)
+    name, spare = pool.workers[0].name, pool.add_worker(3.1)
+    cut_links(pool, [name], [spare.name])
+    members = pool.leaders[0].controller.members
+    members.exclude_node(pool.clock.now_s, spare.name, Exclusion.ISOLATED, "no connection")
+    members.records[spare.name].failed_peers = frozenset([name])
+    spare.start_process()
+    pool.run_for(10)
+    assert pool.get_node(spare.name).state == "excluded"
+    pool.drain_worker(name)
+    pool.wait_until(lambda: pool.get_node(name).state == "drained", 70)
+    complete_request(pool, 5)

@@ -1,4 +1,4 @@
-"""Ends the exclusions for failed connections that would stop a pipeline needlessly. No I/O."""
+"""Ends the exclusions for failed connections that would stop a pipeline or a drain. No I/O."""
 
 from __future__ import annotations
 
@@ -59,29 +59,37 @@ class DetourPolicy:
         if members.cut_links:
             self._validate_cut_links(now_s)
         candidates = members.list_candidate_owners()
-        reachable = [member for member in candidates if not members.is_isolated(member.name)]
         has_lost_node = len(candidates) < self._candidate_count
         self._candidate_count = len(candidates)
-        if reachable == candidates or members.can_hold_model(reachable):
-            self.test, self._shortage_start_s = None, math.inf
-            self._expire_failures(now_s)
-            return
-        # After a heartbeat timeout, no time is left by which refusals could be delayed.
-        self._shortage_start_s = -math.inf if has_lost_node else min(self._shortage_start_s, now_s)
+        if is_outage := self._needs_isolated_nodes(candidates):
+            # After a heartbeat timeout, no time is left by which refusals could be delayed.
+            start_s = min(self._shortage_start_s, now_s)
+            self._shortage_start_s = -math.inf if has_lost_node else start_s
+        else:
+            self._shortage_start_s = math.inf
+            candidates = [member for member in candidates if not members.is_draining(member)]
+            if not self._needs_isolated_nodes(candidates):
+                self.test = None
+                self._expire_failures(now_s)
+                return
         if self.test is None:
             self._owners = self._find_owners(_get_memory_bytes(candidates), self._failures)
             if not self._owners:
                 self._expire_failures(now_s)
                 return
             self.test = self._start_link_test(now_s, self._list_hops())
-            members.detour_start_s = self._shortage_start_s
+            members.detour_start_s = self._shortage_start_s if is_outage else -math.inf
         if self.test.is_finished(now_s):
             test, self.test = self.test, None
             self.record_test(now_s, test)
             results = test.describe_links(members.connected)
             is_complete = _get_memory_bytes(candidates).keys() >= set(self._owners)
             if is_complete and results == dict.fromkeys(self._list_hops(), ""):
-                self._admit_owners(now_s)
+                self._admit_owners(now_s, is_outage)
+
+    def _needs_isolated_nodes(self, candidates: list[Member]) -> bool:
+        reachable = [member for member in candidates if not self._members.is_isolated(member.name)]
+        return reachable != candidates and not self._members.can_hold_model(reachable)
 
     def _list_hops(self) -> list[Link]:
         return [Link((a, b)) for a, b in pairwise(self._owners) if a != b]
@@ -93,7 +101,8 @@ class DetourPolicy:
             if now_s - failure.time_s < FAILURE_RETENTION_S or link in self._members.cut_links
         }
 
-    def _admit_owners(self, now_s: float) -> None:
+    def _admit_owners(self, now_s: float, is_outage: bool) -> None:
+        """A detour for a drain excludes no node, since the running plan may use it."""
         members = self._members
         admitted_names = sorted(filter(members.is_isolated, set(self._owners)))
         for name in admitted_names:
@@ -101,7 +110,7 @@ class DetourPolicy:
         for link, failure in self._failures.items():
             if link.isdisjoint(admitted_names):
                 continue
-            if other_names := link.difference(self._owners):
+            if is_outage and (other_names := link.difference(self._owners)):
                 self._exclude_link_end(now_s, min(other_names), link, failure.explanation)
             else:
                 members.cut_links[link] = failure.explanation

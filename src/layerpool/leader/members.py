@@ -162,7 +162,7 @@ class MemberTable:
     def remove_member(self, now_s: float, name: str) -> bool:
         """Return whether the node was connected."""
         member = self.connected.pop(name, None)
-        if member and member.report.owned_layers and not self._is_draining(member):
+        if member and member.report.owned_layers and not self.is_draining(member):
             self._record_interruption(now_s, member, "lost its connection")
         return member is not None
 
@@ -328,7 +328,7 @@ class MemberTable:
 
     def is_drained(self, member: Member) -> bool:
         """Whether the member is out of service until its drain or its pause ends."""
-        if not self._is_draining(member):
+        if not self.is_draining(member):
             return False
         # The planner releases its last copies of a cache once other nodes have them.
         return member.report.is_stopped or not (self._runs_layers(member) or member.holdings)
@@ -374,7 +374,7 @@ class MemberTable:
                 return f"{explanation}, so the order of stages avoids that link"
         return ""
 
-    def _is_draining(self, member: Member) -> bool:
+    def is_draining(self, member: Member) -> bool:
         return member.report.is_paused or member.name in self.drained_names
 
     def _runs_layers(self, member: Member) -> bool:
