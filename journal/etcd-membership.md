@@ -59,7 +59,8 @@ that a majority has the entries: after a recovery that majority is one member.
 | Among equal logs, recover on the oldest etcd | Chosen. It avoids the problem only if no write was in flight. |
 
 `tests/coordinator/test_etcd_upgrade.py` runs the case with both releases when
-`LAYERPOOL_TEST_NEWER_ETCD` names the newer binary. Until the older members are upgraded, the pool
+`LAYERPOOL_TEST_NEWER_ETCD` names the newer binary; `.ci/run` takes it from Debian 13, since
+conda-forge had nothing after 3.4.16. Until the older members are upgraded, the pool
 has one voter.
 
 ## Finding the pool from an empty disk

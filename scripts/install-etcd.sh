@@ -1,5 +1,6 @@
 #!/bin/sh
 # Puts etcd into .tools/bin unless a supported release is on PATH. Needs no root.
+# With a Debian suite as its argument, puts that suite's etcd into .tools/bin/etcd-SUITE instead.
 set -eu
 
 MIN_VERSION=3.4.17 # equals MIN_VERSION in src/layerpool/coordinator/etcd/process.py
@@ -10,7 +11,9 @@ is_supported() {
     [ -n "$version" ] && printf '%s\n' "$MIN_VERSION" "$version" | sort -V -C
 }
 
+# Arguments: the target file, and optionally a suite other than the system's.
 install_from_debian() (
+    target="$1" suite="${2:-}"
     command -v apt-get >/dev/null || exit 1
     work_directory="$(mktemp -d)"
     trap 'rm -rf "$work_directory"' EXIT
@@ -19,9 +22,24 @@ install_from_debian() (
     mkdir -p lists/partial cache
     set -- -qq -o "Dir::State::Lists=$PWD/lists" -o "Dir::Cache=$PWD/cache" \
         -o "APT::Sandbox::User=$(id -un)"
+    if [ -n "$suite" ]; then
+        # shellcheck disable=SC2016
+        mirror="$(apt-get indextargets --no-release-info --format '$(REPO_URI)' |
+            grep -m 1 '/debian/$')" || exit 1
+        echo "deb $mirror $suite main" >sources.list
+        set -- "$@" -o "Dir::Etc::SourceList=$PWD/sources.list" -o Dir::Etc::SourceParts=-
+    fi
     apt-get "$@" update && apt-get "$@" download etcd-server && dpkg -x etcd-server_*.deb root &&
-        is_supported root/usr/bin/etcd && cp root/usr/bin/etcd "$tools_directory/bin/etcd"
+        is_supported root/usr/bin/etcd && cp root/usr/bin/etcd "$target"
 )
+
+if [ $# = 1 ]; then
+    mkdir -p "$tools_directory/bin"
+    is_supported "$tools_directory/bin/etcd-$1" ||
+        install_from_debian "$tools_directory/bin/etcd-$1" "$1" ||
+        { echo "error: apt-get gave no etcd of Debian $1 that runs here" >&2 && exit 1; }
+    exit 0
+fi
 
 if is_supported "$tools_directory/bin/etcd"; then
     exit 0
@@ -32,7 +50,7 @@ if is_supported etcd; then
 fi
 echo "Installing etcd into $tools_directory"
 mkdir -p "$tools_directory/bin"
-install_from_debian || {
+install_from_debian "$tools_directory/bin/etcd" || {
     echo "error: the tests need etcd $MIN_VERSION or later on PATH; apt-get gave none" >&2
     exit 1
 }
