@@ -4,13 +4,18 @@ import asyncio
 import contextlib
 import shutil
 import sys
+from unittest.mock import AsyncMock
 
 import pytest
 
 from layerpool.coordinator.etcd import maintenance
-from layerpool.coordinator.etcd.process import _OPTIONS
+from layerpool.coordinator.etcd.directory import REQUIRED_FREE_BYTES
+from layerpool.coordinator.etcd.process import _OPTIONS, get_client_url
 from layerpool.coordinator.node import retry_until_available
+from layerpool.gateway.requests.expiry import expire_requests_forever
+from layerpool.gateway.requests.request_store import CONTENT_PREFIXES, WRITE_INDEX_PREFIX
 from layerpool.store.interface import StoreUnavailableError
+from layerpool.transport.tasks import run_in_background
 from tests.coordinator.cluster import TIMEOUT_S, wait_until
 from tests.coordinator.command_pool import CommandPool
 from tests.coordinator.local_node import LocalNode, list_files_containing
@@ -80,6 +85,63 @@ async def test_store_recovers_from_above_its_quota(local, monkeypatch):
         await retry_until_available(lambda: node.store.grant_lease(3))
         await wait_until(lambda: has_space(node.store, len(VALUE)))
     await local.check_entries()
+
+
+async def test_requests_expire_above_the_quota(local):
+    request_ids = [f"{index:032x}" for index in range(len(KEYS))]
+    async with local.open_node(replicated=True) as node:
+        for request_id in request_ids:
+            index_key = f"{WRITE_INDEX_PREFIX}00/{request_id}"
+            await node.store.commit({CONTENT_PREFIXES[0] + request_id: VALUE, index_key: b"1"})
+        await wait_until(lambda: not has_space(node.store, 0))
+        with pytest.raises(StoreUnavailableError, match="space exceeded"):
+            await node.store.grant_lease(3)
+        async with run_in_background(expire_requests_forever(node.store, 0.6)):
+            async with asyncio.timeout(TIMEOUT_S):
+                while await node.store.get_prefix(WRITE_INDEX_PREFIX):
+                    await asyncio.sleep(0.1)
+        assert await node.store.get(CONTENT_PREFIXES[0] + request_ids[0]) is None
+
+
+@contextlib.asynccontextmanager
+async def open_maintenance(local):
+    async with local.open_node(replicated=True) as node:
+        url = get_client_url(node.address)
+        etcd_maintenance = maintenance.EtcdMaintenance(node.member, url, node.store)
+        try:
+            yield etcd_maintenance
+        finally:
+            await etcd_maintenance.close()
+
+
+async def test_erasure_leaves_the_space_that_a_restart_needs(local, monkeypatch):
+    monkeypatch.setattr(maintenance, "PADDING_DELAY_S", 0)
+    usage = shutil.disk_usage(local.directory)
+
+    def get_size_bytes():
+        return sum(path.stat().st_size for path in local.directory.glob("etcd/member/*/*"))
+
+    async with open_maintenance(local) as etcd_maintenance:
+        await etcd_maintenance.erase_deleted_values()  # selects the WAL file to delete
+        total_bytes = get_size_bytes() + REQUIRED_FREE_BYTES + 30_000_000
+        monkeypatch.setattr(
+            shutil, "disk_usage", lambda _: usage._replace(free=total_bytes - get_size_bytes())
+        )
+        await etcd_maintenance.erase_deleted_values()
+        assert shutil.disk_usage(local.directory).free >= REQUIRED_FREE_BYTES
+
+
+async def test_lone_member_defers_a_long_defragmentation(local, monkeypatch, caplog):
+    caplog.set_level("INFO")
+    monkeypatch.setattr(maintenance, "COMPACTION_DELAY_S", 0)
+    monkeypatch.setattr(maintenance, "MAX_BLOCKING_BYTES", 0)
+    monkeypatch.setattr(maintenance.EtcdMaintenance, "_rotate_wal", AsyncMock())
+    async with open_maintenance(local) as etcd_maintenance:
+        await etcd_maintenance.erase_deleted_values()
+        assert "defragmented" not in caplog.text
+        monkeypatch.setattr(maintenance, "MAX_BLOCKING_BYTES", QUOTA_MB * 10**6)
+        await etcd_maintenance.erase_deleted_values()
+        assert "defragmented" in caplog.text
 
 
 async def test_deleted_value_leaves_the_files_of_an_idle_member(local, monkeypatch):

@@ -13,6 +13,7 @@ import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
+from layerpool.coordinator.etcd.directory import REQUIRED_FREE_BYTES
 from layerpool.coordinator.etcd.member import EtcdMember
 from layerpool.desktop.disk import DiskError, check_directory
 from layerpool.store.capacity import MAX_QUOTA_BYTES
@@ -35,6 +36,9 @@ COMPACTION_DELAY_S = 3.0  # in which reads of several pages finish
 MAX_QUOTA_FRACTION = 0.75
 MIN_FREED_FRACTION = 0.1
 DEFRAGMENTATION_TIMEOUT_S = 300
+# With fewer voters, a defragmentation blocks the store. At 5 ms per MB, a lease outlasts this size.
+MIN_REDUNDANT_VOTER_COUNT = 3
+MAX_BLOCKING_BYTES = 200_000_000
 LOCK_KEY = "maintenance/defragmentation"
 
 MAX_WAL_COUNT = 2  # etcd's --max-wals
@@ -82,11 +86,29 @@ class EtcdMaintenance:
         """Clean the database, and the WAL up to the previous call."""
         start_s = time.monotonic()
         await self._compact_history()
-        async with self._lock_defragmentation():
-            await self._defragment_database()
-        await self._rotate_wal()
+        if await self._can_defragment():
+            async with self._lock_defragmentation():
+                await self._defragment_database()
+        try:
+            await self._rotate_wal()
+        except DiskError as error:
+            logger.warning("cannot erase deleted values from etcd's log: %s", error)
         self._old_wal_path = max(self._list_wal_files(), default=None)
         self._next_erasure_s = start_s + ERASURE_INTERVAL_S
+
+    async def _can_defragment(self) -> bool:
+        """Whether the coordinators keep their leases meanwhile."""
+        _, used_bytes = await self._read_sizes()
+        members = (await self._post("cluster/member/list", {}))["members"]
+        voter_count = sum(not member.get("isLearner") for member in members)
+        if voter_count >= MIN_REDUNDANT_VOTER_COUNT or used_bytes <= MAX_BLOCKING_BYTES:
+            return True
+        logger.warning(
+            "etcd's database may keep deleted values while it has over %d MB and under %d voters",
+            MAX_BLOCKING_BYTES // 10**6,
+            MIN_REDUNDANT_VOTER_COUNT,
+        )
+        return False
 
     async def _enforce_quota(self) -> None:
         """Above its quota, etcd grants no lease until its alarm is cleared."""
@@ -189,7 +211,13 @@ class EtcdMaintenance:
             old_path = max(self._list_wal_files())
         if all(path > old_path for path in self._list_wal_files()):
             return
-        for _ in range((MAX_WAL_COUNT + 1) * WAL_SEGMENT_BYTES // PADDING_BYTES):
+        # A recovery copies the directory, including the padding in its remaining files.
+        file_bytes, _ = await self._read_sizes()
+        padding_bytes = (MAX_WAL_COUNT + 1) * WAL_SEGMENT_BYTES
+        required_bytes = REQUIRED_FREE_BYTES + file_bytes + 2 * padding_bytes
+        data_directory = self._member.process.directory.parent
+        await asyncio.to_thread(check_directory, data_directory, required_bytes)
+        for _ in range(padding_bytes // PADDING_BYTES):
             if sum(path > old_path for path in self._list_wal_files()) >= MAX_WAL_COUNT:
                 break
             await self._append_entry(PADDING_BYTES)
