@@ -61,8 +61,11 @@ def test_worker_stops_an_image_that_no_coordinator_reaches(pool, tiny_model_path
     pool.wait_until(lambda: get_key_status(pool, new_key) == 503)
 
 
+@pytest.mark.parametrize("has_own_token", [False, True])
 @pytest.mark.parametrize("witness_name", ["c1", "w0"])
-def test_image_stops_although_it_revokes_the_name_that_joined(pool, tiny_model_path, witness_name):
+def test_image_stops_although_it_revokes_the_name_that_joined(
+    pool, tiny_model_path, witness_name, has_own_token
+):
     access, _ = create_pool_with_image(pool, tiny_model_path, "--replicated")
     directory_option = ("--data-directory", pool.directory / "c0")
     pool.run_command("token", "revoke-node", "c1", *directory_option)
@@ -81,7 +84,18 @@ def test_image_stops_although_it_revokes_the_name_that_joined(pool, tiny_model_p
         pool.start_worker("w0", "--join", access["worker_token"])
         pool.wait_until((pool.directory / "w0/signed-peer-list.v1.json").exists)
         pool.kill_nodes("c1")
+    if has_own_token:
+        pool.kill_nodes(witness_name)
     start_from_image(pool, tiny_model_path)
+    if has_own_token:  # neither list of tokens is then a prefix of the other
+        pool.wait_until(lambda: get_key_status(pool, access["api_key"]) == 200)
+        pool.run_command("token", "create", *directory_option)
+        if witness_name == "w0":
+            pool.start_worker("w0")
+        else:
+            pool.start_coordinator(1, tiny_model_path)
+        pool.wait_until(lambda: get_key_status(pool, new_key) == 503)
+        return
     pool.wait_for_log("c0", "lacks the coordinators c1" if witness_name == "w0" else "and votes")
     expected_status = 503 if witness_name == "w0" else 200
     pool.wait_until(lambda: get_key_status(pool, new_key) == expected_status)

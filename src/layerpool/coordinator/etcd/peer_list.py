@@ -16,6 +16,7 @@ from layerpool.coordinator.etcd.recovery import (
     ClusterIdentity,
     MemberReport,
     PeerEntry,
+    is_enrolled_again,
     is_later_revocation_list,
     is_majority,
     is_related,
@@ -89,6 +90,8 @@ class PeerList:
         self._credentials = credentials
         self._policies = policies
         self._reported_revocations = RevokedCertificates()
+        # A list from which this one has diverged, because an old disk has created a token.
+        self._diverged_revocations = RevokedCertificates()
         self._beacon = beacon
         self._path = Path(config.data_directory) / MEMBER_FILE_NAME
         self.file = read_coordinator_file(self._path, MemberFile, RESTORE_REMEDY) or MemberFile()
@@ -107,11 +110,18 @@ class PeerList:
         return reported if is_later_revocation_list(reported, own) else own
 
     def merge_revocations(self, certificates: RevokedCertificates) -> None:
-        if is_later_revocation_list(certificates, self.get_revoked_certificates()):
+        own = self.get_revoked_certificates()
+        if is_later_revocation_list(certificates, own):
             self._reported_revocations = certificates
+        elif not is_later_revocation_list(own, certificates):
+            diverged = self._diverged_revocations
+            self._diverged_revocations = max(diverged, certificates, key=lambda item: item.version)
 
     def is_revoked(self, identity: PeerIdentity) -> bool:
-        return self.get_revoked_certificates().is_revoked(identity.name, get_token_id(identity))
+        own = self.get_revoked_certificates()
+        if not own.is_revoked(identity.name, get_token_id(identity)):
+            return False
+        return not is_enrolled_again(identity, own, self._diverged_revocations)
 
     def get_entries(self) -> dict[str, PeerEntry]:
         """Return the coordinators that are not revoked; also this one, if it was ever a member."""

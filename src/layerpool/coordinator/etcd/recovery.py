@@ -7,6 +7,7 @@ from collections.abc import Collection, Mapping
 import msgspec
 
 from layerpool.protocol.messages import RevokedCertificates
+from layerpool.security.authority import get_token_id
 from layerpool.security.interface import PeerIdentity
 from layerpool.settings import Address
 from layerpool.store.etcd_log import LogPosition
@@ -83,6 +84,19 @@ def is_later_revocation_list(later: RevokedCertificates, earlier: RevokedCertifi
     """Whether `later` has every token and every revocation of `earlier`."""
     return later.token_ids[: len(earlier.token_ids)] == earlier.token_ids and all(
         later.token_counts.get(name, 0) >= count for name, count in earlier.token_counts.items()
+    )
+
+
+def is_enrolled_again(
+    identity: PeerIdentity, own: RevokedCertificates, other: RevokedCertificates
+) -> bool:
+    """Whether `other` has the revocation in `own`, and a later token that `own` has never seen."""
+    token_id, token_count = get_token_id(identity), own.token_counts[identity.name]
+    return (
+        token_id not in own.token_ids
+        and other.token_ids[:token_count] == own.token_ids[:token_count]
+        and other.token_counts.get(identity.name, 0) >= token_count
+        and not other.is_revoked(identity.name, token_id)
     )
 
 
