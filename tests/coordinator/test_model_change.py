@@ -14,7 +14,7 @@ BODY = REQUEST | {"model": "default", "stream": True, "return_token_ids": True}
 
 
 def create_model(pool, name, layer_count, *options):
-    options += ("--layer-count", layer_count, "--seed", layer_count, "--batch-cost-ms", 2)
+    options = ("--layer-count", layer_count, "--seed", layer_count, "--batch-cost-ms", 2, *options)
     options += ("--name", name, "--layer-weight-bytes", 4096)
     pool.run_command("model", "create", pool.directory / name, *options)
     return pool.directory / name

@@ -78,6 +78,21 @@ def test_change_model_applies_the_name_and_context_of_equal_weights(tmp_path, co
             pool.start_coordinator(0, first)
 
 
+def test_change_model_applies_the_costs_of_equal_weights(tmp_path):
+    with CommandPool(tmp_path) as pool:
+        first = create_model(pool, "first", 2)
+        second = create_model(pool, "second", 2, "--batch-cost-ms", 100)
+        access = start_first_nodes(pool, first)
+        pool.run_command("change-model", second, "--data-directory", tmp_path / "c0")
+        check_served_model(pool, access, second)
+        start_s = time.monotonic()
+        body = BODY | {"max_tokens": 20}
+        assert (
+            len(read_token_ids(pool.open_request("/v1/completions", access["api_key"], body))) == 20
+        )
+        assert time.monotonic() - start_s > 2  # half of the cost of 20 tokens on 2 layers
+
+
 def test_stream_resumes_beyond_a_lowered_context(tmp_path):
     with CommandPool(tmp_path) as pool:
         model_path = create_model(pool, "model", 4)

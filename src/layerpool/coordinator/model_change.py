@@ -52,6 +52,7 @@ def identify_model(model: Model) -> ModelIdentity:
         manifest.revision,
         manifest.max_context_tokens,
         model.original_tokenizer_digest if isinstance(model, ModelDirectory) else "",
+        msgspec.json.encode(manifest.config).decode(),
     )
 
 
@@ -140,11 +141,14 @@ async def prepare_pool_model(
 def _get_pool_manifest(
     config: CoordinatorConfig, policy: PoolPolicy, model: Model
 ) -> ModelManifest:
-    """Give `model` the pool's name and context, neither of which affects a token."""
+    """Give `model` the pool's name, context and costs, none of which affects a token."""
     manifest = model.manifest
     name = policy.model_name if policy.model_context_tokens else manifest.name
     token_count = policy.model_context_tokens or manifest.max_context_tokens
     token_count = min(token_count, config.max_context_tokens or token_count)
+    if policy.model_config_json:
+        config_values = msgspec.json.decode(policy.model_config_json)
+        manifest = msgspec.structs.replace(manifest, config=config_values)
     return msgspec.structs.replace(manifest, name=name, max_context_tokens=token_count)
 
 

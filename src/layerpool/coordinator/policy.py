@@ -46,6 +46,7 @@ class ModelIdentity(msgspec.Struct, frozen=True):
     revision: str = ""  # of its Hugging Face repository
     max_context_tokens: int = 0  # 0 if unknown
     original_tokenizer_digest: str = ""  # of a starting coordinator, which can switch to it
+    config_json: str = ""  # `ModelManifest.config`, which holds a synthetic model's costs
 
     def is_same_model(self, other: ModelIdentity) -> bool:
         """`self` is the stored identity, whose tokenizer may be unknown."""
@@ -68,6 +69,7 @@ class PoolPolicy(Document):
     https_hosts: dict[str, list[str]] = msgspec.field(default_factory=dict)
     # Set by `layerpool change-model`. Until then, each --model gives the name and the context.
     model_context_tokens: int = 0
+    model_config_json: str = ""
 
     @property
     def model(self) -> ModelIdentity:
@@ -85,6 +87,7 @@ class PoolPolicy(Document):
             self.has_stale_plans = True
         self.set_model(model)
         self.model_source, self.model_context_tokens = source, model.max_context_tokens
+        self.model_config_json = model.config_json
 
     def can_serve(self, model: ModelIdentity) -> bool:
         return self.model.is_same_model(model) and not self.has_stale_plans

@@ -78,6 +78,8 @@ class Worker:
         self._runtime_lock = asyncio.Lock()
         self._model_digest = ""
         self._expected_model_digest = expected_model_digest
+        self._model_config: dict[str, object] | None = None  # of the backend
+        self._announced_configs: dict[str, dict[str, object]] = {}  # by coordinator name
         self._known_answer = ""
         self._port = 0
         self._cache_expiry = CacheExpiry()
@@ -228,6 +230,12 @@ class Worker:
     def _check_model(self, connection: Connection, welcome: Welcome) -> None:
         """Only a coordinator with a lease changes the model: any other may have a stale policy."""
         manifest, digest = welcome.manifest, self._model_digest or self._expected_model_digest
+        if self._model_config is not None and digest == manifest.digest:
+            # Follow a change of the costs, but not a lasting difference between coordinators.
+            previous_config = self._announced_configs.get(connection.peer.name, manifest.config)
+            if manifest.config not in (previous_config, self._model_config):
+                raise ModelChangedError(manifest.name, manifest.digest)
+        self._announced_configs[connection.peer.name] = manifest.config
         if self._origin_model or digest in ("", manifest.digest):
             return
         if welcome.has_lease:
@@ -257,7 +265,7 @@ class Worker:
         )
         self._runtime.set_limits(self._limits)
         self._weight_server.files = self._runtime.files
-        self._model_digest = manifest.digest
+        self._model_digest, self._model_config = manifest.digest, manifest.config
 
     def _handle_message(self, connection: Connection, message: Message) -> None:
         if isinstance(message, LeaderMessage):
