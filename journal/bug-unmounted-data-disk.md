@@ -8,7 +8,13 @@
 
 **Fix.** The systemd unit has `RequiresMountsFor=` with the data directory.
 
-**Cost and limits.** Existing units must be generated again. It covers mounts that systemd knows,
-not launchd, Windows or a manual start. It was not run under systemd.
+Definitions that release 0.3.0 printed have neither that line nor `--require-pool`. So a coordinator
+also refuses a directory without a pool that is on an unmounted file system of `/etc/fstab`. A record
+of used directories in the account's home was rejected: it would refuse a directory that was deleted
+on purpose.
 
-**Test.** `test_service_waits_for_its_data_disk` in tests/coordinator/test_disk_failures.py.
+**Cost and limits.** An earlier definition must still be printed again if its disk is not in
+`/etc/fstab`: there, a missing disk and a first start look the same. It was not run under systemd.
+
+**Test.** `test_service_waits_for_its_data_disk` and
+`test_no_pool_is_created_on_the_mount_point_of_an_absent_disk` in tests/coordinator/test_disk_failures.py.

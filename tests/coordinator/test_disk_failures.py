@@ -4,6 +4,7 @@ import contextlib
 import json
 import shutil
 import subprocess
+import sys
 
 import pytest
 
@@ -79,6 +80,22 @@ def test_service_waits_for_its_data_disk(pool):
     options = ("--manager", "systemd", "--data-directory", "/mnt/pool disk/coordinator")
     unit_section = pool.run_command("service", "coordinator", *options).partition("[Service]")[0]
     assert 'RequiresMountsFor="/mnt/pool disk/coordinator"' in unit_section.splitlines()
+
+
+def test_no_pool_is_created_on_the_mount_point_of_an_absent_disk(tmp_path, tiny_model_path):
+    """The command has no --require-pool, like a service definition of release 0.3.0."""
+    mount_point = str(tmp_path / "c0").replace(" ", "\\040")
+    (tmp_path / "fstab").write_text(f"# comment\nLABEL=data {mount_point} ext4 nofail 0 2\n")
+    script = (
+        "from layerpool.cli.main import main; from layerpool.desktop import mounts; "
+        f"mounts.FSTAB_PATH = {str(tmp_path / 'fstab')!r}; main()"
+    )
+    with CommandPool(tmp_path, (sys.executable, "-c", script)) as pool:
+        check_failed_start(pool, tiny_model_path, "is not mounted")
+        assert not (tmp_path / "c0").exists()
+        (tmp_path / "fstab").write_text("LABEL=root / ext4 defaults 0 1\n")
+        pool.start_coordinator(0, tiny_model_path)
+        pool.wait_for_log("c0", "Serving at")
 
 
 def test_moved_data_directory_acknowledges_no_write(pool, tiny_model_path):

@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import gc
 import logging
+import os
 import signal
 import ssl
 import sys
@@ -39,6 +40,7 @@ from layerpool.coordinator.state import (
 )
 from layerpool.desktop.discovery import announce_coordinator
 from layerpool.desktop.disk import describe_disk_error
+from layerpool.desktop.mounts import check_mounts
 from layerpool.desktop.operating_system import (
     lock_data_directory,
     raise_descriptor_limit,
@@ -70,6 +72,8 @@ def run_coordinator_process(config: CoordinatorConfig, report_ready: ReadyCallba
         raise LayerpoolError("pass --model: a model directory, a checkpoint or a Hugging Face name")
     office_context = load_office_context(config)
     data_directory = Path(config.data_directory)
+    if not os.path.exists(data_directory / STATE_FILE_NAME):
+        check_mounts(data_directory)
     with lock_data_directory(data_directory):
         model = open_or_import_model(config.model, data_directory, config.max_context_tokens)
 
