@@ -12,10 +12,15 @@ policies, so with equal ones it would also have deleted the restored store.
 token, a revoked one is added. The move compares all entries. If they differ it keeps both, and
 names the prefix to delete.
 
-**Cost and limits.** A restore into the same existing cluster needs that one manual step: the keys
-may belong to a pool that still runs. Workers that saw the name revoked, and know no later token of
+That manual step is now needed only if the cluster's state is unreadable, or if the SQLite store is
+an old disk image. A restore marks its store with a random id. At its first start, if the cluster lacks
+that id and no coordinator has a lease there, the coordinator saves the cluster's state as a verified
+backup and replaces it. A constant mark was rejected: an image of a once restored disk has it too.
+
+**Cost and limits.** A restore into the same existing cluster first copies that state. Workers that saw the name revoked, and know no later token of
 the backup, need a restart.
 
-**Test.** `test_backup_restores_under_a_name_that_it_has_revoked` and
-`test_restore_into_own_etcd_keeps_both_states_until_one_is_deleted` in
+**Test.** `test_backup_restores_under_a_name_that_it_has_revoked`,
+`test_restore_into_own_etcd_replaces_only_a_stopped_pool` and
+`test_old_sqlite_store_and_etcd_are_kept_until_one_is_deleted` in
 tests/coordinator/test_store_procedures.py.

@@ -16,13 +16,16 @@ from layerpool.coordinator.access import (
 )
 from layerpool.coordinator.backup import restore_backup, write_backup
 from layerpool.coordinator.commands import call_local_coordinator
+from layerpool.coordinator.control_state import COORDINATOR_PREFIX
 from layerpool.coordinator.etcd import peer_list
+from layerpool.coordinator.lease import Lease
 from layerpool.coordinator.state import read_coordinator_state
 from layerpool.errors import LayerpoolError
 from layerpool.security.enrollment import load_or_enroll
 from layerpool.security.files import write_document
 from layerpool.store.etcd_client import encode_base64
 from layerpool.store.validation import get_prefix_end
+from layerpool.transport.tasks import run_in_background
 from tests.coordinator.cluster import wait_until
 from tests.coordinator.local_node import PROMPT, LocalNode, list_files_containing
 
@@ -97,30 +100,55 @@ async def test_pool_stays_on_sqlite_if_etcd_never_answers(local, tmp_path, caplo
     await local.check_entries()
 
 
-async def test_restore_into_own_etcd_keeps_both_states_until_one_is_deleted(
-    local, cluster, tmp_path
-):
+@pytest.fixture
+async def etcd_options(cluster):
     await cluster.create_pool(1)
-    options = {
+    return {
         "etcd_endpoints": [cluster.get_url(0)],
         "etcd_authority": str(cluster.get_directory(0) / "etcd-ca.pem"),
         "etcd_certificate": str(cluster.get_directory(0) / "etcd.pem"),
     }
-    async with local.open_node(**options) as node:
+
+
+async def test_restore_into_own_etcd_replaces_only_a_stopped_pool(local, etcd_options, tmp_path):
+    restored = LocalNode(tmp_path / "restored")
+    async with local.open_node(**etcd_options) as node:
         await write_backup(local.directory, tmp_path / "pool.backup")
+        await restore_backup(tmp_path / "pool.backup", restored.directory)
         await node.store.commit({"test/later": b"1"}, ["test/001"])
-    await replace_with_backup(local, tmp_path / "pool.backup")
+        lease = Lease(node.store, f"{COORDINATOR_PREFIX}c0", node.address)
+        async with run_in_background(lease.maintain_forever()):
+            await wait_until(lambda: lease.lease_id)
+            with pytest.raises(LayerpoolError, match="stop coordinator c0"):
+                await restored.check_entries(**etcd_options)
+    await restored.check_entries(**etcd_options)
+    [retained_path] = restored.directory.glob("retained-etcd-*.backup")
+    await replace_with_backup(local, retained_path)
+    async with local.open_node() as node:
+        assert await node.store.get("test/later") is not None
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+async def test_old_sqlite_store_and_etcd_are_kept_until_one_is_deleted(
+    local, cluster, etcd_options, tmp_path, is_restored
+):
+    if is_restored:
+        await write_backup(local.directory, tmp_path / "pool.backup")
+        await replace_with_backup(local, tmp_path / "pool.backup")
+    image = LocalNode(shutil.copytree(local.directory, tmp_path / "image"))
+    async with local.open_node(**etcd_options) as node:
+        await node.store.commit({"test/later": b"1"}, ["test/001"])
     prefix = f"layerpool/{node.state.authority.pool_id}/"
     with pytest.raises(LayerpoolError, match=f"etcdctl del --prefix {prefix}"):
-        await local.check_entries(**options)
-    await local.check_entries()
+        await image.check_entries(**etcd_options)
+    await image.check_entries()
 
     # Without its policy, the rest is what an interrupted move leaves.
     prefix += "data/security/policy"
     keys = {"key": prefix.encode(), "range_end": get_prefix_end(prefix)}
     await cluster.client.call("kv/deleterange", {k: encode_base64(v) for k, v in keys.items()})
-    await local.check_entries(**options)
-    assert not (local.directory / "store.sqlite").exists()
+    await image.check_entries(**etcd_options)
+    assert not (image.directory / "store.sqlite").exists()
 
 
 @pytest.mark.parametrize("damage", ["page", "bit", "empty", "missing"])
@@ -156,6 +184,22 @@ async def test_backup_detects_damage_since_the_start(local, tmp_path):
         with pytest.raises(LayerpoolError, match="cannot back up"):
             await write_backup(local.directory, tmp_path / "pool.backup")
     assert list_files_containing(tmp_path, PROMPT) == ["store.sqlite"]
+
+
+async def test_killed_backup_command_ends_the_copy(local, tmp_path, monkeypatch):
+    has_started = asyncio.Event()
+
+    async def read_endless_pages():
+        yield {"test/page": PROMPT}
+        has_started.set()
+        await asyncio.sleep(600)
+
+    async with local.open_node(replicated=True) as node:
+        monkeypatch.setattr(node.store, "read_pages", read_endless_pages)
+        async with run_in_background(write_backup(local.directory, tmp_path / "pool.backup")):
+            await has_started.wait()
+            assert list(local.directory.glob("snapshot-*"))
+        await wait_until(lambda: not list(local.directory.glob("snapshot-*")))
 
 
 async def test_restore_refuses_a_flipped_bit(local, tmp_path):

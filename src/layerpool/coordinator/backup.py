@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import logging
 import os
 import secrets
 import shutil
@@ -11,12 +12,14 @@ import sys
 import tempfile
 from collections.abc import AsyncIterator
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, ClassVar
 
 import msgspec
 
 from layerpool.coordinator.access import RESTORE_KEY
 from layerpool.coordinator.commands import call_local_coordinator
+from layerpool.coordinator.control_state import COORDINATOR_PREFIX
+from layerpool.coordinator.lease import LAPSE_MARGIN_S, LEASE_TTL_S
 from layerpool.coordinator.migration import copy_entries
 from layerpool.coordinator.policy import POLICY_KEY, PoolPolicy
 from layerpool.coordinator.pool_store import (
@@ -40,6 +43,7 @@ from layerpool.security.authority import PoolAuthority
 from layerpool.security.files import decode_document, sync_directory
 from layerpool.security.rpc import CoordinatorUnavailableError, Request, RequestRefusedError
 from layerpool.store.etcd import EtcdStore
+from layerpool.store.etcd_client import CorruptValueError
 from layerpool.store.interface import StoreUnavailableError
 from layerpool.store.sqlite import SqliteStore, copy_database_files, delete_database
 
@@ -49,9 +53,13 @@ SNAPSHOT_MARGIN_BYTES = 50_000_000
 SNAPSHOT_TIMEOUT_S = 3600.0
 SNAPSHOT_TTL_S = 10.0  # in which the command must open the coordinator's snapshot
 
+logger = logging.getLogger(__name__)
+
 
 class PrepareBackup(Request):
     """Writes a verified backup into the data directory, and returns its file name."""
+
+    is_cancellable: ClassVar[bool] = True
 
 
 async def prepare_backup(
@@ -60,13 +68,58 @@ async def prepare_backup(
     """Handle `PrepareBackup`. The file is deleted even if the command has been killed."""
     async with _create_snapshot(authority, data_directory, "the store") as path:
         if isinstance(store, SqliteStore):
-            await store.write_snapshot(path)
+            copy_task = asyncio.create_task(store.write_snapshot(path))
+            try:
+                await asyncio.shield(copy_task)
+            finally:
+                await asyncio.wait([copy_task])  # its thread could create the deleted file again
         else:
             path.touch(mode=0o600)  # unlike `SqliteStore`, this creates no missing directory
             async with SqliteStore(path) as snapshot:
                 await copy_entries(store.read_pages(), snapshot)
     asyncio.get_running_loop().call_later(SNAPSHOT_TTL_S, _delete_snapshot, path)
     return path.name
+
+
+async def release_etcd_for_restore(
+    source: SqliteStore, target: EtcdStore, authority: PoolAuthority, data_directory: Path
+) -> None:
+    """If `source` was just restored, back up the stopped pool in `target`, and delete its policy.
+
+    `copy_to_etcd` then replaces the other entries.
+    """
+    restore_entry = await source.get(RESTORE_KEY)
+    if restore_entry is None or (data_directory / ACCESS_FILE_NAME).exists():
+        return
+    try:
+        entry, policy_entry = await target.get(RESTORE_KEY), await target.get(POLICY_KEY)
+    except CorruptValueError as error:
+        raise LayerpoolError(f"{error}; {_format_manual_deletion(target)}") from error
+    if policy_entry is None or (entry and entry.value == restore_entry.value):
+        return
+    if await target.get_prefix(COORDINATOR_PREFIX):
+        await asyncio.sleep(LEASE_TTL_S + LAPSE_MARGIN_S)  # it may have been stopped just now
+    await _check_no_coordinator(target)
+    try:
+        name = await prepare_backup(target, authority, data_directory)
+    except LayerpoolError as error:
+        raise LayerpoolError(f"{error}; {_format_manual_deletion(target)}") from error
+    path = data_directory / f"retained-etcd-{policy_entry.revision}.backup"
+    (data_directory / name).replace(path)
+    sync_directory(data_directory)
+    await _check_no_coordinator(target)
+    if await target.commit({}, [POLICY_KEY], {POLICY_KEY: policy_entry.revision}):
+        logger.warning("the restore replaces the pool's state in etcd, whose backup is %s", path)
+
+
+async def _check_no_coordinator(store: EtcdStore) -> None:
+    if keys := await store.get_prefix(COORDINATOR_PREFIX):
+        names = ", ".join(key.removeprefix(COORDINATOR_PREFIX) for key in keys)
+        raise LayerpoolError(f"the pool runs on this etcd; to restore it, stop coordinator {names}")
+
+
+def _format_manual_deletion(store: EtcdStore) -> str:
+    return f"to give up the pool's state in etcd, run `etcdctl del --prefix {store.key_prefix}`"
 
 
 def delete_stale_snapshots(data_directory: Path) -> None:
@@ -113,7 +166,8 @@ async def restore_backup(backup_path: Path, data_directory: Path) -> PoolPolicy:
             async with SqliteStore(staged_path) as store:
                 authority, policy = await _verify_backup(store)
                 policy.coordinators = {}
-                puts = {POLICY_KEY: msgspec.json.encode(policy), RESTORE_KEY: b"1"}
+                restore_id = secrets.token_hex(8).encode()
+                puts = {POLICY_KEY: msgspec.json.encode(policy), RESTORE_KEY: restore_id}
                 await store.commit(puts, [AUTHORITY_KEY])
                 await store.checkpoint_wal()
         except (LayerpoolError, OSError) as error:

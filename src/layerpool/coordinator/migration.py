@@ -61,8 +61,8 @@ async def copy_to_etcd(source: SqliteStore, source_path: Path, target: EtcdStore
         target_digests = await _compute_digests(target.read_pages())
     if target_digests != source_digests:
         raise LayerpoolError(
-            f"etcd and {source_path} hold different states of this pool; to keep the file's, as "
-            "after a restore, stop all coordinators and run "
+            f"etcd and {source_path} hold different states of this pool; to keep the file's, "
+            "stop all coordinators and run "
             f"`etcdctl del --prefix {target.key_prefix}`; to keep etcd's, move the file away"
         )
 

@@ -13,7 +13,12 @@ from pathlib import Path
 from typing import TypeVar
 
 from layerpool.coordinator.access import AccessService
-from layerpool.coordinator.backup import PrepareBackup, delete_stale_snapshots, prepare_backup
+from layerpool.coordinator.backup import (
+    PrepareBackup,
+    delete_stale_snapshots,
+    prepare_backup,
+    release_etcd_for_restore,
+)
 from layerpool.coordinator.beacon import open_beacon
 from layerpool.coordinator.bootstrap import resolve_state, select_store_kind
 from layerpool.coordinator.commands import GetDirectoryId, get_directory_id
@@ -27,7 +32,6 @@ from layerpool.coordinator.etcd.rollback import RollbackDetector
 from layerpool.coordinator.https import list_declared_hosts
 from layerpool.coordinator.migration import copy_to_etcd
 from layerpool.coordinator.policy import (
-    POLICY_KEY,
     ModelIdentity,
     PolicyCache,
     PoolPolicy,
@@ -57,6 +61,7 @@ DISK_CHECK_INTERVAL_S = 2.0
 DISK_ERROR_INTERVAL_S = 30.0
 STORE_WARNING_INTERVAL_S = 60.0
 MIN_FREE_BYTES = 20_000_000
+PROBE_KEY = "absent"
 # The other values expire or are rewritten in use, and a request's revision gives its age.
 PERMANENT_PREFIXES = (KEY_PREFIX, "security/", "usage/", "daily-usage/", CONTROL_PREFIX)
 
@@ -242,9 +247,13 @@ async def _move_to_etcd(
     if node.state.store_kind == "sqlite":  # it stays so until etcd has worked
         if node.member is not None:
             await node.member.wait_until_voting()
-        await retry_until_available(lambda: target.get(POLICY_KEY))
+        await retry_until_available(lambda: target.get(PROBE_KEY))
         node.state.store_kind = store_kind
         write_document(data_directory / STATE_FILE_NAME, node.state)
+    if store_kind == "external":
+        await retry_until_available(
+            lambda: release_etcd_for_restore(source, target, node.state.authority, data_directory)
+        )
     await retry_until_available(lambda: copy_to_etcd(source, path, target))
     if node.member is not None:
         await node.member.wait_until_voting()  # until then, a restart may discard its data

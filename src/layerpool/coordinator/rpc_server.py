@@ -27,6 +27,7 @@ from layerpool.security.rpc import (
 )
 from layerpool.settings import Address
 from layerpool.store.interface import StoreUnavailableError
+from layerpool.transport.tasks import run_concurrently
 
 REQUEST_TIMEOUT_S = 10.0
 
@@ -34,6 +35,24 @@ logger = logging.getLogger(__name__)
 
 Caller = Literal["anyone", "node", "coordinator"]
 RequestT = TypeVar("RequestT", bound=Request)
+
+
+async def _run_until_disconnection(call: Awaitable[object], reader: asyncio.StreamReader) -> object:
+    results: list[object] = []
+
+    async def run_call() -> None:
+        results.append(await call)
+
+    async def wait_for_disconnection() -> None:
+        await reader.read(1)
+
+    await run_concurrently(
+        run_call(), wait_for_disconnection(), return_when=asyncio.FIRST_COMPLETED
+    )
+    if not results:
+        raise EOFError("the client has disconnected")
+    await asyncio.sleep(0)  # ends the cancelled read, since a stream allows only one at a time
+    return results[0]
 
 
 class RpcServer:
@@ -96,7 +115,9 @@ class RpcServer:
                     raise LayerpoolError(f"{type(request).__name__} needs a {caller} certificate")
                 if self._is_revoked(peer):
                     raise LayerpoolError(f"the certificate of node {peer.name} is revoked")
-            return Response(await handler(request, peer))
+            if not request.is_cancellable:
+                return Response(await handler(request, peer))
+            return Response(await _run_until_disconnection(handler(request, peer), reader))
         except (StoreUnavailableError, CoordinatorUnavailableError) as error:
             return Response(error=str(error), is_retryable=True)
         except (LayerpoolError, ValueError, RecursionError, msgspec.MsgspecError) as error:

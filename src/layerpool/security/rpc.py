@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import ssl
 import struct
-from typing import Any, TypeVar
+from typing import Any, ClassVar, TypeVar
 
 import msgspec
 
@@ -34,6 +34,8 @@ class CoordinatorUnavailableError(LayerpoolError):
 
 class Request(msgspec.Struct, tag=True):
     """Base class of requests; the class name is the tag on the wire."""
+
+    is_cancellable: ClassVar[bool] = False  # its handler is cancelled if the client disconnects
 
 
 class Response(msgspec.Struct):
