@@ -9,6 +9,9 @@
 **Fix.** If the coordinator makes no snapshot, the command copies the database and then its WAL, and
 repeats that if the WAL's header has changed. It opens only the copy.
 
+The choice of the directory first trusted `os.access`, which stays true after ext4 has gone read-only on an
+error. It now tries a write (`test_backup_needs_no_write_to_a_disk_that_only_seems_writable`).
+
 **Cost and limits.** The target then needs room for two copies, and a kill can leave one there. A
 pool on etcd needs one coordinator with a usable disk.
 

@@ -20,12 +20,16 @@ space, and `--lost-coordinator` would have lost the writes in that log.
 
 **Cause.** A log was recovered only on its own disk.
 
-**Fix.** Once the source has passed the comparison of databases and failed to start, another stopped
-member downloads its files (`coordinator/etcd/log_transfer.py`), inspects them, and replaces its own
-log in the usual way. The logs are then equal, so the existing rule prefers the member without
-failures. No member resumes from its disk, so the foreign member id in that log does no harm.
+**Fix.** Once the source has passed the comparison of databases and failed to start, the same reports
+select another member, the one with the fewest failures. It downloads the source's files
+(`coordinator/etcd/log_transfer.py`), inspects them, and runs the recovery on them.
 
-**Cost and limits.** One more transfer of the store. A member with an older etcd does not take over.
+The first version made the download the member's own log, and left the recovery to the rule for equal
+logs. That was wrong: if etcd then rejected the data, each member in turn had replaced an intact log by
+it. The member's own log now stays until the recovery is committed.
+
+**Cost and limits.** One more transfer of the store. A member with an empty disk does not take over.
 With two coordinators there is still no majority until both have space.
 
-**Test.** `test_newest_log_on_a_full_disk_is_recovered_by_the_others`.
+**Test.** `test_newest_log_on_a_full_disk_is_recovered_by_the_others`,
+`test_copied_log_that_etcd_rejects_replaces_no_other_log`.

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import json
 import signal
 
 import msgspec
@@ -39,6 +40,10 @@ def wrap_learner(tmp_path, command):
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("LAYERPOOL_ETCD", str(tmp_path / "etcd-wrapper"))
         yield
+
+
+def read_peers(cluster, index):
+    return read_document(cluster.get_directory(index) / MEMBER_FILE_NAME, MemberFile).peers
 
 
 async def commit_on_all_members(cluster, entries):
@@ -153,7 +158,7 @@ async def test_lone_coordinator_serves_after_a_second_dies_before_its_first_vote
     for step_count in itertools.count(1):
         cluster.start_node(1, kill_step_count=step_count)
         await wait_until(lambda: cluster.processes[1].poll())
-        if "c1" in read_document(cluster.get_directory(0) / MEMBER_FILE_NAME, MemberFile).peers:
+        if "c1" in read_peers(cluster, 0):
             break
     async with asyncio.timeout(30):
         while not await write_through_node(cluster, 0):
@@ -178,7 +183,11 @@ async def test_coordinator_with_unreadable_disk_is_named_and_can_be_left_out(clu
 
 
 def start_node_without_space(cluster, index, tmp_path):
-    error = '{"level": "fatal", "msg": "no space left on device"}'
+    start_failing_node(cluster, index, tmp_path, "no space left on device")
+
+
+def start_failing_node(cluster, index, tmp_path, message):
+    error = json.dumps({"level": "fatal", "msg": message})
     script = f"[ $# = 1 ] && exec {find_etcd_binary()} --version; echo '{error}' >&2"
     write_script(tmp_path / "etcd-stub", script)
     with pytest.MonkeyPatch.context() as patch:
@@ -196,17 +205,54 @@ async def test_member_that_cannot_start_yields_to_an_equal_log(cluster, tmp_path
 
 
 async def test_newest_log_on_a_full_disk_is_recovered_by_the_others(cluster, tmp_path):
-    await cluster.create_pool(3)
-    cluster.save_disk(0)
-    cluster.kill_nodes(1)
-    await cluster.store.commit({"key": b"value"})
-    cluster.kill_nodes(0, 2)
-    cluster.replace_disk(0, "old")
+    await create_unequal_logs(cluster)
     start_node_without_space(cluster, 2, tmp_path)
     cluster.start_node(0)
     cluster.start_node(1)
     await cluster.wait_for_output(2, "no space left on device")
     await asyncio.wait_for(cluster.wait_for_output(0, "voting\n"), 15)
+    assert (await cluster.store.get("key")).value == b"value"
+
+
+async def create_unequal_logs(cluster):
+    """Stop all nodes. Only the log of c2 has the entry of `key`."""
+    await cluster.create_pool(3)
+    await wait_until(lambda: all(len({f"c{i}", *read_peers(cluster, i)}) == 3 for i in range(3)))
+    cluster.save_disk(0)
+    cluster.kill_nodes(1)
+    await cluster.store.commit({"key": b"value"})
+    cluster.kill_nodes(0, 2)
+    cluster.replace_disk(0, "old")
+
+
+async def test_etcd_that_refuses_a_downgrade_discards_no_log(cluster, tmp_path):
+    await create_unequal_logs(cluster)
+    start_failing_node(cluster, 2, tmp_path, "invalid downgrade; server version is lower")
+    await cluster.start_voters(0, 1)
+    assert await cluster.store.get("key") is not None
+
+
+async def test_copied_log_that_etcd_rejects_replaces_no_other_log(cluster, tmp_path):
+    await create_unequal_logs(cluster)
+    start_node_without_space(cluster, 2, tmp_path)
+    await cluster.wait_for_output(2, "waiting for coordinators")
+    for index in (0, 1):
+        start_failing_node(cluster, index, tmp_path / f"c{index}", "wal: crc mismatch")
+    await wait_until(lambda: "crc mismatch" in cluster.format_logs(), cluster.format_logs)
+    cluster.kill_nodes(0, 1, 2)
+    for index in (0, 1):
+        cluster.start_node(index, lost_coordinators=["c2"])
+    await cluster.wait_for_output(0, "voting\n")
+    assert await cluster.store.get("key") is None  # both still had their own logs
+
+
+async def test_recovery_finds_two_coordinators_at_new_addresses(cluster):
+    await create_unequal_logs(cluster)
+    cluster.start_node(0)
+    for index in (1, 2):
+        cluster.start_node(index, port=cluster.get_port(index + 2))
+    for index in range(3):
+        await cluster.wait_for_output(index, "voting\n")
     assert (await cluster.store.get("key")).value == b"value"
 
 

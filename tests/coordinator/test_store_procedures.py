@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import errno
 import json
+import os
 import shutil
 import time
 
@@ -200,6 +202,24 @@ async def test_killed_backup_command_ends_the_copy(local, tmp_path, monkeypatch)
             await has_started.wait()
             assert list(local.directory.glob("snapshot-*"))
         await wait_until(lambda: not list(local.directory.glob("snapshot-*")))
+
+
+async def test_backup_needs_no_write_to_a_disk_that_only_seems_writable(
+    local, tmp_path, monkeypatch
+):
+    """After an error, ext4 refuses each write although its mount still has the option `rw`."""
+    open_file = os.open
+
+    def refuse_writes(path, flags, *arguments, **options):
+        if str(path).startswith(str(local.directory)) and flags & (os.O_WRONLY | os.O_RDWR):
+            raise OSError(errno.EROFS, os.strerror(errno.EROFS))
+        return open_file(path, flags, *arguments, **options)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "open", refuse_writes)
+        await write_backup(local.directory, tmp_path / "saved.backup")
+    await replace_with_backup(local, tmp_path / "saved.backup")
+    await local.check_entries()
 
 
 async def test_restore_refuses_a_flipped_bit(local, tmp_path):

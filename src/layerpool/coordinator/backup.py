@@ -37,6 +37,7 @@ from layerpool.coordinator.state import (
     CoordinatorState,
     read_coordinator_state,
 )
+from layerpool.desktop.disk import DiskError, check_directory
 from layerpool.desktop.operating_system import lock_data_directory
 from layerpool.errors import LayerpoolError
 from layerpool.security.authority import PoolAuthority
@@ -190,10 +191,11 @@ async def _request_snapshot(data_directory: Path, backup_directory: Path) -> Pat
             raise
     store_path = require_store_path(data_directory)
     # The next start deletes what a killed command leaves in the data directory.
-    required_bytes = store_path.stat().st_size + SNAPSHOT_MARGIN_BYTES
-    has_space = shutil.disk_usage(data_directory).free > required_bytes
-    is_usable = has_space and os.access(data_directory, os.W_OK)
-    directory = data_directory if is_usable else backup_directory
+    directory = data_directory
+    try:
+        check_directory(directory, store_path.stat().st_size + SNAPSHOT_MARGIN_BYTES)
+    except DiskError:
+        directory = backup_directory
     async with _create_snapshot(state.authority, directory, store_path) as path:
         copy_database_files(store_path, path)
     return path

@@ -44,13 +44,13 @@ from layerpool.coordinator.etcd.recovery import (
     MemberReport,
     PeerEntry,
     can_join,
-    can_take_over_recovery,
     extend_history,
     get_intact_copies,
     is_log_contained,
     is_majority,
     is_recovery_outdated,
     is_related,
+    select_executor,
     select_lost_ids,
     select_source,
 )
@@ -68,7 +68,7 @@ from layerpool.security.interface import PeerIdentity
 from layerpool.settings import Address
 from layerpool.store.etcd_client import EtcdClient, EtcdError
 from layerpool.store.etcd_database import CorruptDatabaseError, DatabaseSummary, compare_databases
-from layerpool.store.etcd_log import CorruptLogError
+from layerpool.store.etcd_log import CorruptLogError, fork_log
 from layerpool.transport.tasks import run_concurrently
 
 PEER_POLL_INTERVAL_S = 1.0
@@ -116,6 +116,7 @@ class EtcdMember:
         # Set while this member runs a recovery that a restart would undo.
         self._uncommitted_lost_ids: frozenset[str] | None = None
         self._commit_error: OSError | None = None  # of that recovery
+        self._is_previous_log_contained = True  # in that recovery
         # The second coordinator of a pool, from its enrollment until its member has voted.
         self._joining_peer: PeerEntry | None = None
         self._replacement_lock = asyncio.Lock()
@@ -159,7 +160,7 @@ class EtcdMember:
                         wait_until_damaged(self._admin, self._local_url, self._get_enrolled_names),
                         return_when=asyncio.FIRST_COMPLETED,
                     )
-                except (EtcdError, DiskError, OSError) as error:
+                except (EtcdError, DiskError, CorruptLogError, OSError) as error:
                     cause = str(error)
                     if isinstance(error, OSError):
                         cause = describe_disk_error(error, self._data_directory)
@@ -287,15 +288,16 @@ class EtcdMember:
                 reports = self._exclude_failing_members(reports)
                 reports[self._name] = self._create_report()
                 if self._has_all_reports(reports) and all(r.stop_id for r in reports.values()):
-                    source = reports.get(select_source(reports) or "")
-                    if source and can_take_over_recovery(reports[self._name], source):
-                        await self._copy_log(source)
-                        continue
                     # Two equal polls prove that all members were stopped at one instant.
                     if reports != previous_reports:
                         await self._beacon.wait_for_senders()  # an old peer list may be incomplete
-                    elif self._select_source(reports) == self._name:
-                        await self._recover_cluster(reports)
+                    elif (name := self._select_source(reports)) and (
+                        select_executor(name, reports) == self._name
+                    ):
+                        if name == self._name:
+                            await self._recover_cluster(reports)
+                        else:
+                            await self._recover_from_peer(reports[name], reports)
                         return
                     previous_reports = reports
                 await asyncio.sleep(POLL_INTERVAL_S)
@@ -397,39 +399,39 @@ class EtcdMember:
         except (CorruptDatabaseError, CorruptLogError) as error:
             self._inspection = Inspection(replace(copy, is_damaged=True), database, str(error))
             raise EtcdError(str(error)) from error
-        self._history = history
+        self._history, self._is_previous_log_contained = history, True
         self._uncommitted_lost_ids = select_lost_ids(reports[self._name], reports)
         if self._get_enrolled_names() == {self._name}:
             await self._commit_recovery()
 
-    async def _copy_log(self, source: MemberReport) -> None:
-        """Replace this member's log by that of `source`. Among equal logs, it is then preferred."""
-        assert source.copy is not None
-        history, copy, file = source.copy.history, self._inspection.copy, self._peer_list.file
-        logger.info("copying the etcd log of %s, which cannot start", source.entry.identity.name)
-        self._stop_id = None  # no member begins a recovery meanwhile
+    async def _recover_from_peer(
+        self, source: MemberReport, reports: dict[str, MemberReport]
+    ) -> None:
+        """Like `_recover_cluster`, on a download of the log of `source`."""
+        copy, own_copy = source.copy, self._inspection.copy
+        assert copy is not None and own_copy is not None
+        name = source.entry.identity.name
+        logger.info("recovering etcd from the log of %s, which cannot start it", name)
+        self._stop_id = self._membership = None
         await asyncio.to_thread(self._directory.begin_replacement)
         await download_log(self._peer_list, source, self.process.directory)
-        inspection = await asyncio.to_thread(self._directory.inspect_data, history.cluster)
-        if (
-            inspection.damage
-            or not inspection.copy
-            or inspection.copy.position != source.copy.position
-        ):
-            raise EtcdError(f"the copied log differs from its source: {inspection.damage}")
-        is_contained = copy is not None and is_log_contained(self._name, copy, history)
-        self._inspection = Inspection()
-        await asyncio.to_thread(self._directory.commit_replacement, history, is_contained)
-        file.cluster, file.lost_ids, self._failure_count = history.cluster, source.lost_ids, 0
-        await self._peer_list.save_file()
-        await self._inspect_directory()
-        self._stop_id = secrets.token_hex(8)
+        inspection = await asyncio.to_thread(self._directory.inspect_data, copy.history.cluster)
+        if inspection.damage or not inspection.copy or inspection.copy.position != copy.position:
+            raise EtcdError(f"the download differs from the log of {name}: {inspection.damage}")
+        await asyncio.to_thread(fork_log, self.process.directory)
+        history = extend_history(copy, reports, secrets.token_hex(8))
+        await self._starter.start_alone(history.cluster.cluster_token, is_recovery=True)
+        self._history = history
+        self._is_previous_log_contained = is_log_contained(self._name, own_copy, history)
+        self._uncommitted_lost_ids = select_lost_ids(source, reports)
 
     async def _commit_recovery(self) -> None:
         """Call it before the recovered cluster acknowledges anything, or has a second member."""
         if self._uncommitted_lost_ids is not None:
             assert self._history is not None
-            await self._commit_replacement(self._history, self._uncommitted_lost_ids, True)
+            await self._commit_replacement(
+                self._history, self._uncommitted_lost_ids, self._is_previous_log_contained
+            )
             self._uncommitted_lost_ids = None
 
     async def _commit_replacement(

@@ -92,6 +92,7 @@ class PeerList:
         self._reported_revocations = RevokedCertificates()
         # A list from which this one has diverged, because an old disk has created a token.
         self._diverged_revocations = RevokedCertificates()
+        self._reported_addresses: set[Address] = set()  # at which others know the missing peers
         self._beacon = beacon
         self._path = Path(config.data_directory) / MEMBER_FILE_NAME
         self.file = read_coordinator_file(self._path, MemberFile, RESTORE_REMEDY) or MemberFile()
@@ -204,7 +205,7 @@ class PeerList:
     async def poll_peers(self, own: MemberReport) -> dict[str, MemberReport]:
         """Return the reports of the reachable coordinators, and extend the peer list from them."""
         addresses = {peer.address for peer in self.get_peers()}
-        addresses.update(self.contact_addresses, self._beacon.senders)
+        addresses.update(self.contact_addresses, self._beacon.senders, self._reported_addresses)
         addresses.discard(self.entry.address)
         request = GetCopyReport(self.entry.address)
         calls = (self.call_peer(address, request, MemberReport) for address in addresses)
@@ -229,6 +230,12 @@ class PeerList:
                 )
                 continue
             self._merge_report(report)
+        missing_names = {peer.identity.name for peer in self.get_peers()} - reports.keys()
+        self._reported_addresses = {
+            report.peers[name].address
+            for report in reports.values()
+            for name in missing_names & report.peers.keys()
+        }
         await self.save_file()
         return reports
 

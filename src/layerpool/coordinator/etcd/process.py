@@ -43,6 +43,10 @@ BINARY_VARIABLE = "LAYERPOOL_ETCD"
 
 _MAX_LINE_BYTES = 2**20
 _MAX_MESSAGE_LENGTH = 400
+# bbolt reports damage by a panic or a fault, and etcd by a message that names the file's kind.
+_DAMAGE_PATTERN = re.compile(
+    r"^panic: |^unexpected fault |\b(wal|snap|snapshot|database|crc|checksum|corrupt|unmarshal)"
+)
 
 # Passed as environment variables, because etcd ignores unknown ones and the names differ between
 # its releases.
@@ -182,11 +186,17 @@ class EtcdProcess:
 
     @property
     def has_rejected_data(self) -> bool:
-        """Whether the process has exited with a fatal error that is not the operating system's."""
+        """Whether the process has exited with a fatal error that only damage to its data explains.
+
+        A recovery then gives up the writes that only this member has, so an unknown error is none.
+        """
         message = self._last_error.lower()
         system_errors = ["out of memory", *(os.strerror(code).lower() for code in errno.errorcode)]
         system_errors.remove(os.strerror(errno.ENOENT).lower())
-        return self._has_fatal_error and not any(text in message for text in system_errors)
+        has_other_cause = any(text in message for text in (*system_errors, "version", "downgrade"))
+        return (
+            self._has_fatal_error and bool(_DAMAGE_PATTERN.search(message)) and not has_other_cause
+        )
 
     @contextlib.asynccontextmanager
     async def suspend_process(self) -> AsyncIterator[None]:

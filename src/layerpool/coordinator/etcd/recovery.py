@@ -190,10 +190,6 @@ def select_source(reports: Mapping[str, MemberReport]) -> str | None:
         has_majority = is_majority(names - get_opposed_names(source_name), names)
         return has_majority or bool(reports[source_name].lost_ids)
 
-    def get_preference(name: str) -> tuple[int, list[int], str]:
-        report = reports[name]
-        return -report.failure_count, [-part for part in report.etcd_version], name
-
     newest_names = [
         name
         for name in copies
@@ -206,20 +202,23 @@ def select_source(reports: Mapping[str, MemberReport]) -> str | None:
     ]
     for names in (newest_names, current_names, list(filter(is_viable, current_names))):
         if names and all(is_covered(name, other) for name in names for other in names):
-            return max(names, key=get_preference)
+            return max(names, key=lambda name: _get_preference(name, reports))
     return None
 
 
-def can_take_over_recovery(own: MemberReport, source: MemberReport) -> bool:
-    """Whether `own` should copy the log of the selected `source`, which has failed to start."""
-    return (
-        source.failure_count > 0
-        and source.is_verified
-        and own.copy != source.copy
-        and own.etcd_version[:2] >= source.etcd_version[:2]
-        and own.entry.identity.name in source.get_enrolled_names()
-        and can_join(own, source)
-    )
+def select_executor(source_name: str, reports: Mapping[str, MemberReport]) -> str:
+    """Return the member that recovers from the log of `source_name`, which may be unable to."""
+    source = reports[source_name]
+    if not (source.failure_count and source.is_verified):
+        return source_name
+    names = source.get_enrolled_names() & reports.keys()
+    names = {name for name in names if reports[name].copy and can_join(reports[name], source)}
+    return max(names | {source_name}, key=lambda name: _get_preference(name, reports))
+
+
+def _get_preference(name: str, reports: Mapping[str, MemberReport]) -> tuple[int, list[int], str]:
+    report = reports[name]
+    return -report.failure_count, [-part for part in report.etcd_version], name
 
 
 def get_intact_copies(reports: Mapping[str, MemberReport]) -> dict[str, LogCopy]:
