@@ -7,6 +7,7 @@ import shutil
 
 import pytest
 
+from layerpool.gateway.keys.api_keys import ApiKeys
 from tests.dashboard.firefox import FIREFOX, TIMEOUT_S, FirefoxError, open_firefox_page
 from tests.gateway.conftest import admin_key, gateway, start_gateway, store  # noqa: F401
 
@@ -94,3 +95,45 @@ async def test_back_keeps_the_chat_without_a_sign_out(chat, gateway):  # noqa: F
     await wait_for_expression(chat, IS_SIGNED_IN)
     state = await chat.evaluate(PAGE_STATE)
     assert all(f"private {noun}" in state for noun in ("question", "answer", "draft"))
+
+
+async def load_tab(page, storage):
+    """A browser reopens a closed tab with its session storage, and opens a new one without."""
+    await page.evaluate(
+        f"""void setTimeout(() => {{
+          window.onpagehide = null;
+          sessionStorage.clear();
+          Object.assign(sessionStorage, {storage});
+          location.reload();
+        }}, window.isUnloading = true)"""
+    )
+    await wait_for_expression(page, f"!window.isUnloading && ({IS_SIGNED_IN} || {IS_SIGNED_OUT})")
+
+
+@pytest.mark.parametrize("is_same_key", [True, False])
+async def test_sign_out_ends_the_sessions_of_its_key_in_closed_tabs(
+    chat,
+    admin_key,  # noqa: F811
+    store,  # noqa: F811
+    is_same_key,
+):
+    storage = await chat.evaluate("JSON.stringify(sessionStorage)")
+    await load_tab(chat, "{}")
+    key = admin_key if is_same_key else await ApiKeys(store).create_key("ana")
+    await chat.keyboard.type(f"{key}\n")
+    await wait_for_expression(chat, IS_SIGNED_IN)
+    await sign_out(chat)
+    await load_tab(chat, storage)
+    assert await chat.evaluate(IS_SIGNED_OUT) is is_same_key
+    if is_same_key:
+        await check_page_state(chat, admin_key)
+        await chat.keyboard.type(f"{key}\n")
+        await wait_for_expression(chat, IS_SIGNED_IN)
+
+
+async def test_sign_out_ends_the_session_of_an_open_tab(chat, admin_key):  # noqa: F811
+    await chat.evaluate("void (window.otherTab = window.open(location.href))")
+    await wait_for_expression(chat, f"otherTab.{IS_SIGNED_IN}")
+    await chat.evaluate("void otherTab.document.getElementById('sign-out').click()")
+    await wait_for_expression(chat, IS_SIGNED_OUT)
+    await check_page_state(chat, admin_key)

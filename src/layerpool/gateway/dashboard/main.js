@@ -6,23 +6,30 @@ import { formatError } from "./messages.js";
 import { Session, showHealth } from "./session.js";
 
 const STORAGE_NAME = "layerpool-credentials";
-const SIGNED_OUT_NAME = "layerpool-signed-out-v1";
-const MAX_SIGNED_OUT_COUNT = 1000;
+const SIGN_OUT_COUNT_PREFIX = "layerpool-sign-outs-v1-";
 const KEY_PATTERN = /^[\w-]+$/;
 const MALFORMED_KEY_MESSAGE =
   "A key has only letters, digits and hyphens. Paste it without quotes or spaces.";
 const INVALID_KEY_MESSAGE = "This key is unknown or revoked.";
 
 let session = null;
-let sessionId = null;
+let sessionCredentials = null;
 
-/** After Back, Firefox may give a page an earlier copy of the tab's session storage. */
-const listSignedOutIds = () => JSON.parse(localStorage.getItem(SIGNED_OUT_NAME)) ?? [];
+/** The name has a 32-bit hash, from which the key cannot be recovered. */
+function getSignOutCountName(key) {
+  const hash = [...key].reduce((sum, character) => (sum * 31 + character.charCodeAt(0)) >>> 0, 0);
+  return SIGN_OUT_COUNT_PREFIX + hash;
+}
+
+const getSignOutCount = (key) => Number(localStorage.getItem(getSignOutCountName(key)));
+
+/** A sign-out cannot clear the session storage of other tabs, or Firefox's copies for Back. */
+const isSignedOut = ({ key, signOutCount = 0 }) => signOutCount < getSignOutCount(key);
 
 function openSession(credentials) {
   session?.close();
-  sessionId = credentials.sessionId ?? Math.random();
-  sessionStorage.setItem(STORAGE_NAME, JSON.stringify({ ...credentials, sessionId }));
+  sessionCredentials = { ...credentials, signOutCount: getSignOutCount(credentials.key) };
+  sessionStorage.setItem(STORAGE_NAME, JSON.stringify(sessionCredentials));
   getElement("sign-in").reset();
   getElement("sign-in").hidden = true;
   getElement("sign-out").hidden = false;
@@ -40,8 +47,8 @@ function closeSession({ mayResume }) {
 function signOut(message) {
   closeSession({ mayResume: false });
   sessionStorage.clear(); // the key and the chat's text
-  const signedOutIds = [...listSignedOutIds(), sessionId].slice(-MAX_SIGNED_OUT_COUNT);
-  localStorage.setItem(SIGNED_OUT_NAME, JSON.stringify(signedOutIds));
+  const { key, signOutCount } = sessionCredentials;
+  if (!isSignedOut(sessionCredentials)) localStorage.setItem(getSignOutCountName(key), signOutCount + 1);
   history.replaceState({ message, label: getElement("health").textContent }, "");
   location.reload();
 }
@@ -69,6 +76,9 @@ getElement("sign-in").onsubmit = (event) => {
   signIn(getElement("key").value.trim());
 };
 getElement("sign-out").onclick = () => signOut("");
+window.onstorage = () => {
+  if (session && isSignedOut(sessionCredentials)) signOut("This key was signed out in another tab.");
+};
 // A page in the back-forward cache would miss a sign-out on a later page of the same tab.
 window.onpagehide = () => closeSession({ mayResume: true });
 window.onpageshow = ({ persisted }) => {
@@ -77,7 +87,7 @@ window.onpageshow = ({ persisted }) => {
 
 getElement("loading").remove();
 const storedCredentials = JSON.parse(sessionStorage.getItem(STORAGE_NAME));
-if (storedCredentials && !listSignedOutIds().includes(storedCredentials.sessionId)) {
+if (storedCredentials && !isSignedOut(storedCredentials)) {
   openSession(storedCredentials);
 } else {
   sessionStorage.clear();
