@@ -138,6 +138,7 @@ class FakeBackend:
         self.failure = None  # streams that reach `token_limit` fail with this message
         self.tokens_per_step = 1
         self.cached_token_count = 0
+        self.orphaned_outputs = []
         self.refusal = None
         self.queue_limit = None
         self.drained_nodes = set()
@@ -185,6 +186,10 @@ class FakeBackend:
 
     def is_only_gateway(self):
         return self._is_only_gateway
+
+    def pop_orphaned_outputs(self):
+        outputs, self.orphaned_outputs = self.orphaned_outputs, []
+        return outputs
 
     def is_isolated(self):
         return False

@@ -7,6 +7,7 @@ from layerpool.errors import PromptTooLargeError
 from layerpool.gateway.router import Router
 from layerpool.protocol.messages import CoordinatorReport, LedPipeline
 from layerpool.protocol.status import PipelineLoad
+from tests.gateway.events import read_json
 from tests.scheduler.pipeline import MANIFEST, create_request
 
 
@@ -63,3 +64,14 @@ def test_long_prompt_goes_to_a_pipeline_that_holds_it():
     assert router.follow_prefix(second, router.select_pipeline("key", (), 129)) == 1
     with pytest.raises(PromptTooLargeError, match=r"has 257 tokens.* the cache of 256"):
         router.select_pipeline("key", (), 257)
+
+
+async def test_gateway_opens_each_choice_on_the_pipeline_of_its_prefix(gateway, session):
+    router = Router(MANIFEST, 100)
+    gateway.backend.select_pipeline = router.select_pipeline
+    gateway.backend.follow_prefix = router.follow_prefix
+    for running_counts, prompt in [((0, 20), "a" * 100), ((30, 20), "a" * 200), ((30, 20), "b")]:
+        report_loads(router, running_counts)
+        body = {"prompt": prompt, "max_tokens": 1, "n": 2}
+        await read_json(session.post(f"{gateway.url}/v1/completions", json=body))
+    assert [stream.pipeline_id for stream in gateway.backend.streams] == [0, 0, 0, 0, 1, 1]

@@ -1,18 +1,22 @@
 """Reserved daily tokens refuse, shorten and delay no request without a cause."""
 
 import asyncio
+import json
 
 import pytest
 
-from layerpool.gateway.keys import token_budget
+from layerpool.gateway.keys import fair_writer, token_budget
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.reservations import RESERVATION_PREFIX
+from layerpool.gateway.keys.usage import UsageCounters
+from layerpool.gateway.requests.registry import SUPERVISION_INTERVAL_S
 from layerpool.security.key_digests import get_key_id
 from tests.gateway.conftest import create_session
-from tests.gateway.events import read_json
-from tests.gateway.fakes import wait_until
+from tests.gateway.events import join_text, read_events, read_json
+from tests.gateway.fakes import FakeModel, get_expected_text, wait_until
 
 DAILY_LIMIT = 200
+SLOW_LINK_DELAY_S = 0.5
 BODY = {"prompt": "abc", "max_tokens": DAILY_LIMIT}
 
 
@@ -43,20 +47,7 @@ async def test_request_whose_id_was_never_sent_reserves_nothing(
     assert answer["usage"]["total_tokens"] == DAILY_LIMIT - used_count
 
 
-@pytest.mark.parametrize(
-    "second_name",
-    [
-        "first",
-        pytest.param(
-            "second",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="a machine without power cannot be told from a suspended one",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("second_name", ["first", "second"])
 async def test_power_loss_releases_reservations(
     start_gateway, limited_session, monkeypatch, second_name
 ):
@@ -106,17 +97,117 @@ async def test_new_limit_counts_a_request_on_another_gateway(
         await read_json(session.post(f"{second.url}/v1/completions", json=BODY), 429)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a faster gateway never yields")
-async def test_slow_gateway_admits_a_busy_key(start_gateway, store, monkeypatch):
+@pytest.mark.parametrize("daily_limit", [10**9, None])
+async def test_slow_gateway_admits_a_busy_key(start_gateway, store, daily_limit):
+    """Before each of its commits for that key, the other gateway has time for a whole request."""
     slow, fast = await start_gateway(), await start_gateway()
-    monkeypatch.setattr(token_budget, "CONFLICT_TIMEOUT_S", 1)
-    secret = await ApiKeys(store).create_key("busy", max_tokens_per_day=10**9)
+    secret = await ApiKeys(store).create_key("busy", max_tokens_per_day=daily_limit)
+    key_id, body, tasks = get_key_id(secret), BODY | {"max_tokens": 1}, []
     async with create_session(secret) as session:
 
         async def commit_after_other_request(puts=(), *arguments, **options):
-            if any(name.startswith(RESERVATION_PREFIX) for name in puts):
-                (await session.post(f"{fast.url}/v1/completions", json=BODY)).close()
+            if any(name.endswith(key_id) for name in puts):
+                request = session.post(f"{fast.url}/v1/completions", json=body)
+                tasks.append(asyncio.create_task(read_json(request)))
+                await asyncio.wait(tasks[-1:], timeout=SLOW_LINK_DELAY_S)
             return await store.commit(puts, *arguments, **options)
 
         slow.store.commit = commit_after_other_request
-        await read_json(session.post(f"{slow.url}/v1/completions", json=BODY))
+        await read_json(session.post(f"{slow.url}/v1/completions", json=body))
+        await asyncio.wait_for(slow.api_keys.usage.save_usage(), 15)
+        await asyncio.gather(*tasks)
+    await fast.stop()
+    assert (await UsageCounters(store).read_usage())[key_id]["request_count"] == len(tasks) + 1
+    assert await store.get(fair_writer.CLAIM_KEY) is None
+
+
+async def test_claim_of_a_dead_gateway_delays_only_its_key_and_expires(
+    gateway, store, session, limited_session, monkeypatch
+):
+    now_s = 0
+    monkeypatch.setattr(fair_writer, "get_time_s", lambda: now_s)
+    key_id = get_key_id(limited_session.headers["Authorization"].removeprefix("Bearer "))
+    await store.commit({fair_writer.CLAIM_KEY: json.dumps([key_id]).encode()})
+    url = f"{gateway.url}/v1/completions"
+    delayed = asyncio.create_task(read_json(limited_session.post(url, json=BODY)))
+    await read_json(session.post(url, json=BODY))
+    assert len(await UsageCounters(store).read_usage()) == 1 and not delayed.done()
+    while not delayed.done():
+        now_s += fair_writer.CLAIM_TIMEOUT_S
+        await asyncio.sleep(0.05)
+    assert delayed.result()["usage"]["total_tokens"] == DAILY_LIMIT
+    assert await store.get(fair_writer.CLAIM_KEY) is None
+
+
+@pytest.mark.parametrize("case", ["taken", "still free", "resume"])
+async def test_gateway_that_seemed_to_be_dead_keeps_the_limit(
+    start_gateway, limited_session, monkeypatch, case
+):
+    async def raise_timeout(host, port):
+        raise TimeoutError
+
+    first, second = await start_gateway(), await start_gateway()
+    first.backend.token_limit = 0
+    body = BODY | {"max_tokens": 147, "stream": True}
+    response = await limited_session.post(f"{first.url}/v1/completions", json=body)
+    stream_url = f"{first.url}/v1/streams/{response.headers['X-Request-Id']}"
+    if case == "resume":
+        response.close()
+        await wait_until(lambda: first.backend.streams[0].is_closed)
+        response = await limited_session.get(stream_url)
+        await wait_until(lambda: len(first.backend.streams) == 2)
+    await first.api_keys.usage.save_usage()
+    await first.store.expire_leases()
+    monkeypatch.setattr(asyncio, "open_connection", raise_timeout)
+    second.backend.script = "short" if case == "still free" else None
+    url = f"{second.url}/v1/completions"
+    answer = await read_json(limited_session.post(url, json=BODY))
+    assert second.backend.streams[0].request.max_tokens == DAILY_LIMIT - 6
+    first.store.is_down = False
+    if case == "taken":
+        assert "reservation_lost" in await asyncio.wait_for(response.text(), 15)
+        assert not first.backend.streams[0].token_ids
+        response = await limited_session.get(stream_url)
+    else:
+        await wait_until(lambda: first.api_keys.usage.gateways.lease_expiry_count)
+        await asyncio.sleep(3 * SUPERVISION_INTERVAL_S)
+    if case == "still free":
+        second.backend.script = None
+        other = await read_json(limited_session.post(url, json=BODY))
+        assert other["usage"]["total_tokens"] + answer["usage"]["total_tokens"] == DAILY_LIMIT - 150
+    first.backend.token_limit = DAILY_LIMIT
+    text = await response.text()
+    assert text.count("token_index") == 147 and "[DONE]" in text
+
+
+async def test_requests_of_an_earlier_model_reserve_nothing(start_gateway, limited_session):
+    first = await start_gateway()
+    first.backend.token_limit = 0
+    for _ in range(4):
+        url = f"{first.url}/v1/completions"
+        async with limited_session.post(url, json=BODY | {"stream": True}) as response:
+            assert response.status == 200
+        await wait_until(lambda: first.backend.streams[-1].is_closed)
+    await first.stop()
+    second = await start_gateway(model=FakeModel("digest-2"))
+    answer = await read_json(limited_session.post(f"{second.url}/v1/completions", json=BODY))
+    assert answer["usage"]["total_tokens"] == DAILY_LIMIT - 4 * 3
+
+
+@pytest.mark.parametrize("old_limit", [None, 4])
+async def test_requests_above_a_lowered_concurrency_limit_wait(
+    start_gateway, session, admin_session, api_key, old_limit
+):
+    gateways = [await start_gateway(), await start_gateway()]
+    key_url = f"{gateways[0].url}/admin/keys/{get_key_id(api_key)}"
+    await read_json(admin_session.patch(key_url, json={"max_concurrent_requests": old_limit}))
+    body, responses = BODY | {"stream": True, "max_tokens": 5, "seed": 1}, []
+    for gateway in gateways * 2:
+        gateway.backend.token_limit = 2
+        responses.append(await session.post(f"{gateway.url}/v1/completions", json=body))
+    await read_json(admin_session.patch(key_url, json={"max_concurrent_requests": 1}))
+    await wait_until(lambda: sum(not x.is_closed for g in gateways for x in g.backend.streams) == 1)
+    for gateway in gateways:
+        gateway.backend.token_limit = 5
+    for response in responses:
+        assert join_text(await read_events(response)) == get_expected_text(1, 5)

@@ -134,13 +134,13 @@ async def measure_resumed_usage(gateway, store, stream_count, is_concurrent):
 @pytest.mark.parametrize("stream_count", [6, 40])
 @pytest.mark.parametrize("is_concurrent", [False, True])
 async def test_excess_of_resumes_is_bounded(gateway, store, clock, stream_count, is_concurrent):
-    assert await measure_resumed_usage(gateway, store, stream_count, is_concurrent) <= 3 * 100
+    assert await measure_resumed_usage(gateway, store, stream_count, is_concurrent) <= 240
 
 
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="a request after a disconnection is admitted, and the resume is never refused",
+    reason="a disconnection releases the reservation, and the resume is never refused",
 )
 async def test_resumes_stay_within_the_limit(gateway, store, clock):
     assert await measure_resumed_usage(gateway, store, 6, is_concurrent=False) <= 100

@@ -5,13 +5,16 @@ import asyncio
 import msgspec
 import pytest
 
+from layerpool.environment import get_boot_time_s
 from layerpool.gateway.keys import usage
 from layerpool.gateway.keys.usage_file import USAGE_FILE_NAME
+from layerpool.gateway.requests import registry
 from layerpool.gateway.requests.request_store import (
     REQUEST_PREFIX,
     RequestStore,
     get_write_index_key,
 )
+from layerpool.protocol.messages import TokenRun
 from layerpool.security.key_digests import get_key_id
 from layerpool.store.interface import StoreUnavailableError
 from tests.gateway.events import read_events, read_json
@@ -148,14 +151,70 @@ async def test_damaged_usage_file_is_reported(start_gateway, session, tmp_path, 
     assert USAGE_FILE_NAME in caplog.text
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only an answer's last token waits for its save"
-)
-async def test_unfinished_stream_counts_after_the_loss_of_its_gateway(
-    gateway, store, session, api_key
+@pytest.mark.parametrize(("stop", "expected_count"), [([], 20), (["bc"], 3)])
+async def test_orphaned_output_counts_up_to_its_stop_string(
+    start_gateway, store, session, api_key, stop, expected_count
 ):
-    response, _ = await start_stream(session, gateway, 0)
-    gateway.store.is_down, gateway.backend.token_limit = True, 1
-    await response.content.readuntil(b"data: ")
+    first, second = await start_gateway(), await start_gateway()
+    first.backend.token_limit = 0
+    body = BODY | {"stream": True, "stop": stop}
+    async with session.post(f"{first.url}/v1/completions", json=body) as response:
+        first.store.is_down = True
+    request_id = response.headers["X-Request-Id"]
+    second.store.is_down = True
+    second.backend.orphaned_outputs = [
+        TokenRun(name, 0, list(b"abcd" * 5)) for name in (request_id, request_id, "cmpl-expired")
+    ]
+    await wait_until(lambda: not second.backend.orphaned_outputs)
+    second.store.is_down = False
+    async with asyncio.timeout(15):
+        while not (await read_final_usage(store, api_key))["completion_token_count"]:
+            await asyncio.sleep(0.05)
+    actual = await read_final_usage(store, api_key, first, second)
+    assert actual == EXPECTED_USAGE | {"completion_token_count": expected_count}
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+async def test_request_that_expires_during_a_suspension_counts_once(
+    start_gateway, store, session, api_key, monkeypatch, is_saved
+):
+    monkeypatch.setattr(usage, "MIN_SAVE_INTERVAL_S", 10)
+    first, second = await start_gateway(), await start_gateway()
+    response, request_id = await start_stream(session, first, 10)
+    if is_saved:
+        await first.api_keys.usage.save_usage()
+    first.store.is_down, first.backend.token_limit = True, 20
+    await wait_until(lambda: len(first.backend.streams[0].token_ids) == 20)
     response.close()
-    assert (await read_final_usage(store, api_key, gateway))["completion_token_count"] == 1
+    await wait_until(lambda: first.backend.streams[0].is_closed)
+    await read_events(await session.get(f"{second.url}/v1/streams/{request_id}"))
+    await second.stop()
+    # The index stays, because the first gateway's next checkpoint would write it again.
+    await store.commit(deletes=[f"requests/usage/{request_id}", REQUEST_PREFIX + request_id])
+    wake_time_s = get_boot_time_s() + 7200
+    monkeypatch.setattr(usage, "get_boot_time_s", lambda: wake_time_s, raising=False)
+    first.store.is_down = False
+    assert await read_final_usage(store, api_key, first) == EXPECTED_USAGE
+
+
+async def test_request_leaves_the_memory_during_a_suspension(gateway, store, session, monkeypatch):
+    request_id = (await read_json(session.post(f"{gateway.url}/v1/completions", json=BODY)))["id"]
+    await asyncio.sleep(3 * registry.SUPERVISION_INTERVAL_S)  # it is idle
+    await store.commit(deletes=[REQUEST_PREFIX + request_id])
+    wake_time_s = get_boot_time_s() + 7200
+    monkeypatch.setattr(registry, "get_boot_time_s", lambda: wake_time_s, raising=False)
+    await asyncio.sleep(3 * registry.SUPERVISION_INTERVAL_S)
+    await read_json(session.get(f"{gateway.url}/v1/streams/{request_id}"), 404)
+
+
+async def test_gateway_deletes_old_days_repeatedly(start_gateway, store, monkeypatch):
+    monkeypatch.setattr(usage, "RETENTION_INTERVAL_S", 0.05)
+    await start_gateway()
+    day_count = usage.RETENTION_DAY_COUNT + usage.RETENTION_MARGIN_DAY_COUNT
+    prefixes = [usage.get_daily_prefix(usage.get_day_index() - i) for i in range(day_count + 3)]
+    for _ in range(2):
+        await store.commit({f"{prefix}key": b"{}" for prefix in prefixes})
+        async with asyncio.timeout(15):
+            while await store.get_prefix(prefixes[-1]):
+                await asyncio.sleep(0.05)
+        assert await store.get_prefix(prefixes[usage.RETENTION_DAY_COUNT])

@@ -1,10 +1,14 @@
-"""Usage is exact after all coordinators of a real pool stop at once under load."""
+"""The usage of a real pool survives the stop and the death of its coordinators."""
 
 import contextlib
 import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPException
 
+import pytest
+
+from layerpool.leader.sequence_state import NEW_LOG_COPY_DELAY_S
 from layerpool.security.key_digests import get_key_id
 from tests.coordinator.command_pool import TIMEOUT_S, CommandPool, read_events
 
@@ -12,68 +16,117 @@ COORDINATOR_COUNT, STREAM_COUNT, MAX_TOKENS, ANSWER_TOKENS = 3, 6, 2000, 5
 BODY = {"prompt": [300, 301], "ignore_eos": True}
 
 
-def test_simultaneous_stop_keeps_usage_exact(tmp_path):
-    with CommandPool(tmp_path) as pool, ThreadPoolExecutor(STREAM_COUNT) as executor:
-        model_path, indexes = tmp_path / "model", range(COORDINATOR_COUNT)
+class ReplicatedPool(CommandPool):
+    def start_nodes(self):
         sizes = "--layer-count", 4, "--layer-weight-bytes", 4096, "--batch-cost-ms", 1
-        pool.run_command("model", "create", model_path, *sizes)
-        pool.start_coordinator(0, model_path, "--replicated")
-        pool.wait_for_log("c0", "Serving at")
-        access = pool.read_access()
-        api_key, admin_key = access["api_key"], access["admin_key"]
-        options = [("--replicated",), *[("--join", access["coordinator_token"])] * 2]
-        for index in indexes[1:]:
-            pool.start_coordinator(index, model_path, *options[index])
-            pool.wait_for_log(f"c{index}", "Serving at")
-        pool.start_worker("desk", "--name", "desk", "--join", access["worker_token"])
-        received_counts = {}
+        self.run_command("model", "create", self.directory / "model", *sizes)
+        self.start_coordinator(0, self.directory / "model", "--replicated")
+        self.wait_for_log("c0", "Serving at")
+        self.access = self.read_access()
+        for index in range(1, COORDINATOR_COUNT):
+            self.restart_coordinator(index)
+            self.wait_for_log(f"c{index}", "Serving at")
+        self.start_worker("desk", "--name", "desk", "--join", self.access["worker_token"])
 
-        def read_stream(index):
-            body = BODY | {"max_tokens": MAX_TOKENS, "stream": True}
-            with (
-                pool.open_request("/v1/completions", api_key, body, index % 3) as response,
-                contextlib.suppress(OSError, HTTPException),
-            ):
-                for count, _ in enumerate(read_events(response), 1):
-                    received_counts[response.headers["X-Request-Id"]] = count
+    def restart_coordinator(self, index):
+        options = ("--join", self.access["coordinator_token"]) if index else ("--replicated",)
+        self.start_coordinator(index, self.directory / "model", *options)
 
-        def resume_stream(request_id):
-            with pool.open_request(f"/v1/streams/{request_id}", api_key) as response:
-                return len(list(read_events(response)))
+    def is_healthy(self, index):
+        with contextlib.suppress(OSError), self.open_request("/health", "", None, index) as x:
+            return x.status == 200
 
-        def is_healthy(index):
-            with contextlib.suppress(OSError), pool.open_request("/health", "", None, index) as x:
-                return x.status == 200
-
-        def read_usage():
-            """Each coordinator saves its counts before it answers."""
-            pool.wait_until(lambda: all(map(is_healthy, indexes)))
-            for index in indexes:
-                rows = pool.send_request("/admin/keys", admin_key, index=index)["keys"]
-            [row] = [row for row in rows if row["id"] == get_key_id(api_key)]
-            return row["request_count"], row["prompt_token_count"], row["completion_token_count"]
-
-        assert read_usage() == (0, 0, 0)
-        streams = executor.map(read_stream, range(STREAM_COUNT))
-        pool.wait_until(lambda: len(received_counts) == STREAM_COUNT)
+    def read_usage(self):
+        """Each running coordinator saves its counts before it answers."""
+        indexes = [index for index in range(COORDINATOR_COUNT) if f"c{index}" in self.processes]
+        self.wait_until(lambda: all(map(self.is_healthy, indexes)))
         for index in indexes:
-            body = BODY | {"max_tokens": ANSWER_TOKENS}
-            pool.send_request("/v1/completions", api_key, body, index)
-        processes = [pool.processes.pop(f"c{index}") for index in indexes]
-        for process in processes:
-            process.terminate()
-        assert [process.wait(TIMEOUT_S) for process in processes] == [0, 0, 0]
-        list(streams)
-        assert min(received_counts.values()) < MAX_TOKENS
+            rows = self.send_request("/admin/keys", self.access["admin_key"], index=index)["keys"]
+        [row] = [row for row in rows if row["id"] == get_key_id(self.access["api_key"])]
+        return row["request_count"], row["prompt_token_count"], row["completion_token_count"]
 
-        for index in indexes:
-            pool.start_coordinator(index, model_path, *options[index])
-        request_count = STREAM_COUNT + COORDINATOR_COUNT
-        answer_token_count = COORDINATOR_COUNT * ANSWER_TOKENS
-        received_count = sum(received_counts.values()) + answer_token_count
-        pool.wait_until(lambda: read_usage()[2] >= received_count)
-        assert set(executor.map(resume_stream, received_counts)) == {MAX_TOKENS}
-        token_count = STREAM_COUNT * MAX_TOKENS + answer_token_count
-        assert read_usage() == (request_count, 2 * request_count, token_count)
+
+@pytest.fixture
+def executor():
+    with ThreadPoolExecutor(STREAM_COUNT) as executor:
+        yield executor
+
+
+@pytest.fixture
+def pool(tmp_path, executor):
+    """Stops before `executor`, whose threads read its streams."""
+    with ReplicatedPool(tmp_path) as pool:
+        pool.start_nodes()
+        yield pool
     for path in tmp_path.glob("c?/etcd*"):  # each holds 128 MB of preallocated logs
         shutil.rmtree(path, ignore_errors=True)
+
+
+def test_simultaneous_stop_keeps_usage_exact(pool, executor):
+    api_key, indexes = pool.access["api_key"], range(COORDINATOR_COUNT)
+    received_counts = {}
+
+    def read_stream(index):
+        body = BODY | {"max_tokens": MAX_TOKENS, "stream": True}
+        with (
+            pool.open_request("/v1/completions", api_key, body, index % 3) as response,
+            contextlib.suppress(OSError, HTTPException),
+        ):
+            for count, _ in enumerate(read_events(response), 1):
+                received_counts[response.headers["X-Request-Id"]] = count
+
+    def resume_stream(request_id):
+        with pool.open_request(f"/v1/streams/{request_id}", api_key) as response:
+            return len(list(read_events(response)))
+
+    assert pool.read_usage() == (0, 0, 0)
+    streams = executor.map(read_stream, range(STREAM_COUNT))
+    pool.wait_until(lambda: len(received_counts) == STREAM_COUNT)
+    for index in indexes:
+        body = BODY | {"max_tokens": ANSWER_TOKENS}
+        pool.send_request("/v1/completions", api_key, body, index)
+    processes = [pool.processes.pop(f"c{index}") for index in indexes]
+    for process in processes:
+        process.terminate()
+    assert [process.wait(TIMEOUT_S) for process in processes] == [0, 0, 0]
+    list(streams)
+    assert min(received_counts.values()) < MAX_TOKENS
+
+    for index in indexes:
+        pool.restart_coordinator(index)
+    request_count = STREAM_COUNT + COORDINATOR_COUNT
+    answer_token_count = COORDINATOR_COUNT * ANSWER_TOKENS
+    received_count = sum(received_counts.values()) + answer_token_count
+    pool.wait_until(lambda: pool.read_usage()[2] >= received_count)
+    assert set(executor.map(resume_stream, received_counts)) == {MAX_TOKENS}
+    token_count = STREAM_COUNT * MAX_TOKENS + answer_token_count
+    assert pool.read_usage() == (request_count, 2 * request_count, token_count)
+
+
+@pytest.mark.parametrize("is_leader", [False, True])
+def test_unfinished_stream_counts_after_the_loss_of_its_gateway(pool, is_leader):
+    """Nobody resumes it before the first check, and its coordinator never returns."""
+    api_key = pool.access["api_key"]
+    assert pool.read_usage() == (0, 0, 0)
+    time.sleep(NEW_LOG_COPY_DELAY_S)
+    [pipeline] = pool.wait_for_status(pool.access["admin_key"])["pipelines"]
+    index = (int(pipeline["leader"][1:]) + (not is_leader)) % COORDINATOR_COUNT
+    body, received_count = BODY | {"max_tokens": MAX_TOKENS, "stream": True}, 0
+    with (
+        pool.open_request("/v1/completions", api_key, body, index) as response,
+        contextlib.suppress(OSError, HTTPException),
+    ):
+        for received_count, _ in enumerate(read_events(response), 1):
+            if received_count == 50:
+                pool.kill_nodes(f"c{index}")
+    assert 50 <= received_count < MAX_TOKENS
+    pool.read_usage()  # waits for the failover
+    deadline_s = time.monotonic() + 15
+    pool.wait_until(lambda: pool.read_usage()[2] >= received_count or time.monotonic() > deadline_s)
+    request_count, prompt_token_count, token_count = pool.read_usage()
+    assert (request_count, prompt_token_count) == (1, 2)
+    assert received_count <= token_count < MAX_TOKENS
+    path = f"/v1/streams/{response.headers['X-Request-Id']}"
+    with pool.open_request(path, api_key, index=(index + 1) % COORDINATOR_COUNT) as response:
+        assert len(list(read_events(response))) == MAX_TOKENS
+    assert pool.read_usage() == (1, 2, MAX_TOKENS)

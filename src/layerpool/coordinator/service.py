@@ -55,6 +55,7 @@ from layerpool.protocol.messages import (
     StatusReply,
     StatusRequest,
     Submit,
+    TokenRun,
     Tokens,
     WorkerReport,
 )
@@ -233,6 +234,10 @@ class Coordinator:
     def is_admitting(self) -> bool:
         return self._lease.is_valid(self._lease.lease_id) and self._router.is_admitting
 
+    def pop_orphaned_outputs(self) -> list[TokenRun]:
+        leaders = self._leaders.values()
+        return [run for leader in leaders for run in leader.controller.pop_orphaned_outputs()]
+
     def is_only_gateway(self) -> bool:
         return isinstance(self._store, SqliteStore)
 
@@ -392,6 +397,9 @@ class Coordinator:
         )
 
     def _send_to_local_gateway(self, message: Message) -> None:
+        if isinstance(message, Tokens):  # the next leader counts their usage from the workers' log
+            for leader in self._leaders.values():
+                leader.controller.send_log_updates(get_time_s())
         if isinstance(message, Tokens | RequestFailure):
             self._router.handle_leader_message(message)
 

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from typing import Protocol
 
 from layerpool.models.interface import TokenLogprobs
+from layerpool.protocol.messages import TokenRun
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.protocol.status import PoolStatus
 
@@ -79,6 +80,9 @@ class PoolBackend(Protocol):
 
     def follow_prefix(self, request: GenerationRequest, pipeline_id: int) -> int:
         """Return the pipeline that may have a prefix of a new prompt, or else `pipeline_id`."""
+
+    def pop_orphaned_outputs(self) -> list[TokenRun]:
+        """Return each output whose gateway or previous leader has failed, once, from index 0."""
 
     def is_ready(self) -> bool: ...
 

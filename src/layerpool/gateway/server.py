@@ -8,6 +8,7 @@ import logging
 import sys
 from collections.abc import Callable
 from pathlib import Path
+from zlib import crc32
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
@@ -30,6 +31,7 @@ from layerpool.gateway.https import (
 )
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.authentication import create_authentication
+from layerpool.gateway.keys.orphaned_usage import count_orphaned_outputs_forever
 from layerpool.gateway.keys.usage_file import USAGE_FILE_NAME, UsageFile
 from layerpool.gateway.listener import Connections, open_listeners
 from layerpool.gateway.memory import reclaim_memory_forever
@@ -76,6 +78,7 @@ async def serve_gateway(
     requests = RequestStore(store)
     api_keys.usage.gateways.address = Address(advertised_host or address.host, address.port)
     api_keys.usage.gateways.node_name = node_name
+    api_keys.usage.model_hash = crc32((model.manifest.digest + model.tokenizer_digest).encode())
     usage_path = data_directory / USAGE_FILE_NAME if data_directory else None
     usage_file = UsageFile(usage_path, api_keys.usage)
     usage_file.restore_usage()
@@ -137,7 +140,10 @@ async def serve_gateway(
                 tasks.create_task(registry.follow_model_change(model_changed or asyncio.Event()))
                 tasks.create_task(registry.follow_cancellations_forever())
                 tasks.create_task(registry.queue_slots.publish_forever())
-                tasks.create_task(registry.enforce_concurrency_forever())
+                tasks.create_task(registry.enforce_key_limits_forever())
+                tasks.create_task(
+                    count_orphaned_outputs_forever(backend, store, registry.count_output)
+                )
                 tasks.create_task(usage_file.write_forever())
                 tasks.create_task(event_streams.keep_alive_forever())
                 tasks.create_task(api_keys.synchronize_forever())

@@ -29,6 +29,7 @@ from layerpool.protocol.messages import (
     PeerTestResult,
     PrefixReport,
     SequenceLog,
+    TokenRun,
     WorkerReport,
 )
 from layerpool.protocol.plans import Plan
@@ -173,6 +174,14 @@ class PipelineController:
     def limit_backfill(self, now_s: float, request_id: str, first_index: int) -> None:
         self._requests.limit_backfill(now_s, request_id, first_index)
 
+    def pop_orphaned_outputs(self) -> list[TokenRun]:
+        outputs, self._requests.orphaned_outputs = self._requests.orphaned_outputs, {}
+        return list(outputs.values())
+
+    def send_log_updates(self, now_s: float) -> None:
+        """Call this before tokens go to a gateway that would fail together with this leader."""
+        self._sequence_state.send_log_updates(now_s)
+
     def handle_sampler_results(self, now_s: float, results: list[SamplerResult]) -> None:
         for failure in self.parameters.record_results(now_s, results):
             self._requests.fail_request(now_s, failure)
@@ -211,6 +220,8 @@ class PipelineController:
     def handle_worker_message(self, now_s: float, message: WorkerMessage) -> None:
         if isinstance(message, SequenceLog):
             if self._takeover.adopt_log(now_s, message):
+                for entry in message.entries:
+                    self._requests.add_orphaned_output(entry.request_id, entry.token_ids)
                 self._finish_start(now_s)
             return
         pending_plan = self.epochs.pending_plan

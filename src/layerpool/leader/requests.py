@@ -42,6 +42,8 @@ class RequestTable:
     ) -> None:
         # Every submission of each request, until the previous leader's sequences are adopted.
         self.early_requests: dict[str, list[tuple[GenerationRequest, list[int]]]] = {}
+        # The outputs whose gateway or previous leader has failed, until their usage is counted.
+        self.orphaned_outputs: dict[str, TokenRun] = {}
         self._scheduler = scheduler
         self._logprobs = logprobs
         self._parameters = parameters
@@ -94,6 +96,14 @@ class RequestTable:
         if delivery := self._deliveries.get(request_id):
             delivery.detached_token_count = len(delivery.output)
             self._stop_backfill(now_s, delivery)
+            if is_gateway_lost:
+                self.add_orphaned_output(request_id, delivery.output, delivery.cached_token_count)
+
+    def add_orphaned_output(
+        self, request_id: str, token_ids: list[int], cached_token_count: int = 0
+    ) -> None:
+        run = TokenRun(request_id, 0, list(token_ids), cached_token_count)
+        self.orphaned_outputs[request_id] = run
 
     def limit_backfill(self, now_s: float, request_id: str, first_index: int) -> None:
         """Stop a backfill unless a remaining reader, which began at `first_index`, needs it."""

@@ -44,8 +44,7 @@ class SequenceStateSender:
         term = self._term
         if term.phase is Phase.FENCING or not term.epochs.live_plans:
             return
-        if term.phase is Phase.RUNNING:
-            self._send_log_updates(now_s)
+        self.send_log_updates(now_s)
         capacity = term.scheduler.admission_capacity
         if term.phase is Phase.RECOVERING:  # the lost layers may need the memory at once
             healthy = term.members.update_healthy_members(now_s)
@@ -53,8 +52,10 @@ class SequenceStateSender:
         term.scheduler.evict_prefixes(now_s, capacity)
         self._send_live_sequences(now_s)
 
-    def _send_log_updates(self, now_s: float) -> None:
+    def send_log_updates(self, now_s: float) -> None:
         term, members = self._term, self._term.members.connected.values()
+        if term.phase is not Phase.RUNNING or not term.epochs.live_plans:
+            return
         holders = [m for m in members if 0 in m.report.loaded_layers and not m.has_timed_out]
         allows_new_copy = now_s - term.phase_start_s > NEW_LOG_COPY_DELAY_S
         for member, update in self.log_writer.create_updates(

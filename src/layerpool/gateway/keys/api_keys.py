@@ -263,6 +263,7 @@ class ApiKeys:
     async def _run_refresh(self) -> None:
         await asyncio.sleep(self._last_refresh_s + MIN_REFRESH_INTERVAL_S - get_time_s())
         self._last_refresh_s = get_time_s()
+        previous_limits = {key.id: key.max_concurrent_requests for key in self._keys.values()}
         self._keys, _ = await self._read_keys()
         self.usage.reserve_running_requests()
-        self.concurrency.publish_new_limits()
+        self.concurrency.publish_new_limits(previous_limits)

@@ -10,8 +10,9 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from zlib import crc32
 
@@ -63,6 +64,7 @@ class ConcurrencyCounter:
         )  # listed responses, by key id
         self._ended_reads: dict[str, SharedCall] = {}  # by key id
         self._checked_expiry_count = 0
+        self._lowered_key_ids: set[str] = set()  # their running requests are not checked yet
         self._waiting_counts: Counter[str] = Counter()  # of resumes, by key id
         self._resume_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._has_changed = asyncio.Event()
@@ -109,19 +111,24 @@ class ConcurrencyCounter:
             self._has_changed.set()
 
     async def find_excess_requests(self, list_request_ids: Callable[[str], list[str]]) -> list[str]:
-        """Return the requests whose slots were taken while this gateway's lease had expired.
+        """Return the requests whose slots were taken while this gateway's lease had expired,
+        and those above a lowered limit.
 
         `list_request_ids` returns the requests of a key that generate here, oldest first.
         """
-        if (expiry_count := self._document.expiry_count) == self._checked_expiry_count:
+        expiry_count, lowered_ids = self._document.expiry_count, self._lowered_key_ids.copy()
+        has_expired = expiry_count != self._checked_expiry_count
+        if not (has_expired or lowered_ids):
             return []
         await self._document.publish_document()
         others = (await self._document.read_other_documents()).values()
         self._checked_expiry_count = expiry_count
+        self._lowered_key_ids -= lowered_ids
         excess_ids = []
         for key_id, counts in self._reference_counts.items():
             remote = {x for other in others for x in other.request_hashes.get(key_id, ())}
-            if counts and remote and (limit := self._get_limit(key_id)) is not None:
+            needs_check = key_id in lowered_ids or (has_expired and remote)
+            if counts and needs_check and (limit := self._get_limit(key_id)) is not None:
                 local_ids = [
                     x for x in list_request_ids(key_id) if _hash_request_id(x) not in remote
                 ]
@@ -137,10 +144,13 @@ class ConcurrencyCounter:
             with contextlib.suppress(StoreUnavailableError):
                 await self._document.publish_document()
 
-    def publish_new_limits(self) -> None:
-        """Publish the requests that began before their keys had a limit."""
-        for key_id in self._reference_counts:
+    def publish_new_limits(self, previous_limits: Mapping[str, int | None]) -> None:
+        """Publish and check the requests that began under a higher limit, or without one."""
+        for key_id, counts in self._reference_counts.items():
             self._schedule_publication(key_id)
+            limit, previous_limit = self._get_limit(key_id), previous_limits.get(key_id)
+            if counts and limit is not None and limit < (previous_limit or math.inf):
+                self._lowered_key_ids.add(key_id)
 
     def _schedule_publication(self, key_id: str) -> None:
         if self.is_limited(key_id):

@@ -49,6 +49,10 @@ class GatewayDirectory:
         name_hash = f"/{crc32(self.node_name.encode()):x}" if self.node_name else ""
         return get_random().randbytes(4).hex() + name_hash + suffix
 
+    @property
+    def lease_expiry_count(self) -> int:
+        return self._document.expiry_count
+
     async def publish_gateway(self) -> None:
         await self._document.publish_document()
 
@@ -60,9 +64,10 @@ class GatewayDirectory:
         }
 
     async def has_exited(self, gateway_id: str) -> bool:
-        """Whether the process is known to have ended, as of the last `read_gateways`.
+        """Whether the process has no lease as of the last `read_gateways`, and no open port.
 
-        An expired lease is no proof: a suspended or partitioned process continues its streams.
+        The kernel accepts connections for a frozen process. A machine that is suspended or cut off
+        cannot be told from one without power, so such a process can return.
         """
         live_ids = [self.local_id, *self.other_day_indexes]
         if gateway_id in live_ids:
@@ -76,7 +81,7 @@ class GatewayDirectory:
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_S):
                 _, writer = await asyncio.open_connection(host, int(port))
-        except OSError as error:
-            return isinstance(error, ConnectionRefusedError)
+        except OSError:
+            return True
         writer.close()
         return False

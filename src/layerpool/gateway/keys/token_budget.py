@@ -10,7 +10,7 @@ import asyncio
 import contextlib
 import math
 from collections import defaultdict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
 
@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from layerpool.environment import get_time_s
 from layerpool.gateway.http import ApiError
 from layerpool.gateway.keys.api_keys import ApiKey, ApiKeys
+from layerpool.gateway.keys.fair_writer import FairWriter
 from layerpool.gateway.keys.reservations import RESERVATION_PREFIX, Reservation, decode_reservations
 from layerpool.gateway.keys.shared_call import SharedCall
 from layerpool.gateway.keys.usage import get_day_remainder_s
@@ -33,11 +34,12 @@ from layerpool.gateway.keys.usage_store import (
 from layerpool.gateway.requests.request_store import RequestRecord
 from layerpool.store.interface import StoreUnavailableError
 
-MAX_USAGE_RATIO = 3  # of a day's usage to the limit, if all interrupted requests resume
+# If all interrupted requests resume, a day's usage is at most two limits and this share of one.
+MARGIN_RATIO = 0.4
 MAX_RESERVATION_COUNT = 4096  # of one key: about 400 kB
 RELEASE_DELAY_S = 0.5  # exceeds the time in which another gateway saves a disconnection
 CLEANUP_INTERVAL_S = 60.0
-CONFLICT_TIMEOUT_S = 10.0  # on a slow link, every commit can conflict with a faster gateway's
+CONFLICT_TIMEOUT_S = 10.0
 
 
 @dataclass(eq=False)
@@ -59,6 +61,31 @@ def _create_limit_error(cause: str) -> ApiError:
     return error
 
 
+def _create_lost_reservation_error() -> ApiError:
+    message = (
+        "this coordinator was unreachable, and other requests of this API key have received "
+        "the daily tokens that were reserved for this one; a resume continues it"
+    )
+    return ApiError(503, "reservation_lost", message)
+
+
+def _compute_allowance(limit: int, free_count: int, interrupted_count: int) -> int:
+    """Return the output tokens that a new request may have.
+
+    That is `free_count` while `interrupted_count` is at most `limit`. Within the margin it falls
+    as 1/n^2 after n interruptions, where a fixed fraction of the headroom would fall exponentially.
+    """
+    margin_count = math.ceil(MARGIN_RATIO * limit)
+    headroom = max(free_count + limit + margin_count - interrupted_count, 0)
+    if headroom >= 2 * margin_count:
+        return min(free_count, headroom - margin_count)
+    return min(free_count, headroom**2 // (4 * margin_count))
+
+
+def _count_running_tokens(reservations: dict[str, Reservation]) -> int:
+    return sum(x.token_count for x in reservations.values() if x.is_running)
+
+
 def _limit_records(
     admission: _Admission, used_count: int, reservations: dict[str, Reservation]
 ) -> list[RequestRecord] | ApiError:
@@ -69,19 +96,15 @@ def _limit_records(
     free_count = limit - used_count - prompt_count
     if free_count < len(records):
         return _create_limit_error(f"{usage}, and the prompt has {prompt_count}")
-    free_count -= sum(x.token_count for x in reservations.values() if x.gateway_id)
+    free_count -= _count_running_tokens(reservations)
     if free_count < len(records):
         message = (
             f"{usage}, and its running requests may generate the rest; retry when one has "
             "ended, or send requests with a lower max_tokens"
         )
         return ApiError(429, "daily_tokens_reserved", message)
-    interrupted_count = sum(x.token_count for x in reservations.values() if not x.gateway_id)
-    max_excess = (MAX_USAGE_RATIO - 1) * limit
-    headroom = max(free_count + max_excess - interrupted_count, 0)
-    # This is below `headroom`, and lowers nothing while `interrupted_count` is at most `limit`.
-    # After n interruptions it falls as 1/n^2, where a fixed fraction would fall exponentially.
-    max_tokens = min(free_count, limit * headroom**2 // max_excess**2) // len(records)
+    interrupted_count = sum(x.token_count for x in reservations.values() if not x.is_running)
+    max_tokens = _compute_allowance(limit, free_count, interrupted_count) // len(records)
     if max_tokens < 1 or len(reservations) + len(records) > MAX_RESERVATION_COUNT:
         message = (
             f"{usage}, and its {len(reservations)} unfinished requests can still be resumed; "
@@ -101,6 +124,8 @@ class TokenBudgets:
         self._store = api_keys.store
         self._usage = api_keys.usage
         self._gateways = api_keys.usage.gateways
+        self._get_daily_limit = api_keys.get_daily_limit
+        self._checked_expiry_count = 0
         # By key id.
         self._pending: defaultdict[str, dict[_Admission, None]] = defaultdict(dict)
         self._calls: dict[str, SharedCall] = {}
@@ -149,6 +174,22 @@ class TokenBudgets:
         for request in (record.request for record in records):
             self._usage.set_request_state(request.api_key_id, request.request_id, "ended")
 
+    async def reclaim_reservations(self, fail_request: Callable[[str, ApiError], None]) -> None:
+        """After an expiry of this gateway's lease, take back what other gateways have released.
+
+        A request whose tokens have gone to others fails, so that only a resume exceeds the limit.
+        """
+        await self._gateways.publish_gateway()
+        if (expiry_count := self._gateways.lease_expiry_count) == self._checked_expiry_count:
+            return
+        async with asyncio.TaskGroup() as tasks:
+            results = [
+                tasks.create_task(self._reclaim_key_reservations(key_id, fail_request))
+                for key_id in self._usage.list_uninterrupted_requests()
+            ]
+        if all(result.result() for result in results):
+            self._checked_expiry_count = expiry_count
+
     def _track_reservations(self, admission: _Admission) -> None:
         for record in admission.records:
             key_id, request_id = record.request.api_key_id, record.request.request_id
@@ -159,24 +200,73 @@ class TokenBudgets:
     async def _reserve_batch(self, key_id: str) -> None:
         batch = list(self._pending.pop(key_id, ()))
         await self._usage.wait_for_key_save(key_id)
-        deadline_s = get_time_s() + CONFLICT_TIMEOUT_S
-        while batch := [admission for admission in batch if not admission.is_abandoned]:
-            if await self._try_reserve_batch(key_id, batch):
+        await self._repeat_attempt(key_id, partial(self._try_reserve_batch, key_id, batch))
+
+    async def _repeat_attempt(
+        self, key_id: str, try_commit: Callable[[FairWriter], Awaitable[bool]]
+    ) -> None:
+        writer, deadline_s = FairWriter(self._store), get_time_s() + CONFLICT_TIMEOUT_S
+        while True:
+            if not writer.may_write(key_id):
+                await writer.wait_for_claim()
+            elif await try_commit(writer):
+                await writer.release_claim()
                 return
             if get_time_s() > deadline_s:
+                await writer.release_claim()
                 raise StoreUnavailableError(
                     f"the token reservation of {key_id} has conflicted with other commits for "
                     f"{CONFLICT_TIMEOUT_S:g} s"
                 )
 
-    async def _try_reserve_batch(self, key_id: str, batch: list[_Admission]) -> bool:
+    async def _read_counts(self, key_id: str) -> tuple[int, dict[str, Reservation], dict[str, int]]:
+        """Return the key's used tokens, its reservations, and the revisions of both."""
         # A save between these reads hides tokens, which fails the commit. In the opposite order
         # it would count them twice, and cause a false refusal.
         usage_key = get_daily_prefix(self._usage.get_pool_day_index()) + key_id
         store_key = RESERVATION_PREFIX + key_id
         entries = {name: await self._store.get(name) for name in (usage_key, store_key)}
+        revisions = {name: entry.revision if entry else 0 for name, entry in entries.items()}
         used_count = count_tokens(decode_usage(entries[usage_key]))
-        stored = decode_reservations(entries[store_key])
+        return used_count, decode_reservations(entries[store_key]), revisions
+
+    def _select_current(self, reservations: dict[str, Reservation]) -> dict[str, Reservation]:
+        """The requests of another model cannot resume, unless the pool returns to it."""
+        return {k: x for k, x in reservations.items() if x.model_hash == self._usage.model_hash}
+
+    async def _reclaim_key_reservations(
+        self, key_id: str, fail_request: Callable[[str, ApiError], None]
+    ) -> bool:
+        """Return False if the store has failed."""
+
+        async def try_commit(writer: FairWriter) -> bool:
+            used_count, reservations, revisions = await self._read_counts(key_id)
+            free_count = (self._get_daily_limit(key_id) or math.inf) - used_count
+            free_count -= _count_running_tokens(self._select_current(reservations))
+            for request_id in self._usage.list_uninterrupted_requests().get(key_id, ()):
+                old = reservations.get(request_id)
+                if not (old and old.is_released and old.gateway_id == self._gateways.local_id):
+                    continue
+                if old.token_count <= free_count:
+                    free_count -= old.token_count
+                    reservations[request_id] = replace(old, is_released=False)
+                else:
+                    fail_request(request_id, _create_lost_reservation_error())
+            # Even unchanged, this fails a release that was decided before the lease's return.
+            puts = {RESERVATION_PREFIX + key_id: msgspec.json.encode(reservations)}
+            return bool(await writer.commit_values([key_id], puts, revisions))
+
+        with contextlib.suppress(StoreUnavailableError):
+            await self._repeat_attempt(key_id, try_commit)
+            return True
+        return False
+
+    async def _try_reserve_batch(
+        self, key_id: str, batch: list[_Admission], writer: FairWriter
+    ) -> bool:
+        if not (batch := [admission for admission in batch if not admission.is_abandoned]):
+            return True
+        used_count, stored, revisions = await self._read_counts(key_id)
         results, reservations = self._decide_batch(batch, used_count, stored)
         is_due = get_time_s() - self._cleanup_times_s.get(key_id, -math.inf) > CLEANUP_INTERVAL_S
         if is_due or any(results[admission] != admission.records for admission in batch):
@@ -184,10 +274,9 @@ class TokenBudgets:
             results, reservations = self._decide_batch(batch, used_count, current)
         granted = [admission for admission in batch if isinstance(results[admission], list)]
         if reservations != stored:
-            puts = {store_key: msgspec.json.encode(reservations)}
-            revisions = {name: entry.revision if entry else 0 for name, entry in entries.items()}
+            puts = {RESERVATION_PREFIX + key_id: msgspec.json.encode(reservations)}
             try:
-                if not await self._store.commit(puts, expected_revisions=revisions):
+                if not await writer.commit_values([key_id], puts, revisions):
                     return False
             except Exception:  # the commit may have been applied
                 for admission in granted:
@@ -206,23 +295,25 @@ class TokenBudgets:
         self, batch: list[_Admission], used_count: int, reservations: dict[str, Reservation]
     ) -> tuple[dict[_Admission, list[RequestRecord] | ApiError | None], dict[str, Reservation]]:
         """Return each admission's result, and `reservations` with the new ones."""
-        local_id, reservations = self._gateways.local_id, reservations.copy()
-        has_remote = any(x.gateway_id not in (None, local_id) for x in reservations.values())
+        local_id, current = self._gateways.local_id, self._select_current(reservations)
+        has_remote = any(x.is_running and x.gateway_id != local_id for x in current.values())
         results: dict[_Admission, list[RequestRecord] | ApiError | None] = {}
         for admission in batch:
-            result = results[admission] = _limit_records(admission, used_count, reservations)
+            result = results[admission] = _limit_records(admission, used_count, current)
             if has_remote and admission.may_retry and result != admission.records:
                 results[admission] = None
             elif isinstance(result, list):
                 for record in result:
                     token_count = record.charged_prompt_count + record.request.max_tokens
-                    reservations[record.request.request_id] = Reservation(token_count, local_id)
-        return results, reservations
+                    reservation = Reservation(token_count, local_id, self._usage.model_hash)
+                    current[record.request.request_id] = reservation
+        return results, reservations | current
 
     async def _release_reservations(self, stored: dict[str, Reservation]) -> dict[str, Reservation]:
-        """Mark the requests of exited gateways as interrupted; omit those that cannot resume."""
+        """Release the requests of exited gateways; omit those that cannot resume."""
         gateways = self._gateways
-        owner_ids = sorted({x.gateway_id or "" for x in stored.values()} - {"", gateways.local_id})
+        running_ids = {x.gateway_id or "" for x in stored.values() if x.is_running}
+        owner_ids = sorted(running_ids - {gateways.local_id})
         if owner_ids:
             await gateways.read_gateways()
         live_ids = {gateways.local_id, *gateways.other_day_indexes}
@@ -231,7 +322,7 @@ class TokenBudgets:
         removed_ids = await find_expired_requests(self._store, request_ids)
         removed_ids |= await find_ended_requests(self._store, request_ids)
         return {
-            request_id: replace(x, gateway_id=None) if x.gateway_id in exited_ids else x
+            request_id: replace(x, is_released=True) if x.gateway_id in exited_ids else x
             for request_id, x in stored.items()
             if request_id not in removed_ids
         }

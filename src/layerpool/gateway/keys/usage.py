@@ -6,11 +6,12 @@ import asyncio
 import contextlib
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import chain
 from typing import Any
 
-from layerpool.environment import get_time_s, get_unix_time_s
+from layerpool.environment import get_boot_time_s, get_time_s, get_unix_time_s
+from layerpool.gateway.keys.fair_writer import FairWriter
 from layerpool.gateway.keys.gateway_directory import GatewayDirectory
 from layerpool.gateway.keys.usage_store import (
     DAY_S,
@@ -19,12 +20,14 @@ from layerpool.gateway.keys.usage_store import (
     RequestState,
     UsageUpdate,
     count_tokens,
+    create_baseline_entry,
     create_puts,
     decode_usage,
     delete_old_days,
     find_expired_requests,
     format_day,
     get_daily_prefix,
+    has_expired_record,
 )
 from layerpool.gateway.requests.batch_writer import (
     MAX_BATCH_BYTES,
@@ -38,6 +41,7 @@ MIN_SAVE_INTERVAL_S, SAVE_INTERVAL_S = 1.0, 10.0  # of a running request
 SAVED_REQUESTS_PER_S = 100  # sets the interval between those bounds
 SAVE_TIMEOUT_S = 1.0  # for which an answer or a read waits for a save
 MAX_READ_SAVE_COUNT = 500  # with more unsaved requests, a read does not save the running ones
+MIN_EXPIRY_AGE_S = 10.0  # a request that has been tracked for less cannot have expired
 RETENTION_DAY_COUNT = 92
 RETENTION_MARGIN_DAY_COUNT = 8  # for days that only a wrong clock has written
 RETENTION_INTERVAL_S = 3600.0
@@ -58,7 +62,8 @@ class _TrackedRequest:
     change_count: int = 0  # since the last save
     is_restored: bool = False  # from the file of an earlier process
     is_entry_cached: bool = False
-    entry: Entry | None = None  # its stored counts
+    entry: Entry | None = None  # its stored counts, as of the last successful commit
+    created_s: float = field(default_factory=lambda: get_boot_time_s())
     pending_save: asyncio.Future[None] | None = None  # done after a success or a failure
 
     def finish_save(self) -> None:
@@ -90,7 +95,9 @@ class UsageCounters:
         self, store: Store, get_daily_limit: Callable[[str], int | None] = lambda key_id: None
     ) -> None:
         self.gateways = GatewayDirectory(store, get_day_index)
+        self.model_hash = 0  # of the model and its tokenizer; set before any request starts
         self._store = store
+        self._writer = FairWriter(store)
         self._get_daily_limit = get_daily_limit
         self._requests: dict[str, _TrackedRequest] = {}
         self._urgent_queue: dict[_TrackedRequest, None] = {}
@@ -130,13 +137,22 @@ class UsageCounters:
         request = self._record_change(key_id, request_id)
         if request.update.state != "ended":
             request.update.state, request.update.max_token_count = state, max_token_count
+        request.update.is_uninterrupted &= state == "running"
         if state != "running" or self._needs_reservation(request):
             self._queue_saves([request], self._urgent_queue)
 
     def track_reservation(self, key_id: str, request_id: str) -> None:
         """Keep the reservation of an admission current, even if the key's limit is removed."""
         update = self._record_change(key_id, request_id).update
-        update.has_reservation, update.state = True, "running"
+        update.has_reservation, update.state, update.is_uninterrupted = True, "running", True
+
+    def list_uninterrupted_requests(self) -> dict[str, list[str]]:
+        """Return the ids of those with a reservation from their admission, by key id."""
+        request_ids = defaultdict(list)
+        for request_id, request in self._requests.items():
+            if request.update.is_uninterrupted:
+                request_ids[request.update.key_id].append(request_id)
+        return request_ids
 
     def reserve_running_requests(self) -> None:
         """Store reservations for the requests that began before their keys had a daily limit."""
@@ -150,7 +166,7 @@ class UsageCounters:
         """Adopt the `list_unsaved_updates` of an earlier process, before any request starts."""
         for update in updates:
             if update.state == "running":
-                update.state = "interrupted"
+                update.state, update.is_uninterrupted = "interrupted", False
             for day in update.days.values():
                 day.increments.clear()  # that process may have saved them
             self._requests[update.request_id] = _TrackedRequest(update, 1, is_restored=True)
@@ -226,7 +242,8 @@ class UsageCounters:
 
     def _record_change(self, key_id: str, request_id: str) -> _TrackedRequest:
         if (request := self._requests.get(request_id)) is None:
-            request = self._requests[request_id] = _TrackedRequest(UsageUpdate(key_id, request_id))
+            update = UsageUpdate(key_id, request_id, model_hash=self.model_hash)
+            request = self._requests[request_id] = _TrackedRequest(update)
         request.change_count += 1
         return request
 
@@ -261,9 +278,14 @@ class UsageCounters:
         """After a failure, the next periodic save queues the requests again."""
         try:
             with contextlib.suppress(StoreUnavailableError):
-                while batch := self._select_batch():
+                while self._urgent_queue or self._periodic_queue:
                     self._batch_start_s = get_time_s()
-                    await self._try_save_batch(batch)
+                    if batch := self._select_batch():
+                        await self._try_save_batch(batch)
+                    else:
+                        await self._writer.wait_for_claim()
+                    if not (self._urgent_queue or self._periodic_queue):
+                        await self._writer.release_claim()
         finally:
             for request in [*self._urgent_queue, *self._periodic_queue]:
                 self._dequeue_request(request)
@@ -272,8 +294,11 @@ class UsageCounters:
         batch: dict[_TrackedRequest, None] = {}
         store_keys: set[str] = set()
         for request in chain(self._urgent_queue, self._periodic_queue):
+            if not self._writer.may_write(request.update.key_id):
+                continue
             store_keys.update(request.update.list_store_keys())
-            if batch and len(store_keys) + len(batch) + 1 > MAX_COMMIT_OPERATIONS:  # index keys
+            # Each request also has an index key, and the writer may delete a claim.
+            if batch and len(store_keys) + len(batch) + 2 > MAX_COMMIT_OPERATIONS:
                 break
             batch[request] = None
         return list(batch)
@@ -294,6 +319,15 @@ class UsageCounters:
                 request.change_count = 0
                 self._dequeue_request(request)
 
+    async def _replace_missing_entry(self, request: _TrackedRequest) -> Entry | None:
+        """During a suspension, another gateway may have counted a request that then expired."""
+        may_have_expired = get_boot_time_s() - request.created_s > MIN_EXPIRY_AGE_S
+        if request.update.days and (may_have_expired or request.entry):
+            baseline = create_baseline_entry(request.entry, request.update)
+            if await has_expired_record(self._store, request.update.request_id):
+                return baseline
+        return None
+
     async def _try_save_batch(self, batch: list[_TrackedRequest]) -> None:
         """After a conflict with another commit, the requests stay in their queues."""
         if restored := [request for request in batch if request.is_restored]:
@@ -305,6 +339,9 @@ class UsageCounters:
         store_keys = {name for update in updates for name in update.list_store_keys()}
         read_keys = sorted(store_keys - entries.keys())
         entries |= dict.fromkeys(read_keys) | await read_entries(self._store, read_keys)
+        if missing := {name: x for name, x in requests.items() if entries[name] is None}:
+            substitutes = await asyncio.gather(*map(self._replace_missing_entry, missing.values()))
+            entries.update(zip(missing, substitutes, strict=True))
         if not all(store_keys.issuperset(update.list_store_keys()) for update in updates):
             return  # the day or a key's limit has changed during the read
         puts = create_puts(updates, entries, self.gateways.local_id)
@@ -321,7 +358,8 @@ class UsageCounters:
         snapshots = [_Snapshot(request) for request in batch]
         revision = None
         try:
-            revision = await self._store.commit(puts, expected_revisions=revisions)
+            key_ids = [update.key_id for update in updates]
+            revision = await self._writer.commit_values(key_ids, puts, revisions)
         finally:
             for (name, request), snapshot in zip(requests.items(), snapshots, strict=True):
                 snapshot.finish_commit(Entry(puts[name], revision) if revision else None)
@@ -344,7 +382,7 @@ class _Snapshot:
     def finish_commit(self, entry: Entry | None) -> None:
         """`entry` is None after a conflict or an error."""
         request, days = self._request, self._request.update.days
-        request.entry, request.is_entry_cached = entry, entry is not None
+        request.entry, request.is_entry_cached = entry or request.entry, entry is not None
         if entry is None:
             if request.pending_save is None:
                 request.pending_save = self._save

@@ -16,7 +16,9 @@ from layerpool.gateway.keys.reservations import RESERVATION_PREFIX, Reservation,
 from layerpool.gateway.requests.batch_writer import MAX_COMMIT_OPERATIONS, read_entries
 from layerpool.gateway.requests.request_store import (
     CANCELLATION_PREFIX,
+    DELETION_PREFIX,
     INDEX_VALUE,
+    REQUEST_PREFIX,
     REQUEST_USAGE_PREFIX,
     get_write_index_key,
 )
@@ -44,6 +46,8 @@ class UsageUpdate(msgspec.Struct):
     state: RequestState = "interrupted"
     max_token_count: int = 0  # the prompt and `max_tokens`
     has_reservation: bool = False
+    is_uninterrupted: bool = False  # it has run here since its admission under a daily limit
+    model_hash: int = 0
 
     def list_store_keys(self) -> list[str]:
         """Return the keys that its commit reads and writes."""
@@ -105,14 +109,42 @@ def create_puts(
             default = Reservation(update.max_token_count - previous_count, None)
             old = key_reservations.pop(update.request_id, default)
             token_count = old.token_count + previous_count - count_tokens(Counter(stored.counters))
-            other_id = None if old.gateway_id == gateway_id else old.gateway_id
+            is_local = old.gateway_id == gateway_id
+            owner_id, is_released = old.gateway_id, old.is_released
+            if update.state == "running":  # only `reclaim_reservations` ends a release
+                owner_id = gateway_id
+                is_released = is_released and is_local and update.is_uninterrupted
+            elif is_local:
+                owner_id, is_released = None, False
             if stored.has_ended is not True and token_count > 0:
-                owner_id = gateway_id if update.state == "running" else other_id
-                key_reservations[update.request_id] = Reservation(token_count, owner_id)
+                new = Reservation(token_count, owner_id, update.model_hash, is_released)
+                key_reservations[update.request_id] = new
     puts = {name: msgspec.json.encode(value) for name, value in (values | reservations).items()}
     return puts | {
         get_write_index_key(x.request_id): INDEX_VALUE for x in updates
     }  # for the expiry
+
+
+def create_baseline_entry(saved: Entry | None, update: UsageUpdate) -> Entry:
+    """Return a substitute for an expired entry, with which none of the known tokens counts."""
+    counters = decode_usage(saved)
+    for day in update.days.values():
+        counters |= Counter(day.totals)
+    return Entry(msgspec.json.encode(_StoredUsage(counters=dict(counters))), revision=0)
+
+
+async def has_uncounted_tokens(store: Store, request_id: str, output_token_count: int) -> bool:
+    if (entry := await store.get(REQUEST_USAGE_PREFIX + request_id)) is None:
+        return True
+    stored = _decode_entry(entry)
+    stored_count = stored.counters.get("completion_token_count", 0)
+    return stored.has_ended is not True and stored_count < output_token_count
+
+
+async def has_expired_record(store: Store, request_id: str) -> bool:
+    """Unlike `find_expired_requests`, this ignores writes that followed the expiry."""
+    record = await store.get(REQUEST_PREFIX + request_id)
+    return record is None and await store.get(DELETION_PREFIX + request_id) is None
 
 
 async def find_ended_requests(store: Store, request_ids: list[str]) -> set[str]:

@@ -271,6 +271,13 @@ class Generation:
         if record.is_first_of_prompt:
             self._add_usage("prompt_token_count", token_count if is_admission else 0, token_count)
 
+    async def count_output(self, token_ids: list[int], cached_token_count: int) -> None:
+        """Add the usage of an output from elsewhere, up to its first stop string."""
+        self._token_ids, self._cached_token_count = token_ids, cached_token_count
+        await self.find_stop_string()
+        self.add_prompt_usage(is_admission=False)
+        self._repeat_usage(self._scan_stop_strings(0))
+
     def start_computation(self, has_reserved_slot: bool = False) -> None:
         """Start the computation, unless it is running or unnecessary.
 

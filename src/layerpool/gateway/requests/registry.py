@@ -11,7 +11,7 @@ from functools import partial
 
 import msgspec
 
-from layerpool.environment import get_random, get_time_s, get_unix_time_s
+from layerpool.environment import get_boot_time_s, get_random, get_time_s, get_unix_time_s
 from layerpool.errors import PoolOverloadedError, PoolUnavailableError
 from layerpool.gateway.backend import PoolBackend
 from layerpool.gateway.http import ApiError
@@ -38,6 +38,7 @@ from layerpool.gateway.requests.request_store import (
     list_deletion_keys,
 )
 from layerpool.models.interface import JsonObject, Model
+from layerpool.protocol.messages import TokenRun
 from layerpool.store.interface import StoreUnavailableError
 from layerpool.transport.fair_executor import FairExecutor
 
@@ -284,12 +285,21 @@ class GenerationRegistry:
                 self._key_value_counts = value_counts
                 self._evict_idle_generations()
 
-    async def enforce_concurrency_forever(self) -> None:
-        """Make each request that has lost its concurrency slot wait for one, as a resume does."""
+    async def count_output(self, output: TokenRun) -> None:
+        """Add the usage of an output that a failed gateway may not have saved."""
+        record = await self._requests.load_record(output.request_id)
+        if record is not None and record.has_stored_usage:
+            await self._requests.check_model(record, self._model)
+            generation = self._create_generation(record)
+            await generation.count_output(output.token_ids, output.cached_token_count)
+
+    async def enforce_key_limits_forever(self) -> None:
+        """A request that has lost its tokens fails. One without its slot waits as a resume does."""
         concurrency = self._api_keys.concurrency
         while True:
             await asyncio.sleep(SUPERVISION_INTERVAL_S)
             with contextlib.suppress(StoreUnavailableError):
+                await self.token_budgets.reclaim_reservations(self._fail_request)
                 for request_id in await concurrency.find_excess_requests(self._list_slot_holders):
                     self._active[request_id].stop()
                     self._active[request_id].start_computation()
@@ -323,6 +333,10 @@ class GenerationRegistry:
             generation.stop()
         self.background.close()
         self._admission_threads.close()
+
+    def _fail_request(self, request_id: str, error: ApiError) -> None:
+        if (generation := self._active.get(request_id)) and generation.is_running:
+            generation.fail(error)
 
     def _list_slot_holders(self, key_id: str) -> list[str]:
         return [
@@ -456,9 +470,8 @@ class GenerationRegistry:
             return self._idle[request_id][0]
         return self._active.get(request_id)
 
-    def _activate_generation(self, record: RequestRecord) -> Generation:
-        request_id = record.request.request_id
-        generation = self._get_cached_generation(request_id) or Generation(
+    def _create_generation(self, record: RequestRecord) -> Generation:
+        return Generation(
             record,
             self._backend,
             self._model,
@@ -467,6 +480,10 @@ class GenerationRegistry:
             self.background.wait_for_outcome,
             self._save_checkpoint,
         )
+
+    def _activate_generation(self, record: RequestRecord) -> Generation:
+        request_id = record.request.request_id
+        generation = self._get_cached_generation(request_id) or self._create_generation(record)
         if request_id not in self._active:
             self._key_value_counts[record.request.api_key_id] += generation.value_count
         if request_id in self._idle:
@@ -499,7 +516,8 @@ class GenerationRegistry:
             self._save_checkpoint(generation)
         if not generation.is_running and generation.reader_count == 0:
             del self._active[generation.request_id]
-            self._idle[generation.request_id] = (generation, now_s, generation.value_count)
+            idle_since_s = get_boot_time_s()  # the request also expires during a suspension
+            self._idle[generation.request_id] = (generation, idle_since_s, generation.value_count)
             self._idle_value_count += generation.value_count
 
     def _save_checkpoint(self, generation: Generation) -> asyncio.Future[WriteResult]:
@@ -526,7 +544,7 @@ class GenerationRegistry:
         return write
 
     def _evict_idle_generations(self) -> None:
-        oldest_s = get_time_s() - self._idle_cache_time_s
+        oldest_s = get_boot_time_s() - self._idle_cache_time_s
         while self._idle:
             request_id, (_, idle_since_s, value_count) = next(iter(self._idle.items()))
             if idle_since_s > oldest_s and self._idle_value_count <= IDLE_CACHE_VALUE_COUNT:
