@@ -124,7 +124,7 @@ class TokenBudgets:
         self._store = api_keys.store
         self._usage = api_keys.usage
         self._gateways = api_keys.usage.gateways
-        self._get_daily_limit = api_keys.get_daily_limit
+        self._api_keys = api_keys
         self._checked_expiry_count = 0
         # By key id.
         self._pending: defaultdict[str, dict[_Admission, None]] = defaultdict(dict)
@@ -241,7 +241,7 @@ class TokenBudgets:
 
         async def try_commit(writer: FairWriter) -> bool:
             used_count, reservations, revisions = await self._read_counts(key_id)
-            free_count = (self._get_daily_limit(key_id) or math.inf) - used_count
+            free_count = (self._api_keys.get_daily_limit(key_id) or math.inf) - used_count
             free_count -= _count_running_tokens(self._select_current(reservations))
             for request_id in self._usage.list_uninterrupted_requests().get(key_id, ()):
                 old = reservations.get(request_id)
