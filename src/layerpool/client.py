@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import functools
 import hmac
 import math
@@ -193,7 +194,7 @@ class AsyncClient:
     async def _send_request(
         self, url: str, path: str, body: bytes | None, round_index: int
     ) -> aiohttp.ClientResponse:
-        """Return a response with status 200, or raise `RefusedError` or a connection error."""
+        """Return a response with status 200 or 204, or raise `RefusedError` or a connection error."""
         if self._session is None:
             self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
         method = "GET" if body is None else "POST"
@@ -204,7 +205,7 @@ class AsyncClient:
                 response = await self._requester.send_request(
                     self._session, method, url, path, data=body, timeout=_NO_TIMEOUT
                 )
-                if response.status == 200:
+                if response.status in (200, 204):
                     return response
                 async with response:
                     message = await read_error_message(response)
@@ -223,6 +224,7 @@ class ChunkStream:
         self.current_url: str | None = None
         self.request_id: str | None = None
         self.resume_count = 0
+        self._is_complete = False
         self._client = client
         self._chunks = self._read_chunks(path, msgspec.json.encode({**body, "stream": True}))
 
@@ -235,6 +237,19 @@ class ChunkStream:
     async def aclose(self) -> None:
         """Close the connection, which stops the computation."""
         await self._chunks.aclose()
+
+    async def release_tokens(self) -> None:
+        """Close the stream for good, so that it no longer counts for its key's daily limit.
+
+        If no coordinator takes the release, the tokens stay reserved until the request expires.
+        """
+        await self.aclose()
+        if self.request_id is not None and not self._is_complete:
+            path = f"/v1/streams/{self.request_id}/release"
+            for url in self._client._rank_urls():
+                with contextlib.suppress(RefusedError, *_CONNECTION_ERRORS):
+                    (await self._client._send_request(url, path, b"", 0)).release()
+                    return
 
     async def _read_chunks(self, path: str, body: bytes) -> AsyncGenerator[Chunk]:
         response = await self._submit_request(path, body)
@@ -252,6 +267,7 @@ class ChunkStream:
                         if not line.startswith(b"data: "):
                             continue
                         if line.startswith(b"data: [DONE]"):
+                            self._is_complete = True
                             return
                         chunk: Chunk = msgspec.json.decode(line[6:])
                         if "error" in chunk:

@@ -75,6 +75,16 @@ async def test_keys_and_chat(run_command, gateway):
         await run_command("chat", "hi", "--key", key)
 
 
+async def test_chat_releases_the_daily_tokens_of_a_stopped_answer(run_command, gateway):
+    key = (await run_command("key", "create", "ana", "--max-tokens-per-day", "500")).strip()
+    gateway.backend.token_limit = 2
+    for _ in range(6):
+        await run_command("chat", "a", "--key", key, "--max-tokens", "2")
+    prompt_count = len("user: a\n")
+    expected_count = 500 - 5 * (prompt_count + 2) - prompt_count
+    assert gateway.backend.streams[-1].request.max_tokens == expected_count
+
+
 async def test_finding_the_pool(run_command, gateway, admin_key, tmp_path):
     environment = {"LAYERPOOL_URL": gateway.url, "LAYERPOOL_ADMIN_KEY": admin_key}
     assert "fake: ready" in await run_command("status", env=environment)

@@ -8,7 +8,7 @@ import pytest
 from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.messages import LogEntry
 from layerpool.scheduler.prefixes import RETENTION_S
-from layerpool.scheduler.scheduler import Scheduler
+from layerpool.scheduler.scheduler import ADOPTED_GRACE_S, Scheduler
 from tests.scheduler.pipeline import LAYER_COUNT, MANIFEST, Pipeline, create_request
 
 SYSTEM_PROMPT = list(range(1000, 1100))  # three whole blocks
@@ -197,3 +197,18 @@ def test_new_leader_keeps_and_shares_the_prefix_of_a_running_stream(pipeline):
     assert scheduler.get_trusted_caches() == pipeline.scheduler.get_trusted_caches()
     assert scheduler.attach_request(0.0, stream.request, []).committed_length == 101
     assert successor.count_computed_tokens("third", SYSTEM_PROMPT) == 4
+
+
+def test_prefix_of_an_unclaimed_adopted_sequence_goes_with_it(pipeline):
+    """Its API key is unknown, so no revocation would evict it."""
+    pipeline.count_computed_tokens("first", SYSTEM_PROMPT)
+    stream = pipeline.start_stream("second", [*SYSTEM_PROMPT, 5])
+    entry = LogEntry(stream.trusted_cache, "second", 0, stream.output_token_ids, stream.prefix)
+    successor = SharingPipeline()
+    scheduler = successor.scheduler
+    scheduler.adopt_sequences(0.0, [entry])
+    for now_s, expected_count in [(0.0, 96), (ADOPTED_GRACE_S, 0)]:
+        scheduler.expire_sequences(now_s, True)
+        scheduler.prefixes.expire_revoked_extents(lambda key: False)
+        successor.evict_prefixes()
+        assert scheduler.prefixes.finished_token_count == expected_count

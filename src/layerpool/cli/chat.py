@@ -83,10 +83,9 @@ async def _print_answer(pool: PoolAccess, body: dict[str, Any], max_tokens: int)
 
     texts = []
     is_after_reasoning = False
-    async with (
-        AsyncClient(pool.urls, pool.key) as client,
-        contextlib.aclosing(client.stream_chat(body)) as chunks,
-    ):
+    async with AsyncClient(pool.urls, pool.key) as client, contextlib.AsyncExitStack() as stack:
+        chunks = client.stream_chat(body)
+        stack.push_async_callback(chunks.release_tokens)
         async for chunk in chunks:
             delta = chunk["choices"][0]["delta"]
             if reasoning := delta.get("reasoning_content"):

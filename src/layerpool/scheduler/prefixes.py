@@ -227,8 +227,15 @@ class PrefixCache:
         return all(self.extents[key].length >= length for key, length in prefix)
 
     def expire_revoked_extents(self, is_key_revoked: Callable[[str], bool]) -> None:
-        """Make the next eviction take the finished extents that revoked API keys computed."""
-        expired = {key: e for key, e in self.finished.items() if is_key_revoked(e.api_key_id)}
+        """Make the next eviction take the finished extents that revoked API keys computed.
+
+        That includes those of an unknown key, once no adopted sequence can claim them.
+        """
+        expired = {
+            key: extent
+            for key, extent in self.finished.items()
+            if is_key_revoked(extent.api_key_id) or not (extent.api_key_id or extent.reader_lengths)
+        }
         for extent in expired.values():
             extent.last_used_s = -math.inf
         if expired:
