@@ -194,7 +194,7 @@ class AsyncClient:
     async def _send_request(
         self, url: str, path: str, body: bytes | None, round_index: int
     ) -> aiohttp.ClientResponse:
-        """Return a response with status 200 or 204, or raise `RefusedError` or a connection error."""
+        """Return a successful response, or raise `RefusedError` or a connection error."""
         if self._session is None:
             self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
         method = "GET" if body is None else "POST"
