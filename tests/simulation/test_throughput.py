@@ -103,6 +103,7 @@ def test_noise_moves_no_layer():
 def test_a_drain_ends_in_the_time_of_its_transfers(disk_mb_s):
     """Each layer of the fastest node may need a download and a read, one after the other."""
     scenario = create_scenario(events=[Event(5, "drain", "a")], disk_mb_s=disk_mb_s)
+    scenario = replace(scenario, duration_s=400)  # the load must outlast `deadline_s` by 60 s
     with run_until(scenario, 4) as run:
         node = run.pool.workers["a"].node
         layer_s = MODEL.layer_weight_bytes * (1 / (disk_mb_s * 1e6) + 1 / COPY_BYTES_PER_S)
