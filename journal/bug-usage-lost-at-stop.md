@@ -4,12 +4,14 @@
 
 **Cause.** Usage was saved every 10 s, and the last save needs a majority, which coordinators that stop together do not have. A resume assumed that the tokens of a checkpoint were counted.
 
-**Fix.** An answer's last token waits for its save, for at most 1 s. Unsaved totals go to a file in the data directory, which the next start saves. Restored tokens are counted too. All of these are idempotent, because a save adds only what exceeds the request's stored counts.
+**First fix.** An answer's last token waits for its save, for at most 1 s. Unsaved totals go to a file in the data directory, which the next start saves. Restored tokens are counted too. All of these are idempotent, because a save adds only what exceeds the request's stored counts. A killed coordinator still lost the last 0.25 to 10 s of a stream that nobody resumed.
 
-**Rejected.** Delaying etcd's stop does not help the last of three coordinators that stop in turn. A commit before each token would put the store into every token gap.
+**Second fix.** A leader that loses a gateway hands that gateway's outputs to its own one, which counts them up to their first stop string. A new leader does the same with the outputs in the workers' sequence log. That log lagged by a tick, and the test then counted 45 of 52 received tokens. So a leader now sends the log's update before it gives tokens to the gateway in its own process.
 
-**Cost.** A read and a commit at the end of each answer, and up to four small file writes a second.
+**Rejected.** Delaying etcd's stop does not help the last of three coordinators that stop in turn. A commit before each token would put the store into every token gap. A local write before each token does not help if the machine never returns. The saved tokens lag by 0.5 s, which is more than the log.
 
-**Remaining.** A killed coordinator loses the last 0.25 s of a stream that nobody resumes, or its last save interval if it does not return before the request expires.
+**Cost.** A read and a commit at the end of each answer, and up to four small file writes a second. In `benchmarks/token_overhead.py` with 400 streams, the worst case, the earlier log update costs the coordinator 5.5% (± 1.3, two rounds) and the workers' event loops 4 µs a token. Tokens that the leader generated for a gateway until it noticed the failure count although no client received them, as after a disconnection.
 
-**Tests.** `tests/gateway/test_usage_durability.py` and `test_usage.py`. `tests.promises.upgrade` again stops all nodes at once, and refuses an excess.
+**Remaining.** If the coordinator and both workers with the log fail together, as in a power loss of the whole pool, the last 0.25 s of a stream that nobody resumes are lost. So they are while no log exists: in the first second of a pipeline. Only a disk flush before each token would prevent that.
+
+**Tests.** `tests/gateway/test_usage_durability.py` and `test_usage.py`. `tests.promises.upgrade` stops all nodes at once, and refuses an excess. `tests/promises/accounting_checker.py` compares usage under random faults.
