@@ -6,10 +6,14 @@ import errno
 import json
 import os
 import shutil
+import threading
 import time
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
+from layerpool.coordinator import policy
 from layerpool.coordinator.access import (
     AccessListing,
     CreateToken,
@@ -220,6 +224,26 @@ async def test_backup_needs_no_write_to_a_disk_that_only_seems_writable(
         await write_backup(local.directory, tmp_path / "saved.backup")
     await replace_with_backup(local, tmp_path / "saved.backup")
     await local.check_entries()
+
+
+async def test_hanging_disk_does_not_stop_the_refresh_of_the_policy(local, monkeypatch):
+    is_disk_usable = threading.Event()
+
+    def write_late(path, document):
+        is_disk_usable.wait()
+        write_document(path, document)
+
+    async with local.open_node() as node:
+        monkeypatch.setattr(policy, "write_document", write_late)
+        stored = await node.policies.refresh_policy(node.store)
+        try:
+            for name in ("first", "second"):
+                stored = replace(stored, revoked_nodes={name: 2})
+                await node.store.commit({policy.POLICY_KEY: msgspec.json.encode(stored)})
+                await wait_until(lambda expected=stored: node.policies.current == expected)
+        finally:
+            is_disk_usable.set()
+        await wait_until(lambda: "second" in (local.directory / "policy.json").read_text())
 
 
 async def test_restore_refuses_a_flipped_bit(local, tmp_path):

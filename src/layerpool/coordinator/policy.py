@@ -24,6 +24,7 @@ from layerpool.store.interface import Entry, Store, StoreUnavailableError
 
 POLICY_KEY = "security/policy"
 REFRESH_INTERVAL_S = 1.0
+SAVE_TIMEOUT_S = 1.0
 INITIAL_TOKEN_LABEL = "initial"
 DAY_S = 86400
 
@@ -154,7 +155,8 @@ class PolicyCache:
         remedy = "it is a copy from the store, so delete it and restart"
         self._saved_policy = self.current = read_coordinator_file(path, PoolPolicy, remedy)
         self._revision = 0
-        self._save_lock = asyncio.Lock()
+        self._save_task: asyncio.Task[None] | None = None
+        self._save_deadline_s = 0.0
         self._has_save_failed = False
 
     def get_revoked_certificates(self) -> RevokedCertificates:
@@ -202,14 +204,21 @@ class PolicyCache:
         await self._save_policy()
 
     async def _save_policy(self) -> None:
-        async with self._save_lock:
-            if (policy := self.current) is None or policy == self._saved_policy:
+        """Wait until `SAVE_TIMEOUT_S` after a write's start, so a hanging disk stops no reader."""
+        if self._save_task is None or self._save_task.done():
+            if self.current == self._saved_policy:
                 return
+            self._save_task = asyncio.create_task(self._write_until_current())
+            self._save_deadline_s = time.monotonic() + SAVE_TIMEOUT_S
+        await asyncio.wait([self._save_task], timeout=self._save_deadline_s - time.monotonic())
+
+    async def _write_until_current(self) -> None:
+        while (policy := self.current) is not None and policy != self._saved_policy:
             try:
                 await asyncio.to_thread(write_document, self._path, policy)
             except OSError as error:
                 if not self._has_save_failed:
                     logger.warning("cannot write %s", describe_disk_error(error, self._path))
                 self._has_save_failed = True
-            else:
-                self._saved_policy, self._has_save_failed = policy, False
+                return
+            self._saved_policy, self._has_save_failed = policy, False
