@@ -75,7 +75,8 @@ async def test_state_survives_backup_and_restore_across_stores(start_coordinator
     worker = await load_or_enroll(tmp_path / "desk", "desk", token)
     listing = run_command("token", "list", "--data-directory", directory)
     assert "[lab]" in listing and "desk" in listing
-    assert {stat.S_IMODE(path.stat().st_mode) for path in directory.iterdir()} == {0o600}
+    for path in directory.iterdir():
+        assert stat.S_IMODE(path.stat().st_mode) == (0o700 if path.is_dir() else 0o600), path
     process.terminate()
     assert f"layerpool worker --join {access['worker_token']}" in process.communicate()[0]
     assert process.returncode == 0
