@@ -48,6 +48,15 @@ def test_one_long_prompt_leaves_a_stream_half_of_its_speed():
     assert together["person"] >= 0.49 * measure_rates(person)["person"]
 
 
+def test_choices_that_share_a_long_prompt_count_as_one_prompt():
+    person = [{"api_key_id": "person", "prompt_length": 1}]
+    choices = [{"api_key_id": "summary", "prompt_length": 8000, "cache_group": "summary"}] * 4
+    cost = LayerCost(0.1, 0.01, 0.0)  # the prompt then outlasts `DURATION_S`
+    together = measure_rates(person + choices, cost)
+    assert together["person"] >= 0.49 * measure_rates(person, cost)["person"]
+    assert together["summary"] >= 0.95 * measure_rates(person + choices[:1], cost)["summary"]
+
+
 def test_interactive_request_takes_the_cache_of_a_batch():
     pipeline = Pipeline(capacity=1000)
     start_streams(pipeline, 3, prompt_length=250, max_tokens=40, is_batch=True)

@@ -497,6 +497,10 @@ class Scheduler:
         shared = {False: Demand(), True: Demand()}  # either route may start these; by `is_batch`
         backlog = Demand()  # of the prompt route
         for sequence in pending:
+            if not sequence.sequence_id:
+                self.prefixes.match_prefix(sequence)
+                if self.prefixes.is_prefix_pending(sequence):
+                    continue  # another sequence computes its next blocks, and is counted
             is_accepted = self._prompt_policy.accepts_sequence(sequence)
             if is_accepted:
                 backlog.add_prefill(sequence, sequence.issued_length)
