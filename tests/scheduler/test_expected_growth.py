@@ -62,7 +62,7 @@ def test_drain_leaves_room_for_the_growth_of_many_long_outputs():
 
 
 def test_streams_that_end_early_free_entries_for_the_growth_of_others():
-    pipeline = Pipeline(capacity=16_000)
+    pipeline = Pipeline()
     for index in range(20):
         pipeline.submit_request(f"short-{index}", prompt_length=500, max_tokens=100)
     start_streams(pipeline, 10, max_tokens=1500)
