@@ -14,7 +14,7 @@ is excluded again. The drain of the worker in between waits.
 **Rejected on paper.** Admitting the nodes without a test of the hops: in a partition most crossing links are untested,
 so the pool would move layers and lose caches for each of them.
 
-**Cost and limits.** Full nodes exchange layers, so their cache is replayed. The search is bounded, and gives each node
+**Cost and limits.** Full nodes exchange layers, so their cache is replayed. The search is bounded, and first gave each node
 one stage. Standbys are placed without regard to the link; one behind it stays cold.
 
 **Test.** `tests/simulation/test_cut_links.py`.

@@ -1,16 +1,19 @@
-# Open: a drain may not end if its owner cannot reach the only spare
+# A drain did not end if its owner could not reach the only spare
 
-**Found by** an independent tester (a model) of the fixes for cut links.
+**Found by** an independent tester (a model) of the fixes for cut links. A seeded test found the third cause.
 
 **Symptom.** Under load, the worker was still `draining` after 130 s, without `drain_blocked`. With the link intact,
 the drain took 4 s.
 
-**Cause, by reading.** The planner learns only of cut links that microbatches cross. It waits for a copy of the cache
-over another one.
+**Causes.**
+1. The planner learned only of cut links that microbatches cross, and waited for a copy of the cache over another one.
+2. An empty copy of a small cache counted as warm. The cutover then stalled, and the owner was excluded.
+3. A spare that was excluded for its link to the drained worker returned only to prevent an outage.
 
-**Failed attempt.** Every 10 s of a drain, test the links from the owner to the holders of its layers, and give the
-failed ones to the planner. Two drains of real processes then ended, after 13 and 41 s, but the test below still failed,
-for an unknown reason. The change was not kept.
+**Fix.** When a vacating plan's transfers have been idle for 3 s, the leader tests the links of its copies. The planner moves the layers
+around a cut one, or holds back requests and moves them without cache. An empty copy of a leaving node's layer is cold. A detour also
+ends the exclusions that block a drain. If no plan without the worker avoids the cut links, `drain_blocked` says so.
 
-**Test.** The expected failure `test_drain_ends_although_the_owner_cannot_reach_the_only_spare` in
-`tests/simulation/test_cut_links.py`.
+**Failed attempt.** Testing the links every 10 s ended two real drains, but not the simulated one, because of the second cause.
+
+**Tests.** `tests/simulation/test_cut_links.py`, and `tests/simulation/test_liveness.py`, whose seed 22 showed the third cause.

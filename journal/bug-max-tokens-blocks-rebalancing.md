@@ -14,3 +14,7 @@ twice its output so far. Nothing changes while streams reach their `max_tokens`.
 **Cost.** Long answers that follow many short ones can outgrow the capacity that such a move left.
 
 **Tests.** `tests/scheduler/test_expected_growth.py`.
+
+**A hole in that fix.** An independent tester (a model) of the core added one client with `max_tokens` 8 to eight without a limit. Its requests
+ended most often and kept the share near 1, so no layer left in 130 s. The share is now kept for each power of two of `max_tokens`.
+The cost above turned out to be pauses of 20 to 42 s; see bug-growing-streams-lose-cache.md.

@@ -19,3 +19,7 @@ their clients up to 0.85 s later.
 An independent tester (a model) then measured both sides on real processes. Nine freezes of 0.98 s refused nothing. After a
 lasting freeze or partition, admission ended within 0.92 s, but the first 503 arrived at 1.65 to 1.78 s, not within the
 guaranteed second. That stays open, as `test_first_refusal_arrives_within_a_second_of_a_lasting_freeze`.
+
+**The two promises conflict.** Until 1 s has passed, a coordinator observes the same in a freeze of 1 s as in a lasting one. So any 503 that it
+sends within that second, it also sends in the short freeze. The brief demands the refusal but no time for it, and a
+request that waits 0.85 s for its answer is never admitted wrongly, so the delay stays.

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from layerpool.scheduler.growth import LOOKAHEAD_S
 from tests.planner.pools import WEIGHT_BYTES, Pool
 from tests.scheduler.pipeline import Pipeline, start_streams
 
@@ -80,3 +81,13 @@ def test_drain_does_not_wait_for_max_tokens_that_no_plan_has_room_for():
     start_streams(pipeline, 14, max_tokens=1500)
     pipeline.run_step()
     assert pipeline.scheduler.growth_token_count == 8192
+
+
+def test_imminent_growth_is_that_of_the_next_seconds():
+    pipeline = Pipeline()
+    start_streams(pipeline, 16, max_tokens=4000)
+    for _ in range(10):
+        pipeline.run_step()
+    token_count = LOOKAHEAD_S / pipeline.scheduler.budget.predicted_gap_s
+    expected_count = pytest.approx(16 * token_count, rel=0.1)
+    assert pipeline.scheduler.imminent_growth_token_count == expected_count

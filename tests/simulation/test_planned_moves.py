@@ -226,3 +226,24 @@ def test_drained_worker_gets_no_layers_as_a_last_resort(start_pool, fault):
     pool.wait_until(lambda: pool.get_status().is_ready, 30)
     client = pool.start_stream(100, 4)
     pool.wait_until(lambda: client.is_done, 30)
+
+
+def test_throttled_worker_without_layers_knows_that_it_is_throttled(start_pool):
+    pool = start_pool([8, 0.5])
+    spare = pool.workers[1]
+    pool.leaders[0].controller.placement.planner.is_degraded = lambda name: name == spare.name
+    pool.run_for(1)
+    assert spare.node.assignment.degraded_nodes == {spare.name}
+
+
+def test_resume_before_a_paused_window_cancels_the_timeout_of_the_pause(start_pool):
+    pool = start_pool([3.1] * 2)
+    worker = pool.workers[0]
+    worker.is_paused = True
+    for reason, timeout_s in (("schedule", 200), ("owner", 20), ("schedule", 198)):
+        limits = dataclasses.replace(worker.limits, pause_reason=reason, pause_timeout_s=timeout_s)
+        worker.limits = limits
+        worker.apply_limits()
+        pool.run_for(1)
+    pool.run_for(30)
+    assert pool.get_status().is_ready

@@ -34,7 +34,9 @@ class AssignmentSender:
         )
         owners = {stage.node for plan in plans for stage in get_all_stages(plan)}
         addresses = {name: m.address for name, m in connected.items() if name in owners}
-        degraded_nodes = frozenset(filter(term.placement.planner.is_degraded, addresses))
+        degraded_nodes = frozenset(
+            filter(term.placement.planner.is_degraded, (*addresses, member.name))
+        )
         link_rate = term.placement.get_link_rate(member)
         pacing = (degraded_nodes, is_stopped, link_rate)
         incarnations = frozenset(other.incarnation for other in connected.values())

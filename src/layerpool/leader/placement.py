@@ -92,7 +92,10 @@ class PlannerAdapter:
                     if is_unsettled
                 },
                 cache_token_count=scheduler.cache_token_count,
-                desired_cache_token_count=int(scheduler.desired_cache_token_count),
+                desired_cache_token_count=max(
+                    int(scheduler.desired_cache_token_count),
+                    scheduler.cache_token_count + scheduler.imminent_growth_token_count,
+                ),
                 running_count=scheduler.demand.running_count,
                 is_rebalancing_enabled=self.is_rebalancing_enabled,
                 prompt_stages=self._epochs.prompt_stages,
@@ -103,6 +106,7 @@ class PlannerAdapter:
                 generated_token_count=scheduler.generated_token_count,
                 growth_token_count=scheduler.growth_token_count,
                 expected_growth_token_count=scheduler.expected_growth_token_count,
+                imminent_growth_token_count=scheduler.imminent_growth_token_count,
                 max_waiting_token_count=scheduler.max_waiting_token_count,
                 missing_layers=self.missing_layers,
             ),

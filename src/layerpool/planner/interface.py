@@ -69,6 +69,7 @@ class PipelineView:
     replay_token_count: int = 0  # that paused streams must recompute
     growth_token_count: int = 0  # that the admitted streams may add to the cache
     expected_growth_token_count: int = 0  # less, if recent streams ended before `max_tokens`
+    imminent_growth_token_count: int = 0  # the part of that which every plan needs room for
     max_waiting_token_count: int = 0  # the cache that the longest waiting request needs
     missing_layers: frozenset[int] = frozenset()  # that no coordinator or origin can supply
 
@@ -89,6 +90,11 @@ class PipelineView:
     def required_token_count(self) -> int:
         """The entries per layer that must remain for the admitted streams when a node leaves."""
         return self.cache_token_count + self.growth_token_count
+
+    @property
+    def imminent_token_count(self) -> int:
+        """The entries per layer without which a running stream is about to lose its cache."""
+        return self.cache_token_count + self.imminent_growth_token_count
 
     @property
     def routes(self) -> Routes:

@@ -89,8 +89,9 @@ class PlanScorer:
             self.prices += parameters.lag_price_per_s * self.ready_s  # any transfer may be late
 
         self._sizes = snapshot.get_replica_bytes(np.ones(is_running.shape, np.bool_), is_decode)
-        prompt_count = min(snapshot.min_capacity, model.manifest.max_prompt_cache_tokens)
-        min_counts = np.where(is_decode, snapshot.min_capacity, np.full(rates.shape, prompt_count))
+        min_count = snapshot.required_capacity
+        prompt_count = min(min_count, model.manifest.max_prompt_cache_tokens)
+        min_counts = np.where(is_decode, min_count, np.full(rates.shape, prompt_count))
         self._min_sizes = snapshot.weight_bytes + min_counts * model.manifest.cache_bytes_per_token
         self._layer_bytes = self._sizes[0].mean()
         self._reservations = [

@@ -147,6 +147,17 @@ class Snapshot:
         return min(limit_token_count(manifest, self.view, names, count), self.running_capacity)
 
     @cached_property
+    def required_capacity(self) -> int:
+        """The entries per layer of a valid plan, which the running one may lack.
+
+        While requests wait for memory, they would fill any further capacity.
+        """
+        view = self.view
+        if view.needs_recovery or view.max_waiting_token_count:
+            return self.min_capacity
+        return max(self.min_capacity, min(view.imminent_token_count, self.token_count))
+
+    @cached_property
     def is_plan_undersized(self) -> bool:
         """Whether only another plan has room for the minimum context, or for a waiting request."""
         count = self.model.manifest.min_context_tokens

@@ -155,7 +155,7 @@ class Target:
         """A target that waits for memory takes it from second copies, or is abandoned."""
         if self.is_running:
             self.may_evict = False
-        elif self.mode is Mode.RECOVERING or self.is_move_overdue():
+        elif self.mode is Mode.RECOVERING or self.is_move_overdue() or self._prevents_preemption():
             self.may_evict = True
         elif self.now_s - self._progress_at_s > self._parameters.stall_timeout_s:
             self._progress_at_s = self.now_s
@@ -165,6 +165,12 @@ class Target:
                 self.routes, self.abandoned_at_s = self.snapshot.view.routes, self.now_s
         else:
             self.may_evict = (self.may_evict and self.is_urgent()) or self.is_critical()
+
+    def _prevents_preemption(self) -> bool:
+        snapshot = self.snapshot
+        if not self.routes.decode or snapshot.running_capacity >= snapshot.required_capacity:
+            return False
+        return snapshot.count_capacity(self.plan) > snapshot.running_capacity
 
     def predict_gain(self) -> float:
         """Return the logarithm of the target's throughput over that of the running plan."""

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from layerpool.models.interface import BLOCK_TOKEN_COUNT
 from layerpool.scheduler.prefixes import PrefixCache
@@ -13,6 +13,8 @@ OVERCOMMITTED_GROWTH_TOKENS = 8192
 """Of all sequences together, if no plan has room for all of them to reach `max_tokens`."""
 OUTPUT_RATIO_WEIGHT = 0.25
 """Of each ended sequence in the moving average of output tokens over `max_tokens`."""
+LOOKAHEAD_S = 20.0
+"""The time that the planner gets to make room for growth, by dropping copies and moving layers."""
 
 
 class GrowthPredictor:
@@ -46,42 +48,50 @@ class GrowthPredictor:
         min_count = min(total_count, OVERCOMMITTED_GROWTH_TOKENS)
         if total_count == min_count:
             return total_count
-        peak_count = self._count_peak_growth(protected)
+        peak_count = self._count_peak_growth(protected, self._count_max_growth)
         used_count = self._prefixes.pinned_token_count + sum(s.cache_token_count for s in protected)
         if used_count + peak_count > max_capacity:
             return min_count
         return max(min_count, peak_count + limited_count)
 
     def count_expected_growth(self) -> int:
-        """Return the growth if sequences use the same share of `max_tokens` as similar ones did.
+        return sum(map(self._predict_growth, self._admitted.values()))
 
-        Each output is expected to double at least, which covers one that is far longer than those.
+    def count_imminent_growth(self, token_gap_s: float) -> int:
+        """Return the peak of the expected growth within `LOOKAHEAD_S`."""
+        max_count = int(LOOKAHEAD_S / token_gap_s) if token_gap_s else 0
+        sequences = [s for s in self._admitted.values() if s.request]
+        return self._count_peak_growth(sequences, lambda s: min(self._predict_growth(s), max_count))
+
+    def _predict_growth(self, sequence: Sequence) -> int:
+        """Assume that `sequence` uses the same share of `max_tokens` as similar ones did.
+
+        Its output is expected to double at least, which covers one that is far longer than those.
         """
-        count = 0
-        for sequence in self._admitted.values():
-            if sequence.request is None:
-                count += self._count_max_growth(sequence)
-            elif not sequence.is_detached:
-                remaining_count = sequence.remaining_token_count
-                min_count = min(len(sequence.output_token_ids), remaining_count)
-                ratio = self._output_ratios[sequence.request.max_tokens.bit_length()]
-                count += max(int(ratio * remaining_count), min_count)
-                count += BLOCK_TOKEN_COUNT
-        return count
+        if sequence.request is None:
+            return self._count_max_growth(sequence)
+        if sequence.is_detached:
+            return 0
+        remaining_count = sequence.remaining_token_count
+        min_count = min(len(sequence.output_token_ids), remaining_count)
+        ratio = self._output_ratios[sequence.request.max_tokens.bit_length()]
+        return max(int(ratio * remaining_count), min_count) + BLOCK_TOKEN_COUNT
 
     def _count_max_growth(self, sequence: Sequence) -> int:
         if sequence.request is None:  # an adopted sequence has no `max_tokens` yet
             return self._max_context_tokens - sequence.length
         return sequence.remaining_token_count + BLOCK_TOKEN_COUNT
 
-    def _count_peak_growth(self, sequences: Collection[Sequence]) -> int:
+    def _count_peak_growth(
+        self, sequences: Collection[Sequence], count_growth: Callable[[Sequence], int]
+    ) -> int:
         """Interactive streams get one token in each cycle, and free their entries when they end.
 
         Any other sequence may be slower, so it counts with its final length throughout.
         """
         constant_count, streams = 0, []
         for sequence in sequences:
-            growth_count = self._count_max_growth(sequence)
+            growth_count = count_growth(sequence)
             is_delayed = sequence.is_batch or sequence.is_detached or not sequence.is_decoding
             if is_delayed or sequence.sampling_index not in (None, -1):  # it waits for a sampler
                 constant_count += growth_count

@@ -73,6 +73,7 @@ class Scheduler:
         self.first_limited_sequence_id: float = math.inf  # the first one admitted under that limit
         self.growth_token_count = 0  # that a move leaves room for, beyond `cache_token_count`
         self.expected_growth_token_count = 0  # the part of that for moves that vacate no node
+        self.imminent_growth_token_count = 0  # the part of that which every plan needs room for
         self.max_waiting_token_count = 0
         self.demand = Demand()  # of both routes
         self.budget = Budget()
@@ -479,6 +480,8 @@ class Scheduler:
         expected_count = min(protected_count, self._growth.count_expected_growth())
         self.growth_token_count = max(min_growth_count, protected_count)
         self.expected_growth_token_count = max(min_growth_count, expected_count)
+        imminent_count = self._growth.count_imminent_growth(self.budget.predicted_gap_s)
+        self.imminent_growth_token_count = min(imminent_count, expected_count)
         if self.timing and (
             displaced := admission.find_displaced_sequences(now_s, capacity, self.max_capacity)
         ):

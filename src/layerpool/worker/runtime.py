@@ -116,9 +116,10 @@ class WorkerRuntime:
         self._disk.limit_bytes = limits.disk_bytes
         self.loader.is_paused = limits.is_paused
         self.executor.cpu_fraction = limits.cpu_fraction
-        if not limits.is_paused:
+        is_resumed = limits.pause_reason == "schedule" != self._limits.pause_reason
+        if is_resumed or not limits.is_paused:
             self._stop_s = self._stop_imminent_s = math.inf
-        else:
+        if limits.is_paused:
             self._stop_s = min(self._stop_s, get_time_s() + limits.pause_timeout_s)
             imminent_s = get_time_s() + limits.pause_timeout_s / 2
             self._stop_imminent_s = min(self._stop_imminent_s, imminent_s)

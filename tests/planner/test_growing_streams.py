@@ -1,0 +1,40 @@
+"""The planner makes room for the cache of running streams before they need it."""
+
+from dataclasses import replace
+
+from layerpool.planner.memory import count_pipeline_capacity
+from tests.planner.pools import WEIGHT_BYTES, Pool
+
+ENTRY_BYTES = 4096
+
+
+def announce_growth(pool, token_count):
+    create_view = pool._create_view
+    pool._get_required_token_count = lambda: pool.token_count
+    pool._create_view = lambda: replace(
+        create_view(),
+        imminent_growth_token_count=token_count,
+        desired_cache_token_count=pool.token_count + token_count,
+    )
+
+
+def count_capacity(pool):
+    nodes = ((pool.nodes[name].memory_bytes, held) for name, held in pool.decision.holdings.items())
+    return count_pipeline_capacity(pool.manifest, nodes)
+
+
+def test_second_copies_leave_room_for_imminent_growth():
+    """A node holds 20,000 entries of its four layers and of four second copies."""
+    pool = Pool([(1, (4 * WEIGHT_BYTES + 8 * 20_000 * ENTRY_BYTES) / 1e9)] * 2, 8, 16).run(5)
+    assert count_capacity(pool.run(20, 100)) == 20_000
+    announce_growth(pool, 3000)
+    assert count_capacity(pool.run(1)) >= pool.token_count + 3000
+
+
+def test_layer_returns_to_a_throttled_node_before_a_stream_is_preempted():
+    """A node has room for 20,000 entries per layer if it owns a fifth layer."""
+    pool = Pool([(1, 5 * (WEIGHT_BYTES + 20_000 * ENTRY_BYTES) / 1e9)] * 2, 8, 16, "off").run(5)
+    pool.throttle_node("node-00", 0.3)
+    assert len(pool.run(60, 100).routes.get_layers()["node-00"]) == 3
+    announce_growth(pool, 2500)
+    assert count_capacity(pool.run(10, 100)) >= pool.token_count + 2500
