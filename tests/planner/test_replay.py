@@ -68,7 +68,6 @@ def test_plans_suit_the_replay_until_it_has_ended(pool):
     assert pool.run(100).predict_rate() > 1.3 * rate
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-slow-replay.md")
 def test_the_planned_load_follows_the_streams_that_have_resumed(pool):
     remove_holders(pool, 10)
     pool.replay_token_count, pool.paused_count = 100_000, pool.stream_count

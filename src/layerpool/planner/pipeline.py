@@ -37,7 +37,6 @@ EVALUATION_INTERVAL_S = 0.5
 MOVING_SEARCH_INTERVAL_S = 4.0
 MAX_SEARCH_INTERVAL_S = 30.0  # reached long after the last change
 MAX_PROBE_BIAS = 2.0  # of a throttled node's probed speed over its speed under traffic
-REPLAY_PROMPT_RATIO = 5.0  # replayed tokens in one cycle, for each running or paused stream
 REPLAY_SKIP_FACTOR = 12.0  # by which the layers past the last lost one have fewer prompt tokens
 MIN_REPLAY_RATIO = 0.05  # of the cache; the usual plans return while the rest is replayed
 MAX_IDLE_COPY_S = 3.0  # after which the links of a vacating plan's copies are tested
@@ -242,7 +241,7 @@ class PipelinePlanner:
         load = self._load.get_load(len(nodes))
         layer_factors = np.array([estimator.layer_factors] * 2)
         if replay_end_layer := lost_end_layer or self._replay_end_layer:
-            load = load._replace(prompt_ratio=REPLAY_PROMPT_RATIO)
+            load = self._load.get_replay_load(len(nodes))
             layer_factors[1, replay_end_layer:] /= REPLAY_SKIP_FACTOR
         return CostModel(
             parameters=self._parameters,

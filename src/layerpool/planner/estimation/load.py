@@ -17,6 +17,7 @@ MIN_GENERATED_TOKENS = 500
 """By each stream, before the contexts are assumed to have stopped growing."""
 RISE_RATIO = 1.1  # of the streams over their last peak; no tokens count for a while after it
 CHANGE_RATIO = 1.25  # a smaller change of the stream count or the tokens per cycle is no event
+REPLAY_PROMPT_RATIO = 5.0  # replayed tokens in one cycle for each stream, until some resume
 
 
 class Load(NamedTuple):
@@ -38,6 +39,7 @@ class LoadEstimator:
         self._generated_count = 0
         self._context_tokens = float(ATTENDED_TOKEN_COUNT)
         self._reported_load: Load | None = None
+        self._min_running_count = self._resumed_count = 0  # since the current replay began
 
     @property
     def is_measured(self) -> bool:
@@ -46,6 +48,10 @@ class LoadEstimator:
     def record_view(self, now_s: float, view: PipelineView) -> None:
         previous_s, previous = self._previous or (now_s, view)
         self._previous = (now_s, view)
+        if view.needs_recovery or not view.replay_token_count:
+            self._min_running_count = view.running_count
+        self._min_running_count = min(self._min_running_count, view.running_count)
+        self._resumed_count = view.running_count - self._min_running_count
         if view.needs_recovery or view.replay_token_count > view.cache_token_count / 10:
             return
         if view.running_count + view.waiting_count > RISE_RATIO * self._peak_count:
@@ -84,6 +90,14 @@ class LoadEstimator:
         prompt_sum = max(self._prompt_sum, 0) + prior_count * parameters.nominal_prompt_ratio
         prompt_ratio = prompt_sum / (self._generated_sum + prior_count)
         return Load(stream_count, prompt_ratio, self._context_tokens)
+
+    def get_replay_load(self, node_count: int) -> Load:
+        """Resumed streams decode in every cycle, and leave less of it to the replay."""
+        load = self.get_load(node_count)
+        paused_count = max(load.stream_count - self._min_running_count, 1)
+        resumed_ratio = min(self._resumed_count / paused_count, 1.0)
+        change = (load.prompt_ratio - REPLAY_PROMPT_RATIO) * resumed_ratio
+        return load._replace(prompt_ratio=REPLAY_PROMPT_RATIO + change)
 
     def predict_cache_token_count(self, node_count: int) -> int:
         """Return the entries per layer that young streams will grow to, or 0 once they have."""
