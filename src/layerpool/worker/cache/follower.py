@@ -43,6 +43,7 @@ from layerpool.worker.cache.publisher import (
     LATE_COPY_DELAY_S,
     wait_for_verdict,
 )
+from layerpool.worker.cache.push_limit import PushLimiter
 from layerpool.worker.cache.updates import decode_lengths
 from layerpool.worker.node import WorkerNode
 
@@ -123,6 +124,7 @@ class CacheFollower:
         self._prompt_layers: set[int] = set()  # in the prompt cache
         self._former_owners: dict[tuple[str, int], Route] = {}
         self._suspended_until_s: dict[int, float] = {}  # by layer
+        self._push_limiter = PushLimiter()
         self._blocked_poll_task: asyncio.Task[None] | None = None
 
     def get_catch_up_serial(self, assignment_serial: int) -> int:
@@ -249,6 +251,8 @@ class CacheFollower:
         return not is_needed and len(set(writers) - degraded_nodes) > 1
 
     def _is_suspended(self, layer: int) -> bool:
+        if layer in self._push_limiter.suspended_at_s and layer not in self._node.owned_layers:
+            return True
         until_s = self._suspended_until_s.get(layer, -math.inf)
         return get_time_s() < until_s and self._is_third_copy(layer)
 
@@ -259,6 +263,20 @@ class CacheFollower:
             self._live_layers.remove(layer)
             self._suspended_until_s[layer] = get_time_s() + SUSPENSION_DURATION_S
             source.needs_request.set()
+
+    def _limit_pushes(self) -> None:
+        """Third copies are suspended first, and then the standbys without weights in memory."""
+        node, limiter = self._node, self._push_limiter
+        standbys = sorted(
+            (node.holdings[layer] for layer in self._writers if layer not in node.owned_layers),
+            key=lambda holding: (self._is_third_copy(holding.layer), not holding.has_weights),
+        )
+        previous_layers, rate = set(limiter.suspended_at_s), self._endpoint.link.bytes_per_s
+        limiter.update_suspensions(get_time_s(), rate, standbys, self._live_layers)
+        self._live_layers.difference_update(limiter.suspended_at_s)
+        for layer in sorted(previous_layers.symmetric_difference(limiter.suspended_at_s)):
+            for name in self._writers.get(layer, ()):
+                self._sources[name].needs_request.set()
 
     def _subscribe_layer(self, layer: int) -> None:
         is_pending = layer not in self._live_layers and layer not in self._prompt_layers
@@ -321,6 +339,7 @@ class CacheFollower:
             message, payload = await connection.receive()
             if isinstance(message, CacheUpdate):
                 self._endpoint.link.ingress.record_bytes(TrafficClass.LIVE, len(payload))
+                self._push_limiter.record_push(source.name, len(payload))
                 if not await self._apply_update(message, payload):
                     source.interrupted_layers.update(source.layers)
                     source.needs_request.set()
@@ -328,6 +347,8 @@ class CacheFollower:
                 self._update_backlogs(source, message)
             else:
                 raise ProtocolError(f"unexpected {type(message).__name__} from {source.name!r}")
+            if self._push_limiter.is_due(get_time_s()):
+                self._limit_pushes()
 
     async def _apply_update(self, update: CacheUpdate, payload: Buffer) -> bool:
         verdict = await wait_for_verdict(partial(self._node.handle_cache_update, update, payload))

@@ -1,0 +1,60 @@
+"""Keeps the pushes for a worker's standbys from filling its incoming link. No I/O.
+
+The flows on a full link get equal shares, so activations would get too little beside many sources.
+"""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Collection, Sequence
+
+from layerpool.protocol.plans import Holding
+
+WINDOW_S = 1.0
+MAX_PUSH_SHARE = 0.7  # of the link; above it, standbys are suspended
+RESUMPTION_PUSH_SHARE = 0.55  # up to which suspended standbys resume
+MIN_SOURCE_COUNT = 3  # fewer leave the activations a third of a full link
+MAX_FULL_SUSPENSION_S = 30.0  # of a holding with weights, which a move may wait for
+
+
+class PushLimiter:
+    def __init__(self) -> None:
+        self.suspended_at_s: dict[int, float] = {}  # by layer, in the order of suspension
+        self._window_start_s = -math.inf
+        self._received_bytes = 0
+        self._source_names: set[str] = set()
+
+    def record_push(self, source_name: str, size_bytes: int) -> None:
+        self._received_bytes += size_bytes
+        self._source_names.add(source_name)
+
+    def is_due(self, now_s: float) -> bool:
+        return now_s - self._window_start_s >= WINDOW_S
+
+    def update_suspensions(
+        self,
+        now_s: float,
+        link_bytes_per_s: float,
+        standbys: Sequence[Holding],
+        live_layers: Collection[int],
+    ) -> None:
+        """End the window. The last of `standbys` that is in `live_layers` is suspended first."""
+        rate = self._received_bytes / (now_s - self._window_start_s)
+        share = rate / (link_bytes_per_s or math.inf)
+        source_count = len(self._source_names)
+        self._window_start_s, self._received_bytes, self._source_names = now_s, 0, set()
+        timeouts_s = {
+            h.layer: MAX_FULL_SUSPENSION_S if h.has_weights else math.inf for h in standbys
+        }
+        suspended = self.suspended_at_s = {
+            layer: time_s
+            for layer, time_s in self.suspended_at_s.items()
+            if now_s - time_s < timeouts_s.get(layer, 0.0)
+        }
+        layers = [holding.layer for holding in standbys if holding.layer in live_layers]
+        fitting_count = len(layers) * RESUMPTION_PUSH_SHARE / share if share else math.inf
+        if share > MAX_PUSH_SHARE and source_count >= MIN_SOURCE_COUNT:
+            suspended |= dict.fromkeys(reversed(layers[math.ceil(fitting_count) :]), now_s)
+        elif share < RESUMPTION_PUSH_SHARE:
+            for _ in range(math.ceil(min(max(fitting_count - len(layers), 1), len(suspended)))):
+                suspended.popitem()
