@@ -1,6 +1,5 @@
-"""A render in a small pool whose memory forces second copies onto the throttled node."""
+"""A render in a small pool whose memory forces the throttled node to keep a layer."""
 
-import pytest
 from msgspec.structs import replace
 
 from layerpool.simulation.sweep import cases
@@ -9,15 +8,6 @@ from layerpool.testbed.scenario import LengthDistribution, Node
 from tests.simulation.test_throughput import LOAD, MODEL, create_scenario, run_until
 
 
-class SlowRecoveryError(Exception):
-    pass
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=SlowRecoveryError,
-    reason="the cache entries of second copies use the throttled node's CPU quota",
-)
 def test_throughput_of_three_full_nodes_returns_after_a_slowdown():
     scenario = replace(
         create_scenario(),
@@ -41,5 +31,4 @@ def test_throughput_of_three_full_nodes_returns_after_a_slowdown():
     with run_until(scenario, cases.HEALTHY_DURATION_S) as run:
         case = cases.create_case(scenario, "render", ("c",))
         cases.run_case(run, Ceiling(scenario), case, True, result)
-    if result.is_missed:
-        raise SlowRecoveryError(result)
+    assert not result.is_missed, result

@@ -10,7 +10,7 @@ import numpy as np
 from layerpool.planner.cost_model import BoolArray, FloatArray, IntArray
 from layerpool.planner.interface import Holdings
 from layerpool.planner.memory import count_cache_capacity, get_holding_bytes
-from layerpool.planner.replicas import Standbys, create_standby_masks
+from layerpool.planner.replicas import Standbys, create_standby_masks, find_standby_nodes
 from layerpool.planner.snapshot import Snapshot
 from layerpool.protocol.plans import Holding
 
@@ -77,15 +77,15 @@ def claim_replicas(
         yield Claim(snapshot.is_loaded, empty_mask)
         return
     masks = create_standby_masks(snapshot, standbys)
-    second = masks[0]
+    second, is_standby_node = masks[0], find_standby_nodes(snapshot)[:, None]
     if snapshot.standby_mode != "warm":
         yield target
         yield Claim(second, empty_mask)
     else:
         preference = 0.5 * target.has_cache + 0.25 * second + 0.1 * sum(masks, empty_mask)
         existing = snapshot.select_second_copies(preference) & may_keep_copies[:, None]
-        if not is_moving:  # a leaving node's copy stays only if another one will replace it
-            existing &= snapshot.is_usable[:, None] | second.any(axis=0)
+        if not is_moving:  # any other node's copy stays only if another one will replace it
+            existing &= is_standby_node | second.any(axis=0)
         yield replace(target, has_weights=is_evicting, has_cache=is_evicting & target.has_cache)
         yield Claim(empty_mask, existing, is_urgent=True)
         # When the cache reserve grows, a copy stays until its replacement is warm.
@@ -93,7 +93,7 @@ def claim_replicas(
         yield Claim(empty_mask, existing & is_replaced, is_urgent=True, may_use_headroom=True)
         yield target
         is_other_domain = snapshot.is_other_domain
-        is_protected = (existing & is_other_domain & snapshot.is_usable[:, None]).any(axis=0)
+        is_protected = (existing & is_other_domain & is_standby_node).any(axis=0)
         yield Claim(empty_mask, target.has_cache & is_other_domain & ~is_protected, is_urgent=True)
         is_protected |= (target.has_cache & is_other_domain).any(axis=0)
         yield Claim(empty_mask, second & ~is_protected, is_urgent=is_repair_urgent)
@@ -103,11 +103,11 @@ def claim_replicas(
             ranks = _rank_standby_weights(snapshot, mask & ~target.has_weights, target.has_cache)
             yield Claim(mask & is_due, empty_mask, ranks=ranks)
         if is_moving:
-            yield Claim(empty_mask, snapshot.is_cached & snapshot.is_usable[:, None])
+            yield Claim(empty_mask, snapshot.is_cached & is_standby_node)
     if snapshot.standby_mode != "off":
         if not (snapshot.view.running_count or snapshot.view.needs_recovery):
             yield _claim_distant_weights(snapshot, np.any([target.has_cache, *masks], axis=0))
-        is_near = target.has_weights & snapshot.is_usable[:, None]
+        is_near = target.has_weights & is_standby_node
         for _ in range(snapshot.model.parameters.spare_weight_distance):
             is_near = is_near | np.pad(is_near[:, 1:], ((0, 0), (0, 1)))
             is_near = is_near | np.pad(is_near[:, :-1], ((0, 0), (1, 0)))
@@ -117,7 +117,7 @@ def claim_replicas(
         yield Claim(snapshot.is_loaded & snapshot.is_usable[:, None], empty_mask)
     if snapshot.view.running_count:  # a later target is likely to need what an earlier one began
         is_started = snapshot.create_mask(node.received_weight_bytes for node in snapshot.nodes)
-        yield Claim(is_started & snapshot.is_usable[:, None], empty_mask)
+        yield Claim(is_started & is_standby_node, empty_mask)
 
 
 def _rank_standby_weights(snapshot: Snapshot, mask: BoolArray, is_decode: BoolArray) -> FloatArray:

@@ -3,20 +3,40 @@
 from __future__ import annotations
 
 from collections.abc import Generator
+from itertools import compress
 
 import numpy as np
 
 from layerpool.planner.cost_model import BoolArray, FloatArray
 from layerpool.planner.interface import Routes
+from layerpool.planner.memory import can_serve
 from layerpool.planner.snapshot import Snapshot
 
 UNSUITABLE_COST = 10.0  # of a standby in its owner's failure domain, or without room to take over
 NEW_COPY_COST = 2.0  # above that of any suitable copy that exists
 QUEUE_COST_RATIO = 0.15  # of the cost of a copy, for the same time in a queue of other copies
+THROTTLED_OWNER_LINK_SHARE = 0.15  # up to which a throttled owner gets new second copies
 LAYERS_PER_STEP = 16
 
 Standbys = list[dict[int, str]]
 """The nodes of the second copies by layer, then those of the third copies."""
+
+
+def find_standby_nodes(snapshot: Snapshot) -> BoolArray:
+    """Return the usable nodes, without a throttled bottleneck whose memory the model needs.
+
+    A standby's traffic uses that node's CPU quota, and no plan can move its layers to compensate.
+    """
+    model, is_allowed = snapshot.model, snapshot.is_usable.copy()
+    if snapshot.prediction and snapshot.has_throttled_owner:
+        node = snapshot.prediction.busy_s.sum(axis=0).argmax()
+        is_allowed[node] = False
+        names = compress(model.nodes, is_allowed)
+        if model.is_degraded[node] and not can_serve(
+            model.manifest, snapshot.view, names, snapshot.token_count
+        ):
+            return is_allowed
+    return snapshot.is_usable
 
 
 def create_standby_masks(snapshot: Snapshot, standbys: Standbys) -> list[BoolArray]:
@@ -24,7 +44,7 @@ def create_standby_masks(snapshot: Snapshot, standbys: Standbys) -> list[BoolArr
     indexes = {name: index for index, name in enumerate(snapshot.model.nodes)}
     layers = range(snapshot.plan.shape[1])
     nodes = [[indexes.get(names.get(i, ""), -1) for i in layers] for names in standbys or [{}]]
-    return list(snapshot.get_owner_masks(np.array(nodes)) & snapshot.is_usable[:, None])
+    return list(snapshot.get_owner_masks(np.array(nodes)) & find_standby_nodes(snapshot)[:, None])
 
 
 def place_replicas(
@@ -56,6 +76,7 @@ class _Placer:
         is_decode, is_prompt = snapshot.get_owner_masks(plan)
         was_decode, was_prompt = snapshot.get_owner_masks(snapshot.plan)
         self._is_prompt, self._is_copy = is_prompt, is_decode.copy()
+        self._is_standby_node = find_standby_nodes(snapshot)
 
         # Running layers keep their memory until the cutover. Prompt layers can leave before it,
         # which makes room for existing copies, but not for new ones.
@@ -102,6 +123,11 @@ class _Placer:
         self._layer_shares = layer_share * model.node_factors
         self._link_shares = prediction.link_s / prediction.cycle_s
         self._entry_shares = model.entry_s / prediction.cycle_s
+        self._max_link_shares = np.where(
+            model.is_degraded & self._has_weights.any(axis=1),
+            THROTTLED_OWNER_LINK_SHARE,
+            model.parameters.link_share,
+        )
         self._group_sizes = np.zeros((len(model.nodes),) * 2)  # by `[owner, standby]`
         self._read_s = np.zeros_like(self._group_sizes)
         self._read_counts = np.zeros_like(self._group_sizes)
@@ -121,7 +147,7 @@ class _Placer:
         free_bytes = self._free_bytes - self._copy_bytes[:, layer]
         is_existing, is_new = self._is_existing[:, layer], self._is_new[:, layer]
         free_bytes -= np.where(is_existing, 0.0, self._reserved_sums + self._leaving_bytes)
-        is_allowed = (free_bytes >= 0) & snapshot.is_usable & ~self._is_copy[:, layer]
+        is_allowed = (free_bytes >= 0) & self._is_standby_node & ~self._is_copy[:, layer]
 
         # A prompt owner has the entries of the prompts already.
         prompt_ratios = model.load.prompt_ratio * ~self._is_prompt[:, layer]
@@ -134,6 +160,10 @@ class _Placer:
             is_kept = model.is_degraded & is_existing  # so that it can take its layers back
             is_allowed &= (shares <= model.parameters.replication_link_share) | is_kept
             is_allowed &= ~is_new | (not snapshot.view.running_count)  # it would slow the streams
+        elif snapshot.view.running_count:  # the existing copies of later layers use the link too
+            reserved_counts = np.count_nonzero(self._reserved_bytes, axis=1)
+            shares = reserved_counts * self._entry_shares * (1 + model.load.prompt_ratio)
+            is_allowed &= ~is_new | (incoming_shares + shares <= self._max_link_shares)
         if not is_allowed.any():
             return None
         costs = self._compute_failover_costs(layer) + self._copy_costs[:, layer]

@@ -123,4 +123,10 @@ def _draw_neighbours(
     plans[rows[is_exchange], edge_routes[is_exchange], edge_layers[is_exchange]] = exchange_owners[
         is_exchange
     ]
+
+    # A full node has room for another layer only if one leaves it on both routes at once.
+    if route_count == 2 and scorer.snapshot.has_throttled_owner:
+        is_changed = plans[::2] != plan
+        is_mirrored = (is_changed < is_changed[:, ::-1]) & (plan[0] == plan[1])
+        plans[::2] = np.where(is_mirrored, plans[::2, ::-1], plans[::2])
     return plans

@@ -1,0 +1,39 @@
+"""Second copies on nodes whose CPU quota or link has no room for their pushes."""
+
+from layerpool.planner.estimation.layer_costs import scale_cost
+from layerpool.protocol.plans import get_owners
+from tests.planner.pools import COST, Pool
+
+
+def get_standby_layers(pool, name):
+    owners = get_owners(pool.routes.decode)
+    return {layer for layer in pool.nodes[name].cached if owners[layer] != name}
+
+
+def test_a_throttled_bottleneck_that_the_model_needs_has_no_standbys_until_it_recovers():
+    pool = Pool([(1, 14), (1, 14), (1, 14)], 18, 16).run(30)
+    assert get_standby_layers(pool, "node-00")
+    pool.throttle_node("node-00", 0.3)
+    assert not get_standby_layers(pool.run(100), "node-00")
+    pool.throttle_node("node-00", 1)
+    pool.run(150)
+    assert all(sum(i in node.cached for node in pool.nodes.values()) > 1 for i in range(18))
+
+
+def test_a_throttled_node_keeps_its_standbys_if_the_others_can_hold_the_model():
+    pool = Pool([(1, 24), (1, 24), (1, 24)], 18, 16).run(30)
+    pool.throttle_node("node-00", 0.3)
+    assert get_standby_layers(pool.run(100), "node-00")
+
+
+def test_a_joiner_gets_no_more_second_copies_than_its_link_can_follow():
+    pool = Pool([(1, 10)] * 12, 48, 100)
+    pool.cost = scale_cost(COST, 0.5)
+    for name in pool.nodes:
+        pool.set_speed(name, 1)
+    pool.run(30).add_node("joiner", 0.05, 200)
+    pool.run(100, transfer_factor=100)
+    tokens_per_s = pool.predict_rate() * (1 + pool.prompt_ratio)
+    layer_bytes_per_s = tokens_per_s * pool.manifest.cache_bytes_per_token
+    layer_count = len(get_standby_layers(pool, "joiner"))
+    assert 0.4 < layer_count * layer_bytes_per_s / pool.nodes["joiner"].link_bytes_per_s < 0.75
