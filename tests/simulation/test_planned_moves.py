@@ -247,3 +247,18 @@ def test_resume_before_a_paused_window_cancels_the_timeout_of_the_pause(start_po
         pool.run_for(1)
     pool.run_for(30)
     assert pool.get_status().is_ready
+
+
+def test_stopped_worker_is_drained_only_after_it_has_sent_its_cache(start_pool):
+    pool = start_pool([8, 8], standby_mode="off")
+    start_two_streams(pool, 70)
+    owner, other = sorted(pool.workers, key=lambda worker: -len(worker.node.owned_layers))
+    owner.limits = dataclasses.replace(owner.limits, pause_timeout_s=0)
+    owner.is_paused = True
+    owner.apply_limits()
+    pairs = [(owner.name, other.name), (other.name, owner.name)]
+    pool.network.block_pairs(pairs)
+    pool.run_for(1)
+    assert pool.get_node(owner.name).state == "draining"
+    pool.network.unblock_pairs(pairs)
+    pool.wait_until(lambda: pool.get_node(owner.name).state == "drained", 70)

@@ -355,9 +355,10 @@ class MemberTable:
             explanation = self._explain_cut_link(member)
         if member.liveness is Liveness.SUSPECT:
             explanation = f"{member.name} sends no heartbeats, but its host acknowledges packets"
+        is_cache_source = bool(member.report.owned_layers and member.holdings)  # after its stop
         return MemberHealth(
             has_timed_out=member.has_timed_out,
-            is_drained=self.is_drained(member),
+            is_drained=self.is_drained(member) and not is_cache_source,
             is_excluded=is_excluded,
             is_isolated=record.exclusion is Exclusion.ISOLATED,
             explanation=explanation,
