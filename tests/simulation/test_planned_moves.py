@@ -250,8 +250,9 @@ def test_resume_before_a_paused_window_cancels_the_timeout_of_the_pause(start_po
 
 
 def test_stopped_worker_is_drained_only_after_it_has_sent_its_cache(start_pool):
-    pool = start_pool([8, 8], standby_mode="off")
-    start_two_streams(pool, 70)
+    pool = start_pool([20, 20], standby_mode="off")
+    clients = [pool.start_stream(70, 50) for _ in range(6)]
+    pool.wait_until(lambda: all(client.token_count for client in clients), 40)
     owner, other = sorted(pool.workers, key=lambda worker: -len(worker.node.owned_layers))
     owner.limits = dataclasses.replace(owner.limits, pause_timeout_s=0)
     owner.is_paused = True
