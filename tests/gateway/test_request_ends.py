@@ -7,6 +7,7 @@ import json
 import socket
 import time
 
+import aiohttp
 import pytest
 
 from layerpool.errors import PoolUnavailableError
@@ -170,6 +171,25 @@ async def test_only_a_refusal_has_the_status_that_the_proxy_retries(gateway, ses
     assert body["error"]["code"] == "generation_failed"
     gateway.backend.refusal = PoolUnavailableError("no worker")
     await read_json(post_body(session, gateway, prompt="a"), 503)
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+async def test_whitespace_covers_the_rest_of_the_previous_response(gateway, session, is_refused):
+    gateway.backend.token_limit = 1
+    async with post_body(session, gateway, input="a", max_output_tokens=9, stream=True) as stream:
+        fields = {"previous_response_id": stream.headers["X-Request-Id"], "max_output_tokens": 2}
+    await wait_until(lambda: gateway.backend.streams[0].is_closed)
+    session.headers["X-Stainless-Timeout"] = "0.2"
+    async with asyncio.timeout(15), post_body(session, gateway, input="b", **fields) as response:
+        assert await response.content.readexactly(2) == b"  "
+        gateway.backend.token_limit = 9
+        if is_refused:
+            gateway.backend.refusal = PoolUnavailableError("no worker")
+            assert b"pool_unavailable" in await response.content.readline()
+            with pytest.raises(aiohttp.ClientPayloadError):
+                await response.read()
+        else:
+            assert (await response.json())["usage"]["output_tokens"] == 2
 
 
 async def test_proxy_does_not_retry_a_failure_of_the_previous_response(gateway, session):

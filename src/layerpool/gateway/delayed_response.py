@@ -10,12 +10,13 @@ from __future__ import annotations
 import asyncio
 import contextlib
 from collections.abc import Callable, Coroutine
-from typing import Any
+from typing import Any, TypeVar
 
 from aiohttp import web
-from msgspec.json import encode as encode_json
+from aiohttp.typedefs import Handler
 
-from layerpool.gateway.http import PROXY_RETRY_HEADER, ApiError
+from layerpool.environment import get_time_s
+from layerpool.gateway.http import PROXY_RETRY_HEADER
 from layerpool.gateway.lazy_json import encode_pieces, split_json
 
 MAX_SILENCE_S = 240.0  # Node's fetch waits 300 s for the headers
@@ -26,9 +27,51 @@ MAX_WRITE_BYTES = 2**16  # each write has its own timeout
 
 WRITE_TIMEOUT_S = web.AppKey("write_timeout_s", float)
 
+T = TypeVar("T")
+
+_STARTED_RESPONSE = web.RequestKey("started_response", web.StreamResponse)
+_WHITESPACE_DUE_S = web.RequestKey("whitespace_due_s", float)
+_ID_HEADER = "X-Request-Id"
 _SDK_HEADER = "X-Stainless-Lang"
 _RETRY_COUNT_HEADER = "X-Stainless-Retry-Count"
 _TIMEOUT_HEADERS = ("X-Stainless-Read-Timeout", "X-Stainless-Timeout")
+
+
+@web.middleware
+async def end_started_response(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """Turn an error after the status 200 into a cut. Must precede `convert_errors`."""
+    try:
+        response = await handler(request)
+        if _STARTED_RESPONSE not in request or request[_STARTED_RESPONSE] is response:
+            return response
+        # A complete body would be taken for an answer; a cut one raises an exception.
+        # LiteLLM ignores the cut, so the body is not valid JSON either.
+        assert isinstance(response, web.Response) and isinstance(response.body, bytes)
+        await _write_data(request, response.body + b"\n{")
+        if request.transport is not None:
+            request.transport.close()
+    except ConnectionError:
+        if _STARTED_RESPONSE not in request:
+            raise
+    return request[_STARTED_RESPONSE]
+
+
+async def wait_with_whitespace(
+    request: web.Request, work: Coroutine[Any, Any, T], request_id: str | None = None
+) -> T:
+    """Return the result of `work`. The request must then end with `send_json_when_ready`."""
+    task = asyncio.create_task(work)
+    try:
+        if (silence_s := _get_max_silence_s(request)) is not None:
+            due_s = request.setdefault(_WHITESPACE_DUE_S, get_time_s() + silence_s)
+            while not (await asyncio.wait([task], timeout=max(due_s - get_time_s(), 0)))[0]:
+                await _start_response(request, request_id)
+                await _write_data(request, b" ")
+                due_s = get_time_s() + min(silence_s, MAX_WHITESPACE_INTERVAL_S)
+                request[_WHITESPACE_DUE_S] = due_s
+        return await task
+    finally:
+        task.cancel()
 
 
 async def send_json_when_ready(
@@ -37,47 +80,38 @@ async def send_json_when_ready(
     body: Coroutine[Any, Any, object],
     handle_unsent_id: Callable[[], None] | None = None,
 ) -> web.StreamResponse:
-    """Calls `handle_unsent_id` if an error or a disconnection precedes the `request_id` header."""
-    headers, is_id_sent = {"X-Request-Id": request_id}, False
-    silence_s = _get_max_silence_s(request)
-    task = asyncio.create_task(body)
+    """Calls `handle_unsent_id` if an error or a disconnection precedes the `request_id`."""
     try:
-        await asyncio.wait([task], timeout=silence_s)
-        pieces = split_json(task.result()) if task.done() else []
-        is_id_sent = True
-        content = pieces[0] if len(pieces) == 1 and isinstance(pieces[0], bytes) else None
-        if content is not None and len(content) <= MAX_WRITE_BYTES:
-            return web.Response(body=content, headers=headers, content_type="application/json")
-        response = web.StreamResponse(headers=headers | {"X-Accel-Buffering": "no"})
-        response.content_type = "application/json"
-        response.content_length = None if content is None else len(content)
-        with contextlib.suppress(ConnectionError):
-            await response.prepare(request)
-            while not task.done():
-                assert silence_s is not None
-                await _write_data(request, response, b" ")
-                await asyncio.wait([task], timeout=min(silence_s, MAX_WHITESPACE_INTERVAL_S))
-            try:
-                async for data in encode_pieces(pieces or split_json(task.result())):
-                    await _write_data(request, response, data)
-            except ApiError as error:
-                # A complete body would be taken for an answer; a cut one raises an exception.
-                # LiteLLM ignores the cut, so the body is not valid JSON either.
-                await _write_data(
-                    request, response, encode_json({"error": error.to_json()}) + b"\n{"
-                )
-                if request.transport is not None:
-                    request.transport.close()
-        return response
-    finally:
-        task.cancel()
-        if handle_unsent_id and not is_id_sent:
+        pieces = split_json(await wait_with_whitespace(request, body, request_id))
+    except BaseException:
+        started = request.get(_STARTED_RESPONSE)
+        if handle_unsent_id and (started is None or _ID_HEADER not in started.headers):
             handle_unsent_id()
+        raise
+    content = pieces[0] if len(pieces) == 1 and isinstance(pieces[0], bytes) else None
+    if content is not None and len(content) <= MAX_WRITE_BYTES and _STARTED_RESPONSE not in request:
+        headers = {_ID_HEADER: request_id}
+        return web.Response(body=content, headers=headers, content_type="application/json")
+    await _start_response(request, request_id, None if content is None else len(content))
+    async for data in encode_pieces(pieces):
+        await _write_data(request, data)
+    return request[_STARTED_RESPONSE]
 
 
-async def _write_data(request: web.Request, response: web.StreamResponse, data: bytes) -> None:
+async def _start_response(
+    request: web.Request, request_id: str | None, content_length: int | None = None
+) -> None:
+    """Send the status 200, unless it was sent."""
+    if _STARTED_RESPONSE not in request:
+        headers = {"X-Accel-Buffering": "no"} | ({_ID_HEADER: request_id} if request_id else {})
+        response = request[_STARTED_RESPONSE] = web.StreamResponse(headers=headers)
+        response.content_type, response.content_length = "application/json", content_length
+        await response.prepare(request)
+
+
+async def _write_data(request: web.Request, data: bytes) -> None:
     """Disconnect a client that has stopped reading, and raise `ConnectionError`."""
-    timeout_s = request.app[WRITE_TIMEOUT_S]
+    response, timeout_s = request[_STARTED_RESPONSE], request.app[WRITE_TIMEOUT_S]
     try:
         for start in range(0, len(data), MAX_WRITE_BYTES):
             async with asyncio.timeout(timeout_s):

@@ -20,7 +20,7 @@ from layerpool.gateway.backend import PoolBackend
 from layerpool.gateway.bodies import BODY_BUDGET, BodyBudget
 from layerpool.gateway.cors import add_cors_headers, answer_preflight
 from layerpool.gateway.dashboard import get_dashboard_routes
-from layerpool.gateway.delayed_response import WRITE_TIMEOUT_S
+from layerpool.gateway.delayed_response import WRITE_TIMEOUT_S, end_started_response
 from layerpool.gateway.event_stream import EventStreams
 from layerpool.gateway.http import check_expect_header, convert_errors, create_json_response
 from layerpool.gateway.https import (
@@ -101,6 +101,7 @@ async def serve_gateway(
     application = web.Application(
         middlewares=[
             connections.close_anonymous,
+            end_started_response,
             create_rejection_counter(metrics),
             convert_errors,
             *([] if https.allows_plain_http else [require_https]),

@@ -9,7 +9,7 @@ from functools import partial
 from aiohttp import web
 
 from layerpool.gateway.bodies import read_json_object, reserve_body
-from layerpool.gateway.delayed_response import send_json_when_ready
+from layerpool.gateway.delayed_response import send_json_when_ready, wait_with_whitespace
 from layerpool.gateway.event_stream import EventStreams
 from layerpool.gateway.http import ApiError, ParameterError
 from layerpool.gateway.keys.authentication import API_KEY
@@ -135,14 +135,16 @@ class ResponsesApi:
         echoed_fields = {k: fields[k] for k in _ECHOED_PARAMETERS if fields.get(k) is not None}
         history = []
         if body.previous_response_id is not None:
-            history = await self._load_history(request, body.previous_response_id)
+            history = await self._load_history(request, body.previous_response_id, body.stream)
         generation = await self._registry.admit_request(
             "response", body, request[API_KEY], history, _ECHOED_DEFAULTS | echoed_fields
         )
         request[IS_ADMITTED] = True
         return generation, body.stream
 
-    async def _load_history(self, request: web.Request, response_id: str) -> list[JsonObject]:
+    async def _load_history(
+        self, request: web.Request, response_id: str, is_streamed: bool
+    ) -> list[JsonObject]:
         """Return the conversation of a response, including its answer."""
         name, code = "previous_response_id", "previous_response_not_found"
         try:
@@ -161,7 +163,10 @@ class ResponsesApi:
                 await self._registry.background.decide_outcome(generation)
             elif not generation.is_complete:  # a refused request must not compute the rest
                 await self._registry.check_admission(request[API_KEY])
-            builder = await _read_output(generation, is_waiting=not record.is_background)
+            output = _read_output(generation, is_waiting=not record.is_background)
+            # The status of a stream confirms that its request is saved, so it cannot come early.
+            is_delayed = not (is_streamed or generation.is_complete or record.is_background)
+            builder = await (wait_with_whitespace(request, output) if is_delayed else output)
         messages = decode_exact_json(record.response_details.messages)
         return [
             *messages,
