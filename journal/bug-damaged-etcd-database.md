@@ -36,7 +36,7 @@ etcd's own hash was rejected: it needs a running member for each copy, and equal
 
 **Limits.** etcd assigns a record's revision and lease, so no checksum of ours covers them. Damage to
 these, or to a value of an earlier release that was not rewritten, is found only by the comparison,
-which needs three members and runs every 5 s to 10 minutes, depending on the store's size. etcd's
+which needs three members on one release of etcd, and runs every 5 s to 10 minutes, depending on the store's size. etcd's
 tables of leases and members are not compared.
 
 **Cost.** Each start reads the database once, and each rejoin twice. The code depends on bbolt's format.

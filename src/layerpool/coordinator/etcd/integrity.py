@@ -49,6 +49,9 @@ async def _is_damaged(admin: EtcdAdmin, url: str, enrolled_names: set[str]) -> b
     members = [member for member in await admin.list_members(url) if member.get("clientURLs")]
     if {member["name"] for member in members} != enrolled_names:
         return False
+    versions = {(await admin.get_status(member["clientURLs"][0]))["version"] for member in members}
+    if len(versions) > 1:  # releases may differ in the records that they hash
+        return False
     revision = await admin.read_revision(url)
     hashes = {member["ID"]: await admin.compute_hash(member, revision) for member in members}
     if own_id not in hashes or len({compacted for compacted, _ in hashes.values()}) > 1:
