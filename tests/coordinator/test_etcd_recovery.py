@@ -12,7 +12,7 @@ import pytest
 from layerpool.coordinator.access import CreateToken, RevokeNode
 from layerpool.coordinator.backup import restore_backup, write_backup
 from layerpool.coordinator.commands import call_local_coordinator
-from layerpool.coordinator.etcd.member import CHECK_INTERVAL_S
+from layerpool.coordinator.etcd.member import CHECK_INTERVAL_S, PEER_POLL_INTERVAL_S
 from layerpool.coordinator.etcd.peer_list import MEMBER_FILE_NAME, MemberFile
 from layerpool.coordinator.etcd.process import find_etcd_binary
 from layerpool.coordinator.policy import POLICY_KEY, PoolPolicy
@@ -254,6 +254,23 @@ async def test_recovery_finds_two_coordinators_at_new_addresses(cluster):
     for index in range(3):
         await cluster.wait_for_output(index, "voting\n")
     assert (await cluster.store.get("key")).value == b"value"
+
+
+async def test_replaced_coordinator_stays_out_while_its_successor_responds(cluster):
+    await cluster.create_pool(3)
+    cluster.kill_nodes(2)
+    cluster.start_node(3, name="c2")
+    await cluster.wait_for_output(3, "voting\n")
+    cluster.start_node(2)
+    await cluster.wait_for_output(2, "has the name c2")
+    await asyncio.sleep(3 * PEER_POLL_INTERVAL_S)
+    cluster.kill_nodes(0)
+    assert await write_through_node(cluster, 1)
+    assert cluster.read_log(3).count("and votes") == 1
+    assert "and votes" not in cluster.read_log(2)
+    await cluster.start_voters(0)
+    cluster.kill_nodes(3)
+    await cluster.wait_for_output(2, "voting\n")
 
 
 async def test_stalled_learner_does_not_block_another_join(cluster, tmp_path):

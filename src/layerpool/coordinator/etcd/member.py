@@ -449,6 +449,9 @@ class EtcdMember:
         history, url = live_report.history, get_client_url(live_report.entry.address)
         assert history is not None
         own_report, live_name = self._create_report(), live_report.entry.identity.name
+        if not await self._peer_list.check_name(live_report):
+            self._membership = None
+            return False
         if not can_join(own_report, live_report):
             self._membership = None
             self._log_warning(

@@ -210,12 +210,13 @@ class PeerList:
         request = GetCopyReport(self.entry.address)
         calls = (self.call_peer(address, request, MemberReport) for address in addresses)
         reports: dict[str, MemberReport] = {}
-        for report in filter(None, await asyncio.gather(*calls)):
+        responses = filter(None, await asyncio.gather(*calls))
+        for report in sorted(responses, key=self._rank_report, reverse=True):
             identity = report.entry.identity
             if self.is_revoked(identity) and is_related(own, report):
                 # An old policy lacks the token that has enrolled a revoked name again.
                 self.merge_revocations(report.revoked_certificates)
-            if identity.name == self._name or self.is_revoked(identity):
+            if identity.name in (self._name, *reports) or self.is_revoked(identity):
                 continue
             if is_related(own, report):
                 reports[identity.name] = report
@@ -238,6 +239,24 @@ class PeerList:
         }
         await self.save_file()
         return reports
+
+    def _rank_report(self, report: MemberReport) -> tuple[bool, bool]:
+        """Of two coordinators with one name, the one with the greater rank counts."""
+        return report.has_quorum, self.file.peers.get(report.entry.identity.name) == report.entry
+
+    async def check_name(self, live_report: MemberReport) -> bool:
+        """Return False while another coordinator holds this one's name, and responds."""
+        holder = live_report.peers.get(self._name)
+        if holder is None or holder.identity == self.entry.identity:
+            return True
+        report = await self.call_peer(holder.address, GetCopyReport(), MemberReport)
+        if report is None or report.entry != holder:
+            return True
+        self.warnings.log_warning(
+            f"the coordinator at {holder.address} has the name {self._name}, so this one stays "
+            "out of etcd; stop one of them"
+        )
+        return False
 
     def _merge_report(self, report: MemberReport) -> None:
         peers = self.file.peers

@@ -1,0 +1,16 @@
+# Two coordinators with one name evicted each other without end
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**Symptom.** A machine was replaced under the same `--name`, and later booted again. Both rejoined every
+few seconds, and the failure of one other coordinator then stopped the pool.
+
+**Cause.** A join removes any member of its name, and the peer lists took whichever certificate had
+answered last. Only an enrollment checked for a running holder of the name.
+
+**Fix.** As for workers, a coordinator joins only if the listed holder of its name does not respond. Of two
+reports with one name, a peer list takes that of the running member, or else the one that it already has.
+
+**Cost.** One more request, in a join under a new certificate.
+
+**Test.** `test_replaced_coordinator_stays_out_while_its_successor_responds`.
