@@ -12,6 +12,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from layerpool.gateway.requests.expiry import DEFAULT_RETENTION_S
+from layerpool.gateway.requests.recent_tokens import RECENT_TOKENS_PREFIX
+from layerpool.gateway.requests.request_store import CONTENT_PREFIXES
 from layerpool.models.directory import open_model
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, PoolSettings
 from layerpool.testbed.admin import read_cluster
@@ -20,6 +22,8 @@ from layerpool.testbed.hosts.model_cache import create_synthetic_model
 from layerpool.testbed.hosts.spec import PoolSpec, WorkerSpec
 from layerpool.testbed.options import PoolOptions
 from layerpool.testbed.scenario import ModelTable
+from tests.promises.accounting_checker import check_accounting_history, summarize_accounting_history
+from tests.promises.accounting_recorder import AccountingRecorder
 from tests.promises.api_checker import check_api_history, summarize_api_history
 from tests.promises.checker import check_history, summarize_history
 from tests.promises.driver import (
@@ -30,7 +34,6 @@ from tests.promises.driver import (
     poll_until,
 )
 from tests.promises.feature_checker import check_feature_history, summarize_feature_history
-from tests.promises.feature_recorder import FeatureRecorder
 from tests.promises.history import History, get_time_s, read_history, write_history
 from tests.promises.pool import FaultyPool
 from tests.promises.recorder import PROMPT_MARKER
@@ -58,7 +61,8 @@ FORBIDDEN_LOG_TEXTS = {
 
 def create_recorder(cluster, history, options):
     load = options.concurrency, options.text_concurrency, options.max_output_tokens
-    return FeatureRecorder(
+    history.coordinator_names = list(cluster.coordinators)
+    return AccountingRecorder(
         cluster,
         history,
         options.seed,
@@ -67,6 +71,7 @@ def create_recorder(cluster, history, options):
         conversation_concurrency=options.conversation_concurrency,
         schema_concurrency=options.schema_concurrency,
         burst_size=options.burst_size,
+        has_accounting=options.accounting,
     )
 
 
@@ -79,8 +84,17 @@ def check_cache_release(recorder, history):
         history.add_violation("memory", f"the idle pool holds {count_held()} requests and tokens")
 
 
+def record_deleted_content(entries, history):
+    recent = {key: x.value for key, x in entries.items() if key.startswith(RECENT_TOKENS_PREFIX)}
+    for deletion in history.deletions:
+        name = deletion.request_id
+        deletion.store_keys = [x + name for x in CONTENT_PREFIXES if x + name in entries]
+        deletion.store_keys += [key for key, value in recent.items() if name.encode() in value]
+
+
 def audit_pool(recorder, history, options):
     recorder.audit_requests()
+    recorder.audit_accounting()
     recorder.audit_features()
     if options.api_concurrency:
         recorder.record_idle_pool_requests()
@@ -133,6 +147,8 @@ def run_local_pool(options, history):
                 for host in pool.spec.coordinator_names:
                     action(host)
             audit_pool(recorder, history, options)
+        if history.deletions:
+            record_deleted_content(pool.read_store(), history)
     for path in pool.log_directory.glob("*.log"):
         for text, promise in FORBIDDEN_LOG_TEXTS.items():
             if count := path.read_text(errors="replace").count(text):
@@ -198,6 +214,12 @@ def parse_arguments(arguments):
             help="requests that one key sends at once; also adds a key with a concurrency limit",
         )
         command.add_argument(
+            "--accounting",
+            action=argparse.BooleanOptionalAction,
+            default=True,
+            help="clients for exact usage, daily limits and deletions",
+        )
+        command.add_argument(
             "--max-waiting-requests",
             type=int,
             default=PoolSettings.max_waiting_requests,
@@ -260,10 +282,10 @@ def main(arguments=None):
             write_history(history, options.output_directory)
     history = read_history(options.output_directory)
     violations = check_history(history, options.model) + check_api_history(history, options.model)
-    violations += check_feature_history(history)
+    violations += check_feature_history(history) + check_accounting_history(history)
     violations.sort(key=lambda violation: violation.time_s)
     summary = summarize_history(history) | summarize_api_history(history)
-    summary |= summarize_feature_history(history)
+    summary |= summarize_feature_history(history) | summarize_accounting_history(history)
     summary["violation_count"] = len(violations)
     (options.output_directory / "summary.json").write_text(json.dumps(summary, indent=1))
     print(json.dumps(summary), *summarize_samples(options.output_directory), sep="\n")

@@ -1,6 +1,7 @@
 """The rules for the Responses API, requests without streaming, and 429 refusals."""
 
 import itertools
+import math
 from collections import Counter
 
 from msgspec.structs import replace
@@ -9,6 +10,7 @@ from layerpool.models.directory import open_model
 from tests.promises import checker
 from tests.promises.history import STATUS_BY_REASON, Violation
 
+DAILY_LIMIT_CODES = "daily_token_limit_exceeded", "daily_tokens_reserved"
 QUEUE_TOLERANCE_S = 1.0  # between a change of the queue and the client's observation of it
 
 
@@ -31,6 +33,7 @@ def check_api_history(history, model_path):
     for request in combined.requests:
         checks += [check_exchanges(request), check_events(request, model)]
         checks += [check_results(request, model), check_outcome(history, request)]
+        checks += [check_later_views(history, request), check_polled_stall(history, request)]
     return list(itertools.chain(*checks))
 
 
@@ -84,7 +87,7 @@ def check_results(request, model):
         metadata = request.body.get("metadata", {})
         expected = replace(result, text=text, token_count=len(chunks), metadata=metadata)
         may_be_partial = request.body.get("background") and exchange.action != "retrieve_final"
-        if not (may_be_partial and result.status in ("in_progress", "cancelled")):
+        if not (may_be_partial and result.status in ("in_progress", "failed", "cancelled")):
             expected = replace(expected, status=STATUS_BY_REASON[reason], token_count=final_count)
         if result != expected or len(chunks) != result.token_count:
             message = (
@@ -110,6 +113,43 @@ def check_outcome(history, request):
             return
 
 
+def check_later_views(history, request):
+    """A received token is in every later view of a background response, and in its cancellation."""
+    exchanges = request.exchanges + request.audit
+    if not request.body.get("background"):
+        return
+    for view in (item for item in exchanges if item.result):
+        end_s = math.inf if view.result.is_final else view.sent_s
+        indexes = (x.index for item in exchanges for x in item.chunks if x.time_s < end_s)
+        received_count = max(indexes, default=-1) + 1
+        is_exempt = checker.is_rolled_back(history, exchanges[0].sent_s, view.ended_s)
+        if view.result.token_count < received_count and not is_exempt:
+            message = (
+                f"{request.request_id} is {view.result.status} with {view.result.token_count} "
+                f"tokens; a client has {received_count}"
+            )
+            yield Violation("outcome", view.sent_s, message)
+            return
+
+
+def check_polled_stall(history, request):
+    """Polls show `failed` after `stall_timeout_s`. A coordinator's fault restarts that time."""
+    names = set(history.coordinator_names)
+    faults = [fault for fault in history.faults if names.intersection(fault.hosts)]
+    polls = (item for item in request.exchanges if item.action == "retrieve")
+    for state, group in itertools.groupby(polls, lambda item: item.result):
+        first, *_, last = 2 * list(group)
+        duration_s = last.sent_s - first.ended_s
+        if (
+            state
+            and state.status == "in_progress"
+            and duration_s > history.stall_timeout_s + checker.STALL_TOLERANCE_S
+            and not any(x.start_s <= last.ended_s and x.end_s >= first.sent_s for x in faults)
+        ):
+            message = f"{request.request_id}: polls show no token or failure for {duration_s:.0f} s"
+            yield Violation("P4", first.sent_s, message)
+
+
 def get_dequeue_time_s(exchange):
     return exchange.chunks[0].time_s if exchange.chunks else exchange.ended_s
 
@@ -124,6 +164,7 @@ def list_waiting_intervals(exchange):
 def check_overload_refusals(history):
     """A 429 needs a full queue, of which no key counts for more than half, or its key's half."""
     requests = history.requests + history.api_requests + history.idle_pool_requests
+    requests += [request for usage in history.key_usages for request in usage.requests]
     exchanges = [(item, exchange) for item in requests for exchange in item.exchanges]
     intervals = [
         (*interval, (id(item), request.key_index))
@@ -131,7 +172,10 @@ def check_overload_refusals(history):
         if item.status in (None, 200)
         for interval in list_waiting_intervals(item)
     ]
+    limited_indexes = {usage.key_index for usage in history.key_usages if usage.daily_limit}
     for request, refusal in (entry for entry in exchanges if entry[1].status == 429):
+        if request.key_index in limited_indexes and refusal.error_code in DAILY_LIMIT_CODES:
+            continue
         if request.max_concurrency and refusal.error_code == checker.KEY_LIMIT_CODE:
             continue
         waiting_exchanges = {
@@ -178,6 +222,7 @@ def summarize_api_history(history):
         "api_outcomes": Counter(request.outcome for request in requests),
         "api_actions": Counter(item.action for item in exchanges if item.status == 200),
         "api_error_codes": Counter(item.error_code for item in exchanges if item.error_code),
+        "api_statuses": Counter(item.result.status for item in exchanges if item.result),
         "api_token_count": sum(len(checker.list_received_chunks(item)) for item in requests),
         "idle_pool_statuses": Counter(x.exchanges[0].status for x in history.idle_pool_requests),
     }

@@ -137,7 +137,7 @@ class ApiRecorder(Recorder):
         """Retrieve a background response only after a later, much longer request has ended."""
         generator = random.Random(f"{self._seed}/unattended")
         url = generator.choice(self._cluster.urls)
-        request = _create_response_request(generator, 4, is_background=True, is_streamed=False)
+        request = create_response_request(generator, 4, is_background=True, is_streamed=False)
         await self._post_request(request, url)
         await self._post_request(_create_blocking_request(generator, 256, 64), url)
         if request.request_id:
@@ -148,7 +148,7 @@ class ApiRecorder(Recorder):
         """Cancel on the next coordinator, shortly before and right after a response's end."""
         generator, urls = random.Random(f"{self._seed}/cancel"), self._cluster.urls
         for event_count in (SHORT_OUTPUT_TOKENS, None):
-            request = _create_response_request(generator, SHORT_OUTPUT_TOKENS, True, True)
+            request = create_response_request(generator, SHORT_OUTPUT_TOKENS, True, True)
             await self._post_request(request, urls[-1], event_count)
             if request.request_id:
                 await self._send_action(request, urls[0], "cancel")
@@ -223,7 +223,7 @@ def _create_blocking_request(generator, prompt_length, max_tokens):
     return request
 
 
-def _create_response_request(generator, max_tokens, is_background, is_streamed):
+def create_response_request(generator, max_tokens, is_background, is_streamed):
     """The body has the field names of a chat request; `_create_call` renames them."""
     request = create_text_request(generator, max_tokens)
     request.key_index, body = 0, request.body
@@ -240,7 +240,7 @@ def _create_response_request(generator, max_tokens, is_background, is_streamed):
 def _create_api_request(generator, max_tokens):
     if generator.random() < 0.75:
         flags = generator.random() < 0.6, generator.random() < 0.6
-        return _create_response_request(generator, max_tokens, *flags)
+        return create_response_request(generator, max_tokens, *flags)
     request = create_text_request(generator, max_tokens)
     request.key_index, request.body["stream"] = 0, False
     return request

@@ -115,6 +115,9 @@ def check_indexes(history, model):
         if text != expected_text:
             message = f"{name}: the text ends with {text[-20:]!r}; expected {expected_text[-20:]!r}"
             yield Violation("text", chunks[-1].time_s, message)
+        usages = [exchange.usage for exchange in exchanges if exchange.usage]
+        if any(usage != usages[0] for usage in usages):
+            yield Violation("P2", chunks[-1].time_s, f"{name} has the usage chunks {usages}")
         for exchange in exchanges:
             for expected, chunk in enumerate(exchange.chunks, exchange.starting_after + 1):
                 first = first_chunks[chunk.index]
@@ -122,6 +125,8 @@ def check_indexes(history, model):
                     problem = f"index {chunk.index}; expected {expected}"
                 elif (chunk.token_id, chunk.text) != (first.token_id, first.text):
                     problem = f"token {chunk.index} differs from its first delivery"
+                elif chunk.checksum != first.checksum:
+                    problem = f"chunk {chunk.index} differs from its first delivery"
                 elif expected >= expected_count:
                     problem = f"index {expected} follows the last token"
                 elif chunk.finish_reason != (reason if expected == expected_count - 1 else None):

@@ -127,10 +127,10 @@ class Injection:
             self._claims.add("store copy")
 
     @contextlib.contextmanager
-    def record_window(self, kind):
+    def record_window(self, kind, url=""):
         start_s = get_time_s()
         yield
-        self.history.windows.append(Window(kind, start_s, get_time_s()))
+        self.history.windows.append(Window(kind, start_s, get_time_s(), url))
 
     @contextlib.contextmanager
     def drain_host(self, host):

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import time
 from functools import partial
 
@@ -14,6 +15,8 @@ MEMORY_RELEASE_TIMEOUT_S = 10.0
 DRAIN_TIMEOUT_S = 60.0
 FAILOVER_TIMEOUT_S = 30.0
 MAX_REPLICATION_LAG_S = 0.1
+LONG_OUTAGE_S = 22.0  # exceeds the leases of reservations and concurrency slots
+STOP_TIMEOUT_S = 30.0
 
 
 @contextlib.contextmanager
@@ -249,6 +252,37 @@ def restart_hosts(injection, has_workers):
         time.sleep(1)
 
 
+def stop_coordinators(injection):
+    """All get SIGTERM at once, so their last saves have no majority."""
+    pool, hosts = injection.pool, list(map(injection.claim_host, injection.coordinators))
+    for host in hosts:
+        os.kill(pool.get_pid(host), signal.SIGTERM)
+    deadline_s = time.monotonic() + STOP_TIMEOUT_S
+    while any(map(pool.is_running, hosts)) and time.monotonic() < deadline_s:
+        time.sleep(0.05)
+    for host in filter(pool.is_running, hosts):
+        injection.history.add_violation("crash", f"{host} runs {STOP_TIMEOUT_S:g} s after SIGTERM")
+    for action in (pool.kill_host, pool.start_host):
+        for host in hosts:
+            action(host)
+
+
+def outlast_leases(injection, method):
+    with disable_hosts(injection, [injection.claim_host("gateway")], method):
+        time.sleep(LONG_OUTAGE_S)
+
+
+def cut_power(injection):
+    """Unlike after a kill, the machine resets no connection and refuses none."""
+    pool, host = injection.pool, injection.claim_host("gateway")
+    url = pool.urls[injection.coordinators.index(host)]
+    with injection.block_pairs(pool.list_partition_pairs(host)):
+        pool.kill_host(host)
+        with injection.record_window("power_loss", url):
+            time.sleep(LONG_OUTAGE_S)
+    pool.start_host(host)
+
+
 def roll_back_store(injection):
     """The only coordinator returns with an old disk, while the workers are in later epochs."""
     host = injection.claim_host("leader")
@@ -293,6 +327,7 @@ def list_faults(pool):
         "shrink_memory": shrink_memory,
         "half_leaves": partial(remove_workers, is_model_too_large=False),
         "restart_coordinators": partial(restart_hosts, has_workers=False),
+        "stop_coordinators": stop_coordinators,
         "restart_pool": partial(restart_hosts, has_workers=True),
     }
     if pool.is_synthetic:
@@ -300,6 +335,7 @@ def list_faults(pool):
     if is_replicated:
         exclusive["no_majority"] = remove_majority
         exclusive["majority_disks_lost"] = lose_majority_disks
+        exclusive["long_freeze"] = partial(outlast_leases, method="freeze")
     else:
         exclusive["store_rollback"] = roll_back_store
     if pool.network.has_link_control:
@@ -312,6 +348,9 @@ def list_faults(pool):
             shared[f"partial_one_way_{role}"] = partial(cut, is_partial=True, is_one_way=True)
         for role in roles[1:]:  # cut off from the pool, but not from the clients
             shared[f"isolate_{role}"] = partial(disable_host, role=role, method="partition")
+        if is_replicated:
+            exclusive["long_isolation"] = partial(outlast_leases, method="partition")
+            exclusive["power_loss"] = cut_power
         for victim in ("source", "destination", "leader"):
             exclusive[f"migration_{victim}"] = partial(interrupt_migration, victim=victim)
     return shared, exclusive

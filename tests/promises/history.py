@@ -21,6 +21,7 @@ class Chunk(msgspec.Struct, array_like=True):
     text: str
     finish_reason: str | None
     time_s: float
+    checksum: int = 0  # of a completion's whole chunk
 
 
 class Event(msgspec.Struct, array_like=True):
@@ -42,7 +43,8 @@ class Result(msgspec.Struct):
 
     @property
     def is_final(self):
-        return self.status != "in_progress"
+        """The next `GET` continues a failed background response."""
+        return self.status not in ("in_progress", "failed")
 
 
 class Exchange(msgspec.Struct):
@@ -77,6 +79,7 @@ class Request(msgspec.Struct):
     foreign_status: int | None = None  # of a resume with another API key
     max_concurrency: int | None = None  # the limit of its key
     cache_group: str = ""  # of a conversation's key; a key without a group has its own name here
+    silence_timeout_s: float | None = None  # instead of the recorder's
 
     @property
     def is_response(self):
@@ -91,6 +94,27 @@ class KeyRecord(msgspec.Struct):
     is_revoked: bool | None = False  # None: the revocation was not confirmed
     statuses: list[int | None] = []  # of each coordinator, right after the creation
     audit_statuses: list[int | None] = []  # of each coordinator, after the last fault
+
+
+class KeyUsage(msgspec.Struct):
+    """All requests of one API key."""
+
+    key_id: str
+    key_index: int
+    daily_limit: int | None = None
+    requests: list[Request] = []
+    stored_counts: tuple[int, int, int] | None = None  # requests, prompt and output tokens
+
+
+class Deletion(msgspec.Struct):
+    """A response whose `DELETE` got a 200."""
+
+    request_id: str
+    start_s: float
+    end_s: float = 0.0
+    statuses: list[int | None] = []  # of each coordinator, right after the deletion
+    audit_statuses: list[int] = []  # of each coordinator, after the last fault
+    store_keys: list[str] = []  # that have its conversation or tokens after the last fault
 
 
 class Observation(msgspec.Struct):
@@ -118,12 +142,13 @@ class Fault(msgspec.Struct):
 class Window(msgspec.Struct):
     """An interval with an additional rule.
 
-    `kind` is healthy, no_memory, no_majority, planned_move, persistent or rollback.
+    `kind` is healthy, no_memory, no_majority, planned_move, persistent, power_loss or rollback.
     """
 
     kind: str
     start_s: float
     end_s: float
+    url: str = ""  # of the coordinator without power
 
 
 class Violation(msgspec.Struct):
@@ -142,6 +167,9 @@ class History(msgspec.Struct):
     api_requests: list[Request] = []  # responses, and completions without streaming
     idle_pool_requests: list[Request] = []  # sent after the audit
     keys: list[KeyRecord] = []
+    key_usages: list[KeyUsage] = []
+    deletions: list[Deletion] = []
+    coordinator_names: list[str] = []
     observations: list[Observation] = []
     planned_epochs: set[tuple[int, int]] = set()  # pipeline and epoch of moves without revocation
     preemption_count: int = 0

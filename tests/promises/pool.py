@@ -1,5 +1,6 @@
 """A `LocalPool` whose disks can fill up, and whose workers can be duplicated or made wrong."""
 
+import asyncio
 import contextlib
 import os
 import shutil
@@ -8,6 +9,7 @@ import sys
 from pathlib import Path
 
 from layerpool.gateway.requests.expiry import DEFAULT_RETENTION_S
+from layerpool.store.sqlite import SqliteStore
 from layerpool.testbed.hosts.pool import LocalPool
 from layerpool.testbed.hosts.processes import ProcessGroup
 from layerpool.testbed.scenario import ORIGIN
@@ -68,6 +70,19 @@ class FaultyPool(LocalPool):
             shutil.copytree(self.get_data_directory(host), snapshot)
         finally:
             self.resume_host(host)
+
+    def read_store(self):
+        """Return all entries, from a backup."""
+        host, path = self.spec.coordinator_names[0], self.state_directory / "backup"
+        command = [*self.network.get_command_prefix(host), sys.executable, "-m", "layerpool"]
+        command += ["backup", path, "--data-directory", self.get_data_directory(host)]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+        async def read_entries():
+            async with SqliteStore(path) as store:
+                return await store.get_prefix("")
+
+        return asyncio.run(read_entries())
 
     def kill_host(self, host, disk="keep"):
         super().kill_host(host, "keep" if disk == "keep" else "empty")

@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 import random
 import threading
+import zlib
 
 import aiohttp
 
@@ -153,7 +155,8 @@ class Recorder:
 
     async def _add_api_key(self, **settings):
         """Create a key for requests, and return its `key_index`."""
-        while not (key := await self._create_key(self._cluster.urls[0], **settings)):
+        urls = itertools.cycle(self._cluster.urls)
+        while not (key := await self._create_key(next(urls), **settings)):
             await asyncio.sleep(PROBE_INTERVAL_S)
         self._api_keys.append(key["key"])
         return len(self._api_keys) - 1
@@ -268,7 +271,8 @@ class Recorder:
                 exchange.status, exchange.answered_s = response.status, get_time_s()
                 if response.status == 200:
                     request.request_id = response.headers["X-Request-Id"]
-                    await _read_events(response, exchange, max_chunk_count)
+                    timeout_s = request.silence_timeout_s or SILENCE_TIMEOUT_S
+                    await _read_events(response, exchange, max_chunk_count, timeout_s)
                 else:
                     exchange.ending = "refused"
                     exchange.has_retry_after = "Retry-After" in response.headers
@@ -358,9 +362,9 @@ def get_last_index(request):
     return max((item.chunks[-1].index for item in request.exchanges if item.chunks), default=-1)
 
 
-async def _read_events(response, exchange, max_chunk_count):
+async def _read_events(response, exchange, max_chunk_count, silence_timeout_s):
     while len(exchange.chunks) != max_chunk_count:
-        async with asyncio.timeout(SILENCE_TIMEOUT_S):
+        async with asyncio.timeout(silence_timeout_s):
             line = await response.content.readline()
         if not line.endswith(b"\n"):
             return
@@ -380,5 +384,5 @@ async def _read_events(response, exchange, max_chunk_count):
             text = choice["delta"]["content"] if "delta" in choice else choice["text"]
             fields = choice["token_index"], token_id, text, choice["finish_reason"]
             exchange.seed = event["seed"]
-            exchange.chunks.append(Chunk(*fields, get_time_s()))
+            exchange.chunks.append(Chunk(*fields, get_time_s(), zlib.crc32(line)))
     exchange.ending = "closed"

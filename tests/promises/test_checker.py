@@ -4,7 +4,7 @@ import pytest
 
 from layerpool.models.directory import open_model
 from layerpool.models.reference import generate_reference
-from tests.promises.api_checker import check_api_history
+from tests.promises.api_checker import check_api_history, check_later_views, check_polled_stall
 from tests.promises.checker import check_history
 from tests.promises.history import (
     Chunk,
@@ -342,3 +342,31 @@ def test_admission_beyond_the_queue_limit(history, refused_request, list_broken_
 def test_overload_that_breaks_a_stream(history, refused_request, list_broken_api_promises):
     history.idle_pool_requests[0].exchanges[0].ending = "broken"
     assert list_broken_api_promises() == {"overload"}
+
+
+def test_resumed_chunk_that_differs_in_another_field(history, list_broken_promises):
+    history.requests[0].exchanges[1].chunks[0].checksum = 1
+    assert list_broken_promises() == {"P2"}
+
+
+def test_resumed_usage_chunk_that_differs(history, list_broken_promises):
+    history.requests[0].exchanges[1].usage = {"prompt_tokens_details": {"cached_tokens": 32}}
+    history.requests[0].audit[0].usage = {"prompt_tokens_details": {"cached_tokens": 0}}
+    assert list_broken_promises() == {"P2"}
+
+
+@pytest.mark.parametrize("status", ["cancelled", "in_progress", "failed"])
+@pytest.mark.parametrize("token_count, expected_count", [(3, 0), (2, 1)])
+def test_view_without_a_streamed_token(history, response, status, token_count, expected_count):
+    result = Result(status, "", token_count)
+    response.exchanges[1:], response.audit = [Exchange("url", 10.0, result=result)], []
+    assert len(list(check_later_views(history, response))) == expected_count
+
+
+@pytest.mark.parametrize("status, expected_count", [("failed", 0), ("in_progress", 1)])
+def test_polls_that_hide_a_stall(history, response, status, expected_count):
+    response.exchanges[1:] = [
+        Exchange("url", time_s, ended_s=time_s, action="retrieve", result=Result(name, "", 3))
+        for time_s, name in [(10.0, "in_progress"), (20.0 + history.stall_timeout_s, status)]
+    ]
+    assert len(list(check_polled_stall(history, response))) == expected_count

@@ -13,3 +13,5 @@ def test_promises_hold_through_random_faults(tmp_path):
     assert summary["fault_count"] >= 4
     assert summary["outcomes"]["completed"] > 0
     assert summary["resume_count"] > 0
+    assert summary["accounted_endings"]["done"] > 0
+    assert summary["deletion_count"] > 0

@@ -1,0 +1,79 @@
+import pytest
+
+from tests.promises.accounting_checker import check_accounting_history
+from tests.promises.history import (
+    Chunk,
+    Deletion,
+    Exchange,
+    Fault,
+    History,
+    KeyUsage,
+    Request,
+    Window,
+)
+
+
+def create_stream(token_count, ending, url="a", sent_s=100.0):
+    """Its prompt has 2 tokens, and its `max_tokens` is 10."""
+    chunks = [Chunk(index, 5, "a", None, sent_s + 1) for index in range(token_count)]
+    exchange = Exchange(url, sent_s, status=200, chunks=chunks, ending=ending, ended_s=sent_s + 2)
+    return Request({"prompt": [1, 2], "max_tokens": 10}, "cmpl-1", [exchange])
+
+
+def list_broken_promises(**fields):
+    history = History(coordinator_names=["coordinator"], **fields)
+    return [violation.promise for violation in check_accounting_history(history)]
+
+
+@pytest.mark.parametrize(
+    "ending, hosts, stored_counts, expected",
+    [
+        ("done", [], (1, 2, 6), []),
+        ("done", [], (1, 2, 7), ["usage"]),
+        ("done", [], (2, 4, 6), ["usage"]),
+        ("done", [], None, ["usage"]),
+        ("done", ["coordinator", "desk"], (1, 2, 5), ["usage"]),
+        ("broken", ["coordinator"], (1, 2, 8), []),
+        ("broken", ["coordinator"], (1, 2, 5), ["usage"]),
+        ("broken", ["coordinator"], (1, 2, 11), ["usage"]),
+        ("broken", ["coordinator", "desk"], (1, 2, 5), []),
+    ],
+)
+def test_stored_usage(ending, hosts, stored_counts, expected):
+    usage = KeyUsage("key", 1, None, [create_stream(6, ending)], stored_counts)
+    faults = [Fault("kill", 101.0, 105.0, hosts)]
+    assert list_broken_promises(key_usages=[usage], faults=faults) == expected
+
+
+@pytest.mark.parametrize("daily_limit, expected", [(16, []), (15, ["limit"])])
+def test_daily_limit(daily_limit, expected):
+    requests = [create_stream(6, "done"), create_stream(6, "done")]
+    usage = KeyUsage("key", 1, daily_limit, requests, (2, 4, 12))
+    assert list_broken_promises(key_usages=[usage]) == expected
+
+
+@pytest.mark.parametrize(
+    "url, sent_s, expected", [("a", 110.0, []), ("a", 120.0, ["limit"]), ("b", 120.0, [])]
+)
+def test_reservation_after_a_power_loss(url, sent_s, expected):
+    stream = create_stream(6, "broken", url)
+    stream.exchanges[0].ended_s = 130.0
+    refusal = Exchange("b", sent_s, status=429, error_code="daily_tokens_reserved", ended_s=sent_s)
+    usage = KeyUsage("key", 1, 12, [stream, Request(stream.body, None, [refusal])], (1, 2, 6))
+    windows = [Window("power_loss", 101.0, 123.0, "a")]
+    assert list_broken_promises(key_usages=[usage], windows=windows) == expected
+
+
+@pytest.mark.parametrize(
+    "statuses, audit_statuses, store_keys, expected",
+    [
+        ([404, 503], [404], [], []),
+        ([404, 200], [404], [], ["deletion"]),
+        ([404], [404, 200], [], ["deletion"]),
+        ([404], [], [], ["deletion"]),
+        ([404], [404], ["checkpoints/resp_1"], ["deletion"]),
+    ],
+)
+def test_deleted_response(statuses, audit_statuses, store_keys, expected):
+    deletion = Deletion("resp_1", 1.0, 2.0, statuses, audit_statuses, store_keys)
+    assert list_broken_promises(deletions=[deletion]) == expected
