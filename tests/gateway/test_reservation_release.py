@@ -211,3 +211,13 @@ async def test_requests_above_a_lowered_concurrency_limit_wait(
         gateway.backend.token_limit = 5
     for response in responses:
         assert join_text(await read_events(response)) == get_expected_text(1, 5)
+
+
+async def test_stop_frees_the_concurrency_slots(start_gateway, store):
+    first, second = await start_gateway(), await start_gateway()
+    first.backend.token_limit = 0
+    secret = await ApiKeys(store).create_key("ana", max_concurrent_requests=1)
+    async with create_session(secret) as session:
+        async with session.post(f"{first.url}/v1/completions", json=BODY | {"stream": True}):
+            await first.stop()
+        await read_json(session.post(f"{second.url}/v1/completions", json=BODY))

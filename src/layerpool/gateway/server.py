@@ -160,6 +160,7 @@ async def serve_gateway(
                     usage_file.write_usage(),
                     api_keys.usage.save_usage(),
                     registry.queue_slots.publish_counts(),
+                    api_keys.concurrency.publish_requests(),
                 )
                 await usage_file.write_usage()
         api_keys.usage.cancel_saves()

@@ -141,8 +141,11 @@ class ConcurrencyCounter:
                 async with asyncio.timeout(RENEWAL_INTERVAL_S):
                     await self._has_changed.wait()
             self._has_changed.clear()
-            with contextlib.suppress(StoreUnavailableError):
-                await self._document.publish_document()
+            await self.publish_requests()
+
+    async def publish_requests(self) -> None:
+        with contextlib.suppress(StoreUnavailableError):
+            await self._document.publish_document()
 
     def publish_new_limits(self, previous_limits: Mapping[str, int | None]) -> None:
         """Publish and check the requests that began under a higher limit, or without one."""
