@@ -8,8 +8,10 @@ import pytest
 
 from layerpool.coordinator.lease import LEASE_TTL_S
 from layerpool.gateway.keys.api_keys import ApiKeys
+from layerpool.gateway.requests.registry import SUPERVISION_INTERVAL_S
 from layerpool.store.interface import StoreUnavailableError
-from tests.gateway.events import read_json
+from tests.gateway.events import read_events, read_json
+from tests.gateway.test_resume import create_stream, wait_for_checkpoint
 from tests.gateway.test_sent_tokens import open_background_stream, read_deltas
 from tests.gateway.test_several_gateways import sum_metric
 
@@ -91,3 +93,13 @@ async def test_refused_chained_request_counts_as_a_rejection(slow_gateway, sessi
     await send_chained_requests(session, slow_gateway, 1)
     text = await (await session.get(f"{slow_gateway.url}/metrics")).text()
     assert float(re.search(r"(?m)^layerpool_admission_rejections_total\S* (\S+)", text)[1]) == 1
+
+
+async def test_last_checkpoint_is_repeated_after_a_store_outage(gateway, session, store):
+    gateway.backend.token_limit = 0
+    stream = await create_stream(session, gateway, max_tokens=9)
+    gateway.store.is_down, gateway.backend.token_limit = True, 9
+    await read_events(stream)
+    await asyncio.sleep(3 * SUPERVISION_INTERVAL_S)  # the request becomes idle
+    gateway.store.is_down = False
+    await wait_for_checkpoint(store, stream.headers["X-Request-Id"], 9)

@@ -92,6 +92,7 @@ class GenerationRegistry:
         self._active: dict[str, Generation] = {}
         self._idle: OrderedDict[str, tuple[Generation, float, int]] = OrderedDict()
         self._idle_value_count = 0
+        self._failed_checkpoint_ids: set[str] = set()
         self.token_budgets = TokenBudgets(api_keys)
         self.queue_slots = QueueSlots(
             api_keys.store, api_keys.usage.gateways, backend.get_queue_limit, self._is_waiting
@@ -284,6 +285,7 @@ class GenerationRegistry:
                         await asyncio.sleep(0)
                 self._key_value_counts = value_counts
                 self._evict_idle_generations()
+                self._repeat_idle_checkpoints()
 
     async def count_output(self, output: TokenRun) -> None:
         """Add the usage of an output that a failed gateway may not have saved."""
@@ -528,7 +530,9 @@ class GenerationRegistry:
             generation.is_saving = False
             if write.result() == "refused":
                 self._discard_generation(generation.request_id)
-            elif write.result() != "failed":
+            elif write.result() == "failed":
+                self._failed_checkpoint_ids.add(generation.request_id)
+            else:
                 generation.saved_token_count = max(generation.saved_token_count, token_count)
                 generation.saved_s = now_s
                 if has_changed:
@@ -542,6 +546,13 @@ class GenerationRegistry:
         )
         write.add_done_callback(finish_write)
         return write
+
+    def _repeat_idle_checkpoints(self) -> None:
+        """`_supervise_generation` repeats the failed writes of active generations."""
+        request_ids, self._failed_checkpoint_ids = self._failed_checkpoint_ids, set()
+        for request_id in request_ids:
+            if request_id in self._idle:
+                self._save_checkpoint(self._idle[request_id][0])
 
     def _evict_idle_generations(self) -> None:
         oldest_s = get_boot_time_s() - self._idle_cache_time_s
