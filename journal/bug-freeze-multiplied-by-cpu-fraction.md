@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model) of the core, on real processes.
 
-**Symptom.** At a fraction of 0.25, a freeze of 0.9 s paused all streams for 3.9 s. After one of 15 s, the worker got its layers back
+**Symptom.** At a fraction of 0.25, a freeze of 0.9 s paused all streams for 3.9 s. In one of eleven freezes of 15 s, the worker got its layers back
 while its compute thread slept, and all streams paused for 45 s.
 
 **Cause.** The sleep after a job was in proportion to the job's wall time, which included the freeze.

@@ -39,6 +39,7 @@ class ComputeThread:
             "start_thread": mock.Mock(),
             "get_time_s": lambda: self.now_s,
             "get_thread_time_s": lambda: self.cpu_s,
+            "get_process_time_s": lambda: self.cpu_s,
             "sleep": self.advance_clock,
             "create_queue": self._create_queue,
         }
