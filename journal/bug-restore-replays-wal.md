@@ -16,3 +16,7 @@ unfinished restore.
 **Test.** `test_restore_refuses_files_of_another_store` in
 tests/coordinator/test_store_procedures.py, and `test_restore_survives_kills` in
 tests/coordinator/test_interrupted_procedures.py.
+
+**Later.** Another tester restored beside an old `etcd-member.json`. Its peers were signed into the workers' lists, and
+stopped the pool after a move to `--replicated`. A restore and a first start now refuse that file too
+(`test_restore_refuses_files_of_another_store`).

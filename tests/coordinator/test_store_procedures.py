@@ -246,6 +246,20 @@ async def test_hanging_disk_does_not_stop_the_refresh_of_the_policy(local, monke
         await wait_until(lambda: "second" in (local.directory / "policy.json").read_text())
 
 
+async def test_policy_follows_a_store_whose_revision_has_gone_back(local, tmp_path):
+    """As after a recovery from the only remaining disk, while this coordinator kept running."""
+    older = LocalNode(shutil.copytree(local.directory, tmp_path / "older"))
+    async with local.open_node() as node:
+        for name in "abcdef":
+            await node.policies.update_policy(
+                node.store, lambda p, name=name: p.revoked_nodes.update({name: 2})
+            )
+    async with older.open_node() as other:
+        await other.policies.update_policy(other.store, lambda p: p.revoked_nodes.update(new=2))
+        await node.policies.refresh_policy(other.store)
+    assert "new" in node.policies.current.revoked_nodes
+
+
 async def test_restore_refuses_a_flipped_bit(local, tmp_path):
     await write_backup(local.directory, tmp_path / "pool.backup")
     damage_store(tmp_path / "pool.backup", "bit")
@@ -253,7 +267,9 @@ async def test_restore_refuses_a_flipped_bit(local, tmp_path):
         await restore_backup(tmp_path / "pool.backup", tmp_path / "restored")
 
 
-@pytest.mark.parametrize("name", ["store.sqlite", "store.sqlite-wal", "etcd", "policy.json"])
+@pytest.mark.parametrize(
+    "name", ["store.sqlite", "store.sqlite-wal", "etcd", "policy.json", "etcd-member.json"]
+)
 async def test_restore_refuses_files_of_another_store(local, tmp_path, name):
     await write_backup(local.directory, tmp_path / "pool.backup")
     path = tmp_path / "restored" / name

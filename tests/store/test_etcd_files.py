@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from layerpool.store import etcd_log
 from layerpool.store.etcd_database import CorruptDatabaseError, compare_databases, read_database
 from layerpool.store.etcd_log import fork_log, read_log_tail
 from tests.coordinator.cluster import Cluster, flip_database_bit
@@ -41,6 +42,23 @@ async def test_each_fork_has_a_new_cluster_id_and_valid_checksums(cluster):
         fork_log(directory)
         previous_id, cluster_id = cluster_id, read_log_tail(directory).cluster_id
         assert previous_id != cluster_id < 2**64
+
+
+async def test_log_ends_in_the_previous_file_if_the_last_has_only_a_snapshot(cluster):
+    """etcd records a snapshot of an earlier entry, possibly just after it has begun a new file."""
+    await cluster.store.commit({"key": b"value"})
+    cluster.kill_nodes(0)
+    directory = cluster.get_directory(0) / "etcd"
+    tail = read_log_tail(directory)
+    term, entry_index = position = tail.position
+    path = directory / f"member/wal/{1:016x}-{entry_index + 1:016x}.wal"
+    path.write_bytes(bytes(4096))
+    tail.end_offset = 0
+    etcd_log._append_record(path, tail, etcd_log._CRC_RECORD, b"")
+    snapshot = etcd_log._encode_fields(entry_index - 2, term)
+    etcd_log._append_record(path, tail, etcd_log._SNAPSHOT_RECORD, snapshot)
+    assert read_log_tail(directory).position == position
+    assert etcd_log.commit_whole_log(directory).position == position
 
 
 async def test_flipped_bit_is_found_by_the_log_or_by_two_other_databases(cluster):

@@ -19,6 +19,7 @@ import msgspec
 from layerpool.coordinator.access import RESTORE_KEY
 from layerpool.coordinator.commands import call_local_coordinator
 from layerpool.coordinator.control_state import COORDINATOR_PREFIX
+from layerpool.coordinator.etcd.peer_list import MEMBER_FILE_NAME
 from layerpool.coordinator.lease import LAPSE_MARGIN_S, LEASE_TTL_S
 from layerpool.coordinator.migration import copy_entries
 from layerpool.coordinator.policy import POLICY_KEY, PoolPolicy
@@ -149,7 +150,8 @@ async def restore_backup(backup_path: Path, data_directory: Path) -> PoolPolicy:
     with lock_data_directory(data_directory):
         staged_path = data_directory / RESTORED_STORE_FILE_NAME
         names = list_store_files(data_directory)
-        names += [n for n in (POLICY_FILE_NAME, ACCESS_FILE_NAME) if (data_directory / n).exists()]
+        other_names = (POLICY_FILE_NAME, ACCESS_FILE_NAME, MEMBER_FILE_NAME)
+        names += [name for name in other_names if (data_directory / name).exists()]
         if (data_directory / STATE_FILE_NAME).exists() and not staged_path.exists():
             names.append(STATE_FILE_NAME)
         if names:

@@ -10,6 +10,7 @@ from layerpool import __version__
 from layerpool.coordinator.access import CoordinatorGrant, EnrollCoordinator
 from layerpool.coordinator.beacon import Beacon
 from layerpool.coordinator.config import CoordinatorConfig
+from layerpool.coordinator.etcd.peer_list import MEMBER_FILE_NAME
 from layerpool.coordinator.policy import (
     INITIAL_TOKEN_LABEL,
     POLICY_KEY,
@@ -118,7 +119,7 @@ def _check_no_pool(data_directory: Path, is_joining: bool) -> None:
         raise LayerpoolError(
             f"{data_directory} has a store but no {STATE_FILE_NAME}; {RESTORE_REMEDY}"
         )
-    for name in () if is_joining else (POLICY_FILE_NAME, ACCESS_FILE_NAME):
+    for name in () if is_joining else (POLICY_FILE_NAME, ACCESS_FILE_NAME, MEMBER_FILE_NAME):
         if (data_directory / name).exists():
             raise LayerpoolError(
                 f"{data_directory} has {name} but no {STATE_FILE_NAME}; {RESTORE_REMEDY}"

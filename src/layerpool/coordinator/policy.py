@@ -190,10 +190,13 @@ class PolicyCache:
                 return policy
 
     async def _read_policy(self, store: Store) -> tuple[PoolPolicy, Entry]:
+        previous_revision = self._revision
         entry = await store.get(POLICY_KEY)
         if entry is None:
             raise LayerpoolError(f"the store has lost its key {POLICY_KEY}; {RESTORE_REMEDY}")
         policy = decode_document(entry.value, PoolPolicy, POLICY_KEY)
+        if self._revision == previous_revision:  # no concurrent call has seen a later policy
+            self._revision = entry.revision  # which is lower if the store has lost writes
         await self._cache_policy(policy, entry.revision)
         return policy, entry
 

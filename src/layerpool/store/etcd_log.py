@@ -44,6 +44,7 @@ class LogPosition(NamedTuple):
 @dataclass
 class LogTail:
     position: LogPosition | None = None
+    has_entry: bool = False  # otherwise `position` is a snapshot's, which may precede entries
     term: int = 0
     vote: int = 0
     end_offset: int = 0
@@ -56,10 +57,14 @@ class LogTail:
 
 def read_log_tail(etcd_directory: Path) -> LogTail:
     """Scan the last file that has entries. `position` is None if the directory has no log."""
+    newest = LogTail()
     for path in reversed(list_log_files(etcd_directory)):
-        if (tail := _scan_log_file(path)).position is not None:
-            return tail
-    return LogTail()
+        tail = _scan_log_file(path)
+        if (tail.position or (0, 0)) > (newest.position or (0, 0)):
+            newest = tail
+        if tail.has_entry:
+            break
+    return newest
 
 
 def read_log_position(etcd_directory: Path) -> LogPosition | None:
@@ -75,7 +80,8 @@ def commit_whole_log(etcd_directory: Path) -> LogTail:
     """
     path = list_log_files(etcd_directory)[-1]
     tail = _scan_log_file(path)
-    tail.position = tail.position or read_log_position(etcd_directory)
+    if not tail.has_entry:
+        tail.position = read_log_position(etcd_directory)
     assert tail.position is not None
     tail.term = max(tail.term, tail.position.term)
     state = _encode_fields(tail.term, tail.vote, tail.position.entry_index)
@@ -171,7 +177,7 @@ def _apply_record(tail: LogTail, record: dict[int, Any]) -> None:
     tail.crc = crc
     if record_type == _ENTRY_RECORD:  # it also replaces any entries with a higher index
         entry = decode_fields(data)
-        tail.position = LogPosition(entry[2], entry[3])
+        tail.position, tail.has_entry = LogPosition(entry[2], entry[3]), True
         if entry.get(1, _NORMAL_ENTRY) == _NORMAL_ENTRY:
             tail.recent_requests.append(entry.get(4, b""))
     elif record_type == _METADATA_RECORD:
