@@ -18,3 +18,6 @@ twice its output so far. Nothing changes while streams reach their `max_tokens`.
 **A hole in that fix.** An independent tester (a model) of the core added one client with `max_tokens` 8 to eight without a limit. Its requests
 ended most often and kept the share near 1, so no layer left in 130 s. The share is now kept for each power of two of `max_tokens`.
 The cost above turned out to be pauses of 20 to 42 s; see bug-growing-streams-lose-cache.md.
+
+The same tester found that a blocked drain made every move count the full `max_tokens` again. Only a move that vacates a node does now.
+The test is `test_unused_max_tokens_keep_no_layer_on_a_throttled_node_while_a_drain_is_blocked`.

@@ -154,3 +154,14 @@ def test_first_target_of_a_drain_in_a_small_pool_moves_every_layer():
     pool = Pool([(1, 30 * LAYER_GB), (1, 30 * LAYER_GB)], 8, 100).run(5).run(20, 100)
     pool.nodes["node-00"].is_leaving = True
     assert "node-00" not in pool.run(5, 100).routes.get_layers()
+
+
+def test_unused_max_tokens_keep_no_layer_on_a_throttled_node_while_a_drain_is_blocked():
+    """A node has room for 10,000 entries per layer if it owns a fifth layer."""
+    pool = Pool([(1, 5 * (WEIGHT_BYTES + 10_000 * 4096) / 1e9)] * 3, 12, 40, "off")
+    pool.stream_tokens, create_view = 100, pool._create_view
+    pool._create_view = lambda: replace(create_view(), growth_token_count=8192)
+    pool.run(5).nodes["node-00"].is_leaving = True
+    pool.throttle_node("node-01", 0.1)
+    stages = pool.run(60, 100).routes.decode
+    assert sum(len(stage.layers) for stage in stages if stage.node == "node-01") == 3

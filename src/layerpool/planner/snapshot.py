@@ -142,7 +142,7 @@ class Snapshot:
             return 0
         manifest, names = self.model.manifest, list(compress(self.model.nodes, self.is_usable))
         count = self.view.required_token_count
-        if not self.is_leaving[self.plan].any():  # no admission limit lowers that count
+        if self.is_usable[self.plan].all():  # no node is vacated, so that count may never fall
             count = self.view.cache_token_count + self.view.expected_growth_token_count
         return min(limit_token_count(manifest, self.view, names, count), self.running_capacity)
 
