@@ -1,4 +1,4 @@
-# Streams pause for over 3 s without a crash (one cause fixed)
+# Streams pause for over 3 s without a crash (two causes fixed)
 
 **Found by** the simulated days of figures-0.3.0.md: nine of 40, and 5.3 s in the evening scenario.
 
@@ -9,7 +9,7 @@
 their layers. A single slowdown of the large one pauses streams for 3.8 s.
 
 **Trace.** No node is excluded, no request is preempted and no layer moves. The victim's incoming link is about half full, so this is
-not the saturated link of day 116, which has no test.
+not the saturated link of day 116 (bug-standbys-fill-link.md).
 
 **Cause.** The pause begins 5 s after the slowdown. A prompt job gets half of the compute thread if rows are deferred while few decodes are queued,
 and keeps that share until it ends. On the throttled node one such job lasted 1.3 s, and the decodes queued behind it.
@@ -22,3 +22,23 @@ Two other seeds give 2.5 and 2.4 s; they were not run without the fix.
 **Wrong guess.** The limits of `BudgetPolicy` seemed too high, but the decode route carried no prefill during the pause.
 
 **Test.** `test_a_slowdown_of_the_only_standby_pauses_no_stream_under_long_prompts` in tests/simulation/test_slowdown_limits.py fails without the fix.
+
+## After both fixes
+
+One simulated run each. The other 38 days were not run again.
+
+| Scenario | Longest pause |
+| --- | --- |
+| The evening, without its last event | 2.6 s |
+| Day 139 | 1.8 s after a slowdown to 30%, and 3.1 s after a further one to 20%, which P5 does not cover |
+| The first 260 s of day 116 | 4.2 s, during three slowdowns; otherwise 2.2 s |
+| render.toml with `speed_noise = 0.25` | 1.7 s. Layers moved in two cutovers, both within 1.1 s of the slowdown, so the noise caused no thrashing. |
+
+**Open: a full link at a node with several stages.** In that pause of day 116, one node received the activations of five stages, the pushes of 17 layers
+and four copies, and its link was 90 to 100% busy. A small pool of that shape pauses for 2.4 to 4.1 s without a fault. The likely cause is that
+activations have no priority on the wire, and wait at each of the node's stages. In one run, the leader then revoked the epoch for a lost microbatch.
+
+**Failed attempt.** `PushLimiter` also counted the activations. With a limit of 85% for both, three seeds went from 3.5, 2.9 and 4.1 s to 2.4, 2.9 and 4.1 s.
+With 70%, they gave 2.4, 4.1 and 5.7 s.
+
+**Test.** `test_a_full_link_pauses_no_stream` in tests/simulation/test_full_link.py, an expected failure.

@@ -1,20 +1,21 @@
-# A large replay slows down as its streams resume (open)
+# A large replay slowed down as its streams resumed
 
 **Found by** the simulations of figures-0.3.0.md. With 92e4259, all of 400 streams had resumed 478 s after the loss of twelve layers' cache.
 
-**State at fed05d0.** In one simulated run, the first of 389 streams resumes after 8 s, and half of them after 178 s. Twelve have no
+**Symptom.** In one simulated run of fed05d0, the first of 389 streams resumed after 8 s, and half of them after 178 s. Twelve had no
 further token within 570 s, and `stream_stalled` follows at 600 s.
 
-**Cause.** During a replay, the planner assumes `REPLAY_PROMPT_RATIO` replayed tokens for each stream, however many have resumed. Decodes then
+**Cause.** During a replay, the planner assumed `REPLAY_PROMPT_RATIO` replayed tokens for each stream, however many had resumed. Decodes then
 seem cheap. After 118 s, a desktop of speed 0.35 got seven decode layers and one prompt layer, and that plan stayed. After 420 s it was 100% busy,
 and all but two of the other 17 were below 65%.
 
-**An attempt to continue.** In `PipelinePlanner._create_model`, the prompt ratio fell linearly from `REPLAY_PROMPT_RATIO` with no running stream
-(or during a recovery) to the measured ratio with all of them. The same run then resumed half of the streams after 153 s, and all after 479 s.
-It was not kept, because `test_nodes_that_join_during_a_long_replay_speed_it_up` fails with it. That test and `test_plans_suit_the_replay_until_it_has_ended`
-report all streams as running during the replay. With `paused_count` at 199 of 200 the latter passes, but the joiners still gain nothing. That was not traced.
+**Fix.** The planned prompt ratio falls linearly to the measured one with the share of the paused streams that have resumed
+(`LoadEstimator.get_replay_load`).
 
-**Lead.** Replayed tokens also fill the decode route, where each costs that desktop seven layers instead of one.
+**Failed attempt.** The first version counted all running streams as resumed. In the scenario every stream pauses, so it is the same there: half resumed
+after 153 s, and all after 479 s. It failed `test_nodes_that_join_during_a_long_replay_speed_it_up`, whose view reports every stream as running
+during the replay. With 199 of 200 streams paused, that test's joiners did gain, but after 125 to 150 s, where the test allows 100 s. With all 200 paused
+they gained in time. The difference is the search's path. The test is unchanged.
 
-**Test.** `test_the_planned_load_follows_the_streams_that_have_resumed` in tests/planner/test_replay.py, an expected failure. It checks the
-cause only: the whole scenario takes 16 minutes to simulate. A reduction to eight desktops failed, because the holders of two layers were six of them.
+**Test.** `test_the_planned_load_follows_the_streams_that_have_resumed` in tests/planner/test_replay.py. It checks the cause only, because the whole
+scenario takes 16 minutes to simulate.

@@ -9,7 +9,11 @@ With warm standbys it recovers in 3 s.
 **Cause.** The victim is the only source of its layers' cache. In the large run, its outgoing link is nearly full for 80 s, in which four of
 its six layers leave. The time grows with the cache, and no plan can move a layer sooner than that link allows.
 
-**Leads.** In the large run, the first cutover did not settle within 20 s, and was revoked. From 90 s after the slowdown, the link is under
+**No move meets the limit in the small pool.** Its victim owns 11 layers, each with 3.0 GB of cache. By the ceiling's formula, six layers on it allow 75% of
+the new ceiling, and five allow 89%. So six layers must leave, and their 18 GB take 154 s at the link's full rate. Only a replay avoids that copy, and it pauses every stream.
+
+**Leads.** In the small pool, the target gives all five layers to one node, which copies the innermost first and waits for the origin's weights in between.
+In the large run, the first cutover did not settle within 20 s, and was revoked. From 90 s after the slowdown, the link is under
 half full, although two layers have yet to leave.
 
 **Attempts.** None. replay.md has an earlier one.

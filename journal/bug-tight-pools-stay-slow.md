@@ -1,28 +1,45 @@
-# Small pools with full memory stay below 80% after a slowdown (open)
+# Small pools with full memory stayed below 80% after a slowdown
 
-**Found by** an independent review (a model), with `sweep` and on real processes.
+**Found by** an independent review (a model), with `sweep` and on real processes, where the pools of six and seven stayed at 69 to 73%.
 
-**Symptom.** Three random pools with 1.3 copies of memory, `draw_scenario(seed, range(2, 11), 1.3)`, never regain 80% of the new ceiling.
-These are single simulated runs of fed05d0. Shares are `work_ratio`.
+**Symptom.** Three random pools with 1.3 copies of memory, `draw_scenario(seed, range(2, 11), 1.3)`, never regained 80% of the new ceiling.
+Each figure is the `work_ratio` after the slowdown in one simulated run.
 
-| Seed | Nodes, streams | Victim | Before | After | With attempt 1 |
-| --- | --- | --- | --- | --- | --- |
-| 4 | 3, 48 | desk-03 | 92% | 69% | |
-| 11 | 6, 3 | desk-01 | 88% | 76% | 78% |
-| 2 | 7, 4 | desk-05 | 85% | 75% | 78%, with attempt 2 as well |
+| Variant | Seed 4: 3 nodes, 48 streams | Seed 11: 6 nodes, 3 streams | Seed 2: 7 nodes, 4 streams |
+| --- | --- | --- | --- |
+| Before the fix | 69% | 76% | 75% |
+| The ceiling's placement, fixed by hand | 84% | 79% | |
+| The same with `--standby-mode off` | | 89% | |
+| Fix 1 | 75% | 82% | 87% |
+| Fixes 1 and 2 | 93% | | |
 
-**Trace.** The last cutover comes within 6 s in all three. In pools 4 and 11 it gives exactly the layer counts of the ceiling, so the search
-is not late. The victim must keep layers, and those that it releases leave it with most of the pool's free memory. So it follows 8 of 12,
-10 of 19 and 18 of 22 layers as a standby, and downloads their weights. Both use its CPU quota: its estimated speed falls to 21 to 24%
-of the former one, where the ceiling assumes 30%. In pool 4 it is often 100% busy, and the others 50 to 70%.
-Each plan also gives one node two stages, where the ceiling has one. That cost was not measured.
+**Cause 1.** The victim must keep layers, and those that it releases leave it with most of the pool's free memory. So it followed 8 of 12,
+10 of 19 and 18 of 22 layers as a standby, and downloaded their weights. Both used its CPU quota.
+
+**Fix 1.** A throttled node has no standbys while it is the busiest node and the others cannot hold the model (`find_standby_nodes`).
+In a pool of ten, whose other nodes can hold the model, the victim was given 50 second copies, more than its link can follow.
+bug-standbys-fill-link.md has the limit on those, with which that run rose from 80 to 91%.
+
+**Cause 2.** In pool 4 the victim kept the last layer, which costs 1.42 times as much as the others. The evaluator scored the plan that moves that layer
+0.23 higher, but the search never drew it. Each move changed one route, and a full node has no room for a layer that stays on the other one.
+The plan that it found then took the last free memory.
+
+**Fix 2.** While a throttled node decodes, half of the moves change both routes.
+
+**Cost.** Layers whose only standby was the victim have one copy until the slowdown ends, unless another node has room. The crash of such a layer's
+owner meanwhile causes a replay. The brief promises the throughput, and no standby.
 
 **Failed attempts.**
 
-1. A throttled decode owner downloads only urgent weights. No pool recovers, and a crash during the slowdown would wait for those weights.
-2. No node prefetches while a decode owner is throttled.
+1. A throttled decode owner downloads only urgent weights, and no node prefetches: at most 78%.
+2. The first of those, with pushes to the victim every 0.8 s: 73, 82 and 82%, where pool 11 had the placement by hand.
+3. The long horizon for the target's score changed nothing in pool 4, since the score was right.
 
-**Not tried.** Longer intervals between the pushes to a throttled standby, and dropping its third copies. Dropping its second copies
-would turn a crash during the slowdown into a replay.
+**Not confirmed on real processes.** Only four cores of a busy machine were free. With the fix, pool 4 moved the last layer and reached 73%, with 21% steal time.
+With attempt 2, pool 11 reached 65%, with 7% steal time and six workers on the four cores.
 
-**Test.** `test_throughput_returns_if_the_other_nodes_have_full_memory` in tests/simulation/test_slowdown_limits.py, an expected failure for pools 4 and 11.
+**Open.** Once a move has taken the last free memory, two full nodes cannot exchange layers to gain throughput. A speed probe uses a throttled node's
+quota for 0.5 s in every 4 s.
+
+**Tests.** `test_throughput_returns_if_the_other_nodes_have_full_memory` in tests/simulation/test_slowdown_limits.py, tests/simulation/test_throttled_standby.py,
+and tests/planner/test_standby_traffic.py.

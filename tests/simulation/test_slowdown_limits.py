@@ -10,7 +10,6 @@ from layerpool.simulation.sweep.random_pools import draw_scenario
 from layerpool.testbed.load.warm_up import RunOptions
 from layerpool.testbed.options import PoolOptions
 from layerpool.testbed.reports.ceiling import Ceiling
-from layerpool.testbed.reports.report import collect_measurements
 from layerpool.testbed.scenario import (
     LengthDistribution,
     LoadTable,
@@ -72,19 +71,6 @@ def test_a_slowdown_of_the_only_standby_pauses_no_stream_under_long_prompts():
     nodes = (Node("a", 64, 0.5), *(Node(name, 10, speed) for name, speed in speeds.items()))
     result = measure_slowdown(create_scenario(nodes), "a")
     assert result.render_pause_s <= cases.MAX_RENDER_PAUSE_S, result
-
-
-def test_standbys_beyond_the_capacity_of_a_link_pause_no_stream():
-    """Node `a` has the memory to follow 21 layers, and the link for about 16."""
-    nodes = (Node("a", 90, 0.6), *(Node(f"s-{index}", 9, 0.9) for index in range(7)))
-    scenario = create_scenario(nodes, replace(MODEL, layer_count=24), replace(LOAD, concurrency=24))
-    with start_run(scenario, ONE_MACHINE, PoolOptions(), RunOptions()) as run:
-        run.advance_to(40)
-        measurements = collect_measurements(list(run.load.iterate_records(run.start_s)), 40)
-        follower = run.pool.workers["a"].node
-        entry_counts = [follower.cache.count_entries(layer) for layer in follower.cache.layers]
-    assert measurements.select_gaps(0, 40).max() <= cases.MAX_RENDER_PAUSE_S
-    assert sum(count > 0.95 * max(entry_counts) for count in entry_counts) >= 12
 
 
 @pytest.mark.xfail(

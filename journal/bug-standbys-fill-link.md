@@ -1,0 +1,22 @@
+# Second copies filled a link, and a healthy desktop was excluded
+
+**Found by** the simulated day 116 of figures-0.3.0.md: long prompts, 24 desktops, and one with 64 GB that follows 24 layers.
+
+**Symptom.** Before any fault, streams paused for up to 8.8 s. The leader excluded that desktop again and again, because microbatches stalled there.
+One exclusion lost the only cache of a layer, and the replay paused streams for 262 s.
+
+**Cause.** Each followed layer sends about 4 MB/s at that load, so the pushes filled the desktop's link. Flows share a full link equally, and the
+activations were one flow among twenty. Only third copies had a limit, in the planner and in the follower.
+
+**Fix.** The follower measures its pushes, and suspends standbys while they take over 70% of its link (`PushLimiter`). The planner cannot do this alone: the
+copies were made while the pool was idle, and its estimate of the load lags. It now starts no second copy that its prediction has no room for.
+
+In the first 260 s of that day, no node was then excluded. The longest pause was 2.2 s, except one of 4.2 s (bug-pauses-without-crash.md).
+
+**Cost.** A layer with a suspended or refused standby has one copy, so its owner's crash causes a replay. On a full link, those copies fell behind before too.
+
+**Open.** The limit is a share of the measured link rate. After a link slows down sharply, it is too high until the next probes.
+The first version of the test had such a change at the end of its warm-up, with a large backlog, and passed or failed with unrelated changes.
+
+**Tests.** `test_the_pushes_to_standbys_do_not_stop_the_pipeline` in tests/simulation/test_full_link.py, whose pool paused for 40 s without
+the fix and 3.3 s with it; tests/worker/test_push_limit.py; `test_a_joiner_gets_no_more_second_copies_than_its_link_can_follow`. It was not run on real processes.
