@@ -21,3 +21,6 @@ The cost above turned out to be pauses of 20 to 42 s; see bug-growing-streams-lo
 
 The same tester found that a blocked drain made every move count the full `max_tokens` again. Only a move that vacates a node does now.
 The test is `test_unused_max_tokens_keep_no_layer_on_a_throttled_node_while_a_drain_is_blocked`.
+
+**Still open.** On real processes, that tester's pool moved no layer after this change either, in 60 s twice and in 120 s once. The cause is not traced.
+One guess: the reserve keeps the first streams' predicted growth for 60 s, and later the long answers leave no room for the move.
