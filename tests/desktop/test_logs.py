@@ -1,9 +1,14 @@
+import asyncio
+import gc
 import json
 import logging
+import socket
+import ssl
 
 import pytest
 
 from layerpool.desktop import logs
+from layerpool.desktop.operating_system import run_event_loop
 
 logger = logging.getLogger("layerpool.test")
 
@@ -22,6 +27,25 @@ def log_file(tmp_path, monkeypatch):
 
 def read_records(log_file):
     return [json.loads(line) for line in log_file.read_text().splitlines()]
+
+
+def test_cancelled_handshake_with_a_stopping_peer_logs_no_traceback(log_file):
+    async def cancel_handshake(step_count):
+        client, peer = socket.socketpair()
+        with client, peer:
+            peer.shutdown(socket.SHUT_WR)
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+            connection = asyncio.open_connection(sock=client, ssl=context, server_hostname="peer")
+            task = asyncio.create_task(connection)
+            for _ in range(step_count):
+                await asyncio.sleep(0)
+            task.cancel()
+            await asyncio.gather(task, return_exceptions=True)
+
+    for step_count in range(1, 9):
+        run_event_loop(cancel_handshake(step_count))
+    gc.collect()
+    assert "_on_handshake_complete" not in log_file.read_text()
 
 
 def test_multiline_text_stays_in_one_record(log_file):

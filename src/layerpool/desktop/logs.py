@@ -4,6 +4,7 @@ import copy
 import json
 import logging
 import sys
+import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
@@ -65,8 +66,11 @@ class RateLimitFilter(logging.Filter):
 
 
 def _is_reportable(record: logging.LogRecord) -> bool:
-    """uvloop logs an error if it writes to a TLS connection that the peer has just reset."""
+    """uvloop logs an error if a TLS peer closes just before a write or a cancelled handshake."""
     error = record.exc_info[1] if record.exc_info else None
+    if isinstance(error, OSError) and record.getMessage().startswith("Future exception was never"):
+        frames = traceback.walk_tb(error.__traceback__)
+        return not any(frame.f_code.co_name.endswith("_handshake_complete") for frame, _ in frames)
     is_closed_handle = isinstance(error, RuntimeError) and "the handler is closed" in str(error)
     return not (is_closed_handle and record.getMessage().startswith("Fatal error on SSL protocol"))
 
