@@ -5,6 +5,7 @@ import pytest
 from layerpool.coordinator.etcd.admin import EtcdAdmin
 from layerpool.coordinator.etcd.majority import MajorityClient
 from layerpool.store.etcd import EtcdStore
+from layerpool.store.etcd_client import EtcdClient
 from layerpool.store.interface import StoreUnavailableError
 
 
@@ -29,6 +30,22 @@ async def test_quorum_of_etcd_is_not_enough_while_coordinators_rejoin(cluster):
         await store.commit({"key": b"on two of five"})
     with pytest.raises(StoreUnavailableError, match="only 2 of 5"):
         await store.grant_lease(60)
+
+
+async def test_lone_member_confirms_a_write_by_a_read(cluster, monkeypatch):
+    """Before 3.4.21 and 3.5.5, only that read waits until a lone etcd has synced its log."""
+    await cluster.create_pool(1)
+    store = await create_store(cluster, ["c0"])
+    post, paths = EtcdClient.post, []
+
+    async def record_response(client, endpoint, path, *arguments):
+        response = await post(client, endpoint, path, *arguments)
+        paths.append(path)
+        return response
+
+    monkeypatch.setattr(EtcdClient, "post", record_response)
+    assert await store.commit({"key": b"value"})
+    assert paths[-2:] == ["kv/txn", "kv/range"]
 
 
 async def test_no_request_reaches_another_cluster_at_a_known_endpoint(cluster):

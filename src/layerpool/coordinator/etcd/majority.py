@@ -109,7 +109,8 @@ class MajorityClient(EtcdClient):
             raise EtcdError("etcd was recovered during the request")
         # `membership` may be outdated. But a rejoin takes three voters only down to two, whose
         # quorum is still two: a further removal would need the vote of a stopped member.
-        if len(enrolled_names) <= 3 and membership.voters.keys() == enrolled_names:
+        # A lone etcd before 3.4.21 or 3.5.5 answers a write before its log's sync, but no read.
+        if 1 < len(enrolled_names) <= 3 and membership.voters.keys() == enrolled_names:
             return
         names = enrolled_names & membership.voters.keys()
         confirmed_names: set[str] = set()
