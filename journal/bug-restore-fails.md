@@ -17,10 +17,16 @@ an old disk image. A restore marks its store with a random id. At its first star
 that id and no coordinator has a lease there, the coordinator saves the cluster's state as a verified
 backup and replaces it. A constant mark was rejected: an image of a once restored disk has it too.
 
+A second independent tester (a model) then overwrote a running pool: its only coordinator was cut off from
+etcd for 8 s, so it had no lease, and a revoked key worked again. The restored coordinator now also calls each
+coordinator in the cluster's policy. One that is frozen or restarting still looks stopped; the saved backup
+has its state.
+
 **Cost and limits.** A restore into the same existing cluster first copies that state. Workers that saw the name revoked, and know no later token of
 the backup, need a restart.
 
 **Test.** `test_backup_restores_under_a_name_that_it_has_revoked`,
-`test_restore_into_own_etcd_replaces_only_a_stopped_pool` and
+`test_restore_into_own_etcd_replaces_only_a_stopped_pool`,
+`test_restore_replaces_no_pool_whose_coordinator_runs_without_a_lease` and
 `test_old_sqlite_store_and_etcd_are_kept_until_one_is_deleted` in
 tests/coordinator/test_store_procedures.py.

@@ -134,6 +134,19 @@ async def test_restore_into_own_etcd_replaces_only_a_stopped_pool(local, etcd_op
         assert await node.store.get("test/later") is not None
 
 
+async def test_restore_replaces_no_pool_whose_coordinator_runs_without_a_lease(
+    local, etcd_options, tmp_path
+):
+    restored = LocalNode(tmp_path / "restored")
+    async with local.open_node(**etcd_options) as node:
+        await write_backup(local.directory, tmp_path / "pool.backup")
+        await restore_backup(tmp_path / "pool.backup", restored.directory)
+        await node.store.commit({"later": b"1"})
+        with pytest.raises(LayerpoolError, match="stop coordinator c0"):
+            await restored.check_entries(**etcd_options)
+        assert await node.store.get("later") is not None
+
+
 @pytest.mark.parametrize("is_restored", [False, True])
 async def test_old_sqlite_store_and_etcd_are_kept_until_one_is_deleted(
     local, cluster, etcd_options, tmp_path, is_restored

@@ -8,6 +8,7 @@ import logging
 import os
 import secrets
 import shutil
+import ssl
 import sys
 import tempfile
 from collections.abc import AsyncIterator
@@ -16,7 +17,7 @@ from typing import BinaryIO, ClassVar
 
 import msgspec
 
-from layerpool.coordinator.access import RESTORE_KEY
+from layerpool.coordinator.access import PROBE_TIMEOUT_S, RESTORE_KEY
 from layerpool.coordinator.commands import call_local_coordinator
 from layerpool.coordinator.control_state import COORDINATOR_PREFIX
 from layerpool.coordinator.etcd.peer_list import MEMBER_FILE_NAME
@@ -42,8 +43,14 @@ from layerpool.desktop.disk import DiskError, check_directory
 from layerpool.desktop.operating_system import lock_data_directory
 from layerpool.errors import LayerpoolError
 from layerpool.security.authority import PoolAuthority
+from layerpool.security.enrollment import GetAuthorityCertificate
 from layerpool.security.files import decode_document, sync_directory
-from layerpool.security.rpc import CoordinatorUnavailableError, Request, RequestRefusedError
+from layerpool.security.rpc import (
+    CoordinatorUnavailableError,
+    Request,
+    RequestRefusedError,
+    call_coordinator,
+)
 from layerpool.store.etcd import EtcdStore
 from layerpool.store.etcd_client import CorruptValueError
 from layerpool.store.interface import StoreUnavailableError
@@ -84,7 +91,11 @@ async def prepare_backup(
 
 
 async def release_etcd_for_restore(
-    source: SqliteStore, target: EtcdStore, authority: PoolAuthority, data_directory: Path
+    source: SqliteStore,
+    target: EtcdStore,
+    authority: PoolAuthority,
+    context: ssl.SSLContext,
+    data_directory: Path,
 ) -> None:
     """If `source` was just restored, back up the stopped pool in `target`, and delete its policy.
 
@@ -101,7 +112,8 @@ async def release_etcd_for_restore(
         return
     if await target.get_prefix(COORDINATOR_PREFIX):
         await asyncio.sleep(LEASE_TTL_S + LAPSE_MARGIN_S)  # it may have been stopped just now
-    await _check_no_coordinator(target)
+    policy = decode_document(policy_entry.value, PoolPolicy, POLICY_KEY)
+    await _check_no_coordinator(target, policy, context)
     try:
         name = await prepare_backup(target, authority, data_directory)
     except LayerpoolError as error:
@@ -109,15 +121,25 @@ async def release_etcd_for_restore(
     path = data_directory / f"retained-etcd-{policy_entry.revision}.backup"
     (data_directory / name).replace(path)
     sync_directory(data_directory)
-    await _check_no_coordinator(target)
+    await _check_no_coordinator(target, policy, context)
     if await target.commit({}, [POLICY_KEY], {POLICY_KEY: policy_entry.revision}):
         logger.warning("the restore replaces the pool's state in etcd, whose backup is %s", path)
 
 
-async def _check_no_coordinator(store: EtcdStore) -> None:
-    if keys := await store.get_prefix(COORDINATOR_PREFIX):
-        names = ", ".join(key.removeprefix(COORDINATOR_PREFIX) for key in keys)
-        raise LayerpoolError(f"the pool runs on this etcd; to restore it, stop coordinator {names}")
+async def _check_no_coordinator(
+    store: EtcdStore, policy: PoolPolicy, context: ssl.SSLContext
+) -> None:
+    """A coordinator that is cut off from etcd, or waits for a model, runs without a lease."""
+    names = set()
+    for name, address in policy.coordinators.items():
+        with contextlib.suppress(CoordinatorUnavailableError):
+            probe = GetAuthorityCertificate()
+            await call_coordinator(address, context, probe, str, PROBE_TIMEOUT_S)
+            names.add(name)
+    keys = await store.get_prefix(COORDINATOR_PREFIX)
+    names.update(key.removeprefix(COORDINATOR_PREFIX) for key in keys)
+    if text := ", ".join(sorted(names)):
+        raise LayerpoolError(f"the pool runs on this etcd; to restore it, stop coordinator {text}")
 
 
 def _format_manual_deletion(store: EtcdStore) -> str:

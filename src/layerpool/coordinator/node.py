@@ -251,8 +251,9 @@ async def _move_to_etcd(
         node.state.store_kind = store_kind
         write_document(data_directory / STATE_FILE_NAME, node.state)
     if store_kind == "external":
+        authority, context = node.state.authority, node.credentials.client_context
         await retry_until_available(
-            lambda: release_etcd_for_restore(source, target, node.state.authority, data_directory)
+            lambda: release_etcd_for_restore(source, target, authority, context, data_directory)
         )
     await retry_until_available(lambda: copy_to_etcd(source, path, target))
     if node.member is not None:
