@@ -17,4 +17,5 @@ on purpose.
 `/etc/fstab`: there, a missing disk and a first start look the same. It was not run under systemd.
 
 **Test.** `test_service_waits_for_its_data_disk` and
-`test_no_pool_is_created_on_the_mount_point_of_an_absent_disk` in tests/coordinator/test_disk_failures.py.
+`test_no_pool_is_created_on_the_mount_point_of_an_absent_disk` in tests/coordinator/test_disk_failures.py. The open case is
+the expected failure `test_earlier_service_creates_no_pool_without_a_disk_that_fstab_lacks`.

@@ -98,6 +98,21 @@ def test_no_pool_is_created_on_the_mount_point_of_an_absent_disk(tmp_path, tiny_
         pool.wait_for_log("c0", "Serving at")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a first start")
+def test_earlier_service_creates_no_pool_without_a_disk_that_fstab_lacks(pool, tiny_model_path):
+    def run_service():
+        """Like a unit of release 0.3.0, which has no --require-pool."""
+        pool.start_coordinator(0, tiny_model_path, environment={"INVOCATION_ID": "1" * 32})
+        process = pool.processes["c0"]
+        pool.wait_until(lambda: process.poll() or "Serving at" in pool.read_log("c0"))
+        pool.kill_nodes("c0")
+
+    run_service()
+    (pool.directory / "c0").rename(pool.directory / "unmounted")
+    run_service()
+    assert not (pool.directory / "c0/coordinator.json").exists()
+
+
 def test_moved_data_directory_acknowledges_no_write(pool, tiny_model_path):
     pool.start_coordinator(0, tiny_model_path)
     pool.wait_for_log("c0", "Serving at")
