@@ -11,6 +11,12 @@ answered last. Only an enrollment checked for a running holder of the name.
 **Fix.** As for workers, a coordinator joins only if the listed holder of its name does not respond. Of two
 reports with one name, a peer list takes that of the running member, or else the one that it already has.
 
-**Cost.** One more request, in a join under a new certificate.
+That check compared certificates, so it missed a machine with a copy of the data directory, as a second
+independent tester (a model) showed. After a stop of the whole pool both copies even started a recovery, in 2
+of 3 runs. The check now compares the address too, and precedes a recovery as well.
 
-**Test.** `test_replaced_coordinator_stays_out_while_its_successor_responds`.
+**Cost.** One more request, in a join or recovery under a new certificate or address. If the other
+coordinators list different copies, both wait until one is stopped.
+
+**Test.** `test_replaced_coordinator_stays_out_while_its_successor_responds` and
+`test_copy_of_the_newest_log_starts_no_second_recovery`.

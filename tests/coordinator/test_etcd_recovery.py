@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import json
+import shutil
 import signal
 
 import msgspec
@@ -256,9 +257,12 @@ async def test_recovery_finds_two_coordinators_at_new_addresses(cluster):
     assert (await cluster.store.get("key")).value == b"value"
 
 
-async def test_replaced_coordinator_stays_out_while_its_successor_responds(cluster):
+@pytest.mark.parametrize("is_copy", [False, True])
+async def test_replaced_coordinator_stays_out_while_its_successor_responds(cluster, is_copy):
     await cluster.create_pool(3)
     cluster.kill_nodes(2)
+    if is_copy:
+        shutil.copytree(cluster.get_directory(2), cluster.get_directory(3))
     cluster.start_node(3, name="c2")
     await cluster.wait_for_output(3, "voting\n")
     cluster.start_node(2)
@@ -271,6 +275,52 @@ async def test_replaced_coordinator_stays_out_while_its_successor_responds(clust
     await cluster.start_voters(0)
     cluster.kill_nodes(3)
     await cluster.wait_for_output(2, "voting\n")
+
+
+async def test_copy_of_the_newest_log_starts_no_second_recovery(cluster):
+    await create_unequal_logs(cluster)
+    shutil.copytree(cluster.get_directory(2), cluster.get_directory(3))
+    for index in (2, 0):
+        cluster.start_node(index)
+    await cluster.wait_for_output(0, "waiting for coordinators: c1\n")
+    cluster.start_node(3, name="c2")
+    await cluster.wait_for_output(3, "waiting for coordinators: c1\n")
+    cluster.start_node(1)
+
+    def list_waiting_indexes():
+        return [index for index in (2, 3) if "has the name c2" in cluster.read_log(index)]
+
+    await wait_until(list_waiting_indexes, cluster.format_logs)
+    cluster.kill_nodes(index := list_waiting_indexes()[0])
+    assert "recovering etcd" not in cluster.read_log(index)
+    await cluster.wait_for_output(0, "voting\n")
+    assert (await cluster.store.get("key")).value == b"value"
+
+
+async def test_recovery_takes_no_replaced_coordinator_for_its_successor(cluster):
+    await cluster.create_pool(3)
+    cluster.kill_nodes(2)
+    cluster.start_node(3, name="c2")
+    await cluster.wait_for_output(3, "voting\n")
+    port = cluster.get_port(3)
+    await wait_until(lambda: all(read_peers(cluster, i)["c2"].address.port == port for i in (0, 1)))
+    cluster.save_disk(0)
+    cluster.kill_nodes(1)
+    await cluster.store.commit({"key": b"value"})
+    cluster.kill_nodes(0, 3)
+    cluster.replace_disk(0, "old")  # only the successor's log has the entry
+    for index in range(3):
+        cluster.start_node(index)
+    await wait_until(
+        lambda: all(
+            "was replaced" in cluster.read_log(index) or "voting\n" in cluster.read_log(index)
+            for index in (0, 1)
+        ),
+        cluster.format_logs,
+    )
+    cluster.start_node(3, name="c2")
+    await cluster.wait_for_output(0, "voting\n")
+    assert await cluster.store.get("key") is not None
 
 
 async def test_stalled_learner_does_not_block_another_join(cluster, tmp_path):

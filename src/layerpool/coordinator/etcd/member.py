@@ -291,8 +291,10 @@ class EtcdMember:
                     # Two equal polls prove that all members were stopped at one instant.
                     if reports != previous_reports:
                         await self._beacon.wait_for_senders()  # an old peer list may be incomplete
-                    elif (name := self._select_source(reports)) and (
-                        select_executor(name, reports) == self._name
+                    elif (
+                        (name := self._select_source(reports))
+                        and select_executor(name, reports) == self._name
+                        and await self._peer_list.check_name(*reports.values())
                     ):
                         if name == self._name:
                             await self._recover_cluster(reports)

@@ -56,6 +56,8 @@ class MemberFile(Document, rename={"peers": "roster", "cluster": "lineage"}):
     lost_ids: frozenset[str] = frozenset()
     used_lost_names: frozenset[str] = frozenset()  # of --lost-coordinator, while it is still passed
     has_external_store: bool = False  # a worker has proved a move to an existing etcd cluster
+    # The certificate ids of the coordinators whose names others have taken, until they rejoin.
+    replaced_ids: frozenset[str] = frozenset()
 
 
 class GetCopyReport(Request):
@@ -164,9 +166,26 @@ class PeerList:
         await self.save_file()
 
     async def enroll_peer(self, entry: PeerEntry) -> None:
-        self.file.peers[entry.identity.name] = entry
+        self._set_holder(entry)
         self.file.lost_ids -= {entry.identity.certificate_id}
         await self.save_file()
+
+    def _set_holder(self, entry: PeerEntry) -> None:
+        """Record that `entry` is the current member of its name."""
+        if previous := self.file.peers.get(entry.identity.name):
+            self.file.replaced_ids |= {previous.identity.certificate_id}
+        self.file.replaced_ids -= {entry.identity.certificate_id}
+        self.file.peers[entry.identity.name] = entry
+
+    def _is_replaced(self, report: MemberReport) -> bool:
+        """False for an old disk at its successor's address, since the successor is then gone."""
+        holder = self.file.peers.get(report.entry.identity.name)
+        return (
+            report.entry.identity.certificate_id in self.file.replaced_ids
+            and not report.has_quorum
+            and holder is not None
+            and holder.address != report.entry.address
+        )
 
     async def request_enrollment(self, live_report: MemberReport) -> None:
         """Make the running members save this one, so that each later recovery waits for it."""
@@ -218,6 +237,15 @@ class PeerList:
                 self.merge_revocations(report.revoked_certificates)
             if identity.name in (self._name, *reports) or self.is_revoked(identity):
                 continue
+            if self._is_replaced(report):
+                if own.has_quorum:
+                    reports[identity.name] = report  # it may be a learner that takes its name back
+                else:
+                    self.warnings.log_warning(
+                        f"the coordinator at {report.entry.address} was replaced, so a recovery "
+                        f"needs the log of the later {identity.name}"
+                    )
+                continue
             if is_related(own, report):
                 reports[identity.name] = report
             elif own.history is None and own.stop_id and report.has_quorum:
@@ -244,19 +272,21 @@ class PeerList:
         """Of two coordinators with one name, the one with the greater rank counts."""
         return report.has_quorum, self.file.peers.get(report.entry.identity.name) == report.entry
 
-    async def check_name(self, live_report: MemberReport) -> bool:
-        """Return False while another coordinator holds this one's name, and responds."""
-        holder = live_report.peers.get(self._name)
-        if holder is None or holder.identity == self.entry.identity:
-            return True
-        report = await self.call_peer(holder.address, GetCopyReport(), MemberReport)
-        if report is None or report.entry != holder:
-            return True
-        self.warnings.log_warning(
-            f"the coordinator at {holder.address} has the name {self._name}, so this one stays "
-            "out of etcd; stop one of them"
-        )
-        return False
+    async def check_name(self, *reports: MemberReport) -> bool:
+        """Return False while a responding coordinator has this one's name in any of `reports`.
+
+        One on a copy of this data directory differs only in its address.
+        """
+        holders = {report.peers.get(self._name, self.entry) for report in reports}
+        for holder in holders - {self.entry}:
+            report = await self.call_peer(holder.address, GetCopyReport(), MemberReport)
+            if report is not None and report.entry == holder:
+                self.warnings.log_warning(
+                    f"the coordinator at {holder.address} has the name {self._name}, so this one "
+                    "stays out of etcd; stop one of them"
+                )
+                return False
+        return True
 
     def _merge_report(self, report: MemberReport) -> None:
         peers = self.file.peers
@@ -264,6 +294,8 @@ class PeerList:
             return  # never a member, so its list may combine unrelated pools
         if report.history and report.history.cluster == self.file.cluster:
             self.merge_revocations(report.revoked_certificates)
+        if report.has_quorum:
+            self._set_holder(report.entry)
         for name, entry in report.peers.items():
             if (
                 name not in peers
