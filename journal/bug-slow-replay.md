@@ -17,5 +17,15 @@ after 153 s, and all after 479 s. It failed `test_nodes_that_join_during_a_long_
 during the replay. With 199 of 200 streams paused, that test's joiners did gain, but after 125 to 150 s, where the test allows 100 s. With all 200 paused
 they gained in time. The difference is the search's path. The test is unchanged.
 
+**Larger losses still take longer.** The scenario's victims follow from the plan, so runs of different commits lose different nodes. One simulated run each:
+
+| Victims, and their share of the speed | First stream | Half | All |
+| --- | --- | --- | --- |
+| 6, 26%: the run above, with the first version | 8 s | 153 s | 479 s |
+| 9, 37%: the same seed with the final version | 61 s | 207 s | 2 of 389 not within 570 s |
+| 7, 30%: seed 17, whose lost weights only the origin had | 125 s | 284 s | 40 of 391 not within 570 s |
+
+Such a stream gets `stream_stalled` after `stall_timeout_s`, as P4 says, and can be resumed. 92e4259 was not run with those two losses.
+
 **Test.** `test_the_planned_load_follows_the_streams_that_have_resumed` in tests/planner/test_replay.py. It checks the cause only, because the whole
 scenario takes 16 minutes to simulate.
