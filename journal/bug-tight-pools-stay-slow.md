@@ -35,6 +35,10 @@ owner meanwhile causes a replay. The brief promises the throughput, and no stand
 2. The first of those, with pushes to the victim every 0.8 s: 73, 82 and 82%, where pool 11 had the placement by hand.
 3. The long horizon for the target's score changed nothing in pool 4, since the score was right.
 
+**Other simulated pools.** The pool of ten recovered within 46 s in 18 of the seeds 1 to 19, with pauses of at most 2.6 s. Seed 18 stayed at 71%: its victim
+still owned seven layers after 120 s, where the ceiling has four. Seed 9 preempted one request, and paused no stream. Neither is traced.
+`sweep` with up to seven nodes missed in none of 24 cases at 1.3 copies, and in one of 12 at 2: pool 42 reached 87%, and needed 89% because it had passed its ceiling before.
+
 **Not confirmed on real processes.** Only four cores of a busy machine were free. With the fix, pool 4 moved the last layer and reached 73%, with 21% steal time.
 With attempt 2, pool 11 reached 65%, with 7% steal time and six workers on the four cores.
 
