@@ -39,18 +39,22 @@ class ChatTemplate:
         """The traits in requests with tools."""
         return probe_template(partial(self._render_template, variables={}), has_tools=True)
 
+    def get_traits(self, has_tools: bool) -> TemplateTraits:
+        """Return the traits of the template that renders a request."""
+        has_native_tools = has_tools and self.tool_traits.tool_format is not None
+        return self.tool_traits if has_native_tools else self.traits
+
     def mentions_text(self, text: str) -> bool:
         return any(text in source for source in self._sources.values())
 
     def render_prompt(
         self, messages: Messages, tools: list[JsonObject], variables: JsonObject
     ) -> str:
-        has_native_tools = bool(tools) and self.tool_traits.tool_format is not None
-        traits = self.tool_traits if has_native_tools else self.traits
+        traits = self.get_traits(bool(tools))
         if not traits.writes_names:
             messages = chat_history.move_names_to_content(messages)
         messages = chat_history.order_tool_results(messages, traits.writes_result_names)
-        if traits.tool_format is None or (tools and not has_native_tools):
+        if traits.tool_format is None or (tools and self.tool_traits.tool_format is None):
             messages = _adapt_roles(chat_history.describe_tools_as_text(messages, tools), traits)
             return self._render_template(messages, [], variables)
         if not traits.accepts_name_only_tools:

@@ -107,17 +107,18 @@ class ControlTokens:
         """After a token of one character, a second marker would mark the template's next token."""
         return self._marker + match[0] + (self._marker if len(match[1]) > 1 else "")
 
-    def expose_reasoning(self, message: dict[str, Any]) -> None:
-        """Let the template find the block of reasoning that starts a marked answer."""
-        if message["role"] != "assistant":
-            return
-        for tags in REASONING_TAGS:
-            if message["content"].lstrip().startswith(self.mark_value(tags[0])):
-                for tag in tags:
-                    content = message["content"]
-                    message["content"] = content.replace(
-                        self.mark_value(tag), self._marker + tag, 1
-                    )
+    def mark_answer(self, content: str, split_tags: Collection[tuple[str, str]]) -> str:
+        """As `mark_value`, but leave a leading block's tags, which the template removes, unmarked.
+
+        Their markers would stay in the parts, where they stop `strip` or mark the template's tag.
+        """
+        for start_tag, end_tag in split_tags:
+            space, _, block = content.partition(start_tag)
+            reasoning, found_tag, answer = block.partition(end_tag)
+            if found_tag and not space.strip():
+                reasoning, answer = self.mark_value([reasoning, answer])
+                return f"{space}{start_tag}{reasoning}{end_tag}{answer}"
+        return str(self.mark_value(content))
 
     def encode_prompt(self, text: str) -> list[int]:
         """Encode a rendered template, with control tokens only for the unmarked occurrences."""

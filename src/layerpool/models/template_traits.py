@@ -11,6 +11,7 @@ from layerpool.models.answer_syntax import create_head_regex
 from layerpool.models.chat_history import Messages
 from layerpool.models.control_tokens import TokenizationError
 from layerpool.models.interface import JsonObject
+from layerpool.models.reasoning import REASONING_TAGS
 from layerpool.models.tool_formats import TOOL_CALL_FORMATS
 
 TOOL_DEFAULTS = {"description": "", "parameters": {"type": "object", "properties": {}}}
@@ -39,6 +40,8 @@ class TemplateTraits:
     writes_parallel_calls: bool
     writes_text_with_calls: bool
     writes_result_names: bool
+    split_tags: list[tuple[str, str]]  # the `REASONING_TAGS` at which it splits an answer
+    split_tags_in_last_turn: list[tuple[str, str]]  # after the last user message
 
 
 def probe_template(
@@ -55,6 +58,15 @@ def probe_template(
     def writes_texts(*messages: JsonObject) -> bool:
         text = try_render(*messages)
         return _TEXT in text and _OTHER_TEXT in text
+
+    def list_split_tags(*later_messages: JsonObject) -> list[tuple[str, str]]:
+        contents = {tags: "{0}a{1}b{1}c".format(*tags) for tags in REASONING_TAGS}
+        return [
+            tags
+            for tags, content in contents.items()
+            if (text := try_render(_QUESTION, _ANSWER | {"content": content}, *later_messages))
+            and content not in text
+        ]
 
     call_text = try_render(_QUESTION, _create_calls(_TEXT))
     tool_format = _find_tool_format(call_text) if not tools or _TOOL_NAME in call_text else None
@@ -94,6 +106,8 @@ def probe_template(
             _QUESTION, _create_calls(_TEXT) | {"content": _OTHER_TEXT}
         ),
         writes_result_names=not writes_names and _TEXT in named_result_text,
+        split_tags=list_split_tags(_QUESTION),
+        split_tags_in_last_turn=list_split_tags(),
     )
 
 

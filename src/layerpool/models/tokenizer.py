@@ -126,8 +126,13 @@ class ModelTokenizer:
             inputs = self._control_tokens.mark_value([messages, tools or [], variables or {}])
         except RecursionError:
             raise TokenizationError("a value in the messages is nested too deeply") from None
-        for message in inputs[0]:
-            self._control_tokens.expose_reasoning(message)
+        traits = self._chat_template.get_traits(bool(tools))
+        split_tags = traits.split_tags_in_last_turn
+        for message, marked in zip(messages[::-1], inputs[0][::-1], strict=True):
+            if message["role"] == "user":
+                split_tags = traits.split_tags
+            elif message["role"] == "assistant" and "reasoning_content" not in message:
+                marked["content"] = self._control_tokens.mark_answer(message["content"], split_tags)
         return self._control_tokens.encode_prompt(self._chat_template.render_prompt(*inputs))
 
     def create_detokenizer(self, prompt_token_ids: Sequence[int] = ()) -> StreamDetokenizer:
