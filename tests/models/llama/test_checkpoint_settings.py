@@ -92,3 +92,22 @@ def test_bidirectional_attention_is_refused():
 def test_mistral_has_its_window_whatever_use_sliding_window_says():
     settings = select_architecture("Mistral") | {"sliding_window": 64, "use_sliding_window": False}
     assert parse_settings(DEFAULT_SETTINGS | settings).max_context_tokens == 64
+
+
+@pytest.mark.parametrize(
+    ("config", "files"),
+    [
+        ({"pad_token": "<b>", "unk_token": "<a>"}, {}),
+        ({"eot_token": "<b>", "eos_token": "<a>"}, {}),
+        ({"additional_special_tokens": ["<b>"], "extra_special_tokens": {"x_token": "<a>"}}, {}),
+        ({"additional_special_tokens": ["<c>"], "extra_special_tokens": ["<a>", "<b>"]}, {}),
+        ({"eos_token": "<b>"}, {"added_tokens": {"<b>": NEXT_TOKEN_ID + 1, "<a>": NEXT_TOKEN_ID}}),
+        ({}, {"special_tokens_map": {"additional_special_tokens": ["<a>", "<b>"]}}),
+    ],
+)
+def test_new_tokens_get_the_ids_of_transformers(tmp_path, config, files):
+    import_model(tmp_path, "byte_level", config)
+    for name, document in files.items():
+        (tmp_path / f"checkpoint/{name}.json").write_text(json.dumps(document))
+    tokenizer = open_or_import_model(str(tmp_path / "checkpoint"), tmp_path / "new").tokenizer
+    assert tokenizer.encode("<a><b>") == [NEXT_TOKEN_ID, NEXT_TOKEN_ID + 1]

@@ -12,6 +12,7 @@ Document = dict[str, Any]
 
 _DEFAULT_CLASSES = {"qwen3": "Qwen2Tokenizer"}
 _FORCED_CLASSES = {"qwen2": "Qwen2Tokenizer", "mistral": "PreTrainedTokenizer"}
+_STANDARD_KEYS = [f"{name}_token" for name in ("bos", "eos", "unk", "sep", "pad", "cls", "mask")]
 
 
 class _AddedToken(msgspec.Struct):
@@ -23,8 +24,13 @@ class _AddedToken(msgspec.Struct):
     normalized: bool | None = None  # None: unless it is special
 
 
-def apply_tokenizer_config(document: Document, config: Document, model_type: str) -> None:
-    """Modify `document`, the content of tokenizer.json, only where `config` differs from it."""
+def apply_tokenizer_config(
+    document: Document, config: Document, model_type: str, legacy_token_ids: dict[str, int]
+) -> None:
+    """Modify `document`, the content of tokenizer.json, only where `config` differs from it.
+
+    `legacy_token_ids` is the content of added_tokens.json.
+    """
     class_name = config.get("tokenizer_class") or _DEFAULT_CLASSES.get(model_type, "")
     class_name = _FORCED_CLASSES.get(model_type, class_name).removesuffix("Fast")
     adds_space = config.get("add_prefix_space")
@@ -38,7 +44,7 @@ def apply_tokenizer_config(document: Document, config: Document, model_type: str
         for step in pre_tokenizer.get("pretokenizers", [pre_tokenizer]):
             if step.get("type") == "ByteLevel":
                 step["add_prefix_space"] = bool(adds_space)
-    _add_tokens(document, config)
+    _add_tokens(document, config, legacy_token_ids)
 
 
 def create_metaspace_step(prepend_scheme: str) -> Document:
@@ -52,10 +58,14 @@ def create_metaspace_step(prepend_scheme: str) -> Document:
 
 
 def _list_named_tokens(config: Document) -> list[_AddedToken]:
-    values = [value for key, value in config.items() if key.endswith("_token")]
-    for key in ("additional_special_tokens", "extra_special_tokens"):
-        extra_values = config.get(key) or []
-        values += extra_values.values() if isinstance(extra_values, dict) else extra_values
+    """Return them in the order in which transformers gives ids to the new ones."""
+    keys = dict.fromkeys([*_STANDARD_KEYS, *config])
+    values = [config.get(key) for key in keys if key.endswith("_token")]
+    extra_values = config.get("extra_special_tokens")
+    if isinstance(extra_values, dict):
+        values += extra_values.values()
+        extra_values = None
+    values += extra_values or config.get("additional_special_tokens") or []
     entries = [{"content": value} if isinstance(value, str) else value for value in values if value]
     return [
         msgspec.convert(entry | {"special": True}, _AddedToken)
@@ -64,7 +74,7 @@ def _list_named_tokens(config: Document) -> list[_AddedToken]:
     ]
 
 
-def _add_tokens(document: Document, config: Document) -> None:
+def _add_tokens(document: Document, config: Document, legacy_token_ids: dict[str, int]) -> None:
     vocabulary = document["model"]["vocab"]
     if isinstance(vocabulary, list):  # of a Unigram model
         vocabulary = {content: index for index, (content, _) in enumerate(vocabulary)}
@@ -95,6 +105,10 @@ def _add_tokens(document: Document, config: Document) -> None:
                 f"added_tokens_decoder gives {token.content!r} the id {token_id}, but with "
                 f"tokenizer.json it gets {token_ids[token.content]}"
             )
+    added_ids = {entry["id"] for entry in entries.values()}
+    for content, token_id in sorted(legacy_token_ids.items(), key=lambda item: item[1]):
+        if content not in entries and token_id not in added_ids:
+            add_token(_AddedToken(content, special=content in named_tokens))
     for token in named_tokens.values():
         is_word = token.content.isalnum() and token.content in vocabulary
         if token.content not in entries and not is_word:

@@ -15,6 +15,7 @@ from layerpool.models.files import (
 from layerpool.models.llama.repository import Repository
 from layerpool.models.llama.tokenizer_config import apply_tokenizer_config
 
+ADDED_TOKENS_FILE_NAME = "added_tokens.json"
 GENERATION_FILE_NAME = "generation_config.json"
 SPECIAL_TOKENS_FILE_NAME = "special_tokens_map.json"
 TOOL_TEMPLATE_FILE_NAME = "additional_chat_templates/tool_use.jinja"
@@ -65,8 +66,12 @@ def read_tokenizer_files(repository: Repository, applies_config: bool = True) ->
 def _read_configured_tokenizer(repository: Repository, config: dict[str, Any]) -> dict[str, Any]:
     document = repository.read_document(TOKENIZER_FILE_NAME)
     model_type = str(repository.read_document("config.json").get("model_type"))
+    legacy_token_ids = {}
+    if "added_tokens_decoder" not in config:
+        config = repository.read_document(SPECIAL_TOKENS_FILE_NAME) | config
+        legacy_token_ids = repository.read_document(ADDED_TOKENS_FILE_NAME)
     try:
-        apply_tokenizer_config(document, config, model_type)
+        apply_tokenizer_config(document, config, model_type, legacy_token_ids)
     except (AttributeError, LookupError, TypeError, ValueError, msgspec.ValidationError) as error:
         raise ModelError(
             f"cannot apply {TOKENIZER_CONFIG_FILE_NAME} to {TOKENIZER_FILE_NAME}: {error!r}"
