@@ -226,3 +226,48 @@ def test_word_boundary_allows_a_long_string_beside_a_lookaround():
     assert classify_answer(schema, json.dumps("word " * 4000 + "\nfoo")) == "stop"
     assert classify_answer(schema, '"éfoo"') == "stop"
     assert classify_answer(schema, '"afoo"') == classify_answer(schema, '"x foo"') == "error"
+
+
+@pytest.mark.parametrize(("format_name", "prefix"), [("hostname", ""), ("email", "a@")])
+def test_enumerated_label_may_have_hyphens_after_two_characters(format_name, prefix):
+    schema = {"format": format_name, "enum": [f"{prefix}r3---sn.example", "a b"]}
+    assert classify_answer(schema, f'"{prefix}r3---sn.example"') == "stop"
+    assert classify_answer(schema, '"a b"') == "masked"
+    value = schema["enum"][0]
+    assert classify_answer({"format": format_name, "const": value}, f'"{value}"') == "stop"
+    with pytest.raises(GrammarError, match="no value satisfies"):
+        classify_answer({"format": format_name, "const": "a b"}, '"a b"')
+
+
+def test_reference_into_a_constant_leaves_its_value():
+    schema = {"const": {"title": "a"}, "$defs": {"a": {"$ref": "#/const"}}}
+    assert classify_answer(schema, '{"title":"a"}') == "stop"
+    assert classify_answer(schema, "{}") == "masked"
+
+
+def test_reference_to_additional_items_resolves():
+    schema = {"items": [STRING], "additionalItems": INTEGER}
+    schema["properties"] = {"a": {"$ref": "#/additionalItems"}}
+    assert classify_answer(schema, '{"a":1}') == classify_answer(schema, '["a",1]') == "stop"
+    assert classify_answer(schema, '{"a":"b"}') == "masked"
+
+
+def test_validator_decides_a_condition_under_any_keyword():
+    schema = {"$ref": "#/components/a", "oneOf": [{"type": "object"}, {"type": "array"}]}
+    schema["components"] = {"a": {"not": {"enum": [{"a": 1}, True]}, "minProperties": 1}}
+    assert classify_answer(schema, '{"b":1}') == "stop"
+    assert classify_answer(schema, '{"a":1}') == "error"
+
+
+def test_validator_decides_overlapping_patterns_of_several_subschemas():
+    first = {"patternProperties": {r"^\S+\s\S+$": {"multipleOf": 2}, r"(a)\1": {"minItems": 1}}}
+    second = {"patternProperties": {"^(?!b)": {"type": "array"}, "^[^a]": {"minProperties": 2}}}
+    schema = {"allOf": [first, second | {"additionalProperties": {"type": "object"}}]}
+    assert classify_answer(schema, '{"aa":[1]}') == "stop"
+    assert classify_answer(schema, '{"aa":[]}') == "error"
+
+
+@pytest.mark.xfail(strict=True, raises=GrammarError, reason="the canonical form's stricter format")
+def test_constant_label_may_have_hyphens_under_a_separate_format():
+    schema = {"allOf": [{"format": "hostname"}, {"const": "r3---sn.example"}]}
+    assert classify_answer(schema, '"r3---sn.example"') == "stop"

@@ -59,7 +59,13 @@ def normalize_schema(document: Schema) -> Schema:
     normalized: Schema = _copy_value(document, depth=1)
     paths = list(_resolve_pointers(normalized))
     referenced_ids = {id(value) for path in paths for value in path}
-    for schema in iterate_subschemas([normalized, *(path[-1] for path in paths)]):
+    roots = [normalized, *(path[-1] for path in paths)]
+    for schema in iterate_subschemas(roots):  # a constant can be the target of a `$ref`
+        schema.update(
+            {key: copy.deepcopy(schema[key]) for key in schema.keys() & {"const", "enum"}}
+        )
+    _redirect_additional_items(normalized)
+    for schema in iterate_subschemas(roots):
         _normalize_keywords(schema, referenced_ids)
     reference_depths: dict[str, int] = {}
     for value, depth in _iterate_objects(normalized, depth=1):
@@ -145,10 +151,25 @@ def _resolve_pointers(document: Schema) -> Iterator[list[Any]]:
         if isinstance(pointer := value.get("$ref"), str) and pointer.startswith("#/"):
             path: list[Any] = [document]
             for part in unquote(pointer).split("/")[1:]:
-                key = part.replace("~1", "/").replace("~0", "~")
-                path.append(_get_member(path[-1], key))
+                path.append(_get_member(path[-1], _decode_key(part)))
             if isinstance(path[-1], dict):
                 yield path
+
+
+def _redirect_additional_items(document: Schema) -> None:
+    """Make each `$ref` follow the renaming of a tuple's `additionalItems` to `items`."""
+    for value, _ in _iterate_objects(document, depth=1):
+        if isinstance(pointer := value.get("$ref"), str) and pointer.startswith("#/"):
+            parent, parts = document, pointer.split("/")
+            for index, part in enumerate(parts[1:], 1):
+                if part == "additionalItems" and isinstance(_get_member(parent, "items"), list):
+                    parts[index] = "items"
+                parent = _get_member(parent, _decode_key(unquote(part)))
+            value["$ref"] = "/".join(parts)
+
+
+def _decode_key(part: str) -> str:
+    return part.replace("~1", "/").replace("~0", "~")
 
 
 def _get_member(value: Any, key: str) -> Any:

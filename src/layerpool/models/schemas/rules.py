@@ -33,8 +33,8 @@ class SchemaTranslator:
     def __init__(self, definitions: Definitions, document: Schema) -> None:
         """Raises `InvalidSchemaError`."""
         self._definitions = definitions
-        self._root = canonicalize_schema(document)
-        self._any_value = self._root.union(canonicalize_schema({}))
+        self._root = canonicalize_schema(document, definitions.version)
+        self._any_value = self._root.union(canonicalize_schema({}, definitions.version))
         self._rule_names: dict[CanonicalSchema, str | None] = {}
         self._pending: list[tuple[str, list[CanonicalSchema]]] = []
         # The canonical form sorts the properties, and omits those that accept any value.

@@ -15,7 +15,12 @@ import jsonschema_rs
 from jsonschema_rs import CanonicalSchema, canonical
 
 from layerpool.errors import LayerpoolError
-from layerpool.models.schemas.documents import Schema, iterate_subschemas, restore_word_boundaries
+from layerpool.models.schemas.documents import (
+    Schema,
+    iterate_subschemas,
+    list_subschemas,
+    restore_word_boundaries,
+)
 
 MAX_CONDITION_COUNT = 4  # each can double the branches of the canonical form
 MAX_BACKTRACK_COUNT = 20_000_000  # of one match
@@ -99,15 +104,22 @@ def format_location(error: jsonschema_rs.ValidationError) -> str:
     return f"at #{''.join(f'/{part}' for part in error.instance_path)}"
 
 
-def canonicalize_schema(schema: Schema) -> CanonicalSchema:
-    """Return a form that accepts each instance of `schema`, and for most schemas no other value."""
+def canonicalize_schema(schema: Schema, version: int) -> CanonicalSchema:
+    """Return a form that accepts each instance of `schema`, and for most schemas no other value.
+
+    `version` is the grammar's; see `SCHEMA_VERSION`.
+    """
+    if version > 1:
+        schema = _apply_formats_to_constants(schema)
     try:
         is_tractable = _count_conditions(schema) <= MAX_CONDITION_COUNT
         result = jsonschema_rs.canonicalize(
             schema if is_tractable else _remove_conditions(schema), **_OPTIONS
         )
-        if isinstance(result.view(), canonical.RawView):
-            result = jsonschema_rs.canonicalize(_remove_conditions(schema), **_OPTIONS)
+        for is_last_attempt in (False, True):
+            if isinstance(result.view(), canonical.RawView):
+                relaxed = _remove_conditions(schema, is_last_attempt)
+                result = jsonschema_rs.canonicalize(relaxed, **_OPTIONS)
     except ValueError as error:
         raise InvalidSchemaError(_describe_error(error)) from None
     if isinstance(view := result.view(), canonical.RawView):
@@ -117,6 +129,20 @@ def canonicalize_schema(schema: Schema) -> CanonicalSchema:
     if result.satisfiability() == canonical.Satisfiability.NO:
         pointers = canonical.find_unsatisfiable(schema, **_OPTIONS)
         raise InvalidSchemaError(f"no value satisfies #{max(pointers, key=len, default='')}")
+    return result
+
+
+def _apply_formats_to_constants(schema: Schema) -> Schema:
+    """The canonical form cannot use `_FORMAT_CHECKS`, so it would drop valid constants."""
+    result = copy.deepcopy(schema)
+    for subschema in list_subschemas(result):
+        check_format = _FORMAT_CHECKS.get(str(subschema.get("format")))
+        values = [subschema["const"]] if "const" in subschema else subschema.get("enum")
+        if check_format and isinstance(values, list):
+            invalid_values = [v for v in values if isinstance(v, str) and not check_format(v)]
+            allowed_values = subschema.get("enum", values)
+            subschema["enum"] = [v for v in allowed_values if v not in invalid_values]
+            del subschema["format"]
     return result
 
 
@@ -130,11 +156,15 @@ def _count_conditions(schema: Schema) -> int:
     return count
 
 
-def _remove_conditions(schema: Schema) -> Schema:
+def _remove_conditions(schema: Schema, is_last_attempt: bool = False) -> Schema:
+    """The last attempt includes the targets of `$ref`, and removes `patternProperties` too."""
     relaxed = copy.deepcopy(schema)
-    for subschema in iterate_subschemas([relaxed]):
+    subschemas = list_subschemas(relaxed) if is_last_attempt else iterate_subschemas([relaxed])
+    for subschema in subschemas:
         for keyword in _CONDITIONAL_KEYWORDS:
             subschema.pop(keyword, None)
+        if is_last_attempt and subschema.pop("patternProperties", None):
+            subschema.pop("additionalProperties", None)
         if "oneOf" in subschema:
             subschema.setdefault("anyOf", subschema.pop("oneOf"))
     return relaxed
