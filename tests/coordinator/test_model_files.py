@@ -123,3 +123,27 @@ def test_new_import_serves_a_pool_that_ignored_the_config(tmp_path, monkeypatch,
         pool.wait_for_status(access["admin_key"], index=index)
         answer = pool.send_request("/v1/completions", access["api_key"], body, index=index)
         assert answer["usage"]["prompt_tokens"] == len(previous.tokenizer.encode(body["prompt"]))
+
+
+def test_import_that_ignored_the_config_does_not_block_a_model_change(tmp_path, monkeypatch):
+    import_model(tmp_path, "byte_fallback", LLAMA_CLASS)
+    source = tmp_path / "checkpoint"
+    with monkeypatch.context() as patch:
+        patch.setattr(tokenizer_files, "apply_tokenizer_config", lambda *arguments: None)
+        previous = open_or_import_model(str(source), tmp_path / "c1")
+    body = {"prompt": "b<s>c</s> d", "max_tokens": 1}
+    with CommandPool(tmp_path) as pool:
+        first = create_model(pool, "first", 2)
+        access = start_first_nodes(pool, first, "--replicated")
+        pool.start_coordinator(1, first, "--join", access["coordinator_token"])
+        check_served_model(pool, access, first, 1)
+        pool.run_command("change-model", source, "--data-directory", tmp_path / "c0")
+        token_counts = set()
+        for index in range(2):
+            pool.wait_for_status(
+                access["admin_key"], lambda s: s["is_ready"] and s["model"] == source.name, index
+            )
+            answer = pool.send_request("/v1/completions", access["api_key"], body, index=index)
+            token_counts.add(answer["usage"]["prompt_tokens"])
+    [token_count] = token_counts
+    assert token_count != len(previous.tokenizer.encode(body["prompt"]))

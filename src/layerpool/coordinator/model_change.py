@@ -39,6 +39,7 @@ from layerpool.store.interface import Store, StoreUnavailableError
 
 POLL_INTERVAL_S = 0.1
 LOAD_RETRY_DELAY_S = 10.0
+SECOND_IMPORTS_DIRECTORY = "models/second"
 
 logger = logging.getLogger(__name__)
 
@@ -167,8 +168,12 @@ def _match_pool_tokenizer(model: ModelDirectory, policy: PoolPolicy) -> ModelDir
 
 
 def _load_model(config: CoordinatorConfig, policy: PoolPolicy) -> ModelDirectory:
-    source = policy.model_source
-    model = _match_pool_tokenizer(open_or_import_model(source, Path(config.data_directory)), policy)
+    source, data_directory = policy.model_source, Path(config.data_directory)
+    model = _match_pool_tokenizer(open_or_import_model(source, data_directory), policy)
+    is_same_model = policy.model.is_same_model(identify_model(model))
+    if not is_same_model and model.manifest.digest == policy.model_digest:
+        # An import of a release before 0.4.0 counts as current, but can have another tokenizer.
+        model = open_or_import_model(source, data_directory / SECOND_IMPORTS_DIRECTORY)
     if not policy.model.is_same_model(identify_model(model)):
         raise LayerpoolError(f"{source} has other weights or another tokenizer on this machine")
     return model
