@@ -8,6 +8,8 @@
 
 **Second fix.** A leader that loses a gateway hands that gateway's outputs to its own one, which counts them up to their first stop string. A new leader does the same with the outputs in the workers' sequence log. That log lagged by a tick, and the test then counted 45 of 52 received tokens. So a leader now sends the log's update before it gives tokens to the gateway in its own process.
 
+**Third fix.** Another tester (a model) killed all coordinators at once, and 65 of 69 tokens were counted: for the other gateways, the log still lagged by a tick. The update now precedes the tokens of every gateway. The case `both` of `test_unfinished_stream_counts_after_the_loss_of_its_gateway` counted 41 of 53 without that. The cost below then applies to every pipeline.
+
 **Rejected.** Delaying etcd's stop does not help the last of three coordinators that stop in turn. A commit before each token would put the store into every token gap. A local write before each token does not help if the machine never returns. The saved tokens lag by 0.5 s, which is more than the log.
 
 **Cost.** A read and a commit at the end of each answer, and up to four small file writes a second. In `benchmarks/token_overhead.py` with 400 streams, the worst case, the earlier log update costs the coordinator 5.5% (± 1.3, two rounds) and the workers' event loops 4 µs a token. Tokens that the leader generated for a gateway until it noticed the failure count although no client received them, as after a disconnection.

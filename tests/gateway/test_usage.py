@@ -174,6 +174,23 @@ async def test_orphaned_output_counts_up_to_its_stop_string(
     assert actual == EXPECTED_USAGE | {"completion_token_count": expected_count}
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the deletion removes the record that names the key"
+)
+async def test_orphaned_output_counts_after_its_deletion(start_gateway, store, session, api_key):
+    first, second = await start_gateway(), await start_gateway()
+    first.backend.token_limit = 0
+    body = {"input": "abc", "stream": True}
+    async with session.post(f"{first.url}/v1/responses", json=body) as response:
+        first.store.is_down = True
+    request_id = response.headers["X-Request-Id"]
+    await read_json(session.delete(f"{second.url}/v1/responses/{request_id}"))
+    second.backend.orphaned_outputs = [TokenRun(request_id, 0, list(b"abcd"))]
+    await wait_until(lambda: not second.backend.orphaned_outputs)
+    await asyncio.sleep(1)
+    assert (await read_final_usage(store, api_key, first, second))["completion_token_count"] == 4
+
+
 @pytest.mark.parametrize("is_saved", [False, True])
 async def test_request_that_expires_during_a_suspension_counts_once(
     start_gateway, store, session, api_key, monkeypatch, is_saved

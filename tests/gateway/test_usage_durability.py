@@ -8,6 +8,7 @@ from http.client import HTTPException
 
 import pytest
 
+from layerpool.gateway.keys.usage_file import USAGE_FILE_NAME
 from layerpool.leader.sequence_state import NEW_LOG_COPY_DELAY_S
 from layerpool.security.key_digests import get_key_id
 from tests.coordinator.command_pool import TIMEOUT_S, CommandPool, read_events
@@ -103,14 +104,16 @@ def test_simultaneous_stop_keeps_usage_exact(pool, executor):
     assert pool.read_usage() == (request_count, 2 * request_count, token_count)
 
 
-@pytest.mark.parametrize("is_leader", [False, True])
-def test_unfinished_stream_counts_after_the_loss_of_its_gateway(pool, is_leader):
-    """Nobody resumes it before the first check, and its coordinator never returns."""
+@pytest.mark.parametrize("case", ["follower", "leader", "both"])
+def test_unfinished_stream_counts_after_the_loss_of_its_gateway(pool, case):
+    """Nobody resumes it before the first check. With "both", they return without a usage file."""
     api_key = pool.access["api_key"]
     assert pool.read_usage() == (0, 0, 0)
     time.sleep(NEW_LOG_COPY_DELAY_S)
     [pipeline] = pool.wait_for_status(pool.access["admin_key"])["pipelines"]
-    index = (int(pipeline["leader"][1:]) + (not is_leader)) % COORDINATOR_COUNT
+    leader_index = int(pipeline["leader"][1:])
+    index = (leader_index + (case != "leader")) % COORDINATOR_COUNT
+    killed_indexes = [leader_index, index] if case == "both" else [index]
     body, received_count = BODY | {"max_tokens": MAX_TOKENS, "stream": True}, 0
     with (
         pool.open_request("/v1/completions", api_key, body, index) as response,
@@ -118,8 +121,11 @@ def test_unfinished_stream_counts_after_the_loss_of_its_gateway(pool, is_leader)
     ):
         for received_count, _ in enumerate(read_events(response), 1):
             if received_count == 50:
-                pool.kill_nodes(f"c{index}")
+                pool.kill_nodes(*(f"c{killed_index}" for killed_index in killed_indexes))
     assert 50 <= received_count < MAX_TOKENS
+    for killed_index in killed_indexes if case == "both" else ():
+        (pool.directory / f"c{killed_index}" / USAGE_FILE_NAME).unlink(missing_ok=True)
+        pool.restart_coordinator(killed_index)
     pool.read_usage()  # waits for the failover
     deadline_s = time.monotonic() + 15
     pool.wait_until(lambda: pool.read_usage()[2] >= received_count or time.monotonic() > deadline_s)

@@ -182,6 +182,7 @@ class PipelineLeader:
         self._plans_to_write.put_nowait(plan)
 
     def publish_tokens(self, runs: list[TokenRun]) -> None:
+        self.controller.send_log_updates(get_time_s())
         runs_by_gateway: dict[Gateway, list[TokenRun]] = defaultdict(list)
         for run in runs:
             for index, gateway in enumerate(self._subscribers.get(run.request_id, ())):

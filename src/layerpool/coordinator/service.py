@@ -397,9 +397,6 @@ class Coordinator:
         )
 
     def _send_to_local_gateway(self, message: Message) -> None:
-        if isinstance(message, Tokens):  # the next leader counts their usage from the workers' log
-            for leader in self._leaders.values():
-                leader.controller.send_log_updates(get_time_s())
         if isinstance(message, Tokens | RequestFailure):
             self._router.handle_leader_message(message)
 

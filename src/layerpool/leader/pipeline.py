@@ -179,7 +179,7 @@ class PipelineController:
         return list(outputs.values())
 
     def send_log_updates(self, now_s: float) -> None:
-        """Call this before tokens go to a gateway that would fail together with this leader."""
+        """Call this before tokens go to a gateway: if both fail, the log has their usage."""
         self._sequence_state.send_log_updates(now_s)
 
     def handle_sampler_results(self, now_s: float, results: list[SamplerResult]) -> None:
