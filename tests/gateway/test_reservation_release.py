@@ -5,7 +5,8 @@ import json
 
 import pytest
 
-from layerpool.gateway.keys import fair_writer, token_budget
+from layerpool.environment import get_time_s
+from layerpool.gateway.keys import fair_writer, shared_document, token_budget
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.reservations import RESERVATION_PREFIX
 from layerpool.gateway.keys.usage import UsageCounters
@@ -139,7 +140,7 @@ async def test_claim_of_a_dead_gateway_delays_only_its_key_and_expires(
     assert await store.get(fair_writer.CLAIM_KEY) is None
 
 
-@pytest.mark.parametrize("case", ["taken", "still free", "resume"])
+@pytest.mark.parametrize("case", ["taken", "still free", "resume", "second reader"])
 async def test_gateway_that_seemed_to_be_dead_keeps_the_limit(
     start_gateway, limited_session, monkeypatch, case
 ):
@@ -156,6 +157,8 @@ async def test_gateway_that_seemed_to_be_dead_keeps_the_limit(
         await wait_until(lambda: first.backend.streams[0].is_closed)
         response = await limited_session.get(stream_url)
         await wait_until(lambda: len(first.backend.streams) == 2)
+    elif case == "second reader":  # the gateway has not noticed that the first connection broke
+        original_response, response = response, await limited_session.get(stream_url)
     await first.api_keys.usage.save_usage()
     await first.store.expire_leases()
     monkeypatch.setattr(asyncio, "open_connection", raise_timeout)
@@ -178,6 +181,41 @@ async def test_gateway_that_seemed_to_be_dead_keeps_the_limit(
     first.backend.token_limit = DAILY_LIMIT
     text = await response.text()
     assert text.count("token_index") == 147 and "[DONE]" in text
+    if case == "second reader":
+        original_response.close()
+
+
+@pytest.mark.parametrize("case", ["taken", "still free", "resume"])
+async def test_gateway_that_reaches_the_leader_before_the_store_keeps_the_limit(
+    start_gateway, limited_session, monkeypatch, case
+):
+    async def raise_timeout(host, port):
+        raise TimeoutError
+
+    first, second = await start_gateway(), await start_gateway()
+    first.backend.token_limit = 0
+    body = BODY | {"max_tokens": 147, "stream": True}
+    response = await limited_session.post(f"{first.url}/v1/completions", json=body)
+    await first.api_keys.usage.save_usage()
+    await first.store.expire_leases()
+    monkeypatch.setattr(asyncio, "open_connection", raise_timeout)
+    second.backend.script = "short" if case == "still free" else None
+    await read_json(limited_session.post(f"{second.url}/v1/completions", json=BODY))
+    lease_ttl_s = shared_document.LEASE_TTL_S
+    monkeypatch.setattr(shared_document, "get_time_s", lambda: get_time_s() + lease_ttl_s)
+    first.backend.is_leader_unreachable = lambda: True
+    await wait_until(lambda: first.backend.streams[0].is_closed)
+    first.backend.is_leader_unreachable, first.backend.token_limit = lambda: False, DAILY_LIMIT
+    await asyncio.sleep(2 * SUPERVISION_INTERVAL_S)
+    assert [stream.token_ids for stream in first.backend.streams] == [[]]
+    if case == "resume":
+        stream_url = f"{first.url}/v1/streams/{response.headers['X-Request-Id']}"
+        await read_events(await limited_session.get(stream_url))
+    else:
+        first.store.is_down = False
+    text = await asyncio.wait_for(response.text(), 15)
+    assert ("reservation_lost" in text) == (case == "taken")
+    assert text.count("token_index") == (0 if case == "taken" else 147)
 
 
 async def test_requests_of_an_earlier_model_reserve_nothing(start_gateway, limited_session):

@@ -134,7 +134,7 @@ async def measure_resumed_usage(gateway, store, stream_count, is_concurrent):
 @pytest.mark.parametrize("stream_count", [6, 40])
 @pytest.mark.parametrize("is_concurrent", [False, True])
 async def test_excess_of_resumes_is_bounded(gateway, store, clock, stream_count, is_concurrent):
-    assert await measure_resumed_usage(gateway, store, stream_count, is_concurrent) <= 240
+    assert await measure_resumed_usage(gateway, store, stream_count, is_concurrent) <= 3 * 100
 
 
 @pytest.mark.xfail(
@@ -157,6 +157,30 @@ async def test_released_streams_lower_no_later_answer(gateway, store, clock, adm
             session.post(f"{gateway.url}/v1/completions", json={"prompt": "a"})
         )
     assert answer["usage"]["total_tokens"] == 100 - 20 * 3
+
+
+@pytest.mark.parametrize(
+    "stream_count",
+    [
+        2,
+        pytest.param(
+            3,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="interrupted requests count for the bound on resumes until they expire",
+            ),
+        ),
+    ],
+)
+async def test_closed_streams_leave_half_of_the_limit(gateway, store, clock, stream_count):
+    secret = await ApiKeys(store).create_key("ana", max_tokens_per_day=200)
+    async with create_session(secret) as session:
+        await interrupt_streams(session, gateway, stream_count, max_tokens=200)
+        for _ in range(10):
+            body = {"prompt": "abc", "max_tokens": 7}
+            answer = await read_json(session.post(f"{gateway.url}/v1/completions", json=body))
+            assert answer["usage"]["total_tokens"] == 10
 
 
 async def test_many_disconnections_refuse_no_request(gateway, store, clock):

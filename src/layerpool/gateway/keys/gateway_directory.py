@@ -53,6 +53,10 @@ class GatewayDirectory:
     def lease_expiry_count(self) -> int:
         return self._document.expiry_count
 
+    @property
+    def is_lease_overdue(self) -> bool:
+        return self._document.is_lease_overdue
+
     async def publish_gateway(self) -> None:
         await self._document.publish_document()
 

@@ -14,6 +14,7 @@ from layerpool.gateway.keys.shared_call import SharedCall
 from layerpool.store.interface import Store
 
 LEASE_TTL_S = 10
+LEASE_MARGIN_S = 1.0  # exceeds the interval in which `is_lease_overdue` is polled
 MIN_RENEWAL_INTERVAL_S = 1.0
 
 Document = TypeVar("Document", bound=msgspec.Struct)
@@ -42,6 +43,11 @@ class SharedDocument(Generic[Document]):
     @property
     def is_empty(self) -> bool:
         return self._published == self._empty
+
+    @property
+    def is_lease_overdue(self) -> bool:
+        """Whether the lease may have expired, although `expiry_count` does not show it yet."""
+        return get_time_s() - self._renewed_s > LEASE_TTL_S - LEASE_MARGIN_S
 
     async def publish_document(self) -> None:
         """Renew the lease, and write the document if it has changed. An empty one may expire."""

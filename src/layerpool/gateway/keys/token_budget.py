@@ -35,11 +35,13 @@ from layerpool.gateway.requests.request_store import RequestRecord
 from layerpool.store.interface import StoreUnavailableError
 
 # If all interrupted requests resume, a day's usage is at most two limits and this share of one.
-MARGIN_RATIO = 0.4
+# After two interruptions that each reserved the whole limit, new requests get only this share.
+MARGIN_RATIO = 1.0
 MAX_RESERVATION_COUNT = 4096  # of one key: about 400 kB
 RELEASE_DELAY_S = 0.5  # exceeds the time in which another gateway saves a disconnection
 CLEANUP_INTERVAL_S = 60.0
 CONFLICT_TIMEOUT_S = 10.0
+RECLAIM_POLL_INTERVAL_S = 0.1
 
 
 @dataclass(eq=False)
@@ -189,6 +191,17 @@ class TokenBudgets:
             ]
         if all(result.result() for result in results):
             self._checked_expiry_count = expiry_count
+
+    def may_be_released(self, request_id: str) -> bool:
+        """Whether `reclaim_reservations` may yet fail the request."""
+        gateways = self._gateways
+        is_unchecked = gateways.lease_expiry_count != self._checked_expiry_count
+        needs_check = is_unchecked or gateways.is_lease_overdue
+        return needs_check and self._usage.is_uninterrupted(request_id)
+
+    async def wait_for_reclaim(self, request_id: str) -> None:
+        while self.may_be_released(request_id):
+            await asyncio.sleep(RECLAIM_POLL_INTERVAL_S)
 
     def _track_reservations(self, admission: _Admission) -> None:
         for record in admission.records:

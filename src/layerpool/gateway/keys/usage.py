@@ -146,6 +146,17 @@ class UsageCounters:
         update = self._record_change(key_id, request_id).update
         update.has_reservation, update.state, update.is_uninterrupted = True, "running", True
 
+    def record_resume(self, request_id: str) -> None:
+        """A resume can join a computation whose first connection still seems to be open."""
+        if self.is_uninterrupted(request_id):
+            request = self._requests[request_id]
+            request.update.is_uninterrupted = False
+            request.change_count += 1
+
+    def is_uninterrupted(self, request_id: str) -> bool:
+        request = self._requests.get(request_id)
+        return request is not None and request.update.is_uninterrupted
+
     def list_uninterrupted_requests(self) -> dict[str, list[str]]:
         """Return the ids of those with a reservation from their admission, by key id."""
         request_ids = defaultdict(list)

@@ -299,6 +299,20 @@ class Generation:
         if self._slot_task is not None:
             self._slot_task.cancel()
             self._slot_task = None
+        self._close_stream()
+        self._report_state()
+
+    def pause_computation(self, wait_for_permission: Callable[[], Awaitable[None]]) -> None:
+        """Close the stream until `wait_for_permission` returns. The request counts as running."""
+
+        async def continue_computation() -> None:
+            await wait_for_permission()
+            await self._open_stream_with_slot()
+
+        self._close_stream()
+        self._slot_task = asyncio.create_task(continue_computation())
+
+    def _close_stream(self) -> None:
         if self._stream is not None:
             self._observe_tokens(is_last=True)
             self._get_logprobs()
@@ -311,7 +325,6 @@ class Generation:
             stream.close()
             if self.is_complete and stream.repeated_token_count < len(self._token_ids):
                 self._metrics.record_completion(get_time_s() - self._created_s)
-        self._report_state()
 
     async def compute_tokens(self, token_count: int) -> None:
         """Wait for `token_count` tokens or the output's end, or raise `ApiError`."""

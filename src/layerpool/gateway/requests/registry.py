@@ -208,6 +208,7 @@ class GenerationRegistry:
                 generation.restore_checkpoint(checkpoint)
             if generation.reader_count == 0:
                 generation.error = None  # a failed request may be tried again
+        self._api_keys.usage.record_resume(request_id)
         return generation
 
     def check_resume(self, choices: list[Generation], cursors: list[int]) -> None:
@@ -278,9 +279,10 @@ class GenerationRegistry:
             while True:
                 await asyncio.sleep(SUPERVISION_INTERVAL_S)
                 value_counts: Counter[str] = Counter()
+                is_leader_unreachable = self._backend.is_leader_unreachable()
                 for index, generation in enumerate(list(self._active.values()), 1):
                     value_counts[generation.record.request.api_key_id] += generation.value_count
-                    self._supervise_generation(generation)
+                    self._supervise_generation(generation, is_leader_unreachable)
                     if index % SUPERVISION_BATCH_SIZE == 0:
                         await asyncio.sleep(0)
                 self._key_value_counts = value_counts
@@ -339,6 +341,12 @@ class GenerationRegistry:
     def _fail_request(self, request_id: str, error: ApiError) -> None:
         if (generation := self._active.get(request_id)) and generation.is_running:
             generation.fail(error)
+
+    def _pause_for_reclaim(self, generation: Generation) -> None:
+        """The leader can return before the store, and would generate tokens that others have."""
+        budgets, request_id = self.token_budgets, generation.request_id
+        if budgets.may_be_released(request_id):
+            generation.pause_computation(partial(budgets.wait_for_reclaim, request_id))
 
     def _list_slot_holders(self, key_id: str) -> list[str]:
         return [
@@ -493,7 +501,7 @@ class GenerationRegistry:
         self._active[request_id] = generation
         return generation
 
-    def _supervise_generation(self, generation: Generation) -> None:
+    def _supervise_generation(self, generation: Generation, is_leader_unreachable: bool) -> None:
         generation.poll_stream()
         now_s = get_time_s()
         if generation.is_running:
@@ -502,6 +510,8 @@ class GenerationRegistry:
                 generation.fail(ApiError(503, "stream_stalled", message))
             elif self._api_keys.is_revoked(generation.record.request.api_key_id):
                 generation.fail(ApiError(401, "invalid_api_key", "the API key was revoked"))
+            elif is_leader_unreachable and generation.has_slot:
+                self._pause_for_reclaim(generation)
         if generation.is_saving or generation.is_deleted:
             return
         if generation.has_unsaved_failure or generation.has_unsaved_end:
