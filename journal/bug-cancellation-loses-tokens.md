@@ -13,7 +13,7 @@ stream or a poll shows them, and no cancelled outcome is shorter than that count
 - A gateway writes the tokens to `requests/sent/`. That write requires that no cancellation exists, and the
   cancellation's commit requires the revision that it has read. After one conflict the cancellation blocks
   further writes, so a fast stream cannot starve it.
-- With SQLite there is one gateway. If a write takes 2 s, it keeps only the count, as the name of an empty
+- With SQLite there is one gateway. If a write takes 2 s, it keeps only the count, in a preallocated
   file, which a full disk still accepts. The count moves to the store when that works again.
 - A cancellation that has the count but not the tokens generates them again.
 
@@ -37,4 +37,4 @@ takes up to ten reads and writes a second, batched, and limited to 100,000 value
 deltas wait for up to 0.1 s and one commit, and longer at that limit. `bug-background-saves-pause-streams.md`
 has measurements.
 
-**Tests.** `tests/gateway/test_sent_tokens.py`; on real processes, `test_full_disk.py` and `test_several_gateways.py`.
+**Tests.** `tests/gateway/test_sent_tokens.py`, where `test_deltas_arrive_while_etcd_accepts_no_writes` is an expected failure; on real processes, `test_full_disk.py` and `test_several_gateways.py`.

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from layerpool.gateway.requests.request_store import Checkpoint, RequestStore
-from layerpool.gateway.requests.sent_counts import SENT_COUNTS_DIRECTORY_NAME, SentCountFiles
+from layerpool.gateway.requests.sent_counts import SENT_COUNTS_FILE_NAME, SentCountFile
 from tests.gateway.events import read_event, read_events
 from tests.gateway.fakes import get_expected_text, wait_until
 from tests.gateway.test_outcomes import PAUSE_TOKEN_COUNT, BackgroundResponse, start_paused_response
@@ -133,10 +133,10 @@ async def test_cancellation_keeps_tokens_that_the_only_gateway_sent_without_the_
         await read_deltas(stream, first.backend.token_limit)
     await first.stop()
     if not is_published:
-        monkeypatch.setattr(SentCountFiles, "publish_forever", lambda self: asyncio.sleep(0))
+        monkeypatch.setattr(SentCountFile, "publish_forever", lambda self: asyncio.sleep(0))
     second = await start_only_gateway()
     if is_published:
-        await wait_until(lambda: not any((tmp_path / SENT_COUNTS_DIRECTORY_NAME).iterdir()))
+        await wait_until(lambda: (tmp_path / SENT_COUNTS_FILE_NAME).read_text().isspace())
         second = await start_gateway()  # as after a move to etcd
     second.backend.token_limit = 30
     body = await response.send_cancellation(second)
@@ -162,9 +162,19 @@ async def test_only_gateway_withholds_tokens_if_its_disk_fails_too(
     gateway.backend.token_limit = 3
     stream, _ = await open_background_stream(session, gateway, max_output_tokens=9)
     await read_deltas(stream, 3)
-    (tmp_path / SENT_COUNTS_DIRECTORY_NAME).rmdir()
+    (tmp_path / SENT_COUNTS_FILE_NAME).unlink()
     gateway.store.is_down, gateway.backend.token_limit = True, 9
     assert [event["code"] for event in await read_events(stream)] == ["store_unavailable"]
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="another gateway could cancel it")
+async def test_deltas_arrive_while_etcd_accepts_no_writes(start_gateway, session, tmp_path):
+    gateway = await start_gateway(data_directory=tmp_path)
+    gateway.backend.token_limit = 3
+    stream, _ = await open_background_stream(session, gateway)
+    await read_deltas(stream, 3)
+    gateway.store.is_down, gateway.backend.token_limit = True, 9
+    await asyncio.wait_for(read_deltas(stream, 9), 5)
 
 
 async def test_stream_does_not_exceed_a_cancellation_that_is_being_committed(

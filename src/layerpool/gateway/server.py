@@ -44,7 +44,7 @@ from layerpool.gateway.requests.background import BackgroundResponses
 from layerpool.gateway.requests.expiry import DEFAULT_RETENTION_S, expire_requests_forever
 from layerpool.gateway.requests.registry import GenerationRegistry
 from layerpool.gateway.requests.request_store import RequestStore
-from layerpool.gateway.requests.sent_counts import SENT_COUNTS_DIRECTORY_NAME, SentCountFiles
+from layerpool.gateway.requests.sent_counts import SENT_COUNTS_FILE_NAME, SentCountFile
 from layerpool.models.interface import Model, ModelManifest
 from layerpool.settings import Address
 from layerpool.store.interface import Store
@@ -84,7 +84,7 @@ async def serve_gateway(
     usage_file.restore_usage()
     sent_counts = None
     if data_directory:
-        sent_counts = SentCountFiles(data_directory / SENT_COUNTS_DIRECTORY_NAME, requests)
+        sent_counts = SentCountFile(data_directory / SENT_COUNTS_FILE_NAME, requests)
     background = BackgroundResponses(
         requests, sent_counts, backend.is_only_gateway(), metrics, stall_timeout_s
     )

@@ -15,7 +15,7 @@ from layerpool.gateway.http import ApiError
 from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.requests.generation import Generation
 from layerpool.gateway.requests.request_store import RequestStore
-from layerpool.gateway.requests.sent_counts import SentCountFiles
+from layerpool.gateway.requests.sent_counts import SentCountFile
 from layerpool.store.interface import StoreUnavailableError
 
 RETRY_INTERVAL_S = 0.5
@@ -30,7 +30,7 @@ class BackgroundResponses:
     def __init__(
         self,
         requests: RequestStore,
-        sent_counts: SentCountFiles | None,
+        sent_counts: SentCountFile | None,
         is_only_gateway: bool,
         metrics: Metrics,
         stall_timeout_s: float,
