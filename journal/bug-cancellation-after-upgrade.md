@@ -14,5 +14,10 @@ also streamed while its store failed, so no margin is an upper bound.
 **Cost.** Such a cancellation needs workers and takes as long as the rest of the answer, which counts as usage.
 That applies only to responses that were unfinished at the upgrade. A deletion still stops one at once.
 
+**Open.** A second tester measured that cost: the cancellation of a response with 8,000 tokens had no answer after
+30 s, and the response kept running. No stored value of 0.3.0 proves that its store worked until it stopped, so a
+prompt cancellation could lose sent tokens. The expected failure is
+`test_cancellation_stops_a_response_from_before_an_upgrade`.
+
 **Test.** `test_cancellation_keeps_tokens_that_were_sent_before_an_upgrade` in
 `tests/gateway/test_background_responses.py`.

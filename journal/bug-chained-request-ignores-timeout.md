@@ -13,3 +13,5 @@ after three attempts.
 stream's status does confirm it, so a chained stream still waits in silence.
 
 **Test.** `test_whitespace_covers_the_rest_of_the_previous_response` in `tests/gateway/test_request_ends.py`.
+The cost has an expected failure in `tests/gateway/test_client_limits.py`:
+`test_chained_stream_starts_while_its_predecessor_is_completed`.

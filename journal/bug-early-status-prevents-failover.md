@@ -14,3 +14,5 @@ repeats a request after its status.
 at all with `maxRetries: 0`. That client's first attempt has the same headers as a default client's.
 
 **Test.** `test_proxy_can_repeat_the_first_attempt_of_a_node_client` in `tests/gateway/test_request_ends.py`.
+The cost has an expected failure in `tests/gateway/test_client_limits.py`:
+`test_first_attempt_behind_the_proxy_outlasts_a_constructor_timeout`.

@@ -17,10 +17,7 @@ exception that LiteLLM suppresses. A pending `data: {` was tried, and is dropped
 all clients would keep released ones from resuming, and the split character would break clients that decode each
 read on its own.
 
-**Limits.** A reader so slow that its socket buffers are full can be cut at another byte. LiteLLM's `hosted_vllm/`
-provider ignores both the cut and error events, whatever is sent.
-
-**Cost.** Five bytes for each write of those streams.
+**Incomplete.** See `bug-lagging-litellm-accepts-cut-answers.md`.
 
 **Tests.** The `test_litellm_` tests and `test_guarded_stream_has_the_events_of_a_plain_one` in
 `tests/gateway/test_request_ends.py`.

@@ -19,3 +19,5 @@ on the request avoids that. A constructor timeout below about 1 s still expires.
 
 **Test.** `test_node_client_with_a_constructor_timeout_gets_a_longer_answer` in
 `tests/gateway/test_request_ends.py`.
+The cost has an expected failure in `tests/gateway/test_client_limits.py`:
+`test_default_node_client_gets_the_status_of_a_late_error`.

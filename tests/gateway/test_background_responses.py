@@ -89,6 +89,13 @@ async def test_deletion_of_a_cancelled_response_is_no_stream_error(gateway, sess
     assert 'code="request_not_found"' not in text
 
 
+async def downgrade_response(store, response_id):
+    """Store a response as release 0.3.0 did."""
+    record = await RequestStore(store).load_record(response_id)
+    value = msgspec.msgpack.encode(msgspec.structs.replace(record, format_version=3))
+    await store.commit({REQUEST_PREFIX + response_id: value}, [SENT_TOKENS_PREFIX + response_id])
+
+
 async def test_cancellation_keeps_tokens_that_were_sent_before_an_upgrade(
     start_gateway, session, store
 ):
@@ -99,9 +106,18 @@ async def test_cancellation_keeps_tokens_that_were_sent_before_an_upgrade(
     )
     await read_deltas(stream, 9)
     await first.stop()
-    record = await RequestStore(store).load_record(response.id)
-    value = msgspec.msgpack.encode(msgspec.structs.replace(record, format_version=3))
-    await store.commit({REQUEST_PREFIX + response.id: value}, [SENT_TOKENS_PREFIX + response.id])
+    await downgrade_response(store, response.id)
     body = await response.send_cancellation(second)
     assert body["output"][0]["content"][0]["text"] == get_expected_text(1, 40)
     assert body["status"] == "incomplete"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 stored no sent count")
+async def test_cancellation_stops_a_response_from_before_an_upgrade(start_gateway, session, store):
+    first, second = await start_gateway(), await start_gateway()
+    first.backend.token_limit = 9
+    stream, response = await open_background_stream(session, first, max_output_tokens=900)
+    await read_deltas(stream, 9)
+    await first.stop()
+    await downgrade_response(store, response.id)
+    assert (await response.send_cancellation(second))["status"] == "cancelled"

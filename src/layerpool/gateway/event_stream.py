@@ -11,15 +11,13 @@ from msgspec.json import encode as encode_json
 
 from layerpool.environment import get_time_s
 from layerpool.gateway.http import ApiError
+from layerpool.gateway.stream_guards import StreamGuard
 
 KEEP_ALIVE_INTERVAL_S = 1.0
 CHECK_INTERVAL_S = 0.25
 CHECK_BATCH_SIZE = 128  # keep-alive comments between yields to the event loop
 KEEP_ALIVE_COMMENT = b": keep-alive\n\n"
 
-# A guard is a comment that is split inside a character. A body that ends after its first part is
-# invalid UTF-8, so the client's parser raises an error even if its transport does not.
-_GUARD_START, _GUARD_END = b": \xc2", b"\xa0\n"
 _LINE_FEED = ord("\n")
 _HEADERS = {
     "Content-Type": "text/event-stream; charset=utf-8",
@@ -28,25 +26,15 @@ _HEADERS = {
 }
 
 
-def may_ignore_cut(request: web.Request) -> bool:
-    """Return whether the headers are those of LiteLLM's asynchronous calls of the openai package.
-
-    LiteLLM's transport turns a lost connection into the end of the body, and it then reports the
-    answer as complete.
-    """
-    is_asynchronous = request.headers.get("X-Stainless-Async", "").startswith("async")
-    return is_asynchronous and request.headers.get("X-Stainless-Raw-Response") == "true"
-
-
 class _Connection:
-    __slots__ = ("has_guard", "is_inside_event", "last_write_s", "response", "transport")
+    __slots__ = ("guard", "is_inside_event", "last_write_s", "response", "transport")
 
     def __init__(
-        self, response: web.StreamResponse, transport: asyncio.Transport, has_guard: bool
+        self, response: web.StreamResponse, transport: asyncio.Transport, guard: StreamGuard | None
     ) -> None:
         self.response = response
         self.transport = transport
-        self.has_guard = has_guard
+        self.guard = guard
         self.is_inside_event = False  # a large event is written in pieces
         self.last_write_s = get_time_s()
 
@@ -56,13 +44,16 @@ class _Connection:
         return self.transport.get_write_buffer_size() == 0 and not self.is_inside_event
 
     def add_guard(self, data: bytes) -> bytes:
-        """With `has_guard`, `data` must consist of whole events."""
-        return _GUARD_END + data + _GUARD_START if self.has_guard else data
+        """With `guard`, `data` must consist of whole events."""
+        return self.guard.wrap_events(data) if self.guard else data
 
-    async def write_events(self, events: AsyncGenerator[bytes]) -> None:
+    async def write_events(self, events: AsyncGenerator[bytes]) -> bool:
+        """Return whether the last event is `[DONE]`."""
+        data = b""
         async for data in events:
             self.last_write_s, self.is_inside_event = get_time_s(), data[-1] != _LINE_FEED
             await self.response.write(self.add_guard(data))
+        return data.endswith(b"data: [DONE]\n\n")
 
 
 class EventStreams:
@@ -76,24 +67,24 @@ class EventStreams:
         request: web.Request,
         request_id: str,
         events: AsyncGenerator[bytes],
-        has_guard: bool = False,
+        guard: StreamGuard | None = None,
     ) -> web.StreamResponse:
         """Send the headers at once, then `events`. A full socket buffer suspends the iteration."""
         response = web.StreamResponse(headers={**_HEADERS, "X-Request-Id": request_id})
         transport = request.transport
         if transport is None:
             return response
-        connection = _Connection(response, transport, has_guard)
+        connection = _Connection(response, transport, guard)
         try:
             await response.prepare(request)
-            if has_guard:
-                await response.write(_GUARD_START)
+            if guard:
+                await response.write(guard.open_line())
             self._connections.add(connection)
             # In the handler's task, each token would resume the coroutines of all middlewares.
-            await asyncio.create_task(connection.write_events(events))
-            if has_guard:
+            is_done = await asyncio.create_task(connection.write_events(events))
+            if guard and is_done:
                 self._connections.discard(connection)
-                await response.write(_GUARD_END)
+                await response.write(guard.line_end)
         except ConnectionError:
             pass
         finally:
@@ -121,7 +112,7 @@ class EventStreams:
         """
         error = ApiError(503, "coordinator_stopped", "the coordinator has stopped")
         event = b"data: %b\n\n" % encode_json({"error": error.to_json()})
-        for connection in [item for item in self._connections if item.has_guard and item.is_idle]:
+        for connection in [item for item in self._connections if item.guard and item.is_idle]:
             with contextlib.suppress(ConnectionError):
                 await connection.response.write(connection.add_guard(event))
             connection.transport.close()

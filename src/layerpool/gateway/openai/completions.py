@@ -13,7 +13,7 @@ from msgspec.json import encode as encode_json
 
 from layerpool.gateway.bodies import read_json_object, reserve_body
 from layerpool.gateway.delayed_response import send_json_when_ready
-from layerpool.gateway.event_stream import EventStreams, may_ignore_cut
+from layerpool.gateway.event_stream import EventStreams
 from layerpool.gateway.http import ApiError, ParameterError
 from layerpool.gateway.keys.authentication import API_KEY
 from layerpool.gateway.openai.answer_parser import AnswerDelta, AnswerParser, CallDelta, ToolCall
@@ -30,6 +30,7 @@ from layerpool.gateway.rejections import IS_ADMITTED
 from layerpool.gateway.requests.generation import Generation, OutputToken
 from layerpool.gateway.requests.registry import GenerationRegistry
 from layerpool.gateway.requests.request_store import Api, RequestRecord
+from layerpool.gateway.stream_guards import select_guard
 from layerpool.models.answer_syntax import AnswerSyntax
 from layerpool.models.interface import JsonObject
 
@@ -343,5 +344,5 @@ class CompletionsApi:
     ) -> web.StreamResponse:
         events = generate_chunks(choices, cursors)
         return await self._event_streams.send(
-            request, choices[0].request_id, events, may_ignore_cut(request)
+            request, choices[0].request_id, events, select_guard(request, choices[0].record)
         )

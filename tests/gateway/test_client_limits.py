@@ -1,0 +1,85 @@
+"""Clients that discard bytes, ignore errors or do not reveal their timeout."""
+
+import asyncio
+
+import pytest
+
+from layerpool.gateway.delayed_response import UNKNOWN_TIMEOUT_SILENCE_S
+from layerpool.gateway.event_stream import EventStreams
+from tests.gateway.fakes import get_expected_text, wait_until
+from tests.gateway.test_answers import post_body
+from tests.gateway.test_request_ends import litellm  # noqa: F401
+from tests.gateway.test_third_party_clients import MESSAGES
+
+PROVIDERS = ["openai", "hosted_vllm"]
+
+
+@pytest.fixture
+def open_stream(litellm, gateway, api_key):  # noqa: F811
+    options = {"api_base": f"{gateway.url}/v1", "api_key": api_key, "max_retries": 0, "seed": 1}
+    return lambda provider, **fields: litellm.acompletion(
+        f"{provider}/fake", MESSAGES, stream=True, max_tokens=500, **options, **fields
+    )
+
+
+async def read_text(stream):
+    return "".join([chunk.choices[0].delta.content or "" async for chunk in stream])
+
+
+@pytest.mark.parametrize("provider", PROVIDERS)
+async def test_litellm_reads_a_whole_stream(open_stream, provider):
+    assert await read_text(await open_stream(provider)) == get_expected_text(1, 500)
+
+
+@pytest.mark.parametrize("provider", PROVIDERS)
+async def test_litellm_raises_an_error_for_an_error_event(gateway, open_stream, provider):
+    gateway.backend.token_limit, gateway.backend.failure = 5, "no memory"
+    stream = await open_stream(provider)
+    with pytest.raises(Exception, match="MidStreamFallbackError"):
+        await read_text(stream)
+
+
+@pytest.mark.parametrize("provider", PROVIDERS)
+@pytest.mark.parametrize("fields", [{}, {"logprobs": True, "top_logprobs": 5}])
+async def test_lagging_litellm_raises_an_error_for_a_cut_stream(
+    gateway, open_stream, monkeypatch, provider, fields
+):
+    """The client has taken only its first 16 KiB when the connection closes, as after a kill."""
+    monkeypatch.setattr(EventStreams, "announce_stop", lambda self: asyncio.sleep(0))
+    gateway.backend.token_limit = 0
+    stream = await open_stream(provider, **fields)
+    gateway.backend.token_limit = 30 if fields else 100
+    await asyncio.sleep(0.5)
+    await anext(stream)
+    await gateway.stop()
+    await asyncio.sleep(0.1)
+    with pytest.raises(Exception, match="APIConnectionError"):
+        await read_text(stream)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a stream's status confirms its save")
+async def test_chained_stream_starts_while_its_predecessor_is_completed(gateway, session):
+    gateway.backend.token_limit = 1
+    async with post_body(session, gateway, input="a", stream=True) as stream:
+        response_id = stream.headers["X-Request-Id"]
+    await wait_until(lambda: gateway.backend.streams[0].is_closed)
+    session.headers.update({"X-Stainless-Lang": "python", "X-Stainless-Read-Timeout": "2"})
+    async with asyncio.timeout(2):
+        await post_body(session, gateway, input="b", stream=True, previous_response_id=response_id)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="Node sends no constructor timeout")
+async def test_first_attempt_behind_the_proxy_outlasts_a_constructor_timeout(gateway, session):
+    gateway.backend.token_limit = 1
+    session.headers.update({"X-Stainless-Lang": "js", "X-Proxy-Retries-503": "true"})
+    async with asyncio.timeout(2 * UNKNOWN_TIMEOUT_SILENCE_S):
+        await post_body(session, gateway, prompt="a")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Node sends no constructor timeout")
+async def test_default_node_client_gets_the_status_of_a_late_error(start_gateway, session):
+    gateway = await start_gateway(stall_timeout_s=3 * UNKNOWN_TIMEOUT_SILENCE_S)
+    gateway.backend.token_limit = 1
+    session.headers["X-Stainless-Lang"] = "js"
+    async with post_body(session, gateway, prompt="a") as response:
+        assert response.status == 503
