@@ -19,7 +19,7 @@ twice its output so far. Nothing changes while streams reach their `max_tokens`.
 ended most often and kept the share near 1, so no layer left in 130 s. The share is now kept for each power of two of `max_tokens`.
 The cost above turned out to be pauses of 20 to 42 s; see bug-growing-streams-lose-cache.md.
 
-The same tester found that a blocked drain made every move count the full `max_tokens` again. Only a move that vacates a node does now.
+The same tester found that a blocked drain made every move count the full `max_tokens` again. Only a move off a leaving node does now (bug-waiting-drain-loses-layers.md).
 The test is `test_unused_max_tokens_keep_no_layer_on_a_throttled_node_while_a_drain_is_blocked`.
 
 **Still open.** On real processes, that tester's pool moved no layer after this change either, in 60 s twice and in 120 s once. The cause is not traced.

@@ -165,3 +165,18 @@ def test_unused_max_tokens_keep_no_layer_on_a_throttled_node_while_a_drain_is_bl
     pool.throttle_node("node-01", 0.1)
     stages = pool.run(60, 100).routes.decode
     assert sum(len(stage.layers) for stage in stages if stage.node == "node-01") == 3
+
+
+@pytest.mark.parametrize(("growth_count", "is_move_expected"), [(8000, False), (4000, True)])
+def test_layers_leave_a_throttled_node_whose_drain_waits_only_with_room_for_max_tokens(
+    growth_count, is_move_expected
+):
+    """They could not return. Another node has room for 10,000 entries if it owns a fifth layer."""
+    pool = Pool([(1, 5 * (WEIGHT_BYTES + 10_000 * 4096) / 1e9)] * 3, 12, 40, "off")
+    pool.stream_tokens, create_view = 100, pool._create_view
+    pool._create_view = lambda: replace(create_view(), growth_token_count=growth_count)
+    pool.run(5).nodes["node-00"].is_leaving = True
+    pool.throttle_node("node-00", 0.3)
+    stages = pool.run(60, 100).routes.decode
+    layer_count = sum(len(stage.layers) for stage in stages if stage.node == "node-00")
+    assert (layer_count < 4) == is_move_expected

@@ -21,9 +21,10 @@ def select_cutover(target: Target, step: Routes, step_gain: float) -> Routes:
 
     def can_cut_over(routes: Routes) -> bool:
         owners = snapshot.model.encode_routes(routes)
-        return (
-            snapshot.is_ready(owners) and snapshot.count_capacity(owners) >= snapshot.min_capacity
+        count = (
+            snapshot.vacating_capacity if snapshot.is_vacating(owners) else snapshot.min_capacity
         )
+        return snapshot.is_ready(owners) and snapshot.count_capacity(owners) >= count
 
     if is_vacating and can_cut_over(target.routes) and not target.is_outdated:
         return target.routes  # the target frees every leaving node, whatever its score

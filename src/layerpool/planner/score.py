@@ -89,10 +89,10 @@ class PlanScorer:
             self.prices += parameters.lag_price_per_s * self.ready_s  # any transfer may be late
 
         self._sizes = snapshot.get_replica_bytes(np.ones(is_running.shape, np.bool_), is_decode)
-        min_count = snapshot.required_capacity
-        prompt_count = min(min_count, model.manifest.max_prompt_cache_tokens)
-        min_counts = np.where(is_decode, min_count, np.full(rates.shape, prompt_count))
-        self._min_sizes = snapshot.weight_bytes + min_counts * model.manifest.cache_bytes_per_token
+        self._min_sizes = self._compute_min_sizes(snapshot.required_capacity)
+        self._vacating_sizes: FloatArray | None = None
+        if snapshot.is_leaving.any() and snapshot.vacating_capacity > snapshot.required_capacity:
+            self._vacating_sizes = self._compute_min_sizes(snapshot.vacating_capacity)
         self._layer_bytes = self._sizes[0].mean()
         self._reservations = [
             (np.maximum(self._sizes - sizes, 0), snapshot.memory_bytes - sizes.sum(axis=1), price)
@@ -106,6 +106,13 @@ class PlanScorer:
             leaving_price = leaving_prices @ is_running[0].sum(axis=1) / 2
             self._delay_price = parameters.min_gain + min(leaving_price, MAX_LEAVING_DELAY_PRICE)
             self._running_score = -math.log(snapshot.prediction.cycle_s)
+
+    def _compute_min_sizes(self, token_count: int) -> FloatArray:
+        snapshot, manifest = self.snapshot, self.snapshot.model.manifest
+        counts = np.full((2, len(snapshot.nodes), 1), token_count)
+        counts[1] = min(token_count, manifest.max_prompt_cache_tokens)
+        sizes: FloatArray = snapshot.weight_bytes + counts * manifest.cache_bytes_per_token
+        return sizes
 
     def _compute_upload_s(self, is_holder: BoolArray) -> FloatArray:
         """Return each node's time for a byte of each layer. A throttled node is the last resort."""
@@ -159,7 +166,11 @@ class PlanScorer:
         tolerance = max(1 - model.manifest.max_context_tokens / snapshot.token_count, 0.0)
         prices += parameters.shortage_price * np.linalg.norm(np.minimum(shortages, 1), 3, axis=0)
         violation_counts = np.ceil(-free_bytes / self._layer_bytes) * (shortages > tolerance)
-        missing_bytes = sum_table(self._min_sizes) - snapshot.memory_bytes[:, None]
+        min_bytes = sum_table(self._min_sizes)
+        if self._vacating_sizes is not None:
+            is_vacating = snapshot.is_vacating(plans)
+            min_bytes = np.where(is_vacating, sum_table(self._vacating_sizes), min_bytes)
+        missing_bytes = min_bytes - snapshot.memory_bytes[:, None]
         violation_counts = np.maximum(violation_counts, np.ceil(missing_bytes / self._layer_bytes))
         prices += VIOLATION_PRICE * violation_counts.sum(axis=0)
         prices += self._price_exposure(free_bytes, decode_counts, layer_count)

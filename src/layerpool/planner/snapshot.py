@@ -138,13 +138,26 @@ class Snapshot:
     @cached_property
     def min_capacity(self) -> int:
         """The entries per layer that a planned move must leave, so that it preempts no stream."""
+        if not self.is_usable[self.plan].all():
+            return self.vacating_capacity
+        view = self.view
+        return self._limit_capacity(view.cache_token_count + view.expected_growth_token_count)
+
+    @cached_property
+    def vacating_capacity(self) -> int:
+        """The same for a move off a leaving node, which no later move can undo."""
+        return self._limit_capacity(self.view.required_token_count)
+
+    def _limit_capacity(self, count: int) -> int:
         if self.view.needs_recovery:
             return 0
         manifest, names = self.model.manifest, list(compress(self.model.nodes, self.is_usable))
-        count = self.view.required_token_count
-        if self.is_usable[self.plan].all():  # no node is vacated, so that count may never fall
-            count = self.view.cache_token_count + self.view.expected_growth_token_count
         return min(limit_token_count(manifest, self.view, names, count), self.running_capacity)
+
+    def is_vacating(self, plans: IntArray) -> BoolArray:
+        """Return whether each plan takes a decode layer from a leaving node."""
+        is_moved = (plans[..., 0, :] != self.plan[0]) & self.is_leaving[self.plan[0]]
+        return np.asarray(is_moved.any(axis=-1))
 
     @cached_property
     def required_capacity(self) -> int:
