@@ -83,6 +83,33 @@ def test_drain_does_not_wait_for_max_tokens_that_no_plan_has_room_for():
     assert pipeline.scheduler.growth_token_count == 8192
 
 
+def start_overcommitted_streams(earlier_stream_count):
+    """Each of 14 streams has a `max_tokens` of 2,000, and earlier ones ended after 1,000 tokens."""
+    pipeline = Pipeline(capacity=20_000)
+    earlier = start_streams(pipeline, earlier_stream_count, max_tokens=2000)
+    pipeline.run_until(lambda: all(len(s.output_token_ids) >= 1000 for s in earlier))
+    for sequence in earlier:
+        pipeline.scheduler.discard_request(pipeline.now_s, sequence.request_id)
+    pipeline.outputs.clear()
+    start_streams(pipeline, 14, max_tokens=2000)
+    pipeline.run_step()
+    return pipeline.scheduler
+
+
+def test_drain_leaves_room_for_the_usual_outputs_of_overcommitted_streams():
+    scheduler = start_overcommitted_streams(earlier_stream_count=14)
+    assert 14_000 <= scheduler.cache_token_count + scheduler.growth_token_count < 16_000
+    assert scheduler.expected_growth_token_count == 8192  # other moves can be undone
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-drain-preempts-growing-streams.md"
+)
+def test_drain_leaves_room_for_the_first_outputs_of_overcommitted_streams():
+    scheduler = start_overcommitted_streams(earlier_stream_count=0)
+    assert scheduler.cache_token_count + scheduler.growth_token_count >= 14_000
+
+
 def test_imminent_growth_is_that_of_the_next_seconds():
     pipeline = Pipeline()
     start_streams(pipeline, 16, max_tokens=4000)

@@ -10,7 +10,7 @@ from layerpool.scheduler.prefixes import PrefixCache
 from layerpool.scheduler.sequences import Sequence
 
 OVERCOMMITTED_GROWTH_TOKENS = 8192
-"""Of all sequences together, if no plan has room for all of them to reach `max_tokens`."""
+"""Of all sequences together, if no plan has room for their peak."""
 OUTPUT_RATIO_WEIGHT = 0.25
 """Of each ended sequence in the moving average of output tokens over `max_tokens`."""
 LOOKAHEAD_S = 20.0
@@ -33,22 +33,25 @@ class GrowthPredictor:
             key = sequence.request.max_tokens.bit_length()
             self._output_ratios[key] += OUTPUT_RATIO_WEIGHT * (ratio - self._output_ratios[key])
 
-    def count_protected_growth(self, first_limited_sequence_id: float, max_capacity: int) -> int:
+    def count_protected_growth(
+        self, first_limited_sequence_id: float, max_capacity: int, uses_max_tokens: bool
+    ) -> int:
         """Return the entries that the admitted sequences may add before they end.
 
         Those from `first_limited_sequence_id` on were admitted for the memory that a drain leaves,
         and count only with their reserve. A peak above `max_capacity` would preempt with any plan.
         """
+        count_growth = self._count_max_growth if uses_max_tokens else self._predict_growth
         sequences = self._admitted.values()
         protected = [s for s in sequences if s.sequence_id < first_limited_sequence_id]
         limited_count = sum(
             s.growth_token_count for s in sequences if s.sequence_id >= first_limited_sequence_id
         )
-        total_count = limited_count + sum(map(self._count_max_growth, protected))
+        total_count = limited_count + sum(map(count_growth, protected))
         min_count = min(total_count, OVERCOMMITTED_GROWTH_TOKENS)
         if total_count == min_count:
             return total_count
-        peak_count = self._count_peak_growth(protected, self._count_max_growth)
+        peak_count = self._count_peak_growth(protected, count_growth)
         used_count = self._prefixes.pinned_token_count + sum(s.cache_token_count for s in protected)
         if used_count + peak_count > max_capacity:
             return min_count

@@ -474,11 +474,12 @@ class Scheduler:
         self._count_reservations()
         admission.promote_low_usage_keys(now_s, capacity)
         min_growth_count = admission.reserved_token_count - self.cache_token_count
-        protected_count = self._growth.count_protected_growth(
-            self.first_limited_sequence_id, self.max_capacity
-        )
+        limits = (self.first_limited_sequence_id, self.max_capacity)
+        protected_count = self._growth.count_protected_growth(*limits, uses_max_tokens=True)
         expected_count = min(protected_count, self._growth.count_expected_growth())
-        self.growth_token_count = max(min_growth_count, protected_count)
+        # The expected peak is the larger one only if no plan has room for all `max_tokens`.
+        expected_peak_count = self._growth.count_protected_growth(*limits, uses_max_tokens=False)
+        self.growth_token_count = max(min_growth_count, protected_count, expected_peak_count)
         self.expected_growth_token_count = max(min_growth_count, expected_count)
         imminent_count = self._growth.count_imminent_growth(self.budget.predicted_gap_s)
         self.imminent_growth_token_count = min(imminent_count, expected_count)
