@@ -235,3 +235,19 @@ async def test_gateway_deletes_old_days_repeatedly(start_gateway, store, monkeyp
             while await store.get_prefix(prefixes[-1]):
                 await asyncio.sleep(0.05)
         assert await store.get_prefix(prefixes[usage.RETENTION_DAY_COUNT])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a prompt's usage is saved after its admission"
+)
+async def test_prompt_counts_after_a_crash_before_its_first_token(
+    gateway, store, session, api_key, monkeypatch
+):
+    async def skip_save(self):
+        """Stands for a crash before the next periodic save."""
+
+    monkeypatch.setattr(usage.UsageCounters, "save_usage", skip_save)
+    response, _ = await start_stream(session, gateway, 0)
+    gateway.store.is_down = True
+    response.close()
+    assert (await read_final_usage(store, api_key, gateway))["prompt_token_count"] == 3
