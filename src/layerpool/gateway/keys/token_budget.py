@@ -194,10 +194,10 @@ class TokenBudgets:
 
     def may_be_released(self, request_id: str) -> bool:
         """Whether `reclaim_reservations` may yet fail the request."""
-        gateways = self._gateways
-        is_unchecked = gateways.lease_expiry_count != self._checked_expiry_count
-        needs_check = is_unchecked or gateways.is_lease_overdue
-        return needs_check and self._usage.is_uninterrupted(request_id)
+        if not self._usage.is_uninterrupted(request_id):
+            return False
+        is_unchecked = self._gateways.lease_expiry_count != self._checked_expiry_count
+        return is_unchecked or self._gateways.is_lease_overdue
 
     async def wait_for_reclaim(self, request_id: str) -> None:
         while self.may_be_released(request_id):
