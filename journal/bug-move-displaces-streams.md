@@ -15,4 +15,8 @@ goes first in the queue, but displaces nothing until 20 s have passed without an
 
 **Cost.** Such a request's first token can come up to 20 s later.
 
+**A later preemption in seed 9 is no bug.** One remained, 78 s after the slowdown. Its client had cancelled that request a second before, and the leader still
+kept its 416 entries for a reconnection. A request of another key needed 3,280, and took them. The moves had lowered the capacity to 87,944 of 223,795 entries,
+but no running stream lost its cache. `preemption_count` includes such sequences.
+
 **Tests.** `tests/scheduler/test_displacement.py`. The longest pauses of seeds 9 and 12 fell from 23.7 and 25.0 s to 2.9 and 2.0 s.

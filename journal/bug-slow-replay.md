@@ -27,5 +27,18 @@ they gained in time. The difference is the search's path. The test is unchanged.
 
 Such a stream gets `stream_stalled` after `stall_timeout_s`, as P4 says, and can be resumed. 92e4259 was not run with those two losses.
 
-**Test.** `test_the_planned_load_follows_the_streams_that_have_resumed` in tests/planner/test_replay.py. It checks the cause only, because the whole
+**Open: a replay can outlast the stall timeout.** A reduction of the scenario to eight desktops loses 37% of the speed and 38,000 entries. In that run:
+
+| Part | Time |
+| --- | --- |
+| Loading the lost layers' weights | 104 s |
+| The replay alone, by the cost model, on all of the remaining speed | about 440 s |
+| The last stream's first token | after 650 to 700 s |
+
+The desktops were mostly 80 to 100% busy, so no plan gains much. The rest goes to whole layers, and to the decodes of resumed streams, which get a token
+every 1.6 s. Shorter streams go first, so the two longest pass 600 s. No defect was found, and nothing was tried: slower decodes would pause resumed streams for
+over 3 s (replay.md), and a timeout that a replay extends would change P4. The 24-node runs were not traced again.
+
+**Tests.** `test_every_stream_of_a_large_replay_resumes_before_the_stall_timeout` in tests/simulation/test_long_replay.py is the expected failure for that.
+The fix has `test_the_planned_load_follows_the_streams_that_have_resumed` in tests/planner/test_replay.py. It checks the cause only, because the whole
 scenario takes 16 minutes to simulate.

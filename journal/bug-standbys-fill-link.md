@@ -18,5 +18,14 @@ In the first 260 s of that day, no node was then excluded. The longest pause was
 **Open.** The limit is a share of the measured link rate. After a link slows down sharply, it is too high until the next probes.
 The first version of the test had such a change at the end of its warm-up, with a large backlog, and passed or failed with unrelated changes.
 
+**Review of the replaced test,** by a second reader (a model). The replacement was less strict in three ways.
+
+| Difference | Finding | Now |
+| --- | --- | --- |
+| The link no longer slows down under a backlog | With the fix, that run still pauses for all of its 40 s. The healthy desktop received 40 times the link's rate until the limit began. It was excluded 10 s later, and 11 streams were preempted. | It is back, as an expected failure. |
+| Nothing checked that standbys remain | Suspending all of them would have passed. | The check of 12 current layers is back. 24 are. |
+| The passing test allows 10 s, not 3 s | It pauses for 3.3 s, and for 40 s with `PushLimiter` disabled. | Unchanged: the 3 s have their own expected failure. |
+
 **Tests.** `test_the_pushes_to_standbys_do_not_stop_the_pipeline` in tests/simulation/test_full_link.py, whose pool paused for 40 s without
 the fix and 3.3 s with it; tests/worker/test_push_limit.py; `test_a_joiner_gets_no_more_second_copies_than_its_link_can_follow`. It was not run on real processes.
+`test_a_link_that_slows_down_under_pushes_pauses_no_stream` is the expected failure for the open part.

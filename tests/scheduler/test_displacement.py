@@ -37,3 +37,16 @@ def test_wait_for_a_move_is_bounded():
 def test_key_that_fills_the_cache_is_displaced_without_a_delay():
     pipeline = start_move(busy_count=20, other_count=0)
     assert measure_start_delay_s(pipeline, prompt_length=300) <= MAX_START_DELAY_S
+
+
+def test_request_displaces_only_a_cancelled_sequence_during_a_move():
+    """`preemption_count` includes it, although no client reads it."""
+    pipeline = start_move(busy_count=12, other_count=8)
+    scheduler = pipeline.scheduler
+    scheduler.detach_request(pipeline.now_s, "running-0")
+    running = [sequence for sequence in scheduler.admitted.values() if not sequence.is_detached]
+    sequence_ids = [sequence.sequence_id for sequence in running]
+    pipeline.submit_request("other", api_key_id="other", prompt_length=500)
+    pipeline.run_until(lambda: "other" in pipeline.outputs)
+    assert scheduler.preemption_count == 1
+    assert [sequence.sequence_id for sequence in running] == sequence_ids

@@ -25,21 +25,35 @@ class LongPauseError(Exception):
 
 
 @cache
-def measure_max_pause_s(seed):
+def measure_run(seed, hardware=HARDWARE):
+    """Return the longest pause, and the number of layers whose cache on node `a` is current."""
     nodes = (Node("a", 90, 0.6), *(Node(f"s-{index}", 9, 0.9) for index in range(7)))
     scenario = create_scenario(nodes, replace(MODEL, layer_count=24), replace(LOAD, concurrency=24))
-    with start_run(replace(scenario, seed=seed), HARDWARE, PoolOptions(), RunOptions()) as run:
+    with start_run(replace(scenario, seed=seed), hardware, PoolOptions(), RunOptions()) as run:
         run.advance_to(DURATION_S)
         records = list(run.load.iterate_records(run.start_s))
-    return collect_measurements(records, DURATION_S).select_gaps(0, DURATION_S).max()
+        follower = run.pool.workers["a"].node
+        entry_counts = [follower.cache.count_entries(layer) for layer in follower.cache.layers]
+    pause_s = collect_measurements(records, DURATION_S).select_gaps(0, DURATION_S).max()
+    return pause_s, sum(count > 0.95 * max(entry_counts) for count in entry_counts)
 
 
 def test_the_pushes_to_standbys_do_not_stop_the_pipeline():
-    assert measure_max_pause_s(1) <= cases.MAX_CRASH_PAUSE_S
+    pause_s, cached_layer_count = measure_run(1)
+    assert pause_s <= cases.MAX_CRASH_PAUSE_S
+    assert cached_layer_count >= 12
 
 
 @pytest.mark.xfail(strict=True, raises=LongPauseError, reason="journal/bug-pauses-without-crash.md")
 def test_a_full_link_pauses_no_stream():
     for seed in range(1, 9):
-        if (pause_s := measure_max_pause_s(seed)) > cases.MAX_RENDER_PAUSE_S:
+        if (pause_s := measure_run(seed)[0]) > cases.MAX_RENDER_PAUSE_S:
+            raise LongPauseError(seed, pause_s)
+
+
+@pytest.mark.xfail(strict=True, raises=LongPauseError, reason="journal/bug-standbys-fill-link.md")
+def test_a_link_that_slows_down_under_pushes_pauses_no_stream():
+    """The warm-up ends by limiting the links, 30 s before the measurement starts."""
+    for seed in range(1, 9):
+        if (pause_s := measure_run(seed, ONE_MACHINE)[0]) > cases.MAX_RENDER_PAUSE_S:
             raise LongPauseError(seed, pause_s)
