@@ -12,6 +12,7 @@ from tests.simulation.__main__ import create_pool, run_pool, run_seed
 
 QUICK_SEED_COUNT = 30
 REGRESSION_SEEDS = (271, 565, 1156, 1333, 2175, 4923, 6126, 9338, 27298, 46807, 47671, 92023)
+REGRESSION_SEEDS += (201382, 202435)
 MAX_DETECTION_SEED_COUNT = 200
 
 

@@ -99,16 +99,17 @@ class PipelineController:
     # Configuration and status.
 
     def set_members(self, now_s: float, layout_version: int, names: Collection[str]) -> None:
-        for member in self.members.connected.values():
-            if layout_version != self._assignments.layout_version and not member.is_following:
-                member.sent_revocation_epoch = 0  # it may have refused the fence for its version
-        self._assignments.layout_version, self._member_names = layout_version, names
+        # A former member gets the previous version, which cannot outrank its new pipeline's.
         for name in sorted(self.members.connected.keys() - names):
             if self.epochs.live_plans:
                 self.members.connected[name].holdings = ()
                 self._assignments.send_assignment(self.members.connected[name], is_pinned=False)
             self.placement.planner.remove_node(name)
             del self.members.connected[name]
+        for member in self.members.connected.values():
+            if layout_version != self._assignments.layout_version and not member.is_following:
+                member.sent_revocation_epoch = 0  # it may have refused the fence for its version
+        self._assignments.layout_version, self._member_names = layout_version, names
 
     def get_load(self) -> PipelineLoad:
         scheduler = self.scheduler

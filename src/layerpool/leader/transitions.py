@@ -177,7 +177,8 @@ class PlanTransitions:
         self.has_enough_memory = decision.fits or term.members.is_detour_expected(now_s)
         is_costly = not decision.fits or (is_recovering and decision.loses_cache)
         if is_costly and term.members.end_avoidable_exclusions(now_s):
-            self.has_enough_memory = True
+            candidates = term.members.list_candidate_owners()
+            self.has_enough_memory |= term.members.can_hold_model(candidates)
             return False
         if is_recovering and decision.loses_cache and self._awaits_suspect_owner(now_s):
             # The preparation of a replay may evict cache that the owner's return would need.
