@@ -118,3 +118,14 @@ def test_imminent_growth_is_that_of_the_next_seconds():
     token_count = LOOKAHEAD_S / pipeline.scheduler.budget.predicted_gap_s
     expected_count = pytest.approx(16 * token_count, rel=0.1)
     assert pipeline.scheduler.imminent_growth_token_count == expected_count
+
+
+def test_distant_growth_blocks_no_move_that_can_be_undone():
+    """No stream has ended, so each is expected to reach its `max_tokens`."""
+    pipeline = Pipeline()
+    start_streams(pipeline, 8, max_tokens=7000)
+    pipeline.run_step()
+    scheduler = pipeline.scheduler
+    horizon_count = 8 * 120 / scheduler.budget.predicted_gap_s
+    assert scheduler.growth_token_count > 8 * 6900 > 1.5 * horizon_count
+    assert 0.9 * horizon_count < scheduler.expected_growth_token_count <= max(horizon_count, 8192)

@@ -15,6 +15,8 @@ OUTPUT_RATIO_WEIGHT = 0.25
 """Of each ended sequence in the moving average of output tokens over `max_tokens`."""
 LOOKAHEAD_S = 20.0
 """The time that the planner gets to make room for growth, by dropping copies and moving layers."""
+REBALANCING_HORIZON_S = 120.0
+"""A move that can be undone leaves room for the growth within this time."""
 
 
 class GrowthPredictor:
@@ -57,12 +59,15 @@ class GrowthPredictor:
             return min_count
         return max(min_count, peak_count + limited_count)
 
-    def count_expected_growth(self) -> int:
-        return sum(map(self._predict_growth, self._admitted.values()))
+    def count_expected_growth(self, token_gap_s: float) -> int:
+        """Return the growth for which a move that can be undone leaves room."""
+        horizon_count = self.count_imminent_growth(token_gap_s, REBALANCING_HORIZON_S)
+        total_count = sum(map(self._predict_growth, self._admitted.values()))
+        return min(total_count, max(horizon_count, OVERCOMMITTED_GROWTH_TOKENS))
 
-    def count_imminent_growth(self, token_gap_s: float) -> int:
-        """Return the peak of the expected growth within `LOOKAHEAD_S`."""
-        max_count = int(LOOKAHEAD_S / token_gap_s) if token_gap_s else 0
+    def count_imminent_growth(self, token_gap_s: float, duration_s: float = LOOKAHEAD_S) -> int:
+        """Return the peak of the expected growth within `duration_s`."""
+        max_count = int(duration_s / token_gap_s) if token_gap_s else 0
         sequences = [s for s in self._admitted.values() if s.request]
         return self._count_peak_growth(sequences, lambda s: min(self._predict_growth(s), max_count))
 

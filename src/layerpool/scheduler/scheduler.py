@@ -476,12 +476,13 @@ class Scheduler:
         min_growth_count = admission.reserved_token_count - self.cache_token_count
         limits = (self.first_limited_sequence_id, self.max_capacity)
         protected_count = self._growth.count_protected_growth(*limits, uses_max_tokens=True)
-        expected_count = min(protected_count, self._growth.count_expected_growth())
+        gap_s = self.budget.predicted_gap_s
+        expected_count = min(protected_count, self._growth.count_expected_growth(gap_s))
         # The expected peak is the larger one only if no plan has room for all `max_tokens`.
         expected_peak_count = self._growth.count_protected_growth(*limits, uses_max_tokens=False)
         self.growth_token_count = max(min_growth_count, protected_count, expected_peak_count)
         self.expected_growth_token_count = max(min_growth_count, expected_count)
-        imminent_count = self._growth.count_imminent_growth(self.budget.predicted_gap_s)
+        imminent_count = self._growth.count_imminent_growth(gap_s)
         self.imminent_growth_token_count = min(imminent_count, expected_count)
         if self.timing and (
             displaced := admission.find_displaced_sequences(now_s, capacity, self.max_capacity)
