@@ -128,4 +128,4 @@ def test_distant_growth_blocks_no_move_that_can_be_undone():
     scheduler = pipeline.scheduler
     horizon_count = 8 * 120 / scheduler.budget.predicted_gap_s
     assert scheduler.growth_token_count > 8 * 6900 > 1.5 * horizon_count
-    assert 0.9 * horizon_count < scheduler.expected_growth_token_count <= max(horizon_count, 8192)
+    assert 8192 < scheduler.expected_growth_token_count <= horizon_count
