@@ -501,3 +501,19 @@ owner either, so the drain was probably impossible. It was not run again.
 - An external etcd, `--lost-coordinator`, and an empty disk under SQLite.
 - A suspended machine, and clocks that drift instead of jumping.
 - `record` cannot know when external faults happen, so it checks neither refusals nor memory.
+
+## Seeds 705 and 801 again (0.4.0)
+
+The rules and faults have changed since, so the seeds give other events.
+
+| Commit | Seed | Cores | Result |
+| --- | --- | --- | --- |
+| 7725f63 | 705 | 4 | As in finding 23: the recovery rule failed before the first fault. No other rule failed. |
+| e419374 | 801 | 8 | 24 faults and 39,466 tokens. No false 429 and no broken resume. One key's usage lacked 19 of 868 received tokens. |
+
+In seed 705 one key had 295 requests, which waited 46 s at the median and 96 s at most for their first token. The reported request waited
+77 s and completed. The rule counts a queued request as a stream that does not advance, and this load keeps the queue that long. No promise
+bounds a wait in the queue below the stall timeout, so this is no bug of the product. The rule was not changed.
+
+The usage of seed 801 is open. The stream ran on the leader, which was killed and lost its disk 0.8 s after a cutover. Its successor should
+have counted the last 4.3 s from the workers' sequence log. It took over within 33 ms; whether it got an old log or none is not traced.
