@@ -22,9 +22,11 @@ The first version of the test had such a change at the end of its warm-up, with 
 
 | Difference | Finding | Now |
 | --- | --- | --- |
-| The link no longer slows down under a backlog | With the fix, that run still pauses for all of its 40 s. The healthy desktop received 40 times the link's rate until the limit began. It was excluded 10 s later, and 11 streams were preempted. | It is back, as an expected failure. |
+| The link no longer slows down under a backlog | With the fix, that run still pauses for all of its 40 s. The healthy desktop received 40 times the link's rate until the limit began. It was excluded 10 s later, and 11 streams were preempted. | It is back, as an expected failure over several seeds. After an unrelated change of timing, seeds 1 to 4 paused for at most 2.4 s, and seed 5 for 40 s. |
 | Nothing checked that standbys remain | Suspending all of them would have passed. | The check of 12 current layers is back. 24 are. |
 | The passing test allows 10 s, not 3 s | It pauses for 3.3 s, and for 40 s with `PushLimiter` disabled. | Unchanged: the 3 s have their own expected failure. |
+
+**Failed attempt.** A test that lowers the link to 20% after the warm-up paused streams for 14 and 40 s, but for 29 s without standbys too, so it does not show this cause.
 
 **Tests.** `test_the_pushes_to_standbys_do_not_stop_the_pipeline` in tests/simulation/test_full_link.py, whose pool paused for 40 s without
 the fix and 3.3 s with it; tests/worker/test_push_limit.py; `test_a_joiner_gets_no_more_second_copies_than_its_link_can_follow`. It was not run on real processes.

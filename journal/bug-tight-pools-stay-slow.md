@@ -35,9 +35,16 @@ owner meanwhile causes a replay. The brief promises the throughput, and no stand
 2. The first of those, with pushes to the victim every 0.8 s: 73, 82 and 82%, where pool 11 had the placement by hand.
 3. The long horizon for the target's score changed nothing in pool 4, since the score was right.
 
-**Other simulated pools.** The pool of ten recovered within 46 s in 18 of the seeds 1 to 19, with pauses of at most 2.6 s. Seed 18 stayed at 71%: its victim
-still owned seven layers after 120 s, where the ceiling has four. Seed 9 preempted one request, and paused no stream. Neither is traced.
+**Other simulated pools.** The pool of ten recovered within 46 s in 18 of the seeds 1 to 19, with pauses of at most 2.6 s. Seed 18 scored 71% (below).
+Seed 9 preempted only a cancelled request (bug-move-displaces-streams.md).
 `sweep` with up to seven nodes missed in none of 24 cases at 1.3 copies, and in one of 12 at 2: pool 42 reached 87%, and needed 89% because it had passed its ceiling before.
+
+**Seed 18 recovers; its run ended too soon.** The score counts a prompt only once it has a first token. At the end, 150 s after the slowdown,
+eight prompts had none, two of them with 7,000 and 5,999 tokens, so the last 30 s scored 37%. The same run of e419374, continued for 120 s, recovers after 24 s.
+It scores 84% since the slowdown, and 85% from 120 to 240 s after it. The seed takes another course with efdf1f9, and scores 102%. So it has no expected failure.
+
+Its margin is small because the victim kept two prompt layers beside seven or eight decode layers. The cost model predicted that it would be 84 to 88% busy, and it was 99% busy.
+That was not changed. The first guess, too many decode layers, was wrong: seed 9 keeps as many, has no prompt layer there, and scores 90%.
 
 **Not confirmed on real processes.** Only four cores of a busy machine were free. With the fix, pool 4 moved the last layer and reached 73%, with 21% steal time.
 With attempt 2, pool 11 reached 65%, with 7% steal time and six workers on the four cores.

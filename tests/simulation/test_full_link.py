@@ -53,7 +53,10 @@ def test_a_full_link_pauses_no_stream():
 
 @pytest.mark.xfail(strict=True, raises=LongPauseError, reason="journal/bug-standbys-fill-link.md")
 def test_a_link_that_slows_down_under_pushes_pauses_no_stream():
-    """The warm-up ends by limiting the links, 30 s before the measurement starts."""
-    for seed in range(1, 9):
+    """The warm-up ends by limiting the links, 30 s before the measurement starts.
+
+    The backlog at that moment depends on the seed, and on any change of the messages' timing.
+    """
+    for seed in range(5, 17):
         if (pause_s := measure_run(seed, ONE_MACHINE)[0]) > cases.MAX_RENDER_PAUSE_S:
             raise LongPauseError(seed, pause_s)
