@@ -1,4 +1,4 @@
-# Small pools with full memory stayed below 80% after a slowdown
+# Small pools with full memory stayed below 80% after a slowdown (fixed in part)
 
 **Found by** an independent review (a model), with `sweep` and on real processes, where the pools of six and seven stayed at 69 to 73%.
 
@@ -46,11 +46,22 @@ It scores 84% since the slowdown, and 85% from 120 to 240 s after it. The seed t
 Its margin is small because the victim kept two prompt layers beside seven or eight decode layers. The cost model predicted that it would be 84 to 88% busy, and it was 99% busy.
 That was not changed. The first guess, too many decode layers, was wrong: seed 9 keeps as many, has no prompt layer there, and scores 90%.
 
+**Open: three full nodes on separate machines.** A second reader (a model) found that this pool's test had passed with a favorable seed.
+These are the shares of the ceiling in generated tokens, in the last 30 s of one simulated run each:
+
+| Commit | Seed 1 | Seed 7 | Seed 8 |
+| --- | --- | --- | --- |
+| e419374 | 83% | 58% | 66% |
+| 8a224d3, which sends the sequence log at other times | 72% | 58% | 65% |
+
+In seed 1, both commits reach the same plan within 10 s, with one layer on the victim. The first guess, a regression by the log's change, was wrong: the other seeds
+missed before it. The cause is not traced, and no fix was tried. The test is an expected failure again, with the same limits and all three seeds.
+
 **Not confirmed on real processes.** Only four cores of a busy machine were free. With the fix, pool 4 moved the last layer and reached 73%, with 21% steal time.
 With attempt 2, pool 11 reached 65%, with 7% steal time and six workers on the four cores.
 
 **Open.** Once a move has taken the last free memory, two full nodes cannot exchange layers to gain throughput. A speed probe uses a throttled node's
 quota for 0.5 s in every 4 s.
 
-**Tests.** `test_throughput_returns_if_the_other_nodes_have_full_memory` in tests/simulation/test_slowdown_limits.py, tests/simulation/test_throttled_standby.py,
-and tests/planner/test_standby_traffic.py.
+**Tests.** `test_throughput_returns_if_the_other_nodes_have_full_memory` in tests/simulation/test_slowdown_limits.py, and tests/planner/test_standby_traffic.py.
+tests/simulation/test_throttled_standby.py is the expected failure.

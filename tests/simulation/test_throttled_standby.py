@@ -1,16 +1,19 @@
 """A render in a small pool whose memory forces the throttled node to keep a layer."""
 
+import pytest
 from msgspec.structs import replace
 
 from layerpool.simulation.sweep import cases
 from layerpool.testbed.reports.ceiling import Ceiling
 from layerpool.testbed.scenario import LengthDistribution, Node
+from tests.simulation.test_slowdown_limits import RecoveryTimeoutError
 from tests.simulation.test_throughput import LOAD, MODEL, create_scenario, run_until
 
 
-def test_throughput_of_three_full_nodes_returns_after_a_slowdown():
+def measure_slowdown(seed):
     scenario = replace(
         create_scenario(),
+        seed=seed,
         model=replace(
             MODEL,
             layer_count=12,
@@ -31,4 +34,15 @@ def test_throughput_of_three_full_nodes_returns_after_a_slowdown():
     with run_until(scenario, cases.HEALTHY_DURATION_S) as run:
         case = cases.create_case(scenario, "render", ("c",))
         cases.run_case(run, Ceiling(scenario), case, True, result)
-    assert not result.is_missed, result
+    return result
+
+
+@pytest.mark.xfail(
+    strict=True, raises=RecoveryTimeoutError, reason="journal/bug-tight-pools-stay-slow.md"
+)
+def test_throughput_of_three_full_nodes_returns_after_a_slowdown():
+    for seed in (1, 7, 8):
+        result = measure_slowdown(seed)
+        assert not replace(result, recovery_s=None).is_missed, result
+        if result.recovery_s > cases.MAX_RECOVERY_S:
+            raise RecoveryTimeoutError(seed, result)
