@@ -57,7 +57,11 @@ These are the shares of the ceiling in generated tokens, in the last 30 s of one
 In seed 1, both commits reach the same plan within 10 s, with one layer on the victim. The first guess, a regression by the log's change, was wrong: the other seeds
 missed before it. The cause is not traced, and no fix was tried. The test is an expected failure again, with the same limits and all three seeds.
 
-**Not confirmed on real processes.** Only four cores of a busy machine were free. With the fix, pool 4 moved the last layer and reached 73%, with 21% steal time.
+**On real processes** (d6c2be8; docs/performance.md has the table). The pools of three and seven desktops recovered in the two runs without steal
+time, and not in the third, with 4.7%. The pool of six missed in all three, at 71, 74 and 63%, although it reached 82% in simulation. It was at only 74 to 77%
+in the 20 s before the slowdown. Whether any placement of it reaches 80% is not shown, so it stays open.
+
+**Earlier real runs** had only four cores of a busy machine. With the fix, pool 4 moved the last layer and reached 73%, with 21% steal time.
 With attempt 2, pool 11 reached 65%, with 7% steal time and six workers on the four cores.
 
 **Open.** Once a move has taken the last free memory, two full nodes cannot exchange layers to gain throughput. A speed probe uses a throttled node's
