@@ -10,10 +10,12 @@
 
 **Third fix.** Another tester (a model) killed all coordinators at once, and 65 of 69 tokens were counted: for the other gateways, the log still lagged by a tick. The update now precedes the tokens of every gateway. The case `both` of `test_unfinished_stream_counts_after_the_loss_of_its_gateway` counted 41 of 53 without that. The cost below then applies to every pipeline.
 
+**Fourth fix.** The log had [further gaps](bug-sequence-log-loses-usage.md).
+
 **Rejected.** Delaying etcd's stop does not help the last of three coordinators that stop in turn. A commit before each token would put the store into every token gap. A local write before each token does not help if the machine never returns. The saved tokens lag by 0.5 s, which is more than the log.
 
 **Cost.** A read and a commit at the end of each answer, and up to four small file writes a second. In `benchmarks/token_overhead.py` with 400 streams, the worst case, the earlier log update costs the coordinator 5.5% (± 1.3, two rounds) and the workers' event loops 4 µs a token. Tokens that the leader generated for a gateway until it noticed the failure count although no client received them, as after a disconnection.
 
-**Remaining.** If the coordinator and both workers with the log fail together, as in a power loss of the whole pool, the last 0.25 s of a stream that nobody resumes are lost. So they are while no log exists: in the first second of a pipeline. Only a disk flush before each token would prevent that.
+**Remaining.** If the coordinator and both workers with the log fail together, as in a power loss of the whole pool, the last 0.25 s of a stream that nobody resumes are lost. Only a disk flush before each token would prevent that.
 
 **Tests.** `tests/gateway/test_usage_durability.py` and `test_usage.py`. `tests.promises.upgrade` stops all nodes at once, and refuses an excess. `tests/promises/accounting_checker.py` compares usage under random faults.

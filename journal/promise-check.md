@@ -515,5 +515,5 @@ In seed 705 one key had 295 requests, which waited 46 s at the median and 96 s a
 77 s and completed. The rule counts a queued request as a stream that does not advance, and this load keeps the queue that long. No promise
 bounds a wait in the queue below the stall timeout, so this is no bug of the product. The rule was not changed.
 
-The usage of seed 801 is open. The stream ran on the leader, which was killed and lost its disk 0.8 s after a cutover. Its successor should
-have counted the last 4.3 s from the workers' sequence log. It took over within 33 ms; whether it got an old log or none is not traced.
+The usage of seed 801 has [a fix](bug-sequence-log-loses-usage.md). The stream ran on the leader, which was killed and lost its disk 0.8 s after a cutover. Its successor should
+have counted the last 4.3 s from the workers' sequence log. It took over within 33 ms.

@@ -25,6 +25,7 @@ from layerpool.coordinator.workers import WorkerRegistry
 from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.errors import LayerpoolError
 from layerpool.leader.pipeline import TICK_INTERVAL_S, PipelineController
+from layerpool.leader.recent_outputs import RecentOutputs
 from layerpool.leader.term import Phase
 from layerpool.models.interface import ModelManifest
 from layerpool.protocol.epochs import Stamp
@@ -90,6 +91,7 @@ class PipelineLeader:
         self._planner_key = get_planner_key(self.pipeline_id)
         # By request id: its gateways, oldest first, with the token count that each submitted.
         self._subscribers: dict[str, dict[Gateway, int]] = {}
+        self._detached_outputs: defaultdict[Gateway, RecentOutputs] = defaultdict(RecentOutputs)
         self._plans_to_write: asyncio.Queue[Plan] = asyncio.Queue()
         self._has_new_plan = asyncio.Event()
         entry = stored_entries.get(self._plan_key)
@@ -148,6 +150,8 @@ class PipelineLeader:
 
     def handle_gateway_message(self, gateway: Gateway, message: Submit | Detach) -> None:
         if isinstance(message, Detach):
+            output = self.controller.get_output(message.request_id, message.token_count)
+            self._detached_outputs[gateway].add_output(get_time_s(), output)
             self._unsubscribe(gateway, message.request_id, is_gateway_lost=False)
             return
         gateways = self._subscribers.setdefault(message.request.request_id, {})
@@ -155,6 +159,8 @@ class PipelineLeader:
         self.controller.attach_request(get_time_s(), message.request, message.known_token_ids)
 
     def remove_gateway(self, gateway: Gateway) -> None:
+        if detached := self._detached_outputs.pop(gateway, None):
+            self.controller.add_orphaned_outputs(detached.outputs)
         for request_id in list(self._subscribers):
             self._unsubscribe(gateway, request_id, is_gateway_lost=True)
 
@@ -219,6 +225,8 @@ class PipelineLeader:
                 controller.phase is Phase.RECOVERING,
             )
             controller.handle_tick(get_time_s())
+            for outputs in self._detached_outputs.values():
+                outputs.expire_outputs(get_time_s())
             due_s = get_time_s() + TICK_INTERVAL_S
             await asyncio.sleep(TICK_INTERVAL_S)
 

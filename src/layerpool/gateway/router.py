@@ -235,7 +235,7 @@ class Router:
             self._waiting_counts[stream.request.api_key_id] -= not stream.token_ids
             if not streams:
                 del self._streams[request_id]
-                self._detach_request(request_id)
+                self._detach_request(request_id, len(stream.token_ids))
 
     def handle_leader_message(self, message: Tokens | RequestFailure) -> None:
         if isinstance(message, RequestFailure):
@@ -400,12 +400,12 @@ class Router:
             or leader is self._submitted_leaders.get(request_id)
         ):
             return
-        self._detach_request(request_id)
+        self._detach_request(request_id, len(streams[0].token_ids))
         self._submitted_leaders[request_id] = leader
         known_token_ids = min((stream.token_ids for stream in streams), key=len)
         leader.link(Submit(leader.pipeline_id, streams[0].request, list(known_token_ids)))
 
-    def _detach_request(self, request_id: str) -> None:
+    def _detach_request(self, request_id: str, token_count: int) -> None:
         leader = self._submitted_leaders.pop(request_id, None)
         if leader and leader.link:
-            leader.link(Detach(leader.pipeline_id, request_id))
+            leader.link(Detach(leader.pipeline_id, request_id, token_count))

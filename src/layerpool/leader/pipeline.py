@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 from layerpool.leader.assignments import AssignmentSender
 from layerpool.leader.context_limit import ContextLimit
@@ -175,6 +175,12 @@ class PipelineController:
     def limit_backfill(self, now_s: float, request_id: str, first_index: int) -> None:
         self._requests.limit_backfill(now_s, request_id, first_index)
 
+    def get_output(self, request_id: str, token_count: int) -> TokenRun:
+        return self._requests.get_output(request_id, token_count)
+
+    def add_orphaned_outputs(self, outputs: Iterable[TokenRun]) -> None:
+        self._requests.add_orphaned_outputs(outputs)
+
     def pop_orphaned_outputs(self) -> list[TokenRun]:
         outputs, self._requests.orphaned_outputs = self._requests.orphaned_outputs, {}
         return list(outputs.values())
@@ -209,6 +215,8 @@ class PipelineController:
         self.members.record_report(now_s, member, report)
         update_member_state(now_s, self.term, member, self._sequence_state.freed_count)
         record_measurements(now_s, self.term, member, report.probe)
+        if self.phase is not Phase.STARTING:
+            self._takeover.request_missed_log(member)
 
     def handle_disconnect(self, now_s: float, name: str) -> None:
         if self.members.remove_member(now_s, name):
@@ -220,10 +228,10 @@ class PipelineController:
 
     def handle_worker_message(self, now_s: float, message: WorkerMessage) -> None:
         if isinstance(message, SequenceLog):
-            if self._takeover.adopt_log(now_s, message):
-                for entry in message.entries:
-                    self._requests.add_orphaned_output(entry.request_id, entry.token_ids)
-                self._finish_start(now_s)
+            if message.stamp.pipeline_id == self.term.identity.pipeline_id:
+                self._requests.adopt_outputs(message)
+                if self._takeover.adopt_log(now_s, message):
+                    self._finish_start(now_s)
             return
         pending_plan = self.epochs.pending_plan
         if pending_plan and pending_plan.is_revocation:

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from itertools import chain
 
@@ -10,7 +10,7 @@ import msgspec
 
 from layerpool.leader.logprobs import LogprobTable
 from layerpool.leader.parameters import ParameterTable
-from layerpool.protocol.messages import RequestFailure, TokenRun
+from layerpool.protocol.messages import RequestFailure, SequenceLog, TokenRun
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.scheduler.scheduler import Scheduler
 
@@ -52,6 +52,8 @@ class RequestTable:
         self._publish_failure = publish_failure
         self._finished_times_s: dict[str, float] = {}  # oldest first
         self._deliveries: dict[str, _Delivery] = {}
+        # By request id: the cached token counts that previous leaders have sent with a first token.
+        self._adopted_cached_counts: dict[str, int] = {}
 
     def queue_early_request(self, request: GenerationRequest, known_token_ids: list[int]) -> None:
         self.early_requests.setdefault(request.request_id, []).append((request, known_token_ids))
@@ -66,6 +68,7 @@ class RequestTable:
     ) -> None:
         request_id, known_count = request.request_id, len(known_token_ids)
         delivery = self._deliveries.setdefault(request_id, _Delivery(request))
+        self._set_cached_count(delivery, delivery.cached_token_count)
         sequence = self._scheduler.sequences.get(request_id)
         output = sequence.output_token_ids if sequence else delivery.output
         first_index, repeated_count = min(known_count, len(output)), len(output)
@@ -97,13 +100,30 @@ class RequestTable:
             delivery.detached_token_count = len(delivery.output)
             self._stop_backfill(now_s, delivery)
             if is_gateway_lost:
-                self.add_orphaned_output(request_id, delivery.output, delivery.cached_token_count)
+                self.add_orphaned_outputs([self.get_output(request_id, len(delivery.output))])
 
-    def add_orphaned_output(
-        self, request_id: str, token_ids: list[int], cached_token_count: int = 0
-    ) -> None:
-        run = TokenRun(request_id, 0, list(token_ids), cached_token_count)
-        self.orphaned_outputs[request_id] = run
+    def get_output(self, request_id: str, token_count: int) -> TokenRun:
+        """Return up to `token_count` tokens from index 0; none for an unknown request."""
+        if (delivery := self._deliveries.get(request_id)) is None:
+            return TokenRun(request_id, 0, [])
+        return TokenRun(request_id, 0, delivery.output[:token_count], delivery.cached_token_count)
+
+    def add_orphaned_outputs(self, outputs: Iterable[TokenRun]) -> None:
+        for output in outputs:
+            previous = self.orphaned_outputs.get(output.request_id)
+            if previous is None or len(previous.token_ids) < len(output.token_ids):
+                self.orphaned_outputs[output.request_id] = output
+
+    def adopt_outputs(self, log: SequenceLog) -> None:
+        """The gateway of any request in a previous leader's `log` may have failed with it."""
+        outputs = log.ended_outputs + [
+            TokenRun(entry.request_id, 0, entry.token_ids, entry.cached_token_count)
+            for entry in log.entries
+        ]
+        self.add_orphaned_outputs(outputs)
+        for output in outputs:
+            if output.token_ids:
+                self._adopted_cached_counts.setdefault(output.request_id, output.cached_token_count)
 
     def limit_backfill(self, now_s: float, request_id: str, first_index: int) -> None:
         """Stop a backfill unless a remaining reader, which began at `first_index`, needs it."""
@@ -160,15 +180,20 @@ class RequestTable:
             if run.request_id.endswith(BACKFILL_SUFFIX):
                 runs += self._advance_backfill(now_s, run)
                 continue
-            runs.append(run)
             if run.first_token_index == 0 and (delivery := self._deliveries.get(run.request_id)):
-                delivery.cached_token_count = run.cached_token_count
+                self._set_cached_count(delivery, run.cached_token_count)
+                run = msgspec.structs.replace(run, cached_token_count=delivery.cached_token_count)
+            runs.append(run)
         return runs
 
     def publish_runs(self, runs: list[TokenRun]) -> None:
         if self._logprobs:
             runs = list(map(self._logprobs.add_logprobs, runs))
         self._publish_tokens(runs)
+
+    def _set_cached_count(self, delivery: _Delivery, default_count: int) -> None:
+        request_id = delivery.request.request_id
+        delivery.cached_token_count = self._adopted_cached_counts.get(request_id, default_count)
 
     def _create_runs(
         self, now_s: float, delivery: _Delivery, first_index: int, repeated_count: int

@@ -2,16 +2,29 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from itertools import islice
 from operator import attrgetter
 
 from layerpool.leader.members import Member
+from layerpool.leader.recent_outputs import RecentOutputs
 from layerpool.protocol.epochs import Stamp
-from layerpool.protocol.messages import LogEntry, Revocation, SequenceLog
+from layerpool.protocol.messages import LogEntry, Revocation, SequenceLog, TokenRun
 from layerpool.scheduler.scheduler import Scheduler
+from layerpool.scheduler.sequences import Sequence
 
 LOG_COPY_COUNT = 2
 MAX_LOG_TOKEN_COUNT = 4_000_000
 """The whole log must fit in the header of one frame, at up to 5 bytes for each output token."""
+
+
+@dataclass
+class _Copy:
+    """What a holder has been sent."""
+
+    token_counts: dict[int, int] = field(default_factory=dict)  # of the output, by sequence id
+    ended_range: range = range(0)  # in the order of all outputs that have ended
 
 
 class SequenceLogWriter:
@@ -19,41 +32,73 @@ class SequenceLogWriter:
         self._scheduler = scheduler
         self._serial = 0
         self._base = Revocation(0, 0)
-        self._sent_counts: dict[Member, dict[int, int]] = {}  # output tokens by sequence id
+        self._copies: dict[Member, _Copy] = {}
+        self._ended = RecentOutputs()
 
-    def adopt_copy(self, member: Member, log: SequenceLog) -> None:
-        self._sent_counts[member] = {e.cache.sequence_id: len(e.token_ids) for e in log.entries}
+    def adopt_copy(self, now_s: float, member: Member, log: SequenceLog) -> None:
+        for output in log.ended_outputs:
+            self._ended.add_output(now_s, output)
+        counts = {entry.cache.sequence_id: len(entry.token_ids) for entry in log.entries}
+        self._copies[member] = _Copy(counts, range(self._ended.added_count))
+
+    def record_ended_outputs(self, now_s: float) -> None:
+        """Call this before `create_updates`. A finished or preempted sequence loses its entry."""
+        admitted, changed = self._scheduler.admitted, self._scheduler.changed_sequences
+        ended = [s for s in changed if admitted.get(s.sequence_id) is not s]
+        for sequence in sorted(ended, key=attrgetter("last_microbatch_id", "request_id")):
+            token_ids, cached_count = list(sequence.output_token_ids), sequence.cached_token_count
+            self._ended.add_output(now_s, TokenRun(sequence.request_id, 0, token_ids, cached_count))
+        self._ended.expire_outputs(now_s)
 
     def create_updates(
         self, stamp: Stamp, base: Revocation, holders: list[Member], allows_new_copy: bool
     ) -> list[tuple[Member, SequenceLog]]:
-        """A new copy starts with the whole log, which would delay a pipeline that is refilling."""
+        """A new copy starts with the whole log, which would delay a pipeline that is refilling.
+
+        The first copy does not need `allows_new_copy` once there is a token to log.
+        """
         admitted = self._scheduler.admitted
         changed = [s for s in self._scheduler.changed_sequences if admitted.get(s.sequence_id) is s]
         self._scheduler.changed_sequences.clear()
-        if sum(len(s.output_token_ids) for s in admitted.values()) > MAX_LOG_TOKEN_COUNT:
-            self._sent_counts = {}  # the copies go stale, so a new leader replays more
+        token_count = sum(len(s.output_token_ids) for s in admitted.values())
+        if token_count > MAX_LOG_TOKEN_COUNT:
+            self._copies = {}  # the copies go stale, so a new leader replays more
             return []
         self._serial += 1
         is_new_base, self._base = base != self._base, base
-        holders = sorted(holders, key=lambda member: member not in self._sent_counts)
-        previous_counts, self._sent_counts = self._sent_counts, {}
+        holders = sorted(holders, key=lambda member: member not in self._copies)
+        previous_copies, self._copies = self._copies, {}
+        outputs, ended_count = self._ended.outputs, self._ended.added_count
+        ended_range = range(ended_count - len(outputs), ended_count)
         updates = []
         for member in holders[:LOG_COPY_COUNT]:
-            is_new_copy = member not in previous_counts
-            if is_new_copy and not allows_new_copy:
+            is_new_copy = member not in previous_copies
+            is_required = (token_count or outputs) and not self._copies
+            if is_new_copy and not (allows_new_copy or is_required):
                 continue
-            counts = previous_counts.get(member, {})
+            copy = previous_copies.get(member) or _Copy()
+            counts = copy.token_counts
             if len(counts) > 2 * len(admitted):
                 counts = {key: count for key, count in counts.items() if key in admitted}
-            self._sent_counts[member] = counts
-            entries = []
+            self._copies[member] = _Copy(counts, ended_range)
             sequences = admitted.values() if is_new_copy or is_new_base else changed
-            for sequence in sorted(sequences, key=attrgetter("last_microbatch_id", "sequence_id")):
-                index, output = counts.get(sequence.sequence_id, 0), sequence.output_token_ids
-                counts[sequence.sequence_id] = len(output)
-                cache, request_id = sequence.trusted_cache, sequence.request_id
-                entries.append(LogEntry(cache, request_id, index, output[index:], sequence.prefix))
-            if entries or is_new_copy or is_new_base:
-                updates.append((member, SequenceLog(stamp, base, self._serial, entries)))
+            entries = _create_entries(sequences, counts)
+            unsent = list(islice(reversed(outputs), ended_count - copy.ended_range.stop))[::-1]
+            has_emptied = copy.ended_range and not outputs  # other expiries wait for an update
+            if entries or unsent or has_emptied or is_new_copy or is_new_base:
+                update = SequenceLog(stamp, base, self._serial, entries, unsent, len(outputs))
+                updates.append((member, update))
         return updates
+
+
+def _create_entries(sequences: Iterable[Sequence], token_counts: dict[int, int]) -> list[LogEntry]:
+    """Return the tokens past `token_counts`, and advance those."""
+    entries = []
+    for sequence in sorted(sequences, key=attrgetter("last_microbatch_id", "sequence_id")):
+        index, output = token_counts.get(sequence.sequence_id, 0), sequence.output_token_ids
+        token_counts[sequence.sequence_id] = len(output)
+        cache, request_id, prefix = sequence.trusted_cache, sequence.request_id, sequence.prefix
+        entries.append(
+            LogEntry(cache, request_id, index, output[index:], prefix, sequence.cached_token_count)
+        )
+    return entries

@@ -4,6 +4,8 @@ from __future__ import annotations
 
 from collections import deque
 
+from msgspec.structs import replace
+
 from layerpool.leader.members import Member
 from layerpool.leader.sequence_log import SequenceLogWriter
 from layerpool.leader.term import Phase, Term
@@ -53,15 +55,25 @@ class SequenceStateSender:
         self._send_live_sequences(now_s)
 
     def send_log_updates(self, now_s: float) -> None:
-        term, members = self._term, self._term.members.connected.values()
-        if term.phase is not Phase.RUNNING or not term.epochs.live_plans:
-            return
-        holders = [m for m in members if 0 in m.report.loaded_layers and not m.has_timed_out]
-        allows_new_copy = now_s - term.phase_start_s > NEW_LOG_COPY_DELAY_S
+        """Each update continues the previous one, so a holder must be able to accept all."""
+        term, plans = self._term, self._term.epochs.live_plans
+        if not plans or plans[-1].revocation_epoch != term.base.epoch:
+            return  # no token is committed before the fence has completed
+        holders = [
+            member
+            for member in term.members.connected.values()
+            if 0 in member.report.loaded_layers
+            and not member.has_timed_out
+            and member.sent_revocation_epoch == term.base.epoch
+        ]
+        is_refilled = now_s - term.phase_start_s > NEW_LOG_COPY_DELAY_S
+        self.log_writer.record_ended_outputs(now_s)
         for member, update in self.log_writer.create_updates(
-            term.create_stamp(), term.base, holders, allows_new_copy
+            term.create_stamp(), term.base, holders, term.phase is Phase.RUNNING and is_refilled
         ):
-            term.port.send_to_worker(member.name, update)
+            # It may not have been sent the newest plan, and drops the messages of unknown epochs.
+            stamp = replace(update.stamp, epoch=member.sent_epoch)
+            term.port.send_to_worker(member.name, replace(update, stamp=stamp))
 
     def _send_live_sequences(self, now_s: float) -> None:
         term, scheduler = self._term, self._term.scheduler

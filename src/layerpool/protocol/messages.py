@@ -187,6 +187,7 @@ class LogEntry(Record, frozen=True):
     first_token_index: int
     token_ids: list[int]
     prefix: Prefix = ()
+    cached_token_count: int = 0  # of the computation that generated the first token
 
 
 class SequenceLog(Message, frozen=True):
@@ -196,6 +197,10 @@ class SequenceLog(Message, frozen=True):
     base: Revocation
     serial: int
     entries: list[LogEntry]
+    # Of sequences that have lost their entries. A copy appends these, and keeps the newest
+    # `ended_output_count` of all that it has received.
+    ended_outputs: list[TokenRun] = []
+    ended_output_count: int = 0
 
 
 class Release(Message, frozen=True):
@@ -477,6 +482,7 @@ class Submit(Message, frozen=True):
 class Detach(Message, frozen=True):
     pipeline_id: int
     request_id: str
+    token_count: int = 0  # that the gateway has received
 
 
 class TokenRun(Record, frozen=True):

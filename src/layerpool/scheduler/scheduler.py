@@ -139,6 +139,7 @@ class Scheduler:
     def discard_request(self, now_s: float, request_id: str) -> None:
         if sequence := self.sequences.get(request_id):
             self._remove_sequence(now_s, sequence)
+            self.changed_sequences.add(sequence)
 
     def adopt_sequences(self, now_s: float, entries: list[LogEntry]) -> None:
         """Take over a previous leader's sequences. Call this before any other method.
@@ -156,6 +157,7 @@ class Scheduler:
                 sequence_id=entry.cache.sequence_id,
                 last_microbatch_id=rank,
                 expiry_s=now_s + ADOPTED_GRACE_S,
+                cached_token_count=entry.cached_token_count,
             )
             sequence.set_prefix(entry.prefix)
             offset, cache = sequence.prefix_length, entry.cache
@@ -604,6 +606,7 @@ class Scheduler:
             output.append(token_id)
             sequence.last_microbatch_id = batch.microbatch_id
             cached_count = 0 if row.token_index else sequence.prefix_length
+            sequence.cached_token_count += cached_count
             runs.append(TokenRun(sequence.request_id, row.token_index, [token_id], cached_count))
             assert sequence.request is not None
             if sequence.request.is_finished(output, self._manifest.end_token_ids):
@@ -623,6 +626,7 @@ class Scheduler:
         """Take the cache of `sequence`, and make it wait for admission again."""
         self._queues.dequeue_sequence(sequence)
         del self.admitted[sequence.sequence_id]
+        self.changed_sequences.add(sequence)
         self.prefixes.release_sequence(now_s, sequence)
         sequence.set_prefix(())
         sequence.unpinned_token_count = sequence.fenced_length = 0

@@ -59,6 +59,7 @@ class Sequence:
     # Other sequences' blocks. All lengths above include them. Tentative until it is admitted.
     prefix: Prefix = ()
     prefix_length: int = 0
+    cached_token_count: int = 0  # `prefix_length` when the first token was generated
     unpinned_token_count: int = 0  # of a tentative prefix: what no admitted sequence reads yet
     block_hashes: list[bytes] = field(default_factory=list)
     # For a request with sampling options: the parameters of one token index, or of all with None.
