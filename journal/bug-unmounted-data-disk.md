@@ -9,13 +9,23 @@
 **Fix.** The systemd unit has `RequiresMountsFor=` with the data directory.
 
 Definitions that release 0.3.0 printed have neither that line nor `--require-pool`. So a coordinator
-also refuses a directory without a pool that is on an unmounted file system of `/etc/fstab`. A record
-of used directories in the account's home was rejected: it would refuse a directory that was deleted
-on purpose.
+also refuses a directory without a pool that is on an unmounted file system of `/etc/fstab`.
 
-**Cost and limits.** An earlier definition must still be printed again if its disk is not in
-`/etc/fstab`: there, a missing disk and a first start look the same. It was not run under systemd.
+For other disks, a service records each directory in which it has had a pool, in the account's state
+directory, and creates no pool there again. The record was first rejected, because it would refuse a
+directory that was deleted on purpose; so it binds only services. A service is systemd's main process,
+or an interpreter with `-P`, which every printed definition passes.
 
-**Test.** `test_service_waits_for_its_data_disk` and
-`test_no_pool_is_created_on_the_mount_point_of_an_absent_disk` in tests/coordinator/test_disk_failures.py. The open case is
-the expected failure `test_earlier_service_creates_no_pool_without_a_disk_that_fstab_lacks`.
+A developer (a model) found the same mistake in a running coordinator. A change of its address reopens
+the data directory, and created a pool if the disk had gone meanwhile. It now exits.
+
+**Cost and limits.** To replace a service's pool, the operator deletes the record or starts once in a
+terminal. A service that has never run this release with its disk has no record. Its files, options and
+environment then equal those of a first start, which 0.3.0 allows under a service. It was not run under
+a service manager.
+
+**Test.** `test_service_waits_for_its_data_disk`,
+`test_no_pool_is_created_on_the_mount_point_of_an_absent_disk`,
+`test_earlier_service_creates_no_pool_without_a_disk_that_fstab_lacks`,
+`test_operator_replaces_the_deleted_pool_of_a_service` and
+`test_address_change_creates_no_pool_on_an_empty_mount_point` in tests/coordinator/test_disk_failures.py.

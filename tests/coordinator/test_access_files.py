@@ -5,8 +5,10 @@ import shutil
 import sys
 
 import msgspec
+import pytest
 
 from layerpool.coordinator.policy import POLICY_KEY, PolicyCache, PoolPolicy
+from layerpool.coordinator.state import read_coordinator_state
 from layerpool.store.sqlite import SqliteStore
 from layerpool.transport.tasks import run_in_background
 from tests.coordinator.cluster import wait_until
@@ -86,5 +88,42 @@ def test_interrupted_join_creates_no_keys(tmp_path, tiny_model_path):
         pool.start_coordinator(1, tiny_model_path)
         pool.wait_for_log("c1", "Serving at")
         assert pool.read_access("c1")["admin_key"] is None
+    for path in tmp_path.glob("c?/etcd"):
+        shutil.rmtree(path, ignore_errors=True)
+
+
+@pytest.mark.parametrize("has_name_option", [True, False])
+def test_once_revoked_name_rejoins_a_recovery_with_an_empty_disk(
+    tmp_path, tiny_model_path, has_name_option
+):
+    with CommandPool(tmp_path) as pool:
+        directory_option = ("--data-directory", tmp_path / "c0")
+        pool.start_coordinator(0, tiny_model_path, "--replicated")
+        pool.wait_for_log("c0", "Serving at")
+        access = pool.read_access()
+        pool.start_coordinator(1, tiny_model_path, "--join", access["coordinator_token"])
+        pool.wait_for_log("c1", "Serving at")
+        pool.run_command("token", "revoke-node", "c1", *directory_option)
+        assert pool.processes.pop("c1").wait(120) == 1
+        shutil.rmtree(tmp_path / "c1")
+        token = pool.run_command("token", "create", "--coordinator", *directory_option)
+        pool.start_coordinator(1, tiny_model_path, "--join", token)
+        pool.wait_for_log("c1", "Serving at")
+        policy_path = tmp_path / "c0/policy.json"
+        pool.wait_until(lambda: "c1" in PolicyCache(policy_path).current.coordinators)
+        pool.kill_nodes("c0", "c1")
+        shutil.rmtree(tmp_path / "c1")
+
+        pool.start_coordinator(0, tiny_model_path)
+        pool.wait_for_log("c0", "Serving at")
+        port = pool.get_port(1)
+        options = ("--model", tiny_model_path, "--port", port, "--http-port", port + 4)
+        options += ("--name", "c1") * has_name_option
+        options += ("--join", pool.read_access()["coordinator_token"])
+        pool.start_node("coordinator", "c1", *options)
+        pool.wait_until((tmp_path / "c1/coordinator.json").exists)
+        assert read_coordinator_state(tmp_path / "c1").identity.name == "c1"
+        pool.wait_for_log("c1", "Serving at")
+        pool.send_request("/admin/keys", access["admin_key"], index=1)
     for path in tmp_path.glob("c?/etcd"):
         shutil.rmtree(path, ignore_errors=True)

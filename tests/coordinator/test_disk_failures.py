@@ -9,13 +9,30 @@ import sys
 import pytest
 
 from layerpool.coordinator.etcd.process import parse_error_line
-from tests.coordinator.command_pool import CommandPool
+from layerpool.security.authority import create_identity, create_pool_authority
+from layerpool.security.credentials import issue_credentials
+from tests.coordinator.command_pool import COMMAND, CommandPool
 
 TRACE_MARKERS = ("Traceback", "goroutine", ".go:", "stacktrace")
+CHANGE_ADDRESS_WITHOUT_DISK = """
+import asyncio, os
+from layerpool.cli.main import main
+from layerpool.coordinator import process
+
+async def wait_for_empty_directory(config, host):
+    path = config.data_directory
+    while not os.path.exists(path) or os.path.exists(path + "/coordinator.json"):
+        await asyncio.sleep(0.05)
+
+process.wait_for_address_change = wait_for_empty_directory
+main()
+"""
 
 
 @pytest.fixture
-def pool(tmp_path):
+def pool(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    monkeypatch.delenv("SYSTEMD_EXEC_PID", raising=False)
     with CommandPool(tmp_path) as pool:
         yield pool
 
@@ -98,7 +115,6 @@ def test_no_pool_is_created_on_the_mount_point_of_an_absent_disk(tmp_path, tiny_
         pool.wait_for_log("c0", "Serving at")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a first start")
 def test_earlier_service_creates_no_pool_without_a_disk_that_fstab_lacks(pool, tiny_model_path):
     def run_service():
         """Like a unit of release 0.3.0, which has no --require-pool."""
@@ -111,6 +127,50 @@ def test_earlier_service_creates_no_pool_without_a_disk_that_fstab_lacks(pool, t
     (pool.directory / "c0").rename(pool.directory / "unmounted")
     run_service()
     assert not (pool.directory / "c0/coordinator.json").exists()
+
+
+@pytest.mark.parametrize("remedy", ["terminal", "deleted_record"])
+def test_operator_replaces_the_deleted_pool_of_a_service(pool, tiny_model_path, remedy):
+    """The definitions for all three service managers pass -P to the interpreter."""
+    pool.command = (sys.executable, "-P", "-m", "layerpool")
+    pool.start_coordinator(0, tiny_model_path)
+    pool.wait_for_log("c0", "Serving at")
+    pool.kill_nodes("c0")
+    shutil.rmtree(pool.directory / "c0")
+    [record_path] = pool.directory.glob("state/layerpool/*/*")
+    check_failed_start(pool, tiny_model_path, "had a pool", f"delete {record_path}")
+    if remedy == "terminal":
+        pool.command = COMMAND
+    else:
+        record_path.unlink()
+    # A terminal can inherit these from its desktop's unit.
+    environment = {"INVOCATION_ID": "1" * 32, "SYSTEMD_EXEC_PID": "1"}
+    pool.start_coordinator(0, tiny_model_path, environment=environment)
+    pool.wait_for_log("c0", "Serving at")
+
+
+def test_address_change_creates_no_pool_on_an_empty_mount_point(tmp_path, tiny_model_path):
+    with CommandPool(tmp_path, (sys.executable, "-c", CHANGE_ADDRESS_WITHOUT_DISK)) as pool:
+        pool.start_coordinator(0, tiny_model_path)
+        pool.wait_for_log("c0", "Serving at")
+        (tmp_path / "c0").rename(tmp_path / "unmounted")
+        (tmp_path / "c0").mkdir()
+        state_path = tmp_path / "c0/coordinator.json"
+        pool.wait_until(lambda: pool.processes["c0"].poll() or state_path.exists())
+        assert not state_path.exists()
+        check_log(pool, "c0", "error: ", "mount its disk or move it back")
+
+
+def test_failed_write_does_not_recreate_a_moved_data_directory(tmp_path):
+    directory = tmp_path / "c0"
+    directory.mkdir()
+    authority = create_pool_authority()
+    identity = create_identity("c0", "coordinator", "token")
+    issue_credentials(directory, authority, identity)
+    directory.rename(tmp_path / "moved")
+    with pytest.raises(FileNotFoundError):
+        issue_credentials(directory, authority, identity)
+    assert not directory.exists()
 
 
 def test_moved_data_directory_acknowledges_no_write(pool, tiny_model_path):

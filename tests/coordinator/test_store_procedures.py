@@ -127,6 +127,7 @@ async def test_restore_into_own_etcd_replaces_only_a_stopped_pool(local, etcd_op
             await wait_until(lambda: lease.lease_id)
             with pytest.raises(LayerpoolError, match="stop coordinator c0"):
                 await restored.check_entries(**etcd_options)
+    (restored.directory / "restore-refused.v1").unlink()
     await restored.check_entries(**etcd_options)
     [retained_path] = restored.directory.glob("retained-etcd-*.backup")
     await replace_with_backup(local, retained_path)
@@ -144,6 +145,22 @@ async def test_restore_replaces_no_pool_whose_coordinator_runs_without_a_lease(
         await node.store.commit({"later": b"1"})
         with pytest.raises(LayerpoolError, match="stop coordinator c0"):
             await restored.check_entries(**etcd_options)
+        assert await node.store.get("later") is not None
+
+
+async def test_retry_of_a_refused_restore_replaces_no_restarting_pool(
+    local, etcd_options, tmp_path
+):
+    restored = LocalNode(tmp_path / "restored")
+    async with local.open_node(**etcd_options) as node:
+        await write_backup(local.directory, tmp_path / "pool.backup")
+        await restore_backup(tmp_path / "pool.backup", restored.directory)
+        await node.store.commit({"later": b"1"})
+        with pytest.raises(LayerpoolError, match="stop coordinator c0 and delete"):
+            await restored.check_entries(**etcd_options)
+    with pytest.raises(LayerpoolError, match=r"earlier start.*restore-refused\.v1"):
+        await restored.check_entries(**etcd_options)
+    async with local.open_node(**etcd_options) as node:
         assert await node.store.get("later") is not None
 
 

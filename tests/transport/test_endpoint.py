@@ -37,6 +37,7 @@ TIMEOUT_S = 20
 
 def create_credentials(directory, authority, name, role):
     (directory / name).mkdir()
+    (directory / name).mkdir(parents=True, exist_ok=True)
     return issue_credentials(directory / name, authority, create_identity(name, role, "token"))
 
 

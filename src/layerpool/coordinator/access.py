@@ -242,9 +242,14 @@ class AccessService:
         self, request: EnrollCoordinator, policy: PoolPolicy, worker_names: set[str]
     ) -> str:
         """A machine that has lost its disk is known by its address, not by its host name."""
-        addresses = self._granted_addresses | policy.coordinators
+        addresses = {
+            name: address
+            for name, address in self._granted_addresses.items()
+            if name not in policy.revoked_nodes
+        } | policy.coordinators
         for name, address in addresses.items():
-            if address == request.address and name not in policy.revoked_nodes:
+            is_revoked = policy.get_revoked_certificates().is_revoked(name, request.token_id)
+            if address == request.address and not is_revoked:
                 return name
         taken_names = {*addresses, *policy.revoked_nodes, *worker_names}
         return next(name for name in _generate_names(request.name) if name not in taken_names)

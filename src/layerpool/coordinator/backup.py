@@ -44,7 +44,7 @@ from layerpool.desktop.operating_system import lock_data_directory
 from layerpool.errors import LayerpoolError
 from layerpool.security.authority import PoolAuthority
 from layerpool.security.enrollment import GetAuthorityCertificate
-from layerpool.security.files import decode_document, sync_directory
+from layerpool.security.files import decode_document, sync_directory, write_private_file
 from layerpool.security.rpc import (
     CoordinatorUnavailableError,
     Request,
@@ -57,6 +57,7 @@ from layerpool.store.interface import StoreUnavailableError
 from layerpool.store.sqlite import SqliteStore, copy_database_files, delete_database
 
 AUTHORITY_KEY = "backup/authority"
+REFUSAL_FILE_NAME = "restore-refused.v1"
 SNAPSHOT_PREFIX = "snapshot-"
 SNAPSHOT_MARGIN_BYTES = 50_000_000
 SNAPSHOT_TIMEOUT_S = 3600.0
@@ -110,10 +111,15 @@ async def release_etcd_for_restore(
         raise LayerpoolError(f"{error}; {_format_manual_deletion(target)}") from error
     if policy_entry is None or (entry and entry.value == restore_entry.value):
         return
+    if (refusal_path := data_directory / REFUSAL_FILE_NAME).exists():
+        raise LayerpoolError(
+            "the pool ran on this etcd at an earlier start; to restore it, stop all coordinators "
+            f"and delete {refusal_path}"
+        )
     if await target.get_prefix(COORDINATOR_PREFIX):
         await asyncio.sleep(LEASE_TTL_S + LAPSE_MARGIN_S)  # it may have been stopped just now
     policy = decode_document(policy_entry.value, PoolPolicy, POLICY_KEY)
-    await _check_no_coordinator(target, policy, context)
+    await _check_no_coordinator(target, policy, context, refusal_path)
     try:
         name = await prepare_backup(target, authority, data_directory)
     except LayerpoolError as error:
@@ -121,15 +127,18 @@ async def release_etcd_for_restore(
     path = data_directory / f"retained-etcd-{policy_entry.revision}.backup"
     (data_directory / name).replace(path)
     sync_directory(data_directory)
-    await _check_no_coordinator(target, policy, context)
+    await _check_no_coordinator(target, policy, context, refusal_path)
     if await target.commit({}, [POLICY_KEY], {POLICY_KEY: policy_entry.revision}):
         logger.warning("the restore replaces the pool's state in etcd, whose backup is %s", path)
 
 
 async def _check_no_coordinator(
-    store: EtcdStore, policy: PoolPolicy, context: ssl.SSLContext
+    store: EtcdStore, policy: PoolPolicy, context: ssl.SSLContext, refusal_path: Path
 ) -> None:
-    """A coordinator that is cut off from etcd, or waits for a model, runs without a lease."""
+    """A coordinator that is cut off from etcd, or waits for a model, runs without a lease.
+
+    A refusal persists. Otherwise a service manager would retry until that coordinator restarts.
+    """
     names = set()
     for name, address in policy.coordinators.items():
         with contextlib.suppress(CoordinatorUnavailableError):
@@ -139,7 +148,11 @@ async def _check_no_coordinator(
     keys = await store.get_prefix(COORDINATOR_PREFIX)
     names.update(key.removeprefix(COORDINATOR_PREFIX) for key in keys)
     if text := ", ".join(sorted(names)):
-        raise LayerpoolError(f"the pool runs on this etcd; to restore it, stop coordinator {text}")
+        write_private_file(refusal_path, b"")
+        raise LayerpoolError(
+            f"the pool runs on this etcd; to restore it, stop coordinator {text} and delete "
+            f"{refusal_path}"
+        )
 
 
 def _format_manual_deletion(store: EtcdStore) -> str:

@@ -64,6 +64,7 @@ async def resolve_state(
     addresses += token.addresses if token else ()
     state = read_state_file(data_directory)
     if state is None:
+        data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         _check_no_pool(data_directory, is_joining=token is not None)
         if token is None:
             state = await _create_pool(config, model, beacon)

@@ -115,8 +115,16 @@ class PoolPolicy(Document):
         return next((token for token in self.tokens if token.token_id == token_id), None)
 
     def find_valid_token(self, role: Role) -> TokenRecord | None:
-        valid = (token for token in self.tokens if token.role == role and not token.is_revoked)
-        return next(valid, None)
+        """Prefer a token with which each coordinator, also a once revoked one, can rejoin.
+
+        A recovery can wait for that rejoin, and no token can be created without a quorum.
+        """
+        names = self.coordinators if role == "coordinator" else ()
+        first_index = max((self.revoked_nodes.get(name, 0) for name in names), default=0)
+        tokens = self.tokens[first_index:] + self.tokens[:first_index]
+        return next(
+            (token for token in tokens if token.role == role and not token.is_revoked), None
+        )
 
     def expire_initial_worker_token(self) -> None:
         """Releases before 0.3.0 printed it without an expiry, for use on a command line."""

@@ -32,6 +32,7 @@ from layerpool.coordinator.node import (
     retry_until_available,
 )
 from layerpool.coordinator.service import Coordinator
+from layerpool.coordinator.service_record import check_service_record, save_service_record
 from layerpool.coordinator.state import (
     ACCESS_FILE_NAME,
     STATE_FILE_NAME,
@@ -72,8 +73,12 @@ def run_coordinator_process(config: CoordinatorConfig, report_ready: ReadyCallba
         raise LayerpoolError("pass --model: a model directory, a checkpoint or a Hugging Face name")
     office_context = load_office_context(config)
     data_directory = Path(config.data_directory)
-    if not os.path.exists(data_directory / STATE_FILE_NAME):
+    if os.path.exists(data_directory / STATE_FILE_NAME):
+        save_service_record(data_directory)
+    else:
         check_mounts(data_directory)
+        if config.join is None:
+            check_service_record(data_directory)
     with lock_data_directory(data_directory):
         model = open_or_import_model(config.model, data_directory, config.max_context_tokens)
 
@@ -105,8 +110,10 @@ async def serve_pool(
             model = await prepare_pool_model(config, node.store, node.policies, model)
             await _serve_model(config, node, model, https, report_ready)
 
+    data_directory = Path(config.data_directory)
     while True:
         async with open_node(config, identify_model(model)) as node:
+            save_service_record(data_directory)
             host, authority = node.address.host, node.state.authority
             https = HttpsPort(config, office_context, authority, node.policies, host)
             tasks = [serve_models(node, https.settings), https.follow_hosts_forever()]
@@ -119,6 +126,7 @@ async def serve_pool(
                     node.rollback_detector.wait_until_sqlite_store_outdated(),
                     return_when=asyncio.FIRST_COMPLETED,
                 )
+        (data_directory / STATE_FILE_NAME).stat()  # without it, `open_node` would create a pool
 
 
 async def _serve_model(

@@ -31,6 +31,7 @@ def read_state(path: Path, struct_type: type[T]) -> T:
 def write_state(path: Path, state: object) -> None:
     """Replace `path` atomically and durably with a private file."""
     try:
+        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         # After `sudo layerpool pause`, an unprivileged worker must be able to read the file.
         write_private_file(path, msgspec.json.encode(state), inherit_owner=True)
     except OSError as error:

@@ -142,6 +142,7 @@ async def load_or_enroll(
     if stored and get_token_id(stored.identity) == token.token_id:
         return stored
 
+    data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     key_pem, public_key_pem = certificates.generate_key()
     request = EnrollWorker(
         name or default_name, token.token_id, token.secret, public_key_pem, name is None

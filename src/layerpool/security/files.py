@@ -28,9 +28,9 @@ DocumentT = TypeVar("DocumentT", bound=Document)
 def write_private_file(path: Path, content: bytes, inherit_owner: bool = False) -> None:
     """Replace `path` atomically and durably with a file of mode 600.
 
+    Its directory must exist: a data directory that was moved away must not return as an empty one.
     With `inherit_owner`, a file that root writes belongs to the owner of its directory.
     """
-    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
     try:
         with os.fdopen(descriptor, "wb") as file:
