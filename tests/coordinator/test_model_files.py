@@ -108,7 +108,7 @@ def test_gguf_file_that_an_older_one_replaces_is_imported_again(tmp_path):
 @pytest.mark.parametrize("is_joining", [False, True])
 def test_new_import_serves_a_pool_that_ignored_the_config(tmp_path, monkeypatch, is_joining):
     with monkeypatch.context() as patch:
-        patch.setattr(tokenizer_files, "apply_tokenizer_config", lambda *arguments: None)
+        patch.setattr(tokenizer_files, "apply_tokenizer_config", lambda *arguments: {})
         previous = import_model(tmp_path, "byte_fallback", LLAMA_CLASS)
     body = {"prompt": "b<s>c</s> d", "max_tokens": 1}
     with CommandPool(tmp_path) as pool:
@@ -129,7 +129,7 @@ def test_import_that_ignored_the_config_does_not_block_a_model_change(tmp_path, 
     import_model(tmp_path, "byte_fallback", LLAMA_CLASS)
     source = tmp_path / "checkpoint"
     with monkeypatch.context() as patch:
-        patch.setattr(tokenizer_files, "apply_tokenizer_config", lambda *arguments: None)
+        patch.setattr(tokenizer_files, "apply_tokenizer_config", lambda *arguments: {})
         previous = open_or_import_model(str(source), tmp_path / "c1")
     body = {"prompt": "b<s>c</s> d", "max_tokens": 1}
     with CommandPool(tmp_path) as pool:

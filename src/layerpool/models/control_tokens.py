@@ -68,10 +68,23 @@ def _rename_pieces(model: dict[str, Any], aliases: dict[str, str]) -> dict[str, 
 
 class ControlTokens:
     def __init__(
-        self, tokenizer: tokenizers.CompiledTokenizer, document: str, token_ids: Collection[int]
+        self,
+        tokenizer: tokenizers.CompiledTokenizer,
+        document: str,
+        token_ids: Collection[int],
+        splits_special_tokens: bool = False,
     ) -> None:
-        """`document` is the tokenizer's JSON, and `token_ids` are its control tokens."""
+        """`document` is the tokenizer's JSON, and `token_ids` are its control tokens.
+
+        With `splits_special_tokens`, the template's special tokens are plain text too.
+        """
         added_tokens = tokenizer.added_tokens
+        if splits_special_tokens:
+            token_ids = [token_id for token_id in token_ids if not added_tokens[token_id].special]
+        self._options = {
+            "add_special_tokens": False,
+            "encode_special_tokens": splits_special_tokens,
+        }
         self._tokenizer = tokenizer
         self._document = document
         self._ids = {added_tokens[token_id].content: token_id for token_id in token_ids}
@@ -125,7 +138,7 @@ class ControlTokens:
         plain_text = text.replace(self._marker, "")
         unmarked_count = sum(not marker for marker, _ in self._token_pattern.findall(text))
         if len(self._token_pattern.findall(plain_text)) == unmarked_count:
-            token_ids = encode_text(self._tokenizer, plain_text, add_special_tokens=False)
+            token_ids = encode_text(self._tokenizer, plain_text, **self._options)
             control_count = sum(map(self._id_set.__contains__, token_ids))
             # Otherwise the normalizer has made a token of other characters.
             if control_count <= unmarked_count:
@@ -134,7 +147,7 @@ class ControlTokens:
             lambda match: match[2] if match[1] else self._get_alias(self._ids[match[2]]), text
         )
         tokenizer, original_ids = self._aliased_tokenizer
-        token_ids = encode_text(tokenizer, text.replace(self._marker, ""), add_special_tokens=False)
+        token_ids = encode_text(tokenizer, text.replace(self._marker, ""), **self._options)
         return [original_ids.get(token_id, token_id) for token_id in token_ids]
 
     def _get_alias(self, token_id: int) -> str:

@@ -16,8 +16,7 @@ from layerpool.durability import sync_directory
 from layerpool.models.files import (
     CHUNK_BYTES,
     LAYERS_DIRECTORY_NAME,
-    ORIGINAL_TOKENIZER_FILE_NAME,
-    TOKENIZER_FILE_NAME,
+    ORIGINAL_FILE_NAMES,
     ModelError,
     get_layer_path,
     hash_layer_blob,
@@ -68,17 +67,16 @@ class ModelDirectory:
 
     @cached_property
     def original_tokenizer_digest(self) -> str:
-        """Return the digest with the original tokenizer.json, or "" if the import has none."""
-        if not (path := self.path / ORIGINAL_TOKENIZER_FILE_NAME).exists():
-            return ""
-        with report_file_errors(f"cannot read {path}"):
-            files = self.snapshot.tokenizer_files | {TOKENIZER_FILE_NAME: path.read_bytes()}
-        return hash_tokenizer_files(files)
+        """Return the digest with the original tokenizer files, or "" if the import has none."""
+        with report_file_errors(f"cannot read the original tokenizer of {self.path}"):
+            files = {name: path.read_bytes() for name, path in self._find_original_paths().items()}
+        return hash_tokenizer_files(self.snapshot.tokenizer_files | files) if files else ""
 
     def restore_original_tokenizer(self) -> ModelDirectory:
         """Make this import equal to one of a release before 0.4.0, and open it again."""
         with report_file_errors(f"cannot replace the tokenizer of {self.path}"):
-            (self.path / ORIGINAL_TOKENIZER_FILE_NAME).replace(self.path / TOKENIZER_FILE_NAME)
+            for name, path in self._find_original_paths().items():
+                path.replace(self.path / name)
             sync_directory(self.path)
         snapshot = ModelSnapshot(self.manifest, load_tokenizer_files(self.path))
         return ModelDirectory(self.path, self._derive_weights, snapshot)
@@ -153,6 +151,10 @@ class ModelDirectory:
                 chunks = iter(partial(file.read, CHUNK_BYTES), b"")
                 if reads_content and hash_layer_blob(chunks) != expected:
                     raise ModelError(f"file {file.name} of layer {layer_index} fails its checksum")
+
+    def _find_original_paths(self) -> dict[str, Path]:
+        paths = {name: self.path / original for name, original in ORIGINAL_FILE_NAMES.items()}
+        return {name: path for name, path in paths.items() if path.exists()}
 
     def _get_path(self, layer_index: int) -> Path:
         if not 0 <= layer_index < self.manifest.layer_count:

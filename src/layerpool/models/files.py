@@ -20,8 +20,14 @@ FORMAT_VERSION = 1
 MANIFEST_FILE_NAME = "manifest.json"
 LAYERS_DIRECTORY_NAME = "layers"
 TOKENIZER_FILE_NAME = "tokenizer.json"
-ORIGINAL_TOKENIZER_FILE_NAME = "tokenizer.original.json"  # as releases before 0.4.0 imported it
 TOKENIZER_CONFIG_FILE_NAME = "tokenizer_config.json"
+ORIGINAL_FILE_NAMES = {  # of the files as releases before 0.4.0 imported them
+    TOKENIZER_FILE_NAME: "tokenizer.original.json",
+    TOKENIZER_CONFIG_FILE_NAME: "tokenizer_config.original.json",
+}
+# An import adds these keys to tokenizer_config.json, so that earlier imports keep their prompts.
+SPLIT_KEY = "encode_special_tokens"
+TEMPLATE_TOKENS_KEY = "template_tokens"
 CHAT_TEMPLATE_FILE_NAME = "chat_template.jinja"
 _TOKENIZER_FILE_NAMES = (TOKENIZER_FILE_NAME, TOKENIZER_CONFIG_FILE_NAME, CHAT_TEMPLATE_FILE_NAME)
 CHUNK_BYTES = 1 << 18

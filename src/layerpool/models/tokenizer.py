@@ -18,6 +18,8 @@ from layerpool.models.control_tokens import ControlTokens, TokenizationError, en
 from layerpool.models.detokenizer import REPLACEMENT_CHARACTER, StreamDetokenizer
 from layerpool.models.files import (
     CHAT_TEMPLATE_FILE_NAME,
+    SPLIT_KEY,
+    TEMPLATE_TOKENS_KEY,
     TOKENIZER_CONFIG_FILE_NAME,
     TOKENIZER_FILE_NAME,
     ModelError,
@@ -59,6 +61,7 @@ class ModelTokenizer:
             self._config: JsonObject = json.loads(files.get(path.name, b"{}"))
         except (OSError, ValueError) as error:
             raise ModelError(f"cannot load tokenizer {path}: {error}") from error
+        self._splits_special_tokens = bool(self._config.get(SPLIT_KEY))
         self._added_tokens = self._tokenizer.added_tokens
         self.special_token_ids = {
             token.content: token_id
@@ -112,7 +115,12 @@ class ModelTokenizer:
             self.encode_chat([{"role": "user", "content": "a"}])
 
     def encode(self, text: str) -> list[int]:
-        return encode_text(self._tokenizer, text, add_special_tokens=True)
+        return encode_text(
+            self._tokenizer,
+            text,
+            add_special_tokens=True,
+            encode_special_tokens=self._splits_special_tokens,
+        )
 
     def encode_chat(
         self,
@@ -190,7 +198,9 @@ class ModelTokenizer:
 
     @cached_property
     def _control_tokens(self) -> ControlTokens:
-        return ControlTokens(self._tokenizer, self._document, self._control_token_ids)
+        return ControlTokens(
+            self._tokenizer, self._document, self._control_token_ids, self._splits_special_tokens
+        )
 
     @cached_property
     def _chat_template(self) -> ChatTemplate | None:
@@ -221,5 +231,7 @@ def _get_named_tokens(config: JsonObject) -> dict[str, Any]:
         for key, value in config.items()
         if key.endswith("_token") and isinstance(value, str | dict)
     }
+    for key, value in config.get(TEMPLATE_TOKENS_KEY, {}).items():
+        tokens[key] = get_content(value)
     additional_tokens = config.get("additional_special_tokens") or []
     return tokens | {"additional_special_tokens": list(map(get_content, additional_tokens))}

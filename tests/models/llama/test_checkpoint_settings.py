@@ -77,7 +77,7 @@ def test_token_with_a_conflicting_id_is_refused(tmp_path, token_id):
 @pytest.mark.parametrize("config", [LLAMA_CLASS, {"added_tokens_decoder": {1: {"content": "<a>"}}}])
 def test_import_that_ignored_the_config_stays_current(tmp_path, monkeypatch, config):
     with monkeypatch.context() as patch:
-        patch.setattr(tokenizer_files, "apply_tokenizer_config", lambda *arguments: None)
+        patch.setattr(tokenizer_files, "apply_tokenizer_config", lambda *arguments: {})
         previous_path = import_model(tmp_path, "byte_fallback", config).path
     (tmp_path / "checkpoint/config.json").touch()
     assert open_import(tmp_path).path == previous_path
@@ -111,3 +111,44 @@ def test_new_tokens_get_the_ids_of_transformers(tmp_path, config, files):
         (tmp_path / f"checkpoint/{name}.json").write_text(json.dumps(document))
     tokenizer = open_or_import_model(str(tmp_path / "checkpoint"), tmp_path / "new").tokenizer
     assert tokenizer.encode("<a><b>") == [NEXT_TOKEN_ID, NEXT_TOKEN_ID + 1]
+
+
+def render_template(directory, family, config, architecture, template):
+    config = config | {"chat_template": template + "{{ messages[0].content }}"}
+    tokenizer = import_model(directory, family, config, architecture).tokenizer
+    return tokenizer, tokenizer.encode_chat([{"role": "user", "content": "b"}])
+
+
+@pytest.mark.parametrize(
+    ("architecture", "family", "config", "expected"),
+    [
+        ("Llama", "byte_fallback", LLAMA_CLASS, "<s></s><unk>"),
+        ("Llama", "byte_fallback", LLAMA_CLASS | {"bos_token": None}, "</s><unk>"),
+        ("Llama", "byte_level", LLAMA_CLASS, ""),
+        ("Mistral", "byte_level", {"tokenizer_class": "GPT2Tokenizer"}, ""),
+        ("Llama", "byte_level", {"tokenizer_class": "GPT2Tokenizer"}, "<|endoftext|>" * 3),
+        ("Qwen2", "byte_level", {}, "<|endoftext|>" * 2),
+        ("Llama", "byte_level", {"extra_special_tokens": {"image": "<a>"}}, "<a>"),
+        ("Llama", "byte_level", {"model_specific_special_tokens": {"image": "<a>"}}, "<a>"),
+    ],
+)
+def test_template_gets_the_named_tokens_of_transformers(
+    tmp_path, architecture, family, config, expected
+):
+    template = "{{ bos_token }}{{ eos_token }}{{ unk_token }}{{ image }}"
+    tokenizer, token_ids = render_template(tmp_path, family, config, architecture, template)
+    assert decode_all(tokenizer, token_ids) == expected + "b"
+    assert len(token_ids) == expected.count("<") + 1
+
+
+def test_special_tokens_are_split_on_request(tmp_path):
+    config = {"split_special_tokens": True}
+    tokenizer, token_ids = render_template(tmp_path, "byte_level", config, "Llama", "<s><|turn|>")
+    assert len(token_ids) == len("<s>") + 2
+    assert tokenizer.encode("<s><|turn|>b") == token_ids
+    token_ids = tokenizer.encode_chat([{"role": "user", "content": "<|turn|>"}])
+    assert decode_all(tokenizer, token_ids) == "<s><|turn|><|turn|>"
+    assert len(token_ids) == len("<s>") + 1 + len("<|turn|>")
+
+    earlier_tokenizer = open_import(tmp_path).restore_original_tokenizer().tokenizer
+    assert len(earlier_tokenizer.encode("<s>")) == 1

@@ -267,7 +267,36 @@ def test_validator_decides_overlapping_patterns_of_several_subschemas():
     assert classify_answer(schema, '{"aa":[]}') == "error"
 
 
-@pytest.mark.xfail(strict=True, raises=GrammarError, reason="the canonical form's stricter format")
 def test_constant_label_may_have_hyphens_under_a_separate_format():
     schema = {"allOf": [{"format": "hostname"}, {"const": "r3---sn.example"}]}
     assert classify_answer(schema, '"r3---sn.example"') == "stop"
+
+
+@pytest.mark.parametrize(
+    ("schema", "valid_text", "invalid_text"),
+    [
+        (
+            {
+                "$ref": "#/$defs/a",
+                "enum": ["a@r3---b.c", "a@-"],
+                "$defs": {"a": {"format": "email"}},
+            },
+            '"a@r3---b.c"',
+            '"a@-"',
+        ),
+        ({"items": {"format": "hostname"}, "enum": [["r3---b"], ["-"]]}, '["r3---b"]', '["-"]'),
+        (
+            {"propertyNames": {"format": "hostname"}, "required": ["r3---b"]},
+            '{"r3---b":1,"c":2}',
+            '{"r3---b":1,"-":2}',
+        ),
+        (
+            {"not": {"format": "hostname"}, "enum": ["r3---b", "-"]},
+            '"-"',
+            '"r3---b"',
+        ),
+    ],
+)
+def test_hyphenated_constant_meets_a_format_anywhere(schema, valid_text, invalid_text):
+    assert classify_answer(schema, valid_text) == "stop"
+    assert classify_answer(schema, invalid_text) != "stop"

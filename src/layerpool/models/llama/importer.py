@@ -15,8 +15,7 @@ from layerpool.models.files import (
     CHAT_TEMPLATE_FILE_NAME,
     LAYERS_DIRECTORY_NAME,
     MANIFEST_FILE_NAME,
-    ORIGINAL_TOKENIZER_FILE_NAME,
-    TOKENIZER_FILE_NAME,
+    ORIGINAL_FILE_NAMES,
     ModelError,
     compute_model_digest,
     compute_tokenizer_digest,
@@ -105,10 +104,11 @@ def import_checkpoint(
         )
         _write_tokenizer_files(directory, tokenizer_files)
         if saves_original_tokenizer and isinstance(checkpoint, SafetensorsCheckpoint):
-            content = checkpoint.repository.read_file(TOKENIZER_FILE_NAME)
-            if content != tokenizer_files[TOKENIZER_FILE_NAME]:
-                (directory / ORIGINAL_TOKENIZER_FILE_NAME).write_bytes(content)
-                sync_file(directory / ORIGINAL_TOKENIZER_FILE_NAME)
+            original_files = read_tokenizer_files(checkpoint.repository, applies_config=False)
+            for name, original_name in ORIGINAL_FILE_NAMES.items():
+                if original_files[name] != tokenizer_files[name]:
+                    (directory / original_name).write_bytes(original_files[name])
+                    sync_file(directory / original_name)
         for file_name in checkpoint.weight_file_names:
             if size_bytes := checkpoint.repository.count_download_bytes([file_name]):
                 logger.info("downloading %s (%s)", file_name, format_size(size_bytes))

@@ -6,12 +6,17 @@ from typing import Any
 
 import msgspec
 
-from layerpool.models.files import ModelError
+from layerpool.models.files import SPLIT_KEY, TEMPLATE_TOKENS_KEY, ModelError
 
 Document = dict[str, Any]
 
 _DEFAULT_CLASSES = {"qwen3": "Qwen2Tokenizer"}
 _FORCED_CLASSES = {"qwen2": "Qwen2Tokenizer", "mistral": "PreTrainedTokenizer"}
+_DEFAULT_TOKENS = {
+    "GPT2Tokenizer": dict.fromkeys(("bos_token", "eos_token", "unk_token"), "<|endoftext|>"),
+    "LlamaTokenizer": {"bos_token": "<s>", "eos_token": "</s>", "unk_token": "<unk>"},
+    "Qwen2Tokenizer": dict.fromkeys(("eos_token", "unk_token", "pad_token"), "<|endoftext|>"),
+}
 _STANDARD_KEYS = [f"{name}_token" for name in ("bos", "eos", "unk", "sep", "pad", "cls", "mask")]
 
 
@@ -26,15 +31,18 @@ class _AddedToken(msgspec.Struct):
 
 def apply_tokenizer_config(
     document: Document, config: Document, model_type: str, legacy_token_ids: dict[str, int]
-) -> None:
+) -> Document:
     """Modify `document`, the content of tokenizer.json, only where `config` differs from it.
 
-    `legacy_token_ids` is the content of added_tokens.json.
+    `legacy_token_ids` is the content of added_tokens.json. Return the entries that the imported
+    tokenizer_config.json needs in addition.
     """
     class_name = config.get("tokenizer_class") or _DEFAULT_CLASSES.get(model_type, "")
     class_name = _FORCED_CLASSES.get(model_type, class_name).removesuffix("Fast")
     adds_space = config.get("add_prefix_space")
-    if class_name == "LlamaTokenizer" and document["model"].get("byte_fallback"):
+    if class_name == "LlamaTokenizer" and not document["model"].get("byte_fallback"):
+        class_name = "PreTrainedTokenizer"
+    if class_name == "LlamaTokenizer":
         scheme = "never" if adds_space is False else "always" if config.get("legacy") else "first"
         if document.get("normalizer"):
             document["normalizer"] = None
@@ -44,7 +52,14 @@ def apply_tokenizer_config(
         for step in pre_tokenizer.get("pretokenizers", [pre_tokenizer]):
             if step.get("type") == "ByteLevel":
                 step["add_prefix_space"] = bool(adds_space)
-    _add_tokens(document, config, legacy_token_ids)
+    defaults = _DEFAULT_TOKENS.get(class_name, {})
+    entries: Document = {key: token for key, token in defaults.items() if key not in config}
+    _add_tokens(document, config | entries, legacy_token_ids)
+    if extra_tokens := _get_extra_tokens(config):
+        entries[TEMPLATE_TOKENS_KEY] = extra_tokens
+    if config.get("split_special_tokens"):
+        entries[SPLIT_KEY] = True
+    return entries
 
 
 def create_metaspace_step(prepend_scheme: str) -> Document:
@@ -57,13 +72,18 @@ def create_metaspace_step(prepend_scheme: str) -> Document:
     }
 
 
+def _get_extra_tokens(config: Document) -> Document:
+    """Return the special tokens that have a name within one of two objects."""
+    objects = map(config.get, ("model_specific_special_tokens", "extra_special_tokens"))
+    return {key: value for item in objects if isinstance(item, dict) for key, value in item.items()}
+
+
 def _list_named_tokens(config: Document) -> list[_AddedToken]:
     """Return them in the order in which transformers gives ids to the new ones."""
     keys = dict.fromkeys([*_STANDARD_KEYS, *config])
-    values = [config.get(key) for key in keys if key.endswith("_token")]
-    extra_values = config.get("extra_special_tokens")
-    if isinstance(extra_values, dict):
-        values += extra_values.values()
+    named_values = {key: config.get(key) for key in keys if key.endswith("_token")}
+    values = list((named_values | _get_extra_tokens(config)).values())
+    if isinstance(extra_values := config.get("extra_special_tokens"), dict):
         extra_values = None
     values += extra_values or config.get("additional_special_tokens") or []
     entries = [{"content": value} if isinstance(value, str) else value for value in values if value]

@@ -22,7 +22,7 @@ TOOL_TEMPLATE_FILE_NAME = "additional_chat_templates/tool_use.jinja"
 
 
 def read_tokenizer_files(repository: Repository, applies_config: bool = True) -> dict[str, bytes]:
-    """Without `applies_config`, tokenizer.json is unchanged, as in releases before 0.4.0."""
+    """Without `applies_config`, the files are those that releases before 0.4.0 imported."""
     files = {TOKENIZER_FILE_NAME: repository.read_file(TOKENIZER_FILE_NAME)}
     original_config = repository.read_document(TOKENIZER_CONFIG_FILE_NAME)
     special_tokens = repository.read_document(SPECIAL_TOKENS_FILE_NAME)
@@ -37,7 +37,8 @@ def read_tokenizer_files(repository: Repository, applies_config: bool = True) ->
     if stop_strings := _read_stop_strings(repository):
         config["stop_strings"] = stop_strings
     if applies_config:
-        document = _read_configured_tokenizer(repository, config)
+        document = repository.read_document(TOKENIZER_FILE_NAME)
+        config |= _configure_tokenizer(repository, document, config)
         if document != repository.read_document(TOKENIZER_FILE_NAME):
             files[TOKENIZER_FILE_NAME] = msgspec.json.encode(document)
 
@@ -63,20 +64,20 @@ def read_tokenizer_files(repository: Repository, applies_config: bool = True) ->
     return files
 
 
-def _read_configured_tokenizer(repository: Repository, config: dict[str, Any]) -> dict[str, Any]:
-    document = repository.read_document(TOKENIZER_FILE_NAME)
+def _configure_tokenizer(
+    repository: Repository, document: dict[str, Any], config: dict[str, Any]
+) -> dict[str, Any]:
     model_type = str(repository.read_document("config.json").get("model_type"))
     legacy_token_ids = {}
     if "added_tokens_decoder" not in config:
         config = repository.read_document(SPECIAL_TOKENS_FILE_NAME) | config
         legacy_token_ids = repository.read_document(ADDED_TOKENS_FILE_NAME)
     try:
-        apply_tokenizer_config(document, config, model_type, legacy_token_ids)
+        return apply_tokenizer_config(document, config, model_type, legacy_token_ids)
     except (AttributeError, LookupError, TypeError, ValueError, msgspec.ValidationError) as error:
         raise ModelError(
             f"cannot apply {TOKENIZER_CONFIG_FILE_NAME} to {TOKENIZER_FILE_NAME}: {error!r}"
         ) from error
-    return document
 
 
 def add_tool_template(config: dict[str, Any], template: str) -> None:

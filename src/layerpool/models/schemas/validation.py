@@ -7,7 +7,7 @@ import copy
 import json
 import re
 from collections import Counter
-from collections.abc import Callable, Sized
+from collections.abc import Callable, Iterator, Sized
 from functools import partial
 from typing import Any
 
@@ -69,9 +69,12 @@ def _rewrite_label(match: re.Match[str]) -> str:
     return label
 
 
-_FORMAT_CHECKS: dict[str, Callable[..., bool]] = {
-    name: partial(_check_labels, jsonschema_rs.validator_for({"format": name}, **_OPTIONS))
+_FORMAT_VALIDATORS = {
+    name: jsonschema_rs.validator_for({"format": name}, **_OPTIONS)
     for name in ("email", "hostname")
+}
+_FORMAT_CHECKS: dict[str, Callable[..., bool]] = {
+    name: partial(_check_labels, validator) for name, validator in _FORMAT_VALIDATORS.items()
 }
 
 
@@ -110,7 +113,7 @@ def canonicalize_schema(schema: Schema, version: int) -> CanonicalSchema:
     `version` is the grammar's; see `SCHEMA_VERSION`.
     """
     if version > 1:
-        schema = _apply_formats_to_constants(schema)
+        schema = _exempt_valid_constants(schema)
     try:
         is_tractable = _count_conditions(schema) <= MAX_CONDITION_COUNT
         result = jsonschema_rs.canonicalize(
@@ -132,18 +135,29 @@ def canonicalize_schema(schema: Schema, version: int) -> CanonicalSchema:
     return result
 
 
-def _apply_formats_to_constants(schema: Schema) -> Schema:
-    """The canonical form cannot use `_FORMAT_CHECKS`, so it would drop valid constants."""
+def _exempt_valid_constants(schema: Schema) -> Schema:
+    """The canonical form cannot use `_FORMAT_CHECKS`, so it would drop valid constants and keys.
+
+    Each such format therefore also accepts the valid strings of `schema` that the library refuses.
+    """
     result = copy.deepcopy(schema)
-    for subschema in list_subschemas(result):
-        check_format = _FORMAT_CHECKS.get(str(subschema.get("format")))
-        values = [subschema["const"]] if "const" in subschema else subschema.get("enum")
-        if check_format and isinstance(values, list):
-            invalid_values = [v for v in values if isinstance(v, str) and not check_format(v)]
-            allowed_values = subschema.get("enum", values)
-            subschema["enum"] = [v for v in allowed_values if v not in invalid_values]
-            del subschema["format"]
+    texts = sorted(set(filter(_RESERVED_LABEL_PATTERN.search, _iterate_strings(schema))))
+    subschemas = list_subschemas(result)
+    for name, validator in _FORMAT_VALIDATORS.items():
+        values = [t for t in texts if _check_labels(validator, t) and not validator.is_valid(t)]
+        for subschema in subschemas:
+            if values and subschema.get("format") == name:
+                alternatives = [{"format": subschema.pop("format")}, {"enum": values}]
+                subschema["allOf"] = [*subschema.get("allOf", ()), {"anyOf": alternatives}]
     return result
+
+
+def _iterate_strings(value: Any) -> Iterator[str]:
+    if isinstance(value, str):
+        yield value
+    elif isinstance(value, list | dict):
+        for item in [*value, *value.values()] if isinstance(value, dict) else value:
+            yield from _iterate_strings(item)
 
 
 def _count_conditions(schema: Schema) -> int:
