@@ -123,10 +123,13 @@ async def measure_resumed_usage(gateway, store, stream_count, is_concurrent):
 
         request_ids = await interrupt_streams(session, gateway, stream_count, max_tokens=70)
         bodies = await asyncio.gather(*map(resume_stream, request_ids))
+        await read_json(session.post(f"{gateway.url}/v1/completions", json={"prompt": "a"}), 429)
     assert len(bodies) >= 6 and all("[DONE]" in body and '"error"' not in body for body in bodies)
     await gateway.stop()  # saves the usage
     [row] = await ApiKeys(store).list_keys()
     generated_count = sum(len(stream.token_ids) for stream in gateway.backend.streams)
+    admitted_streams = gateway.backend.streams[: len(bodies)]
+    assert generated_count == sum(stream.request.max_tokens for stream in admitted_streams)
     assert row["today_token_count"] == 3 * len(bodies) + generated_count
     return row["today_token_count"]
 

@@ -13,6 +13,7 @@ from layerpool.models.interface import (
     SamplingParameters,
     TokenLogprobs,
 )
+from layerpool.protocol.messages import TokenRun
 from tests.scheduler.pipeline import Pipeline, create_request
 
 SAMPLING = SamplingParameters(0, row_options=RowOptions(top_logprob_count=0))
@@ -165,3 +166,18 @@ def test_remaining_readers_get_all_tokens_after_another_one_leaves():
         leader.requests.limit_backfill(leader.now_s, "a", min(first_indexes))
         leader.run_until_idle()
         assert leader.readers == [list(range(TOKEN_COUNT))] * 2, seed
+
+
+def test_repeated_result_leaves_the_history_aligned_and_a_gap_gives_no_logprobs():
+    table = LogprobTable()
+    table.add_request("a", "a/backfill")
+    for index in (3, 3, 4):  # a revocation repeats a token
+        samplings = [None, SamplingParameters(0), SAMPLING]
+        batch = mock.Mock(
+            rows=[mock.Mock(sampling=item, token_index=index) for item in samplings],
+            sequences=[mock.Mock(request_id=request_id) for request_id in "cba"],
+        )
+        table.record_logprobs(batch, [TokenLogprobs(-index, [], [])])
+    expected = [TokenLogprobs(-index, [], []) for index in (3, 4)]
+    assert table.add_logprobs(TokenRun("a", 3, [7, 7])).logprobs == expected
+    assert not table.add_logprobs(TokenRun("a", 2, [7, 7])).logprobs

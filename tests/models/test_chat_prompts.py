@@ -83,6 +83,7 @@ def test_template_cannot_split_at_a_quoted_added_token(tmp_path):
     tokenizer = write_tokenizer(tmp_path, create_document("byte_level"), chat_template=template)
     token_ids = tokenizer.encode_chat([{"role": "assistant", "content": "thought<|turn|>answer"}])
     assert decode_all(tokenizer, token_ids) == "thought<|turn|>answer"
+    assert not list_control_tokens(create_document("byte_level"), token_ids)
 
 
 def test_raw_prompt_keeps_its_control_tokens(tmp_path):

@@ -219,10 +219,7 @@ class Pool:
 
     def _get_required_token_count(self):
         """Return the entries per layer that must fit on a node that holds more than it owns."""
-        reserved_count = self.planner._snapshot.token_count
-        if self.planner._target.is_move_overdue():  # it may use the reserve, but no entry in use
-            return min(reserved_count, max(self.token_count, self.manifest.min_context_tokens))
-        return reserved_count
+        return self.planner._snapshot.token_count
 
     def _cut_over(self, decision, routes):
         for stages in filter(None, routes):

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from layerpool.models.directory import open_model
 from tests.promises import checker
+from tests.promises.driver import RECOVERY_TIMEOUT_S
 from tests.promises.history import STATUS_BY_REASON, Violation
 
 DAILY_LIMIT_CODES = "daily_token_limit_exceeded", "daily_tokens_reserved"
@@ -34,6 +35,7 @@ def check_api_history(history, model_path):
         checks += [check_exchanges(request), check_events(request, model)]
         checks += [check_results(request, model), check_outcome(history, request)]
         checks += [check_later_views(history, request), check_polled_stall(history, request)]
+        checks.append(check_failed_views(history, request))
     return list(itertools.chain(*checks))
 
 
@@ -148,6 +150,23 @@ def check_polled_stall(history, request):
         ):
             message = f"{request.request_id}: polls show no token or failure for {duration_s:.0f} s"
             yield Violation("P4", first.sent_s, message)
+
+
+def check_failed_views(history, request):
+    """`failed` needs a fault during the request or shortly before, or `stall_timeout_s` to pass."""
+    start_s = request.exchanges[0].sent_s
+    for view in request.exchanges + request.audit:
+        if (
+            view.result
+            and view.result.status == "failed"
+            and view.ended_s - start_s < history.stall_timeout_s
+            and not any(
+                x.start_s <= view.ended_s and x.end_s + RECOVERY_TIMEOUT_S >= start_s
+                for x in history.faults
+            )
+        ):
+            yield Violation("result", view.sent_s, f"{request.request_id} failed without a fault")
+            return
 
 
 def get_dequeue_time_s(exchange):

@@ -10,6 +10,7 @@ from tests.promises.history import (
     Chunk,
     Event,
     Exchange,
+    Fault,
     History,
     KeyRecord,
     Observation,
@@ -370,3 +371,15 @@ def test_polls_that_hide_a_stall(history, response, status, expected_count):
         for time_s, name in [(10.0, "in_progress"), (20.0 + history.stall_timeout_s, status)]
     ]
     assert len(list(check_polled_stall(history, response))) == expected_count
+
+
+@pytest.mark.parametrize(
+    "start_s, end_s, expected",
+    [(5.0, 6.0, set()), (10.0, 11.0, {"result"}), (-99, -98, {"result"})],
+)
+def test_failed_view_needs_a_fault(
+    history, response, list_broken_api_promises, start_s, end_s, expected
+):
+    response.exchanges[1].result.status = "failed"
+    history.faults = [Fault("kill", start_s, end_s)]
+    assert list_broken_api_promises() == expected
