@@ -17,9 +17,15 @@ never move a layer. Such a cache is overcommitted with or without the drain.
 1,100 tokens, like the 16 before them. There were 11 preemptions and a pause of 16 s. The drain now also waits for the peak at the lengths
 that recent streams have had, and the same run paused for 0.1 s. Moves that can be undone still count at most 8,192 tokens, so that layers leave a slow node.
 
-**Still open.** Until streams with a similar `max_tokens` have ended, the expected length is `max_tokens`, and only 8,192 tokens are protected. The same run without
-the earlier streams paused for 31 s. It cannot be told from the migration test above. Answers far longer than the recent ones are not protected either.
-The expected failure is `test_drain_leaves_room_for_the_first_outputs_of_overcommitted_streams`.
+**The first answers.** Until streams with a similar `max_tokens` have ended, the expected length is `max_tokens`. No plan had room for that peak, so only 8,192
+tokens were protected, and the same run without the earlier streams paused for 31 s. A larger expected peak thus got less room than a smaller one.
+It now counts up to the capacity of the largest plan, so the drain waits until enough streams have ended. The migration test differs from this case
+in `ignore_eos`: its streams cannot end early, so they are preempted with any plan, and the drain still does not wait for them.
+`test_drain_does_not_wait_for_max_tokens_that_no_plan_has_room_for` now sets `ignore_eos` too, because it otherwise described this bug.
+
+**What no rule can protect.** The leader cannot tell when a stream will end. It can be preempted after a drain of an overcommitted pool if it is
+far longer than the recent ones, or if it has `ignore_eos` and its client would have closed it in time. Only waiting for every `max_tokens` covers those,
+which is the option rejected above.
 
 **Cost and limit.** A drain may wait for `max_tokens` that the streams do not use. It can still cause the preemption of
 requests that arrive after its start.

@@ -29,13 +29,15 @@ MANIFEST = ModelManifest(
 STEP_S = 0.25
 
 
-def create_request(request_id, prompt_length=10, max_tokens=5, api_key_id="key", **fields):
+def create_request(
+    request_id, prompt_length=10, max_tokens=5, api_key_id="key", ignore_eos=False, **fields
+):
     return GenerationRequest(
         request_id=request_id,
         api_key_id=api_key_id,
         prompt_token_ids=list(range(prompt_length)),
         max_tokens=max_tokens,
-        ignore_eos=False,
+        ignore_eos=ignore_eos,
         sampling=SamplingParameters(seed=0),
         **fields,
     )

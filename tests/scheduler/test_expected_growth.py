@@ -77,8 +77,9 @@ def test_streams_that_end_early_free_entries_for_the_growth_of_others():
 
 
 def test_drain_does_not_wait_for_max_tokens_that_no_plan_has_room_for():
+    """With `ignore_eos`, these streams are preempted with or without the drain."""
     pipeline = Pipeline(capacity=15_000)
-    start_streams(pipeline, 14, max_tokens=1500)
+    start_streams(pipeline, 14, max_tokens=1500, ignore_eos=True)
     pipeline.run_step()
     assert pipeline.scheduler.growth_token_count == 8192
 
@@ -102,12 +103,11 @@ def test_drain_leaves_room_for_the_usual_outputs_of_overcommitted_streams():
     assert scheduler.expected_growth_token_count == 8192  # other moves can be undone
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-drain-preempts-growing-streams.md"
-)
 def test_drain_leaves_room_for_the_first_outputs_of_overcommitted_streams():
     scheduler = start_overcommitted_streams(earlier_stream_count=0)
     assert scheduler.cache_token_count + scheduler.growth_token_count >= 14_000
+    assert scheduler.cache_token_count + scheduler.growth_token_count <= scheduler.max_capacity
+    assert scheduler.expected_growth_token_count == 8192  # other moves can be undone
 
 
 def test_imminent_growth_is_that_of_the_next_seconds():
@@ -125,7 +125,8 @@ def test_distant_growth_blocks_no_move_that_can_be_undone():
     pipeline = Pipeline()
     start_streams(pipeline, 8, max_tokens=7000)
     pipeline.run_step()
+    pipeline.run_step()
     scheduler = pipeline.scheduler
     horizon_count = 8 * 120 / scheduler.budget.predicted_gap_s
     assert scheduler.growth_token_count > 8 * 6900 > 1.5 * horizon_count
-    assert 8192 < scheduler.expected_growth_token_count <= horizon_count
+    assert 0.9 * horizon_count < scheduler.expected_growth_token_count <= horizon_count

@@ -41,7 +41,10 @@ class GrowthPredictor:
         """Return the entries that the admitted sequences may add before they end.
 
         Those from `first_limited_sequence_id` on were admitted for the memory that a drain leaves,
-        and count only with their reserve. A peak above `max_capacity` would preempt with any plan.
+        and count only with their reserve.
+
+        A peak above `max_capacity` does not count. The streams may end before an expected one,
+        though, so that counts up to `max_capacity` unless those with `ignore_eos` exceed it.
         """
         count_growth = self._count_max_growth if uses_max_tokens else self._predict_growth
         sequences = self._admitted.values()
@@ -55,9 +58,14 @@ class GrowthPredictor:
             return total_count
         peak_count = self._count_peak_growth(protected, count_growth)
         used_count = self._prefixes.pinned_token_count + sum(s.cache_token_count for s in protected)
-        if used_count + peak_count > max_capacity:
-            return min_count
-        return max(min_count, peak_count + limited_count)
+        free_count = max_capacity - used_count
+        if peak_count > free_count:
+            certain_count = self._count_peak_growth(
+                protected, lambda s: count_growth(s) if s.request and s.request.ignore_eos else 0
+            )
+            if uses_max_tokens or certain_count > free_count:
+                return min_count
+        return max(min_count, min(peak_count, free_count) + limited_count)
 
     def count_expected_growth(self, token_gap_s: float) -> int:
         """Return the growth for which a move that can be undone leaves room."""
