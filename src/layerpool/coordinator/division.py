@@ -133,6 +133,7 @@ class LayoutManager:
             self._settings.pipeline_count,
             draining_names | unusable_names,
             self._may_split(now_s, len(nodes)),
+            {name: r.owned_layers for name, r in reports.items() if name in state.drained_nodes},
         )
         # After a restore of the store, workers may know later versions, and would refuse this one.
         worker_versions = [

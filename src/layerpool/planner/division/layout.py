@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from statistics import median
 
@@ -11,6 +11,7 @@ from layerpool.models.interface import ModelManifest
 from layerpool.planner.division.split import select_stored_route
 from layerpool.planner.estimation.layer_costs import predict_nominal_duration_s
 from layerpool.planner.interface import PoolNodeView
+from layerpool.planner.memory import can_serve_during_drains
 from layerpool.planner.packing import can_hold_model
 from layerpool.protocol.plans import PipelineMembers, PoolLayout
 
@@ -48,9 +49,11 @@ class _PoolPlanner:
         layout: PoolLayout,
         nodes: dict[str, PoolNodeView],
         draining_names: Collection[str],
+        drained_layers: Mapping[str, Collection[int]],
         manifest: ModelManifest,
     ) -> None:
         self.nodes, self.draining_names, self.manifest = nodes, draining_names, manifest
+        self.drained_layers = drained_layers
         self.next_pipeline_id = layout.next_pipeline_id
         self.pipelines = {
             pipeline_id: _Pipeline(list(m.nodes), list(m.leaving_nodes), m.is_dissolving)
@@ -70,8 +73,11 @@ class _PoolPlanner:
         return [pipeline for pipeline in self.pipelines.values() if not pipeline.is_dissolving]
 
     def can_serve(self, members: Iterable[str]) -> bool:
-        memory_bytes = (self.nodes[node].memory_bytes for node in members if node in self.nodes)
-        return can_hold_model(self.manifest, memory_bytes, self.manifest.min_context_tokens)
+        memory_bytes = {n: self.nodes[n].memory_bytes for n in members if n in self.nodes}
+        token_count = self.manifest.min_context_tokens
+        return can_serve_during_drains(
+            self.manifest, memory_bytes, self.drained_layers, token_count
+        )
 
     def can_serve_full_context(self, members: Iterable[str]) -> bool:
         """The condition for dividing nodes: a division must not shorten the longest request."""
@@ -337,14 +343,16 @@ def plan_pool(
     pipeline_count: int | None,
     draining_names: Collection[str] = (),
     may_split: bool = True,
+    drained_layers: Mapping[str, Collection[int]] | None = None,
 ) -> PoolLayout:
     """Return `layout` itself if nothing should change, and otherwise its next version.
 
     `absent_durations_s` is for the members of `layout` that are not in `nodes`. A fixed
     `pipeline_count` is reached as far as each pipeline can hold the model. `draining_names` add no
     capacity. `may_split` says that the pool can spare the nodes of a new pipeline for a minute.
+    The memory of each node in `drained_layers` counts only for those layers.
     """
-    planner = _PoolPlanner(layout, nodes, draining_names, manifest)
+    planner = _PoolPlanner(layout, nodes, draining_names, drained_layers or {}, manifest)
     planner.remove_absent_nodes(absent_durations_s)
     planner.remove_pipelines(idle_pipeline_ids, absent_durations_s)
     count = planner.choose_pipeline_count(pipeline_count)
