@@ -29,3 +29,4 @@ a service manager.
 `test_earlier_service_creates_no_pool_without_a_disk_that_fstab_lacks`,
 `test_operator_replaces_the_deleted_pool_of_a_service` and
 `test_address_change_creates_no_pool_on_an_empty_mount_point` in tests/coordinator/test_disk_failures.py.
+The remaining case is the expected failure `test_earlier_service_creates_no_pool_at_its_first_start_after_an_upgrade`.

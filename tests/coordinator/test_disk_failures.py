@@ -129,6 +129,14 @@ def test_earlier_service_creates_no_pool_without_a_disk_that_fstab_lacks(pool, t
     assert not (pool.directory / "c0/coordinator.json").exists()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a first start")
+def test_earlier_service_creates_no_pool_at_its_first_start_after_an_upgrade(pool, tiny_model_path):
+    """Release 0.3.0 wrote nothing outside the data directory, whose disk is absent."""
+    pool.start_coordinator(0, tiny_model_path, environment={"INVOCATION_ID": "1" * 32})
+    pool.wait_until(lambda: pool.processes["c0"].poll() or "Serving at" in pool.read_log("c0"))
+    assert not (pool.directory / "c0/coordinator.json").exists()
+
+
 @pytest.mark.parametrize("remedy", ["terminal", "deleted_record"])
 def test_operator_replaces_the_deleted_pool_of_a_service(pool, tiny_model_path, remedy):
     """The definitions for all three service managers pass -P to the interpreter."""
