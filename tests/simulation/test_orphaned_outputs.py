@@ -13,9 +13,9 @@ from tests.simulation.machines import CoordinatorMachine
 from tests.simulation.test_planned_moves import ScriptedPool
 
 
-@pytest.fixture
-def pool():
-    pool = ScriptedPool([8, 8])
+@contextlib.contextmanager
+def start_pool_with_three_coordinators(slot_counts):
+    pool = ScriptedPool(slot_counts)
     for name in "coordinator-1", "coordinator-2":
         pool.machines[name] = CoordinatorMachine(pool, name)
         pool.coordinators.append(pool.machines[name])
@@ -25,6 +25,12 @@ def pool():
         for machine in pool.machines.values():
             machine.start_process()
         pool.run_for(30)
+        yield pool
+
+
+@pytest.fixture
+def pool():
+    with start_pool_with_three_coordinators([8, 8]) as pool:
         yield pool
 
 

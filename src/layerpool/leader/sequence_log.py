@@ -1,4 +1,4 @@
-"""Copies the scheduler's progress to holders of layer 0. No token waits for that. No I/O."""
+"""Copies the scheduler's progress to up to two workers. No token waits for that. No I/O."""
 
 from __future__ import annotations
 

@@ -7,7 +7,7 @@ from collections import deque
 from msgspec.structs import replace
 
 from layerpool.leader.members import Member
-from layerpool.leader.sequence_log import SequenceLogWriter
+from layerpool.leader.sequence_log import LOG_COPY_COUNT, SequenceLogWriter
 from layerpool.leader.term import Phase, Term
 from layerpool.protocol.messages import Fence, LiveSequences, Revocation
 
@@ -59,13 +59,7 @@ class SequenceStateSender:
         term, plans = self._term, self._term.epochs.live_plans
         if not plans or plans[-1].revocation_epoch != term.base.epoch:
             return  # no token is committed before the fence has completed
-        holders = [
-            member
-            for member in term.members.connected.values()
-            if 0 in member.report.loaded_layers
-            and not member.has_timed_out
-            and member.sent_revocation_epoch == term.base.epoch
-        ]
+        holders = self._select_log_holders()
         is_refilled = now_s - term.phase_start_s > NEW_LOG_COPY_DELAY_S
         self.log_writer.record_ended_outputs(now_s)
         for member, update in self.log_writer.create_updates(
@@ -74,6 +68,25 @@ class SequenceStateSender:
             # It may not have been sent the newest plan, and drops the messages of unknown epochs.
             stamp = replace(update.stamp, epoch=member.sent_epoch)
             term.port.send_to_worker(member.name, replace(update, stamp=stamp))
+
+    def _select_log_holders(self) -> list[Member]:
+        """Return the holders of layer 0, or other members in place of a throttled one.
+
+        Each commit sends an update, whose frame would use a throttled node's CPU quota.
+        """
+        term = self._term
+        members = [
+            member
+            for member in term.members.connected.values()
+            if not member.has_timed_out and member.sent_revocation_epoch == term.base.epoch
+        ]
+        holders = [member for member in members if 0 in member.report.loaded_layers]
+        is_degraded = term.placement.planner.is_degraded
+        if any(is_degraded(member.name) for member in holders):
+            healthy = [member for member in members if not is_degraded(member.name)]
+            if len(healthy) >= min(len(holders), LOG_COPY_COUNT):
+                return sorted(healthy, key=lambda member: member not in holders)
+        return holders
 
     def _send_live_sequences(self, now_s: float) -> None:
         term, scheduler = self._term, self._term.scheduler

@@ -191,7 +191,7 @@ class LogEntry(Record, frozen=True):
 
 
 class SequenceLog(Message, frozen=True):
-    """Progress that holders of layer 0 keep for the next leader: an update, or the whole log."""
+    """Progress that workers keep for the next leader: an update, or the whole log."""
 
     stamp: Stamp
     base: Revocation

@@ -1,4 +1,4 @@
-"""The leader's progress, kept on holders of layer 0 for the next leader."""
+"""The leader's progress, kept on a worker for the next leader."""
 
 from __future__ import annotations
 
