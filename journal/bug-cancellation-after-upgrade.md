@@ -16,7 +16,8 @@ That applies only to responses that were unfinished at the upgrade. A deletion s
 
 **Open.** A second tester measured that cost: the cancellation of a response with 8,000 tokens had no answer after
 30 s, and the response kept running. No stored value of 0.3.0 proves that its store worked until it stopped, so a
-prompt cancellation could lose sent tokens. The expected failure is
+prompt cancellation could lose sent tokens. Its usage is no bound either: a clean stop saves it, but leaves nothing
+that a crash after a periodic save would not. So any token up to `max_tokens` may have been sent, and no fix exists. The expected failure is
 `test_cancellation_stops_a_response_from_before_an_upgrade`.
 
 **Test.** `test_cancellation_keeps_tokens_that_were_sent_before_an_upgrade` in

@@ -9,9 +9,16 @@ after three attempts.
 
 **Fix.** That wait sends whitespace too. A middleware turns any error after the early status into a cut.
 
-**Cost.** Such an early 200 precedes the admission and has no `X-Request-Id`; only the body confirms the request. A
-stream's status does confirm it, so a chained stream still waits in silence.
+**Cost.** Such an early 200 precedes the admission and has no `X-Request-Id`; only the body confirms the request.
 
-**Test.** `test_whitespace_covers_the_rest_of_the_previous_response` in `tests/gateway/test_request_ends.py`.
-The cost has an expected failure in `tests/gateway/test_client_limits.py`:
+**Streams.** A stream's status does confirm its request, so it cannot come early. Python's package gets `102 Processing` instead,
+which restarts its read timeout. Through the documented nginx (1.22), a request with `timeout=1.5` got its answer after 14 s, and
+another got its 400 after 22 s. The proxy does not repeat a request after an interim response.
+
+**Still open.** The status still waits, and the timeout of Node's package covers all time until it. Saving the request without its
+prompt would not help: the predecessor's remaining tokens decide whether that prompt fits the context and the daily limit, and
+so whether the status is 200, 400 or 429.
+
+**Tests.** `test_whitespace_covers_the_rest_of_the_previous_response` in `tests/gateway/test_request_ends.py`.
+`tests/gateway/test_client_limits.py` has `test_python_package_waits_for_the_status_of_a_chained_stream` and the expected failure
 `test_chained_stream_starts_while_its_predecessor_is_completed`.

@@ -4,6 +4,8 @@
 
 **Cause.** The leader [counts a lost gateway's tokens](bug-usage-lost-at-stop.md) from the request's record, which has the key and the stop strings. The deletion removes it before the leader notices the loss.
 
-**Open.** The loss is the unsaved usage, usually at most a second of tokens, and the coordinator's next start counts all but 0.25 s of them. A fix would keep the key's id in the deletion's marker, and without the stop strings it could count too many tokens. It was not built.
+**Fix.** The deletion's marker keeps the key's id and the prompt's length, and the leader counts from those.
 
-**Tests.** The expected failure `test_orphaned_output_counts_after_its_deletion` in `tests/gateway/test_usage.py`.
+**Cost.** The marker has no stop strings. A response has none of its own, but a checkpoint's can end one that has tools. If its gateway fails before the save, the tokens that were generated past that string count too.
+
+**Tests.** `test_orphaned_output_counts_after_its_deletion` in `tests/gateway/test_usage.py`.

@@ -16,8 +16,15 @@ Affinity now applies before the request is saved.
 **Incomplete second fix.** If a gateway and the leader both failed right after a short answer, nothing had saved
 the count. The last token now waits for the request's first checkpoint, for up to 1 s and alongside its usage.
 
-**Still open.** If the store refuses that checkpoint too, a resume reports the count of its own computation. The count
-is unknown at the admission, so the only remedy is to withhold the end of every answer while the store fails.
+**Third fix.** If the store refused that checkpoint too, a resume reported the count of its own computation. The workers'
+[sequence log](bug-sequence-log-loses-usage.md) now has the count. A new leader repeats it with a first token, and saves it
+with the output's usage. A resume that finds no stored token takes the count from that usage, which costs it one read.
 
-**Tests.** `test_repeated_run_has_the_cached_token_count` in `tests/leader/test_logprobs.py`, and
-`tests/gateway/test_several_gateways.py`.
+**Still open.** The count is lost if no copy survives: the store refused it, and its coordinator and leader fail either together with
+the log's holders, or over 30 s after the answer while the store still refuses writes, and the coordinator's usage file lacks it. The count is
+unknown at the admission, so the only remedy is to withhold the end of every answer while the store fails. Reporting 0 whenever the
+save is unconfirmed was rejected: that value is wrong, and an unconfirmed commit may still be applied.
+
+**Tests.** `test_repeated_run_has_the_cached_token_count` in `tests/leader/test_logprobs.py`,
+`test_successor_repeats_the_cached_token_count` in `tests/simulation/test_orphaned_outputs.py`, and
+`tests/gateway/test_several_gateways.py`, which has the expected failure.

@@ -2,8 +2,10 @@
 
 import asyncio
 
+import openai
 import pytest
 
+from layerpool.errors import PoolUnavailableError
 from layerpool.gateway.delayed_response import UNKNOWN_TIMEOUT_SILENCE_S
 from layerpool.gateway.event_stream import EventStreams
 from tests.gateway.fakes import get_expected_text, wait_until
@@ -55,6 +57,30 @@ async def test_lagging_litellm_raises_an_error_for_a_cut_stream(
     await asyncio.sleep(0.1)
     with pytest.raises(Exception, match="APIConnectionError"):
         await read_text(stream)
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+async def test_python_package_waits_for_the_status_of_a_chained_stream(
+    gateway, session, api_key, is_refused
+):
+    def finish_predecessor():
+        gateway.backend.token_limit = 9
+        gateway.backend.refusal = PoolUnavailableError("no worker") if is_refused else None
+
+    gateway.backend.token_limit, fields = 1, {"max_output_tokens": 9, "stream": True}
+    async with post_body(session, gateway, input="a", **fields) as stream:
+        fields["previous_response_id"] = stream.headers["X-Request-Id"]
+    await wait_until(lambda: gateway.backend.streams[0].is_closed)
+    options = {"base_url": f"{gateway.url}/v1", "api_key": api_key, "max_retries": 0}
+    async with openai.AsyncOpenAI(timeout=3, **options) as client:
+        asyncio.get_running_loop().call_later(4, finish_predecessor)
+        pending = client.responses.create(model="fake", input="b", **fields)
+        if is_refused:
+            with pytest.raises(openai.InternalServerError, match="no worker"):
+                await pending
+        else:
+            *_, last_event = [event async for event in await pending]
+            assert last_event.response.usage.output_tokens == 9
 
 
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a stream's status confirms its save")

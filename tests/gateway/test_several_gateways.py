@@ -7,11 +7,13 @@ import pytest
 
 from layerpool.gateway.requests.request_store import RequestStore
 from layerpool.gateway.router import UNREACHABLE_LEADER_TIMEOUT_S, Router
-from layerpool.protocol.messages import CoordinatorReport
+from layerpool.protocol.messages import CoordinatorReport, TokenRun
 from tests.gateway.conftest import create_session
 from tests.gateway.events import read_event, read_events, read_json
+from tests.gateway.fakes import wait_until
 from tests.gateway.test_prefix_affinity import report_loads
 from tests.gateway.test_resume import create_stream, resume_stream
+from tests.gateway.test_usage import start_stream, wait_for_output_usage
 from tests.scheduler.pipeline import MANIFEST
 
 
@@ -52,6 +54,22 @@ async def test_metrics_count_once_and_a_cancellation_ends_every_stream(start_poo
         assert await sum_metric(session, pool.urls, "stream_errors") == 1
 
 
+async def test_metrics_count_the_tokens_that_a_cut_off_gateway_never_received(
+    start_gateway, session
+):
+    first, second = await start_gateway(), await start_gateway()
+    _, request_id = await start_stream(session, first, 10)
+    second.backend.token_limit = 0
+    resume = await session.get(f"{second.url}/v1/streams/{request_id}")
+    await wait_until(lambda: second.backend.streams)
+    second.backend.streams[0].repeated_token_count = 50  # the leader has sent these to `first`
+    second.backend.token_limit = 50
+    await read_events(resume)
+    await read_events(await session.get(f"{first.url}/v1/streams/{request_id}"))
+    urls, names = [first.url, second.url], ("generation_tokens", "request_success")
+    assert [await sum_metric(session, urls, name) for name in names] == [50, 1]
+
+
 async def test_refusals_by_key_limits_are_counted(gateway, admin_session):
     body = {"name": "limited", "max_concurrent_requests": 1}
     key = (await read_json(admin_session.post(f"{gateway.url}/admin/keys", json=body)))["key"]
@@ -84,8 +102,26 @@ async def test_cached_tokens_survive_a_failure_right_after_the_answer(
     assert await read_events(resume_stream(session, second, expected[0]["id"])) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the store refused the first count")
+@pytest.mark.parametrize("cached_counts", [(32, 0), (0, 32)])
+@pytest.mark.parametrize("options", [{}, {"logprobs": 1}])
+async def test_cached_tokens_survive_in_the_usage_of_an_orphaned_output(
+    start_gateway, store, session, api_key, cached_counts, options
+):
+    first, second = await start_gateway(), await start_gateway()
+    first.backend.cached_token_count, second.backend.cached_token_count = cached_counts
+    first.backend.token_limit = 0
+    stream = await create_stream(session, first, stream_options={"include_usage": True}, **options)
+    first.store.is_down, first.backend.token_limit = True, 200
+    expected = await read_events(stream)
+    token_ids = first.backend.streams[0].token_ids
+    second.backend.orphaned_outputs = [TokenRun(expected[0]["id"], 0, token_ids, cached_counts[0])]
+    await wait_for_output_usage(store, api_key)
+    assert await read_events(resume_stream(session, second, expected[0]["id"])) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no copy of the first count survives")
 async def test_cached_tokens_survive_the_failure_of_gateway_and_leader(start_gateway, session):
+    """The workers' log is lost too, or the output has expired there."""
     first, second = await start_gateway(), await start_gateway()
     first.backend.cached_token_count, first.backend.token_limit = 32, 0
     stream = await create_stream(session, first, stream_options={"include_usage": True})

@@ -7,9 +7,12 @@ import pytest
 
 from layerpool.environment import get_boot_time_s
 from layerpool.gateway.keys import usage
+from layerpool.gateway.keys.api_keys import ApiKeys
+from layerpool.gateway.keys.reservations import RESERVATION_PREFIX, decode_reservations
 from layerpool.gateway.keys.usage_file import USAGE_FILE_NAME
 from layerpool.gateway.requests import registry
 from layerpool.gateway.requests.request_store import (
+    DELETION_PREFIX,
     REQUEST_PREFIX,
     RequestStore,
     get_write_index_key,
@@ -17,7 +20,8 @@ from layerpool.gateway.requests.request_store import (
 from layerpool.protocol.messages import TokenRun
 from layerpool.security.key_digests import get_key_id
 from layerpool.store.interface import StoreUnavailableError
-from tests.gateway.events import read_events, read_json
+from tests.gateway.conftest import create_session
+from tests.gateway.events import read_event, read_events, read_json
 from tests.gateway.fakes import wait_until
 
 BODY = {"prompt": "abc", "max_tokens": 50}
@@ -29,6 +33,12 @@ async def read_final_usage(store, api_key, *gateways):
     for gateway in gateways:
         await gateway.stop()
     return (await usage.UsageCounters(store).read_usage())[get_key_id(api_key)]
+
+
+async def wait_for_output_usage(store, api_key):
+    async with asyncio.timeout(15):
+        while not (await read_final_usage(store, api_key))["completion_token_count"]:
+            await asyncio.sleep(0.05)
 
 
 async def start_stream(session, gateway, token_count):
@@ -167,16 +177,11 @@ async def test_orphaned_output_counts_up_to_its_stop_string(
     ]
     await wait_until(lambda: not second.backend.orphaned_outputs)
     second.store.is_down = False
-    async with asyncio.timeout(15):
-        while not (await read_final_usage(store, api_key))["completion_token_count"]:
-            await asyncio.sleep(0.05)
+    await wait_for_output_usage(store, api_key)
     actual = await read_final_usage(store, api_key, first, second)
     assert actual == EXPECTED_USAGE | {"completion_token_count": expected_count}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the deletion removes the record that names the key"
-)
 async def test_orphaned_output_counts_after_its_deletion(start_gateway, store, session, api_key):
     first, second = await start_gateway(), await start_gateway()
     first.backend.token_limit = 0
@@ -185,10 +190,17 @@ async def test_orphaned_output_counts_after_its_deletion(start_gateway, store, s
         first.store.is_down = True
     request_id = response.headers["X-Request-Id"]
     await read_json(session.delete(f"{second.url}/v1/responses/{request_id}"))
-    second.backend.orphaned_outputs = [TokenRun(request_id, 0, list(b"abcd"))]
-    await wait_until(lambda: not second.backend.orphaned_outputs)
-    await asyncio.sleep(1)
-    assert (await read_final_usage(store, api_key, first, second))["completion_token_count"] == 4
+    await store.commit({DELETION_PREFIX + "resp_0": b"1"})  # as 0.3.0 wrote it
+    second.backend.orphaned_outputs = [
+        TokenRun(name, 0, list(b"abcd"), 2) for name in (request_id, request_id, "resp_0")
+    ]
+    await wait_for_output_usage(store, api_key)
+    assert await read_final_usage(store, api_key, first, second) == {
+        "request_count": 1,
+        "prompt_token_count": len("user: abc\n"),
+        "cached_token_count": 2,
+        "completion_token_count": 4,
+    }
 
 
 @pytest.mark.parametrize("is_saved", [False, True])
@@ -237,17 +249,56 @@ async def test_gateway_deletes_old_days_repeatedly(start_gateway, store, monkeyp
         assert await store.get_prefix(prefixes[usage.RETENTION_DAY_COUNT])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a prompt's usage is saved after its admission"
+@pytest.mark.parametrize(
+    ("path", "body", "expected_count"),
+    [
+        ("completions", {"prompt": "abc", "stream": True}, 3),
+        ("completions", {"prompt": ["abc", "de"], "n": 2, "stream": True}, 5),
+        ("responses", {"input": "abc", "stream": True}, 10),
+        ("responses", {"input": "abc", "background": True}, 10),
+    ],
 )
 async def test_prompt_counts_after_a_crash_before_its_first_token(
-    gateway, store, session, api_key, monkeypatch
+    gateway, store, session, api_key, monkeypatch, path, body, expected_count
 ):
     async def skip_save(self):
         """Stands for a crash before the next periodic save."""
 
     monkeypatch.setattr(usage.UsageCounters, "save_usage", skip_save)
-    response, _ = await start_stream(session, gateway, 0)
-    gateway.store.is_down = True
-    response.close()
-    assert (await read_final_usage(store, api_key, gateway))["prompt_token_count"] == 3
+    monkeypatch.setattr(usage, "SAVE_TIMEOUT_S", 30)
+    gateway.backend.token_limit = 0
+    async with session.post(f"{gateway.url}/v1/{path}", json=body):
+        gateway.store.is_down = True
+    assert (await read_final_usage(store, api_key, gateway))["prompt_token_count"] == expected_count
+
+
+def block_commits_after_admission(gateway, monkeypatch):
+    open_stream = gateway.backend.open_stream
+
+    def block_and_open_stream(*arguments):
+        gateway.store.commits_allowed.clear()
+        return open_stream(*arguments)
+
+    monkeypatch.setattr(usage, "SAVE_TIMEOUT_S", 30)
+    monkeypatch.setattr(gateway.backend, "open_stream", block_and_open_stream)
+
+
+async def test_first_token_does_not_wait_for_the_usage_of_its_prompt(gateway, session, monkeypatch):
+    block_commits_after_admission(gateway, monkeypatch)
+    async with asyncio.timeout(15):
+        response, _ = await start_stream(session, gateway, 1)
+        assert (await read_event(response))["choices"][0]["token_index"] == 0
+    gateway.store.commits_allowed.set()
+
+
+async def test_stream_that_is_closed_before_its_status_is_released(gateway, store, monkeypatch):
+    block_commits_after_admission(gateway, monkeypatch)
+    secret = await ApiKeys(store).create_key("ana", max_tokens_per_day=100)
+    async with create_session(secret) as session:
+        start = asyncio.create_task(start_stream(session, gateway, 0))
+        await wait_until(lambda: gateway.backend.streams)
+        start.cancel()
+        await wait_until(lambda: gateway.backend.streams[0].is_closed)
+    gateway.store.commits_allowed.set()
+    await gateway.stop()
+    assert not decode_reservations(await store.get(RESERVATION_PREFIX + get_key_id(secret)))

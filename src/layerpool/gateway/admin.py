@@ -93,6 +93,7 @@ class AdminApi:
     async def _render_metrics(self) -> bytes:
         await asyncio.sleep(self._next_metrics_s - get_time_s())
         self._next_metrics, self._next_metrics_s = None, get_time_s() + MIN_METRICS_INTERVAL_S
+        await self._api_keys.usage.save_before_read()  # some counters advance with its commits
         try:
             status = await self._backend.get_status()
         except LayerpoolError:

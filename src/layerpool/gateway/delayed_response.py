@@ -9,10 +9,10 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar
 
-from aiohttp import web
+from aiohttp import HttpVersion11, web
 from aiohttp.typedefs import Handler
 
 from layerpool.environment import get_time_s
@@ -60,13 +60,40 @@ async def wait_with_whitespace(
     request: web.Request, work: Coroutine[Any, Any, T], request_id: str | None = None
 ) -> T:
     """Return the result of `work`. The request must then end with `send_json_when_ready`."""
+
+    async def send_whitespace() -> None:
+        await _start_response(request, request_id)
+        await _write_data(request, b" ")
+
+    return await _wait_with_keep_alive(request, work, send_whitespace)
+
+
+async def wait_with_interim_responses(request: web.Request, work: Coroutine[Any, Any, T]) -> T:
+    """Return the result of `work`, and leave the status open.
+
+    An interim response restarts the timeout of Python's package, but not that of Node's.
+    """
+
+    async def send_interim_response() -> None:
+        if request.transport is not None:
+            request.transport.write(b"HTTP/1.1 102 Processing\r\n\r\n")
+
+    if request.headers.get(_SDK_HEADER) != "python" or request.version < HttpVersion11:
+        return await work
+    return await _wait_with_keep_alive(request, work, send_interim_response)
+
+
+async def _wait_with_keep_alive(
+    request: web.Request,
+    work: Coroutine[Any, Any, T],
+    send_keep_alive: Callable[[], Awaitable[None]],
+) -> T:
     task = asyncio.create_task(work)
     try:
         if (silence_s := _get_max_silence_s(request)) is not None:
             due_s = request.setdefault(_WHITESPACE_DUE_S, get_time_s() + silence_s)
             while not (await asyncio.wait([task], timeout=max(due_s - get_time_s(), 0)))[0]:
-                await _start_response(request, request_id)
-                await _write_data(request, b" ")
+                await send_keep_alive()
                 due_s = get_time_s() + min(silence_s, MAX_WHITESPACE_INTERVAL_S)
                 request[_WHITESPACE_DUE_S] = due_s
         return await task

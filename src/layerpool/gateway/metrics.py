@@ -96,7 +96,6 @@ class Metrics:
             maxlen=HISTORY_SAMPLE_COUNT
         )
         self.prefix_query_count = self.prefix_hit_count = 0
-        self._generated_token_count = 0  # not yet in `_generated_tokens`, whose lock is slow
         self._interval_token_count = 0
         self._interval_gaps_s: list[float] = []
 
@@ -109,8 +108,12 @@ class Metrics:
         self.prefix_query_count += prompt_token_count
         self.prefix_hit_count += cached_token_count
 
+    def record_saved_usage(self, token_count: int, complete_request_count: int) -> None:
+        """Only the store can tell what a gateway that was cut off has counted."""
+        self._successes.inc(complete_request_count)
+        self._generated_tokens.inc(token_count)
+
     def record_tokens(self, token_count: int, elapsed_s: float, is_first: bool) -> None:
-        self._generated_token_count += token_count
         self._interval_token_count += token_count
         if is_first:
             self._first_token_time.observe(elapsed_s)
@@ -119,7 +122,6 @@ class Metrics:
             self._interval_gaps_s.append(elapsed_s)
 
     def record_completion(self, elapsed_s: float) -> None:
-        self._successes.inc()
         self._latency.observe(elapsed_s)
 
     def record_rejection(self) -> None:
@@ -144,8 +146,6 @@ class Metrics:
             self._interval_token_count, self._interval_gaps_s = 0, []
 
     def render_text(self, status: PoolStatus | None) -> bytes:
-        self._generated_tokens.inc(self._generated_token_count)
-        self._generated_token_count = 0
         text = generate_latest(self._registry)
         return text if status is None else text + generate_latest(_StatusCollector(status))
 

@@ -79,6 +79,7 @@ async def serve_gateway(
     api_keys.usage.gateways.address = Address(advertised_host or address.host, address.port)
     api_keys.usage.gateways.node_name = node_name
     api_keys.usage.model_hash = crc32((model.manifest.digest + model.tokenizer_digest).encode())
+    api_keys.usage.handle_commit = metrics.record_saved_usage
     usage_path = data_directory / USAGE_FILE_NAME if data_directory else None
     usage_file = UsageFile(usage_path, api_keys.usage)
     usage_file.restore_usage()

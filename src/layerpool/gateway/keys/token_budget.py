@@ -24,9 +24,9 @@ from layerpool.gateway.keys.fair_writer import FairWriter
 from layerpool.gateway.keys.reservations import RESERVATION_PREFIX, Reservation, decode_reservations
 from layerpool.gateway.keys.shared_call import SharedCall
 from layerpool.gateway.keys.usage import get_day_remainder_s
+from layerpool.gateway.keys.usage_entry import decode_usage
 from layerpool.gateway.keys.usage_store import (
     count_tokens,
-    decode_usage,
     find_ended_requests,
     find_expired_requests,
     get_daily_prefix,

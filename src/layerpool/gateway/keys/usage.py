@@ -13,16 +13,18 @@ from typing import Any
 from layerpool.environment import get_boot_time_s, get_time_s, get_unix_time_s
 from layerpool.gateway.keys.fair_writer import FairWriter
 from layerpool.gateway.keys.gateway_directory import GatewayDirectory
+from layerpool.gateway.keys.usage_entry import decode_usage
 from layerpool.gateway.keys.usage_store import (
     DAY_S,
     TOTAL_PREFIX,
     DayCounts,
     RequestState,
     UsageUpdate,
+    count_added_completions,
+    count_added_output_tokens,
     count_tokens,
     create_baseline_entry,
     create_puts,
-    decode_usage,
     delete_old_days,
     find_expired_requests,
     format_day,
@@ -96,6 +98,8 @@ class UsageCounters:
     ) -> None:
         self.gateways = GatewayDirectory(store, get_day_index)
         self.model_hash = 0  # of the model and its tokenizer; set before any request starts
+        # Takes the output tokens and the complete requests that only this gateway has counted.
+        self.handle_commit: Callable[[int, int], None] = lambda token_count, request_count: None
         self._store = store
         self._writer = FairWriter(store)
         self._get_daily_limit = get_daily_limit
@@ -132,11 +136,17 @@ class UsageCounters:
             request.is_entry_cached = True
 
     def set_request_state(
-        self, key_id: str, request_id: str, state: RequestState, max_token_count: int = 0
+        self,
+        key_id: str,
+        request_id: str,
+        state: RequestState,
+        max_token_count: int = 0,
+        is_complete: bool = False,
     ) -> None:
         request = self._record_change(key_id, request_id)
         if request.update.state != "ended":
             request.update.state, request.update.max_token_count = state, max_token_count
+            request.update.is_complete = is_complete and state == "ended"
         request.update.is_uninterrupted &= state == "running"
         if state != "running" or self._needs_reservation(request):
             self._queue_saves([request], self._urgent_queue)
@@ -367,10 +377,11 @@ class UsageCounters:
             return
         revisions = {name: entry.revision if entry else 0 for name, entry in entries.items()}
         snapshots = [_Snapshot(request) for request in batch]
-        revision = None
+        revision, completion_count = None, count_added_completions(updates, entries)
         try:
             key_ids = [update.key_id for update in updates]
-            revision = await self._writer.commit_values(key_ids, puts, revisions)
+            if revision := await self._writer.commit_values(key_ids, puts, revisions):
+                self.handle_commit(count_added_output_tokens(puts, entries), completion_count)
         finally:
             for (name, request), snapshot in zip(requests.items(), snapshots, strict=True):
                 snapshot.finish_commit(Entry(puts[name], revision) if revision else None)

@@ -13,6 +13,7 @@ from typing import Literal
 import msgspec
 
 from layerpool.gateway.keys.reservations import RESERVATION_PREFIX, Reservation, decode_reservations
+from layerpool.gateway.keys.usage_entry import StoredUsage, decode_entry, decode_usage
 from layerpool.gateway.requests.batch_writer import MAX_COMMIT_OPERATIONS, read_entries
 from layerpool.gateway.requests.request_store import (
     CANCELLATION_PREFIX,
@@ -48,21 +49,13 @@ class UsageUpdate(msgspec.Struct):
     has_reservation: bool = False
     is_uninterrupted: bool = False  # it has run here since its admission under a daily limit
     model_hash: int = 0
+    is_complete: bool = False  # it has ended with its last token
 
     def list_store_keys(self) -> list[str]:
         """Return the keys that its commit reads and writes."""
         prefixes = [TOTAL_PREFIX, *map(get_daily_prefix, self.days)] if self.days else []
         prefixes += [RESERVATION_PREFIX] * self.has_reservation
         return [REQUEST_USAGE_PREFIX + self.request_id, *(x + self.key_id for x in prefixes)]
-
-
-class _StoredUsage(msgspec.Struct, kw_only=True):
-    format_version: int = 1
-    counters: dict[str, int] = {}
-    has_ended: bool | msgspec.UnsetType = msgspec.UNSET  # only in a request's entry
-
-    def add_counts(self, increments: Counter[str]) -> None:
-        self.counters = dict(Counter(self.counters) + increments)
 
 
 def format_day(day_index: int) -> str:
@@ -78,14 +71,6 @@ def count_tokens(usage: Counter[str]) -> int:
     return usage["prompt_token_count"] + usage["completion_token_count"]
 
 
-def decode_usage(entry: Entry | None) -> Counter[str]:
-    return Counter(_decode_entry(entry).counters)
-
-
-def _decode_entry(entry: Entry | None) -> _StoredUsage:
-    return msgspec.json.decode(entry.value, type=_StoredUsage) if entry else _StoredUsage()
-
-
 def create_puts(
     updates: list[UsageUpdate], entries: dict[str, Entry | None], gateway_id: str
 ) -> dict[str, bytes]:
@@ -93,7 +78,7 @@ def create_puts(
     reservations = {
         k: decode_reservations(x) for k, x in entries.items() if k.startswith(RESERVATION_PREFIX)
     }
-    values = {k: _decode_entry(entry) for k, entry in entries.items() if k not in reservations}
+    values = {k: decode_entry(entry) for k, entry in entries.items() if k not in reservations}
     for update in updates:
         stored = values[REQUEST_USAGE_PREFIX + update.request_id]
         previous_count = count_tokens(Counter(stored.counters))
@@ -125,18 +110,36 @@ def create_puts(
     }  # for the expiry
 
 
+def count_added_output_tokens(puts: dict[str, bytes], entries: dict[str, Entry | None]) -> int:
+    """Return the output tokens that `puts` add to the keys' totals in `entries`."""
+    return sum(
+        (decode_usage(Entry(puts[name], 0)) - decode_usage(entry))["completion_token_count"]
+        for name, entry in entries.items()
+        if name.startswith(TOTAL_PREFIX)
+    )
+
+
+def count_added_completions(updates: list[UsageUpdate], entries: dict[str, Entry | None]) -> int:
+    """Return the complete requests whose end `updates` are the first to store."""
+    return sum(
+        decode_entry(entries[REQUEST_USAGE_PREFIX + update.request_id]).has_ended is not True
+        for update in updates
+        if update.is_complete
+    )
+
+
 def create_baseline_entry(saved: Entry | None, update: UsageUpdate) -> Entry:
     """Return a substitute for an expired entry, with which none of the known tokens counts."""
     counters = decode_usage(saved)
     for day in update.days.values():
         counters |= Counter(day.totals)
-    return Entry(msgspec.json.encode(_StoredUsage(counters=dict(counters))), revision=0)
+    return Entry(msgspec.json.encode(StoredUsage(counters=dict(counters))), revision=0)
 
 
 async def has_uncounted_tokens(store: Store, request_id: str, output_token_count: int) -> bool:
     if (entry := await store.get(REQUEST_USAGE_PREFIX + request_id)) is None:
         return True
-    stored = _decode_entry(entry)
+    stored = decode_entry(entry)
     stored_count = stored.counters.get("completion_token_count", 0)
     return stored.has_ended is not True and stored_count < output_token_count
 
@@ -155,7 +158,7 @@ async def find_ended_requests(store: Store, request_ids: list[str]) -> set[str]:
         request_id
         for request_id in request_ids
         if CANCELLATION_PREFIX + request_id in entries
-        or _decode_entry(entries.get(REQUEST_USAGE_PREFIX + request_id)).has_ended is True
+        or decode_entry(entries.get(REQUEST_USAGE_PREFIX + request_id)).has_ended is True
     }
 
 

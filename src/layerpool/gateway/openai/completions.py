@@ -314,6 +314,7 @@ class CompletionsApi:
         del body
         async with self._registry.attach_choices(first_choice, request[API_KEY]) as choices:
             if is_streamed:
+                await self._registry.wait_for_prompt_usage(choices)
                 return await self._send_stream(request, choices, [-1] * len(choices))
             completion = _collect_completion(choices)
             records = [choice.record for choice in choices]

@@ -9,7 +9,11 @@ from functools import partial
 from aiohttp import web
 
 from layerpool.gateway.bodies import read_json_object, reserve_body
-from layerpool.gateway.delayed_response import send_json_when_ready, wait_with_whitespace
+from layerpool.gateway.delayed_response import (
+    send_json_when_ready,
+    wait_with_interim_responses,
+    wait_with_whitespace,
+)
 from layerpool.gateway.event_stream import EventStreams
 from layerpool.gateway.http import ApiError, ParameterError
 from layerpool.gateway.keys.authentication import API_KEY
@@ -125,9 +129,13 @@ class ResponsesApi:
     async def _start_response(self, request: web.Request) -> web.StreamResponse:
         async with reserve_body(request):
             generation, is_streamed = await self._admit_response(request)
-        if is_streamed:
-            return await self._send_stream(request, generation, cursor=-1)
-        return await self._send_object(request, generation, not generation.record.is_background)
+        is_background = generation.record.is_background
+        with self._registry.attach_reader(generation):
+            if is_streamed or is_background:
+                await self._registry.wait_for_prompt_usage([generation])
+            if is_streamed:
+                return await self._send_stream(request, generation, cursor=-1)
+            return await self._send_object(request, generation, not is_background)
 
     async def _admit_response(self, request: web.Request) -> tuple[Generation, bool]:
         fields = await read_json_object(request)
@@ -165,8 +173,9 @@ class ResponsesApi:
                 await self._registry.check_admission(request[API_KEY])
             output = _read_output(generation, is_waiting=not record.is_background)
             # The status of a stream confirms that its request is saved, so it cannot come early.
-            is_delayed = not (is_streamed or generation.is_complete or record.is_background)
-            builder = await (wait_with_whitespace(request, output) if is_delayed else output)
+            wait = wait_with_interim_responses if is_streamed else wait_with_whitespace
+            is_delayed = not (generation.is_complete or record.is_background)
+            builder = await (wait(request, output) if is_delayed else output)
         messages = decode_exact_json(record.response_details.messages)
         return [
             *messages,

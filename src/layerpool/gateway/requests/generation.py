@@ -89,6 +89,7 @@ class Generation:
         self._token_ids: list[int] = []  # valid while there is no stream
         self._pipeline_id: int | None = record.pipeline_id
         self._cached_token_count = 0
+        self._has_earlier_first_token = False  # from another computation; `_token_ids` may lack it
         self._logprobs: list[EncodedLogprobs] = []  # lags behind the stream until `_get_logprobs`
         self._values_per_token = record.request.values_per_token
         self._stop_decoder: OutputDecoder | None = None  # finds stop strings without a reader
@@ -153,7 +154,7 @@ class Generation:
     @property
     def cached_token_count(self) -> int:
         """The value of the computation that generated the first token."""
-        if self._token_ids or self._stream is None:
+        if self._token_ids or self._has_earlier_first_token or self._stream is None:
             return self._cached_token_count
         return self._stream.cached_token_count
 
@@ -240,6 +241,9 @@ class Generation:
         self.sent_token_count = max(self.sent_token_count, checkpoint.sent_token_count)
         if self._stream is None and not self._token_ids and checkpoint.pipeline_id is not None:
             self._pipeline_id = self.saved_pipeline_id = checkpoint.pipeline_id
+        if checkpoint.has_first_token and not self.token_ids:
+            self._cached_token_count = checkpoint.cached_token_count
+            self._has_earlier_first_token = True
         if len(checkpoint.token_ids) > len(self.token_ids) and not self.is_complete:
             stream, self._stream = self._stream, None
             self._token_ids = checkpoint.token_ids
@@ -270,6 +274,19 @@ class Generation:
             self._add_usage("request_count", int(is_admission), 1)
         if record.is_first_of_prompt:
             self._add_usage("prompt_token_count", token_count if is_admission else 0, token_count)
+
+    async def wait_for_prompt_usage(self) -> None:
+        """Wait until the store has the prompt's usage, or the workers' log has a first token."""
+        if self._stream is None or not self.record.is_first_of_prompt:
+            return
+        save = self._api_keys.usage.wait_for_request_save(self.request_id)
+        tasks = [asyncio.create_task(save), asyncio.create_task(self._stream.wait_for_tokens(0))]
+        try:
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            for task in tasks:
+                task.cancel()
+        self.poll_stream()
 
     async def count_output(self, token_ids: list[int], cached_token_count: int) -> None:
         """Add the usage of an output from elsewhere, up to its first stop string."""
@@ -564,7 +581,7 @@ class Generation:
             self._reported_state, request = state, self.record.request
             max_token_count = self.record.charged_prompt_count + request.max_tokens
             self._api_keys.usage.set_request_state(
-                request.api_key_id, self.request_id, state, max_token_count
+                request.api_key_id, self.request_id, state, max_token_count, self.is_complete
             )
 
     def _add_cached_usage(self) -> None:

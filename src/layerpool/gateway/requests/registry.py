@@ -19,6 +19,7 @@ from layerpool.gateway.keys.api_keys import ApiKey, ApiKeys
 from layerpool.gateway.keys.loop_share import REQUEST_COST, VALUES_PER_COST_UNIT
 from layerpool.gateway.keys.queue_slots import QueueSlots
 from layerpool.gateway.keys.token_budget import TokenBudgets
+from layerpool.gateway.keys.usage import USAGE_COUNTERS
 from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.openai.parameters import GenerationBody
 from layerpool.gateway.requests.admission import Admission, create_records
@@ -145,6 +146,15 @@ class GenerationRegistry:
             generations = list(map(self._start_generation, records))
         return generations[0]
 
+    async def wait_for_prompt_usage(self, choices: list[Generation]) -> None:
+        """Call this with readers attached, before a reply that only confirms the admission."""
+        try:
+            await asyncio.gather(*(choice.wait_for_prompt_usage() for choice in choices))
+        except asyncio.CancelledError:  # the client has not been sent the id
+            records = [choice.record for choice in choices if not choice.record.is_background]
+            self.token_budgets.release_tokens(records)
+            raise
+
     async def check_admission(self, key: ApiKey) -> None:
         """Raise the 429 or 503 with which any new request of `key` would be refused now."""
         await self.token_budgets.check_limit(key)
@@ -236,7 +246,7 @@ class GenerationRegistry:
         known = self._get_cached_generation(request_id)
         token_ids = (known or await self._requests.load_checkpoint(request_id)).token_ids
         is_finished = record.request.is_finished(token_ids, self._model.manifest.end_token_ids)
-        await self._requests.delete_request(request_id, is_finished)
+        await self._requests.delete_request(record, is_finished)
         self._discard_generation(request_id)
 
     @contextlib.contextmanager
@@ -296,6 +306,11 @@ class GenerationRegistry:
             await self._requests.check_model(record, self._model)
             generation = self._create_generation(record)
             await generation.count_output(output.token_ids, output.cached_token_count)
+        elif deleted := await self._requests.load_deleted_response(output.request_id):
+            totals = 1, deleted.prompt_token_count, output.cached_token_count, len(output.token_ids)
+            usage, key_id = self._api_keys.usage, deleted.api_key_id
+            for counter, total in zip(USAGE_COUNTERS, totals, strict=True):
+                usage.add_usage(key_id, output.request_id, counter, 0, total)
 
     async def enforce_key_limits_forever(self) -> None:
         """A request that has lost its tokens fails. One without its slot waits as a resume does."""

@@ -9,9 +9,11 @@ from functools import reduce
 from typing import Literal, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from layerpool.environment import get_time_s
 from layerpool.gateway.http import ApiError, ParameterError
+from layerpool.gateway.keys.usage_entry import decode_usage
 from layerpool.gateway.requests.batch_writer import BatchWriter, OutputValue, Write, WriteResult
 from layerpool.gateway.requests.recent_tokens import RecentRun, RecentTokens
 from layerpool.models.answer_syntax import AnswerSyntax, convert_call_heads
@@ -180,6 +182,15 @@ class StoredProgress(Checkpoint, frozen=True, kw_only=True):
     sent_token_count: int
     sent_revision: int
     failure: Failure | None
+    has_first_token: bool  # even if `token_ids` lack it; `cached_token_count` is then final
+
+
+class DeletedResponse(msgspec.Struct, frozen=True, kw_only=True):
+    """The value of a deletion's marker: what is needed to count a failed gateway's tokens."""
+
+    format_version: int = 2  # version 1 is `INDEX_VALUE`
+    api_key_id: str
+    prompt_token_count: int
 
 
 class Outcome(msgspec.Struct, frozen=True, kw_only=True):
@@ -315,7 +326,7 @@ class RequestStore:
         )
         if record is None or not record.call_heads:
             return record
-        return msgspec.structs.replace(record, answer_syntax=convert_call_heads(record.call_heads))
+        return replace(record, answer_syntax=convert_call_heads(record.call_heads))
 
     async def check_availability(self) -> None:
         """Raise `StoreUnavailableError` unless the store answers a read."""
@@ -353,8 +364,15 @@ class RequestStore:
         checkpoint = _decode_checkpoint(entry.value if entry else None)
         runs: list[RecentRun | SentTokens] = [sent, *recent_runs]
         runs.sort(key=lambda run: run.first_token_index)
+        extended = reduce(_extend_checkpoint, runs, checkpoint)
+        if not (has_first_token := bool(extended.token_ids)):
+            # A leader or a restarted gateway may have saved the usage of tokens that are lost.
+            usage = decode_usage(await self._store.get(REQUEST_USAGE_PREFIX + request_id))
+            has_first_token = usage["completion_token_count"] > 0
+            extended = replace(extended, cached_token_count=usage["cached_token_count"])
         return StoredProgress(
-            **msgspec.structs.asdict(reduce(_extend_checkpoint, runs, checkpoint)),
+            **msgspec.structs.asdict(extended),
+            has_first_token=has_first_token,
             checkpoint_token_count=len(checkpoint.token_ids),
             sent_token_count=sent.token_count,
             sent_revision=sent_revision,
@@ -372,15 +390,28 @@ class RequestStore:
                 self._read_timeout_s = get_time_s()
         return None
 
-    async def delete_request(self, request_id: str, is_finished: bool) -> None:
+    async def delete_request(self, record: RequestRecord, is_finished: bool) -> None:
         """Unless `is_finished`, the cancellation index makes every gateway stop the request."""
+        request_id, key_id = record.request.request_id, record.request.api_key_id
         prefixes = [DELETION_PREFIX] if is_finished else [DELETION_PREFIX, CANCELLATION_PREFIX]
         keys = [get_write_index_key(request_id), *(prefix + request_id for prefix in prefixes)]
+        puts = dict.fromkeys(keys, INDEX_VALUE)
+        if record.has_stored_usage:
+            value = DeletedResponse(
+                api_key_id=key_id, prompt_token_count=record.charged_prompt_count
+            )
+            puts[DELETION_PREFIX + request_id] = msgspec.msgpack.encode(value)
         deletes = [prefix + request_id for prefix in CONTENT_PREFIXES]
         # A deletion cannot be repeated after its commit, and a gateway can add a run until then.
         await self.recent_tokens.remove_runs({request_id})
-        await self._store.commit(dict.fromkeys(keys, INDEX_VALUE), deletes)
+        await self._store.commit(puts, deletes)
         await self.recent_tokens.remove_runs({request_id})
+
+    async def load_deleted_response(self, request_id: str) -> DeletedResponse | None:
+        entry = await self._store.get(DELETION_PREFIX + request_id)
+        if entry is None or entry.value == INDEX_VALUE:
+            return None
+        return msgspec.msgpack.decode(entry.value, type=DeletedResponse)
 
     async def is_deleted(self, request_id: str) -> bool:
         return await self._has_marker(DELETION_PREFIX + request_id)
