@@ -287,3 +287,23 @@ def test_next_leader_keeps_a_throttled_node_degraded_until_its_probes_recover():
     assert feed.probe_until_restored("c") <= 3
     feed.run(20)
     assert feed.estimator.nodes["c"].layer_s == pytest.approx(LAYER_S, rel=0.05)
+
+
+def test_a_throttled_node_is_probed_rarely_while_its_samples_show_the_quota(monkeypatch):
+    feed = KernelFeed(dict.fromkeys("abc", 4))
+    feed.run(30)
+    feed.quota_nodes = {"b"}
+    feed.run(15)
+    probe_times_s, record_probe = [], feed.estimator.record_probe
+
+    def record_probe_time(now_s, *arguments):
+        probe_times_s.append(now_s)
+        record_probe(now_s, *arguments)
+
+    monkeypatch.setattr(feed.estimator, "record_probe", record_probe_time)
+    feed.run(64)
+    assert 3 <= len(probe_times_s) <= 4
+    feed.quota_nodes = set()
+    feed.run(8)
+    assert not feed.estimator.nodes["b"].is_degraded
+    assert feed.estimator.last_event == "b recovered its speed"

@@ -238,8 +238,21 @@ class Estimator:
                 last_s, interval_s = max(last_s, estimate.sampled_at_s), MAX_PROBE_INTERVAL_S
             if now_s - last_s >= min(interval_s, MAX_PROBE_INTERVAL_S):
                 estimate.probe_requested_at_s = now_s
-                selected.append(node)
+                if not self._is_probe_redundant(now_s, estimate):
+                    selected.append(node)
         return tuple(selected)
+
+    def _is_probe_redundant(self, now_s: float, estimate: NodeEstimate) -> bool:
+        """Whether samples show that a slowdown lasts. A probe uses up the node's CPU quota."""
+        max_healthy_s = SPEED_TOLERANCE * self._common_slowdown * estimate.recent_expected_s
+        return (
+            estimate.is_degraded
+            and len(estimate.degraded_probes) > 1
+            and estimate.healthy_since_s is None
+            and now_s - estimate.probed_at_s < MAX_PROBE_INTERVAL_S / 2
+            and now_s - estimate.sampled_at_s < 2 * BLOCK_DURATION_S
+            and estimate.recent_measured_s > max_healthy_s
+        )
 
     def _record_event(self, description: str) -> None:
         self.event_count += 1
