@@ -2,8 +2,6 @@
 
 from dataclasses import replace
 
-import pytest
-
 from layerpool.planner.memory import count_pipeline_capacity
 from tests.planner.pools import WEIGHT_BYTES, Pool
 
@@ -42,15 +40,33 @@ def test_layer_returns_to_a_throttled_node_before_a_stream_is_preempted():
     assert count_capacity(pool.run(10, 100)) >= pool.token_count + 2500
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-cache-peaks-move-layers-back.md"
-)
-def test_recurring_cache_peaks_do_not_move_a_layer_back_and_forth():
-    """A node has room for 21,000 entries per layer if it owns a fifth layer."""
+def run_cache_peaks(peak_count):
+    """A node has room for 21,000 entries per layer if it owns a fifth layer.
+
+    Return the pool, and the throttled node's layer count before and after each peak.
+    """
     pool = Pool([(1, 5 * (WEIGHT_BYTES + 21_000 * ENTRY_BYTES) / 1e9)] * 2, 8, 16, "off").run(5)
     pool.throttle_node("node-00", 0.3)
     layer_counts = []
-    for duration_s, token_count in [(90, 0), (10, 4000)] * 3:
+    for duration_s, token_count in [(90, 0), (10, 4000)] * peak_count:
         announce_growth(pool, token_count)
         layer_counts.append(len(pool.run(duration_s, 100).routes.get_layers()["node-00"]))
-    assert layer_counts != [3, 4] * 3
+    announce_growth(pool, 0)
+    return pool, layer_counts
+
+
+def test_recurring_cache_peaks_do_not_move_a_layer_back_and_forth():
+    """The second peak shows that they recur."""
+    assert run_cache_peaks(6)[1] == [3, 4, 3] + [4] * 9
+
+
+def test_layer_leaves_a_throttled_node_after_the_last_cache_peak():
+    pool, _ = run_cache_peaks(3)
+    assert len(pool.run(240, 100).routes.get_layers()["node-00"]) == 3
+
+
+def test_cache_peaks_of_an_earlier_slowdown_delay_no_move():
+    pool, _ = run_cache_peaks(3)
+    pool.throttle_node("node-00", 1)
+    pool.throttle_node("node-01", 0.3)
+    assert len(pool.run(90, 100).routes.get_layers()["node-01"]) == 3

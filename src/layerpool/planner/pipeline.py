@@ -9,6 +9,7 @@ from dataclasses import replace
 import numpy as np
 
 from layerpool.models.interface import ModelManifest
+from layerpool.planner.capacity_floor import CapacityFloor
 from layerpool.planner.cost_model import CostModel
 from layerpool.planner.cut_links import Link, find_connected_owners
 from layerpool.planner.cutover import select_cutover, select_failover, select_holdings
@@ -59,6 +60,8 @@ class PipelinePlanner:
         self._load = LoadEstimator(parameters)
         self._network = NetworkEstimator(parameters)
         self._reserve = CacheReserve(manifest, parameters)
+        self._floor = CapacityFloor()
+        self._floor_key: object = None  # the pool for which `_floor` holds
         self._target = Target(parameters)
         self._replanner = Replanner(self._target, parameters)
         self._imported_nodes: dict[str, NodeState] = {}
@@ -313,12 +316,20 @@ class PipelinePlanner:
             np.array([node in usable_nodes for node in sorted(view.nodes)]),
             limit_token_count(manifest, view, usable_nodes, token_count),
             cut_links,
+            self._update_capacity_floor(now_s, view),
         )
         if snapshot.lost_end_layer:
             snapshot = replace(snapshot, model=self._create_model(layer_s, snapshot.lost_end_layer))
         has_event, self._snapshot = bool(event) or not self._snapshot, snapshot
         self._replanner.min_gain = self._get_min_gain(now_s, view)
         self._schedule_search(now_s, self._target.record_snapshot(now_s, snapshot, has_event))
+
+    def _update_capacity_floor(self, now_s: float, view: PipelineView) -> int:
+        """A change of the members or of the throttled nodes ends the floor."""
+        key = {name: (node.is_leaving, self.is_degraded(name)) for name, node in view.nodes.items()}
+        if key != self._floor_key:
+            self._floor_key, self._floor = key, CapacityFloor()
+        return self._floor.update_token_count(now_s, view.imminent_token_count)
 
     def _select_relays(
         self, view: PipelineView, usable_nodes: list[str], cut_links: Collection[Link]
@@ -364,7 +375,10 @@ class PipelinePlanner:
             return Decision(True, holdings, loses_cache=bool(snapshot.lost_end_layer))
         self._moved_at_s = now_s
         self._replay_end_layer = snapshot.lost_end_layer or self._replay_end_layer
-        loses_cache = not snapshot.is_ready(snapshot.model.encode_routes(cutover))
+        plan = snapshot.model.encode_routes(cutover)
+        if target.mode is Mode.VACATING:
+            self._floor.record_cutover(now_s, snapshot, plan)
+        loses_cache = not snapshot.is_ready(plan)
         reason = self._describe_cutover(now_s, snapshot)
         return Decision(True, holdings, cutover.decode, reason, loses_cache, (), cutover.prompt)
 

@@ -44,6 +44,7 @@ class Snapshot:
     is_usable: BoolArray  # all but the leaving nodes, unless the model needs their memory
     token_count: int  # cache entries per layer to leave room for
     cut_links: frozenset[Link] = frozenset()
+    capacity_floor: int = 0  # entries per layer that recurring peaks of the cache need
 
     @cached_property
     def nodes(self) -> list[NodeView]:
@@ -141,7 +142,10 @@ class Snapshot:
         if not self.is_usable[self.plan].all():
             return self.vacating_capacity
         view = self.view
-        return self._limit_capacity(view.cache_token_count + view.expected_growth_token_count)
+        count = view.cache_token_count + view.expected_growth_token_count
+        if not self.is_plan_undersized:  # the moves that repair such a plan need any free memory
+            count = max(count, self.capacity_floor)
+        return self._limit_capacity(count)
 
     @cached_property
     def vacating_capacity(self) -> int:
