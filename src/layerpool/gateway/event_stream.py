@@ -44,16 +44,12 @@ class _Connection:
         return self.transport.get_write_buffer_size() == 0 and not self.is_inside_event
 
     def add_guard(self, data: bytes) -> bytes:
-        """With `guard`, `data` must consist of whole events."""
         return self.guard.wrap_events(data) if self.guard else data
 
-    async def write_events(self, events: AsyncGenerator[bytes]) -> bool:
-        """Return whether the last event is `[DONE]`."""
-        data = b""
+    async def write_events(self, events: AsyncGenerator[bytes]) -> None:
         async for data in events:
             self.last_write_s, self.is_inside_event = get_time_s(), data[-1] != _LINE_FEED
             await self.response.write(self.add_guard(data))
-        return data.endswith(b"data: [DONE]\n\n")
 
 
 class EventStreams:
@@ -81,10 +77,7 @@ class EventStreams:
                 await response.write(guard.open_line())
             self._connections.add(connection)
             # In the handler's task, each token would resume the coroutines of all middlewares.
-            is_done = await asyncio.create_task(connection.write_events(events))
-            if guard and is_done:
-                self._connections.discard(connection)
-                await response.write(guard.line_end)
+            await asyncio.create_task(connection.write_events(events))
         except ConnectionError:
             pass
         finally:
@@ -111,7 +104,7 @@ class EventStreams:
         Other clients detect the cut, and those that resume after one would give up after an error.
         """
         error = ApiError(503, "coordinator_stopped", "the coordinator has stopped")
-        event = b"data: %b\n\n" % encode_json({"error": error.to_json()})
+        event = b"data: %b\n\n" % encode_json({"type": "error", "error": error.to_json()})
         for connection in [item for item in self._connections if item.guard and item.is_idle]:
             with contextlib.suppress(ConnectionError):
                 await connection.response.write(connection.add_guard(event))

@@ -25,6 +25,7 @@ from layerpool.gateway.rejections import IS_ADMITTED
 from layerpool.gateway.requests.generation import Generation
 from layerpool.gateway.requests.registry import GenerationRegistry
 from layerpool.gateway.requests.request_store import RequestNotFoundError
+from layerpool.gateway.stream_guards import select_guard
 from layerpool.models.exact_json import decode_exact_json
 from layerpool.models.interface import JsonObject
 
@@ -231,4 +232,5 @@ class ResponsesApi:
     ) -> web.StreamResponse:
         with self._registry.attach_reader(generation):
             events = _generate_events(self._registry, generation, cursor)
-            return await self._event_streams.send(request, generation.request_id, events)
+            guard = select_guard(request, generation.record)
+            return await self._event_streams.send(request, generation.request_id, events, guard)

@@ -1,0 +1,99 @@
+"""The streams that LiteLLM parses itself: `hosted_vllm/` models, and responses."""
+
+import asyncio
+
+import pytest
+
+from layerpool.gateway.event_stream import KEEP_ALIVE_INTERVAL_S, EventStreams
+from tests.gateway.fakes import get_expected_text, get_expected_token, wait_until
+from tests.gateway.test_client_limits import open_stream  # noqa: F401
+from tests.gateway.test_request_ends import litellm  # noqa: F401
+from tests.gateway.test_third_party_clients import MESSAGES
+
+
+async def test_hosted_vllm_gets_the_usage(litellm, gateway, api_key):  # noqa: F811
+    gateway.backend.script = "a" * 39
+    options = {"api_base": f"{gateway.url}/v1", "api_key": api_key, "max_tokens": 50}
+    options |= {"stream": True, "stream_options": {"include_usage": True}}
+    chunks = await asyncio.to_thread(
+        lambda: list(litellm.completion("hosted_vllm/fake", MESSAGES, **options))
+    )
+    assert chunks[-1].usage.completion_tokens == 40
+
+
+@pytest.mark.parametrize("is_failing", [False, True])
+async def test_hosted_vllm_reads_past_the_first_finished_choice(
+    gateway,
+    open_stream,  # noqa: F811
+    is_failing,
+):
+    gateway.backend.token_limit = 5
+    stream = await open_stream("hosted_vllm", n=2)
+    await wait_until(lambda: [len(item.token_ids) for item in gateway.backend.streams] == [5, 5])
+    first, second = gateway.backend.streams
+    texts = ["", ""]
+
+    async def read_choices():
+        async for chunk in stream:
+            for choice in chunk.choices:
+                texts[choice.index] += choice.delta.content or ""
+
+    reader = asyncio.create_task(read_choices())
+    for index in range(5, 500):
+        first.append(get_expected_token(1, index))
+    await asyncio.sleep(2 * KEEP_ALIVE_INTERVAL_S)
+    if is_failing:
+        second.fail("no memory")
+        with pytest.raises(Exception, match="APIConnectionError"):
+            await reader
+    else:
+        for index in range(5, 500):
+            second.append(get_expected_token(2, index))
+        await reader
+        assert texts == [get_expected_text(seed, 500) for seed in (1, 2)]
+
+
+@pytest.fixture(params=["aresponses", "acompletion"])
+def read_response(request, litellm, gateway, api_key):  # noqa: F811
+    options = {"api_base": f"{gateway.url}/v1", "api_key": api_key}
+    models = {"aresponses": "openai/fake", "acompletion": "openai/responses/fake"}
+    parameters = {"model": models[request.param], **options}
+    router = litellm.Router([{"model_name": "m", "litellm_params": parameters}], num_retries=0)
+
+    async def read_deltas(deltas):
+        if request.param == "aresponses":
+            stream = await router.aresponses(
+                model="m", input="a", stream=True, max_output_tokens=50
+            )
+            async for event in stream:
+                deltas += getattr(event, "delta", "")
+        else:
+            async for chunk in await router.acompletion("m", MESSAGES, stream=True, max_tokens=50):
+                deltas += chunk.choices[0].delta.content or ""
+
+    return read_deltas
+
+
+async def test_litellm_reads_a_whole_response(gateway, read_response):
+    deltas = []
+    await read_response(deltas)
+    seed = gateway.backend.streams[0].request.sampling.seed
+    assert "".join(deltas) == get_expected_text(seed, 50)
+
+
+@pytest.mark.parametrize("fault", ["stop", "kill", "error"])
+async def test_litellm_raises_an_error_for_a_cut_response(
+    gateway, read_response, monkeypatch, fault
+):
+    if fault == "kill":
+        monkeypatch.setattr(EventStreams, "announce_stop", lambda self: asyncio.sleep(0))
+    gateway.backend.token_limit = 5
+    deltas = []
+    reader = asyncio.create_task(read_response(deltas))
+    await wait_until(lambda: len(deltas) == 5)
+    if fault == "error":
+        gateway.backend.streams[0].fail("no memory")
+    else:
+        await gateway.stop()
+    await asyncio.wait([reader], timeout=10)
+    assert reader.exception() is not None
