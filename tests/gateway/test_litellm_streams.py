@@ -55,20 +55,24 @@ async def test_hosted_vllm_reads_past_the_first_finished_choice(
 
 @pytest.fixture(params=["aresponses", "acompletion"])
 def read_response(request, litellm, gateway, api_key):  # noqa: F811
+    """LiteLLM streams a response only if a router has registered its model, `openai/fake`."""
     options = {"api_base": f"{gateway.url}/v1", "api_key": api_key}
-    models = {"aresponses": "openai/fake", "acompletion": "openai/responses/fake"}
-    parameters = {"model": models[request.param], **options}
-    router = litellm.Router([{"model_name": "m", "litellm_params": parameters}], num_retries=0)
+    models = {"plain": "openai/fake", "bridge": "openai/responses/fake"}
+    router = litellm.Router(
+        [{"model_name": k, "litellm_params": {"model": v, **options}} for k, v in models.items()],
+        num_retries=0,
+    )
 
     async def read_deltas(deltas):
         if request.param == "aresponses":
             stream = await router.aresponses(
-                model="m", input="a", stream=True, max_output_tokens=50
+                model="plain", input="a", stream=True, max_output_tokens=50
             )
             async for event in stream:
                 deltas += getattr(event, "delta", "")
         else:
-            async for chunk in await router.acompletion("m", MESSAGES, stream=True, max_tokens=50):
+            stream = await router.acompletion("bridge", MESSAGES, stream=True, max_tokens=50)
+            async for chunk in stream:
                 deltas += chunk.choices[0].delta.content or ""
 
     return read_deltas
