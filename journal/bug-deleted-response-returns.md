@@ -1,17 +1,13 @@
-# A deleted response's tokens stayed or returned
+# A deleted response returned after a long suspension
 
-**Found by.** An independent tester (a model) of the clients.
+**Found.** An independent tester (a model) of request histories. A coordinator was suspended for 100 minutes while it ran a response, which was deleted through another one. On its return it answered 200 with the instructions and the output, kept generating, and stored a checkpoint.
 
-**Symptom.** A backup had the whole output of 9 of 12 deleted responses. Tokens also stayed under
-`requests/recent/` after a restart, and a GET that overlapped a DELETE returned `in_progress` for a cancelled
-response.
+**Cause.** Lookups and writes check only the deletion's marker, which expires after 60 to 90 minutes.
 
-**Cause.** The last checkpoint was written after the deletion. The deletion skipped the values that each
-gateway process keeps for all its streams. A lookup checked for a deletion before its other reads.
+**Fix.** A gateway reads the record of each response in its memory every ten minutes, by a clock that includes suspensions, and before a lookup if that is due. Without the record it forgets the response, and deletes it once more. That removes what it wrote since its return, and the new marker refuses its pending writes.
 
-**Fix.** Every commit with a response's tokens requires that its deletion marker is absent. A deletion, and
-the expiry, rewrite the shared values without that request. A lookup reads the marker last.
+**Rejected.** Making each write depend on the record would read up to 8 MiB for each group of sent tokens.
 
-**Cost.** Two prefix reads for each deletion, and one more read for the lookup of an uncached response.
+**Cost.** One read for each running response in ten minutes. A response that merely expired during a suspension ends too. Its output tokens can be in the store again for about a second.
 
-**Test.** `tests/gateway/test_deletion_races.py`.
+**Test.** `test_response_stays_deleted_after_a_suspension_that_outlasts_its_marker` in `tests/gateway/test_usage.py`.

@@ -6,4 +6,6 @@
 
 **Fix.** Each lookup of a request marks it as resumed. That includes a poll of a background response, which would continue it after the error anyway.
 
-**Tests.** The case `second reader` of `test_gateway_that_seemed_to_be_dead_keeps_the_limit` in `tests/gateway/test_reservation_release.py`.
+**Incomplete first fix.** Another tester (a model) polled only after the check, and got the status `failed`, because a background response stored each 503 as its failure. This error now ends only its open streams, and the poll continues the response.
+
+**Tests.** `test_poll_continues_a_response_that_has_lost_its_reservation`, and the case `second reader` of `test_gateway_that_seemed_to_be_dead_keeps_the_limit` in `tests/gateway/test_reservation_release.py`.

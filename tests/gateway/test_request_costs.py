@@ -87,6 +87,15 @@ async def test_key_that_holds_too_much_memory_is_refused(gateway, session, store
             await read_json(post_completion(other_session, gateway, max_tokens=1))
 
 
+async def test_simultaneous_requests_of_a_key_share_its_memory_limit(gateway, session, monkeypatch):
+    monkeypatch.setattr(registry, "MAX_KEY_VALUE_COUNT", 100)
+    gateway.backend.token_limit = 1
+    gateway.store.commits_allowed.clear()
+    asyncio.get_running_loop().call_later(1, gateway.store.commits_allowed.set)
+    pending = [post_completion(session, gateway, prompt="a" * 60, stream=True) for _ in range(4)]
+    assert sorted(x.status for x in await asyncio.gather(*pending)) == [200, 200, 429, 429]
+
+
 async def test_readers_of_one_request_are_limited(gateway, session, monkeypatch):
     monkeypatch.setattr(registry, "MAX_READER_COUNT", 2)
     gateway.backend.token_limit = 1

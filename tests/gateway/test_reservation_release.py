@@ -10,6 +10,7 @@ from layerpool.gateway.keys import fair_writer, shared_document, token_budget
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.reservations import RESERVATION_PREFIX
 from layerpool.gateway.keys.usage import UsageCounters
+from layerpool.gateway.requests import registry
 from layerpool.gateway.requests.registry import SUPERVISION_INTERVAL_S
 from layerpool.security.key_digests import get_key_id
 from tests.gateway.conftest import create_session
@@ -259,3 +260,50 @@ async def test_stop_frees_the_concurrency_slots(start_gateway, store):
         async with session.post(f"{first.url}/v1/completions", json=BODY | {"stream": True}):
             await first.stop()
         await read_json(session.post(f"{second.url}/v1/completions", json=BODY))
+
+
+async def start_background_response(session, gateway, token_count):
+    """Return the path of a response that reserves all tokens, and pauses after `token_count`."""
+    gateway.backend.token_limit = token_count
+    body = {"input": "abc", "background": True, "ignore_eos": True}
+    response = await read_json(session.post(f"{gateway.url}/v1/responses", json=body))
+    await wait_until(lambda: len(gateway.backend.streams[0].token_ids) == token_count)
+    return f"/v1/responses/{response['id']}"
+
+
+@pytest.mark.parametrize("token_count", [0, 5])
+async def test_cancellation_through_another_gateway_keeps_the_limit(
+    start_gateway, limited_session, store, monkeypatch, token_count
+):
+    """The first gateway continues to generate, because it has not noticed the cancellation."""
+    monkeypatch.setattr(registry, "CANCELLATION_INTERVAL_S", 3600)
+    first, second = await start_gateway(), await start_gateway()
+    path = await start_background_response(limited_session, first, token_count)
+    await read_json(limited_session.get(first.url + path))
+    cancelled = await read_json(limited_session.post(f"{second.url}{path}/cancel"))
+    assert cancelled["usage"]["output_tokens"] == token_count
+    first.backend.token_limit = 50
+    await wait_until(lambda: len(first.backend.streams[0].token_ids) == 50)
+    await read_json(limited_session.post(f"{second.url}/v1/completions", json=BODY))
+    await first.stop()
+    [counts] = (await UsageCounters(store).read_usage()).values()
+    assert counts["prompt_token_count"] + counts["completion_token_count"] == DAILY_LIMIT
+
+
+async def test_poll_continues_a_response_that_has_lost_its_reservation(
+    start_gateway, limited_session, monkeypatch
+):
+    async def raise_timeout(host, port):
+        raise TimeoutError
+
+    first, second = await start_gateway(), await start_gateway()
+    path = await start_background_response(limited_session, first, 0)
+    await first.store.expire_leases()
+    monkeypatch.setattr(asyncio, "open_connection", raise_timeout)
+    await read_json(limited_session.post(f"{second.url}/v1/completions", json=BODY))
+    first.store.is_down = False
+    await wait_until(lambda: first.backend.streams[0].is_closed)
+    await asyncio.sleep(3 * SUPERVISION_INTERVAL_S)  # a failure would be saved by then
+    for gateway in second, first:
+        gateway.backend.token_limit = 0
+        assert (await read_json(limited_session.get(gateway.url + path)))["status"] == "in_progress"

@@ -5,9 +5,10 @@ import asyncio
 import pytest
 
 from layerpool.errors import PoolOverloadedError
-from layerpool.gateway.keys import usage
+from layerpool.gateway.keys import token_budget, usage
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.shared_document import LEASE_TTL_S
+from layerpool.gateway.requests.request_store import WRITE_INDEX_PREFIX
 from layerpool.security.key_digests import get_key_id
 from tests.gateway.conftest import create_session
 from tests.gateway.events import read_events, read_json
@@ -184,6 +185,24 @@ async def test_closed_streams_leave_half_of_the_limit(gateway, store, clock, str
             body = {"prompt": "abc", "max_tokens": 7}
             answer = await read_json(session.post(f"{gateway.url}/v1/completions", json=body))
             assert answer["usage"]["total_tokens"] == 10
+
+
+async def test_more_closed_streams_than_reservations_block_no_key(
+    gateway, store, clock, monkeypatch
+):
+    monkeypatch.setattr(token_budget, "MAX_RESERVATION_COUNT", 12)
+    secret = await ApiKeys(store).create_key("ana", max_tokens_per_day=1000)
+
+    async def read_allowance():
+        await interrupt_streams(session, gateway, 1, is_released=True)
+        return gateway.backend.streams[-1].request.max_tokens
+
+    async with create_session(secret) as session:
+        assert len(await interrupt_streams(session, gateway, 30, max_tokens=50)) == 30
+        assert await read_allowance() == (3 * 1000 - 31 * 3 - 30 * 50) ** 2 // (4 * 1000)
+        await gateway.api_keys.usage.save_usage()
+        await store.commit(deletes=list(await store.get_prefix(WRITE_INDEX_PREFIX)))  # all expire
+        assert await read_allowance() == 1000 - 32 * 3
 
 
 async def test_many_disconnections_refuse_no_request(gateway, store, clock):

@@ -12,8 +12,10 @@ from layerpool.gateway.keys.reservations import RESERVATION_PREFIX, decode_reser
 from layerpool.gateway.keys.usage_file import USAGE_FILE_NAME
 from layerpool.gateway.requests import registry
 from layerpool.gateway.requests.request_store import (
+    CHECKPOINT_PREFIX,
     DELETION_PREFIX,
     REQUEST_PREFIX,
+    Checkpoint,
     RequestStore,
     get_write_index_key,
 )
@@ -302,3 +304,32 @@ async def test_stream_that_is_closed_before_its_status_is_released(gateway, stor
     gateway.store.commits_allowed.set()
     await gateway.stop()
     assert not decode_reservations(await store.get(RESERVATION_PREFIX + get_key_id(secret)))
+
+
+@pytest.mark.parametrize("is_polled", [False, True])
+async def test_response_stays_deleted_after_a_suspension_that_outlasts_its_marker(
+    start_gateway, store, session, api_key, monkeypatch, is_polled
+):
+    monkeypatch.setattr(registry, "CANCELLATION_INTERVAL_S", 3600 if is_polled else 0.1)
+    first, second = await start_gateway(), await start_gateway()
+    first.backend.token_limit = 10
+    body = {"input": "abc", "background": True, "ignore_eos": True}
+    request_id = (await read_json(session.post(f"{first.url}/v1/responses", json=body)))["id"]
+    await wait_until(lambda: len(first.backend.streams[0].token_ids) == 10)
+    await first.api_keys.usage.save_usage()
+    first.store.is_down = True
+    await read_json(session.delete(f"{second.url}/v1/responses/{request_id}"))
+    await second.stop()
+    await store.commit(deletes=[x for x in await store.get_prefix("requests/") if request_id in x])
+    checkpoint = Checkpoint(token_ids=[97], pipeline_id=0)  # the first write after the suspension
+    await store.commit({CHECKPOINT_PREFIX + request_id: msgspec.msgpack.encode(checkpoint)})
+    wake_time_s = get_boot_time_s() + 7200
+    for module in usage, registry:
+        monkeypatch.setattr(module, "get_boot_time_s", lambda: wake_time_s)
+    first.store.is_down = False
+    if is_polled:
+        await read_json(session.get(f"{first.url}/v1/responses/{request_id}"), 404)
+    await wait_until(lambda: first.backend.streams[0].is_closed, 5)
+    counts = await read_final_usage(store, api_key, first)
+    assert (counts["request_count"], counts["prompt_token_count"]) == (1, 10)
+    assert not (await RequestStore(store).load_checkpoint(request_id)).token_ids

@@ -4,9 +4,11 @@ from __future__ import annotations
 
 import msgspec
 
+from layerpool.environment import get_random
 from layerpool.store.interface import Entry
 
 RESERVATION_PREFIX = "token-reservations/v2/"  # followed by the key id
+MERGED_ID_PREFIX = "merged-"  # of a reservation for many interrupted requests; it expires like one
 
 
 class Reservation(msgspec.Struct, frozen=True, array_like=True):
@@ -18,6 +20,27 @@ class Reservation(msgspec.Struct, frozen=True, array_like=True):
     @property
     def is_running(self) -> bool:
         return self.gateway_id is not None and not self.is_released
+
+
+def merge_reservations(
+    reservations: dict[str, Reservation], model_hash: int, retained_count: int
+) -> dict[str, Reservation]:
+    """Replace the interrupted ones of `model_hash`, except the newest `retained_count`, by one.
+
+    A merged request that resumes or is released still counts there, which only lowers later limits.
+    """
+    request_ids = [
+        name
+        for name, item in reservations.items()
+        if (item.gateway_id, item.model_hash) == (None, model_hash)
+        and not name.startswith(MERGED_ID_PREFIX)
+    ]
+    if len(request_ids) < 2 * retained_count:
+        return reservations
+    merged = dict(reservations)
+    token_count = sum(merged.pop(name).token_count for name in request_ids[:-retained_count])
+    merged_id = MERGED_ID_PREFIX + get_random().randbytes(16).hex()
+    return merged | {merged_id: Reservation(token_count, None, model_hash)}
 
 
 def decode_reservations(entry: Entry | None) -> dict[str, Reservation]:

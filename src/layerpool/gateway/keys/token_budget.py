@@ -21,7 +21,13 @@ from layerpool.environment import get_time_s
 from layerpool.gateway.http import ApiError
 from layerpool.gateway.keys.api_keys import ApiKey, ApiKeys
 from layerpool.gateway.keys.fair_writer import FairWriter
-from layerpool.gateway.keys.reservations import RESERVATION_PREFIX, Reservation, decode_reservations
+from layerpool.gateway.keys.reservations import (
+    MERGED_ID_PREFIX,
+    RESERVATION_PREFIX,
+    Reservation,
+    decode_reservations,
+    merge_reservations,
+)
 from layerpool.gateway.keys.shared_call import SharedCall
 from layerpool.gateway.keys.usage import get_day_remainder_s
 from layerpool.gateway.keys.usage_entry import decode_usage
@@ -31,7 +37,7 @@ from layerpool.gateway.keys.usage_store import (
     find_expired_requests,
     get_daily_prefix,
 )
-from layerpool.gateway.requests.request_store import RequestRecord
+from layerpool.gateway.requests.request_store import INDEX_VALUE, RequestRecord, get_write_index_key
 from layerpool.store.interface import StoreUnavailableError
 
 # If all interrupted requests resume, a day's usage is at most two limits and this share of one.
@@ -284,10 +290,16 @@ class TokenBudgets:
         is_due = get_time_s() - self._cleanup_times_s.get(key_id, -math.inf) > CLEANUP_INTERVAL_S
         if is_due or any(results[admission] != admission.records for admission in batch):
             current = await self._release_reservations(stored)
+            current = merge_reservations(
+                current, self._usage.model_hash, MAX_RESERVATION_COUNT // 4
+            )
             results, reservations = self._decide_batch(batch, used_count, current)
         granted = [admission for admission in batch if isinstance(results[admission], list)]
         if reservations != stored:
             puts = {RESERVATION_PREFIX + key_id: msgspec.json.encode(reservations)}
+            for name in reservations.keys() - stored.keys():
+                if name.startswith(MERGED_ID_PREFIX):
+                    puts[get_write_index_key(name)] = INDEX_VALUE
             try:
                 if not await writer.commit_values([key_id], puts, revisions):
                     return False

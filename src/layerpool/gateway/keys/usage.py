@@ -18,6 +18,7 @@ from layerpool.gateway.keys.usage_store import (
     DAY_S,
     TOTAL_PREFIX,
     DayCounts,
+    Ending,
     RequestState,
     UsageUpdate,
     count_added_completions,
@@ -141,12 +142,12 @@ class UsageCounters:
         request_id: str,
         state: RequestState,
         max_token_count: int = 0,
-        is_complete: bool = False,
+        ending: Ending | None = None,
     ) -> None:
         request = self._record_change(key_id, request_id)
         if request.update.state != "ended":
             request.update.state, request.update.max_token_count = state, max_token_count
-            request.update.is_complete = is_complete and state == "ended"
+            request.update.ending = ending
         request.update.is_uninterrupted &= state == "running"
         if state != "running" or self._needs_reservation(request):
             self._queue_saves([request], self._urgent_queue)

@@ -13,6 +13,7 @@ class StoredUsage(msgspec.Struct, kw_only=True):
     format_version: int = 1
     counters: dict[str, int] = {}
     has_ended: bool | msgspec.UnsetType = msgspec.UNSET  # only in a request's entry
+    is_cancelled: bool | msgspec.UnsetType = msgspec.UNSET  # then `counters` are final
 
     def add_counts(self, increments: Counter[str]) -> None:
         self.counters = dict(Counter(self.counters) + increments)

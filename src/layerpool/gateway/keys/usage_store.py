@@ -31,6 +31,7 @@ DAY_S = 86400
 MAX_SCAN_DAY_COUNT = 366
 
 RequestState = Literal["running", "interrupted", "ended"]
+Ending = Literal["complete", "cancelled"]
 
 
 class DayCounts(msgspec.Struct):
@@ -49,7 +50,7 @@ class UsageUpdate(msgspec.Struct):
     has_reservation: bool = False
     is_uninterrupted: bool = False  # it has run here since its admission under a daily limit
     model_hash: int = 0
-    is_complete: bool = False  # it has ended with its last token
+    ending: Ending | None = None  # None unless it has ended with its last token or an outcome
 
     def list_store_keys(self) -> list[str]:
         """Return the keys that its commit reads and writes."""
@@ -82,13 +83,16 @@ def create_puts(
     for update in updates:
         stored = values[REQUEST_USAGE_PREFIX + update.request_id]
         previous_count = count_tokens(Counter(stored.counters))
-        for day_index, day in update.days.items():
+        # Its reservation is gone, and no client gets what another gateway has generated since.
+        for day_index, day in () if stored.is_cancelled is True else update.days.items():
             increments = Counter(day.totals) - Counter(stored.counters) + Counter(day.increments)
             stored.add_counts(increments)
             for prefix in (TOTAL_PREFIX, get_daily_prefix(day_index)):
                 values[prefix + update.key_id].add_counts(increments)
         if update.state == "ended":
             stored.has_ended = True
+        if update.ending == "cancelled":
+            stored.is_cancelled = True
         if update.has_reservation:
             key_reservations = reservations[RESERVATION_PREFIX + update.key_id]
             default = Reservation(update.max_token_count - previous_count, None)
@@ -124,7 +128,7 @@ def count_added_completions(updates: list[UsageUpdate], entries: dict[str, Entry
     return sum(
         decode_entry(entries[REQUEST_USAGE_PREFIX + update.request_id]).has_ended is not True
         for update in updates
-        if update.is_complete
+        if update.ending == "complete"
     )
 
 
@@ -146,8 +150,10 @@ async def has_uncounted_tokens(store: Store, request_id: str, output_token_count
 
 async def has_expired_record(store: Store, request_id: str) -> bool:
     """Unlike `find_expired_requests`, this ignores writes that followed the expiry."""
-    record = await store.get(REQUEST_PREFIX + request_id)
-    return record is None and await store.get(DELETION_PREFIX + request_id) is None
+    if await store.get(REQUEST_PREFIX + request_id) is not None:
+        return False
+    marker = await store.get(DELETION_PREFIX + request_id)
+    return marker is None or marker.value == INDEX_VALUE  # as `remove_expired_response` writes it
 
 
 async def find_ended_requests(store: Store, request_ids: list[str]) -> set[str]:

@@ -10,13 +10,13 @@ from functools import partial
 
 import msgspec
 
-from layerpool.environment import get_time_s
+from layerpool.environment import get_boot_time_s, get_time_s
 from layerpool.gateway.backend import PoolBackend, TokenStream
 from layerpool.gateway.http import ApiError
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.loop_share import REQUEST_COST, VALUES_PER_COST_UNIT
 from layerpool.gateway.keys.usage import SAVE_TIMEOUT_S
-from layerpool.gateway.keys.usage_store import RequestState
+from layerpool.gateway.keys.usage_store import Ending, RequestState
 from layerpool.gateway.lazy_json import LazyArray
 from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.openai.answer_parser import CallClassifier, contains_call
@@ -63,6 +63,7 @@ class Generation:
         self.error: ApiError | None = None
         self.progress_s = get_time_s()  # of the last new token, or of the start
         self.saved_s = -math.inf  # of this gateway's last write to the store
+        self.verified_boot_time_s = get_boot_time_s()  # when the store last had its record
         self.saved_token_count = 0
         self.saved_pipeline_id: int | None = record.pipeline_id
         self.is_saving = False
@@ -96,7 +97,7 @@ class Generation:
         self._final_token_count: int | None = None  # once a decoder has reached the output's end
         self._observed_count = 0
         self._accounted_count = 0
-        self._reported_token_count = 0
+        self._reported_token_count = -1
         self._has_prompt_usage = False
         self._reported_state: RequestState = "interrupted"
 
@@ -357,7 +358,8 @@ class Generation:
         """End every reader with `error`, after the tokens that exist."""
         self.error, was_running = error, self.is_running
         self.stop()
-        if self.record.is_background and error.status == 503:
+        # A poll resumes the response, and the daily limit must not fail a resume.
+        if self.record.is_background and error.status == 503 and error.code != "reservation_lost":
             # Several gateways may run it. The one that stores the failure counts it.
             self._failure = Failure(error.code, str(error), len(self.token_ids))
         elif was_running:
@@ -565,23 +567,28 @@ class Generation:
 
     def _repeat_usage(self, token_count: int) -> None:
         """Count stored tokens, unless the gateway that generated them has saved its usage."""
-        if token_count and self.record.has_stored_usage:
+        if (token_count or self.outcome) and self.record.has_stored_usage:
             self.add_prompt_usage(is_admission=False)
             self._add_cached_usage()
             self._add_usage("completion_token_count", 0, token_count)
 
     def _report_state(self) -> None:
         state: RequestState = "running" if self.is_running else "interrupted"
+        ending: Ending | None = None
         if not self.is_running and (self.is_complete or self.outcome or self.is_deleted):
-            state = "ended"
-            if (token_count := self._scan_stop_strings(0)) > self._reported_token_count:
+            state, token_count = "ended", self._scan_stop_strings(0)
+            if self.outcome and self.outcome.is_cancelled:
+                ending, token_count = "cancelled", len(self.token_ids)
+            elif self.is_complete:
+                ending = "complete"
+            if token_count > self._reported_token_count:
                 self._reported_token_count = token_count
                 self._repeat_usage(token_count)
         if state != self._reported_state:
             self._reported_state, request = state, self.record.request
             max_token_count = self.record.charged_prompt_count + request.max_tokens
             self._api_keys.usage.set_request_state(
-                request.api_key_id, self.request_id, state, max_token_count, self.is_complete
+                request.api_key_id, self.request_id, state, max_token_count, ending
             )
 
     def _add_cached_usage(self) -> None:

@@ -29,6 +29,7 @@ from layerpool.gateway.requests.expiry import get_mark_interval_s
 from layerpool.gateway.requests.generation import Generation
 from layerpool.gateway.requests.recent_tokens import RecentRun
 from layerpool.gateway.requests.request_store import (
+    OPTIONAL_READ_TIMEOUT_S,
     RESPONSE_ID_PREFIX,
     Api,
     RequestNotFoundError,
@@ -108,6 +109,7 @@ class GenerationRegistry:
         )
         self._lookup_error: StoreUnavailableError | None = None  # the most recent one
         self._key_value_counts: Counter[str] = Counter()  # of the active generations
+        self._unsaved_value_counts: Counter[str] = Counter()  # of the admissions in progress
 
     async def admit_request(
         self,
@@ -136,6 +138,7 @@ class GenerationRegistry:
             await self.token_budgets.check_limit(key)
             await reservations.enter_async_context(self._api_keys.reserve_request(key, choice_ids))
             records = await self._create_records(admission)
+            reservations.enter_context(self._reserve_memory(key, records))
             records = await reservations.enter_async_context(
                 self.token_budgets.reserve_tokens(key, records)
             )
@@ -193,6 +196,10 @@ class GenerationRegistry:
                 requests = self._requests
                 load = requests.load_checkpoint if needs_store else requests.try_load_checkpoint
                 checkpoint = await load(request_id)
+        if generation:
+            with contextlib.suppress(StoreUnavailableError, TimeoutError):
+                async with asyncio.timeout(OPTIONAL_READ_TIMEOUT_S):
+                    await self._verify_record(generation)
         # As the last read, this detects a deletion between the others.
         if record.api == "response" and (
             await self._requests.is_deleted(request_id) or (generation and generation.is_deleted)
@@ -338,6 +345,8 @@ class GenerationRegistry:
             await asyncio.sleep(CANCELLATION_INTERVAL_S)
             if any(item.record.api == "response" for item in self._active.values()):
                 with contextlib.suppress(StoreUnavailableError):
+                    for item in list(self._active.values()):
+                        await self._verify_record(item)
                     for request_id in await self._requests.load_cancelled_ids():
                         generation = self._active.get(request_id)
                         if generation is None or generation.outcome is not None:
@@ -352,6 +361,16 @@ class GenerationRegistry:
             generation.stop()
         self.background.close()
         self._admission_threads.close()
+
+    async def _verify_record(self, generation: Generation) -> None:
+        """A response's deletion marker can expire while this gateway is suspended or cut off."""
+        now_s = get_boot_time_s()
+        is_due = now_s - generation.verified_boot_time_s > self._renewal_interval_s
+        if is_due and generation.record.api == "response":
+            if await self._requests.remove_expired_response(generation.request_id):
+                self._discard_generation(generation.request_id)
+            else:
+                generation.verified_boot_time_s = now_s
 
     def _fail_request(self, request_id: str, error: ApiError) -> None:
         if (generation := self._active.get(request_id)) and generation.is_running:
@@ -394,11 +413,24 @@ class GenerationRegistry:
             raise ApiError(error.status, error.code, str(error))
 
     def _check_memory(self, key: ApiKey) -> None:
-        if self._key_value_counts[key.id] > MAX_KEY_VALUE_COUNT:
+        if (
+            self._key_value_counts[key.id] + self._unsaved_value_counts[key.id]
+            > MAX_KEY_VALUE_COUNT
+        ):
             raise PoolOverloadedError(
                 f"the open requests of this API key hold over {MAX_KEY_VALUE_COUNT} tokens "
                 "and log probabilities on this coordinator"
             )
+
+    @contextlib.contextmanager
+    def _reserve_memory(self, key: ApiKey, records: list[RequestRecord]) -> Iterator[None]:
+        self._check_memory(key)
+        value_count = sum(record.value_count for record in records)
+        self._unsaved_value_counts[key.id] += value_count
+        try:
+            yield
+        finally:
+            self._unsaved_value_counts[key.id] -= value_count
 
     async def _create_records(self, admission: Admission) -> list[RequestRecord]:
         """A new schema can take a second, which delays only that key's requests with a schema."""

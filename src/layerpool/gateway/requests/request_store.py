@@ -392,15 +392,25 @@ class RequestStore:
 
     async def delete_request(self, record: RequestRecord, is_finished: bool) -> None:
         """Unless `is_finished`, the cancellation index makes every gateway stop the request."""
-        request_id, key_id = record.request.request_id, record.request.api_key_id
+        request_id, marker = record.request.request_id, INDEX_VALUE
+        if record.has_stored_usage:
+            key_id, token_count = record.request.api_key_id, record.charged_prompt_count
+            value = DeletedResponse(api_key_id=key_id, prompt_token_count=token_count)
+            marker = msgspec.msgpack.encode(value)
+        await self._delete_content(request_id, marker, is_finished)
+
+    async def remove_expired_response(self, request_id: str) -> bool:
+        """Return whether its record is gone. If so, undo and refuse the writes since then."""
+        if await self._store.get(REQUEST_PREFIX + request_id) is not None:
+            return False
+        if await self._store.get(DELETION_PREFIX + request_id) is None:
+            await self._delete_content(request_id, INDEX_VALUE, is_finished=False)
+        return True
+
+    async def _delete_content(self, request_id: str, marker: bytes, is_finished: bool) -> None:
         prefixes = [DELETION_PREFIX] if is_finished else [DELETION_PREFIX, CANCELLATION_PREFIX]
         keys = [get_write_index_key(request_id), *(prefix + request_id for prefix in prefixes)]
-        puts = dict.fromkeys(keys, INDEX_VALUE)
-        if record.has_stored_usage:
-            value = DeletedResponse(
-                api_key_id=key_id, prompt_token_count=record.charged_prompt_count
-            )
-            puts[DELETION_PREFIX + request_id] = msgspec.msgpack.encode(value)
+        puts = dict.fromkeys(keys, INDEX_VALUE) | {DELETION_PREFIX + request_id: marker}
         deletes = [prefix + request_id for prefix in CONTENT_PREFIXES]
         # A deletion cannot be repeated after its commit, and a gateway can add a run until then.
         await self.recent_tokens.remove_runs({request_id})

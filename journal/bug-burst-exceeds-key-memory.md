@@ -1,0 +1,9 @@
+# A burst passed the limit on a key's open tokens
+
+**Found.** An independent tester (a model) of request histories, with 67 simultaneous requests of 128 choices and 7,800 prompt tokens.
+
+**Cause.** A request was checked before its tokenization, and counted only after its save.
+
+**Fix.** It is checked again after the tokenization, and counts from then on.
+
+**Test.** `test_simultaneous_requests_of_a_key_share_its_memory_limit` in `tests/gateway/test_request_costs.py`.
