@@ -296,13 +296,15 @@ class GenerationRegistry:
             while True:
                 await asyncio.sleep(SUPERVISION_INTERVAL_S)
                 value_counts: Counter[str] = Counter()
+                previous_counts = self._key_value_counts.copy()
                 is_leader_unreachable = self._backend.is_leader_unreachable()
                 for index, generation in enumerate(list(self._active.values()), 1):
                     value_counts[generation.record.request.api_key_id] += generation.value_count
                     self._supervise_generation(generation, is_leader_unreachable)
                     if index % SUPERVISION_BATCH_SIZE == 0:
                         await asyncio.sleep(0)
-                self._key_value_counts = value_counts
+                # The difference is that of the generations that began during the pass.
+                self._key_value_counts = value_counts + (self._key_value_counts - previous_counts)
                 self._evict_idle_generations()
                 self._repeat_idle_checkpoints()
 
