@@ -6,12 +6,13 @@ import json
 import pytest
 
 from layerpool.environment import get_time_s
-from layerpool.gateway.keys import fair_writer, shared_document, token_budget
+from layerpool.gateway.keys import fair_writer, orphaned_usage, shared_document, token_budget
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.reservations import RESERVATION_PREFIX
 from layerpool.gateway.keys.usage import UsageCounters
 from layerpool.gateway.requests import registry
 from layerpool.gateway.requests.registry import SUPERVISION_INTERVAL_S
+from layerpool.protocol.messages import TokenRun
 from layerpool.security.key_digests import get_key_id
 from tests.gateway.conftest import create_session
 from tests.gateway.events import join_text, read_events, read_json
@@ -307,3 +308,25 @@ async def test_poll_continues_a_response_that_has_lost_its_reservation(
     for gateway in second, first:
         gateway.backend.token_limit = 0
         assert (await read_json(limited_session.get(gateway.url + path)))["status"] == "in_progress"
+
+
+async def test_release_waits_for_the_tokens_that_an_exited_gateway_has_sent(
+    start_gateway, limited_session, monkeypatch
+):
+    monkeypatch.setattr(orphaned_usage, "POLL_INTERVAL_S", 1.0)  # leaves a second for the save
+    first, second = await start_gateway(), await start_gateway()
+    first.backend.token_limit = 0
+    body = BODY | {"stream": True}
+    async with limited_session.post(f"{first.url}/v1/completions", json=body) as response:
+        await first.store.expire_leases()
+    await first.stop()
+    second.backend.is_ready = lambda: False
+
+    def finish_takeover():
+        request_id = response.headers["X-Request-Id"]
+        second.backend.orphaned_outputs = [TokenRun(request_id, 0, [97] * 40)]
+        del second.backend.is_ready
+
+    asyncio.get_running_loop().call_later(1, finish_takeover)
+    answer = await read_json(limited_session.post(f"{second.url}/v1/completions", json=BODY))
+    assert answer["usage"]["total_tokens"] == DAILY_LIMIT - 3 - 40

@@ -10,6 +10,7 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
 
+from layerpool.environment import get_time_s
 from layerpool.gateway.backend import PoolBackend
 from layerpool.gateway.http import ApiError
 from layerpool.gateway.keys.usage_store import has_uncounted_tokens
@@ -18,6 +19,20 @@ from layerpool.store.interface import Store, StoreUnavailableError
 
 POLL_INTERVAL_S = 0.5
 MAX_CONCURRENT_READ_COUNT = 8  # the resumes after the same failure need the store too
+TAKEOVER_TIMEOUT_S, TAKEOVER_POLL_INTERVAL_S = 4.0, 0.1
+
+
+async def wait_for_orphaned_usage(backend: PoolBackend, key_id: str) -> None:
+    """Give the leaders time to count what an exited gateway has sent.
+
+    Raises the error of an admission of `key_id` if the pool admits none.
+    """
+    await backend.wait_for_silent_workers()
+    backend.select_pipeline(key_id)
+    deadline_s = get_time_s() + TAKEOVER_TIMEOUT_S
+    while not backend.is_ready() and get_time_s() < deadline_s:
+        await asyncio.sleep(TAKEOVER_POLL_INTERVAL_S)
+    await asyncio.sleep(2 * POLL_INTERVAL_S)
 
 
 async def count_orphaned_outputs_forever(

@@ -128,7 +128,11 @@ def _limit_records(
 class TokenBudgets:
     """The simultaneous admissions of one key share a commit. Keys do not wait for each other."""
 
-    def __init__(self, api_keys: ApiKeys) -> None:
+    def __init__(
+        self, api_keys: ApiKeys, wait_for_orphaned_usage: Callable[[str], Awaitable[None]]
+    ) -> None:
+        self._wait_for_orphaned_usage = wait_for_orphaned_usage  # takes a key id
+        self._counted_gateway_ids: set[str] = set()  # exited, and that wait has ended
         self._store = api_keys.store
         self._usage = api_keys.usage
         self._gateways = api_keys.usage.gateways
@@ -288,8 +292,9 @@ class TokenBudgets:
         used_count, stored, revisions = await self._read_counts(key_id)
         results, reservations = self._decide_batch(batch, used_count, stored)
         is_due = get_time_s() - self._cleanup_times_s.get(key_id, -math.inf) > CLEANUP_INTERVAL_S
-        if is_due or any(results[admission] != admission.records for admission in batch):
-            current = await self._release_reservations(stored)
+        is_lowered = any(results[admission] != admission.records for admission in batch)
+        if is_due or is_lowered:
+            current = await self._release_reservations(key_id, stored, may_wait=is_lowered)
             current = merge_reservations(
                 current, self._usage.model_hash, MAX_RESERVATION_COUNT // 4
             )
@@ -334,7 +339,9 @@ class TokenBudgets:
                     current[record.request.request_id] = reservation
         return results, reservations | current
 
-    async def _release_reservations(self, stored: dict[str, Reservation]) -> dict[str, Reservation]:
+    async def _release_reservations(
+        self, key_id: str, stored: dict[str, Reservation], may_wait: bool
+    ) -> dict[str, Reservation]:
         """Release the requests of exited gateways; omit those that cannot resume."""
         gateways = self._gateways
         running_ids = {x.gateway_id or "" for x in stored.values() if x.is_running}
@@ -343,6 +350,11 @@ class TokenBudgets:
             await gateways.read_gateways()
         live_ids = {gateways.local_id, *gateways.other_day_indexes}
         exited_ids = {owner_id for owner_id in owner_ids if await gateways.has_exited(owner_id)}
+        # Their sent tokens must not be granted again.
+        if may_wait and exited_ids - self._counted_gateway_ids:
+            await self._wait_for_orphaned_usage(key_id)
+            self._counted_gateway_ids |= exited_ids
+        exited_ids &= self._counted_gateway_ids
         request_ids = [name for name, x in stored.items() if x.gateway_id not in live_ids]
         removed_ids = await find_expired_requests(self._store, request_ids)
         removed_ids |= await find_ended_requests(self._store, request_ids)

@@ -17,6 +17,7 @@ from layerpool.gateway.backend import PoolBackend
 from layerpool.gateway.http import ApiError
 from layerpool.gateway.keys.api_keys import ApiKey, ApiKeys
 from layerpool.gateway.keys.loop_share import REQUEST_COST, VALUES_PER_COST_UNIT
+from layerpool.gateway.keys.orphaned_usage import wait_for_orphaned_usage
 from layerpool.gateway.keys.queue_slots import QueueSlots
 from layerpool.gateway.keys.token_budget import TokenBudgets
 from layerpool.gateway.keys.usage import USAGE_COUNTERS
@@ -95,7 +96,7 @@ class GenerationRegistry:
         self._idle: OrderedDict[str, tuple[Generation, float, int]] = OrderedDict()
         self._idle_value_count = 0
         self._failed_checkpoint_ids: set[str] = set()
-        self.token_budgets = TokenBudgets(api_keys)
+        self.token_budgets = TokenBudgets(api_keys, partial(wait_for_orphaned_usage, backend))
         self.queue_slots = QueueSlots(
             api_keys.store, api_keys.usage.gateways, backend.get_queue_limit, self._is_waiting
         )
@@ -320,6 +321,7 @@ class GenerationRegistry:
             usage, key_id = self._api_keys.usage, deleted.api_key_id
             for counter, total in zip(USAGE_COUNTERS, totals, strict=True):
                 usage.add_usage(key_id, output.request_id, counter, 0, total)
+        await self._api_keys.usage.wait_for_request_save(output.request_id)
 
     async def enforce_key_limits_forever(self) -> None:
         """A request that has lost its tokens fails. One without its slot waits as a resume does."""
