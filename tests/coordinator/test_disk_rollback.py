@@ -1,11 +1,13 @@
 """A first coordinator on a disk image from before the joins never serves its outdated store."""
 
 import contextlib
+import re
 import shutil
 
 import pytest
 
 from tests.coordinator.command_pool import TIMEOUT_S, CommandPool
+from tests.coordinator.test_model_change import create_model
 
 
 @pytest.fixture
@@ -137,3 +139,32 @@ def test_image_that_no_node_reaches_answers_nothing_from_its_store(pool, tiny_mo
     pool.kill_nodes("c1")
     start_from_image(pool, tiny_model_path)
     assert pool.wait_until(lambda: get_key_status(pool, new_key)) != 401
+
+
+def test_replaced_coordinator_refuses_the_workers_of_a_restore(pool):
+    model_path = create_model(pool, "model", 2)
+    pool.start_coordinator(0, model_path)
+    pool.wait_for_log("c0", "Serving at")
+    access = pool.read_access()
+
+    def restore_backup(source_name, index):
+        path = pool.directory / f"c{index}.backup"
+        pool.run_command("backup", path, "--data-directory", pool.directory / source_name)
+        pool.kill_nodes(source_name)
+        pool.run_command("restore", path, "--data-directory", pool.directory / f"c{index}")
+        pool.start_coordinator(index, model_path)
+
+    restore_backup("c0", 1)
+    options = [f"--coordinator=127.0.0.1:{pool.get_port(index)}" for index in (1, 2)]
+    pool.start_worker("w0", "--name", "w0", "--join", access["worker_token"], *options)
+    pool.wait_for_status(access["admin_key"], index=1)
+    pool.start_coordinator(0, model_path)
+    pool.wait_until(lambda: re.search("a restore has replaced|'w0' connected", pool.read_log("c0")))
+    assert "'w0' connected" not in pool.read_log("c0")
+    body = {"prompt": "a", "max_tokens": 1}
+    pool.send_request("/v1/completions", access["api_key"], body, expected_status=503)
+    pool.send_request("/v1/completions", access["api_key"], body, index=1)
+
+    pool.kill_nodes("c1")
+    restore_backup("c0", 2)  # the log's way back to that state
+    pool.wait_for_status(access["admin_key"], index=2)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import json
+import re
 import shutil
 import signal
 
@@ -321,6 +322,55 @@ async def test_recovery_takes_no_replaced_coordinator_for_its_successor(cluster)
     cluster.start_node(3, name="c2")
     await cluster.wait_for_output(0, "voting\n")
     assert await cluster.store.get("key") is not None
+
+
+@pytest.mark.parametrize("case", ["copy", "later joiner"])
+async def test_recovery_waits_for_the_latest_disk_of_a_name(cluster, case):
+    """c0 loses its disk, c1 is behind, and the previous machine of c2 keeps running."""
+    await cluster.create_pool(3)
+    cluster.kill_nodes(2)
+    if case == "copy":
+        shutil.copytree(cluster.get_directory(2), cluster.get_directory(3))
+    cluster.start_node(3, name="c2")
+    await cluster.wait_for_output(3, "voting\n")
+    if case == "later joiner":
+        cluster.kill_nodes(1)
+        cluster.replace_disk(1, "empty")
+        await cluster.start_voters(1)
+    await wait_until(lambda: read_peers(cluster, 1)["c2"].address.port == cluster.get_port(3))
+    cluster.kill_nodes(1)
+    await cluster.store.commit({"key": b"value"})
+    cluster.kill_nodes(0, 3)
+    cluster.replace_disk(0, "empty")
+    cluster.start_node(2)
+    cluster.start_node(1)
+    cluster.start_node(0, coordinators=[f"127.0.0.1:{cluster.get_port(1)}"])
+    await wait_until(
+        lambda: any(text in cluster.read_log(1) for text in ("was replaced", "voting\n")),
+        cluster.format_logs,
+    )
+    await wait_until((cluster.get_directory(0) / MEMBER_FILE_NAME).exists, cluster.format_logs)
+    cluster.start_node(3, name="c2")
+    await cluster.wait_for_output(1, "voting\n")
+    assert await cluster.store.get("key") is not None
+
+
+async def test_revocation_outlasts_a_deleted_policy_file(cluster):
+    await cluster.create_pool(2)
+    await revoke_and_erase_node(cluster, 1)
+    await asyncio.sleep(3 * PEER_POLL_INTERVAL_S)
+    cluster.kill_nodes(0)
+    (cluster.get_directory(0) / "policy.json").unlink()
+    cluster.start_node(0)
+    await wait_until(lambda: re.search("voting\n|waiting for coord", cluster.read_log(0)))
+    assert "waiting for coordinators" not in cluster.read_log(0)
+
+
+async def test_lone_member_needs_no_route_to_its_advertised_address(cluster):
+    """Nothing listens at that address, as behind a NAT without hairpinning."""
+    cluster.start_node(0, advertise_host="127.0.0.2")
+    await wait_until(lambda: re.search("voting\n|only 0 of 1", cluster.read_log(0)))
+    assert await write_through_node(cluster, 0)
 
 
 async def test_stalled_learner_does_not_block_another_join(cluster, tmp_path):

@@ -5,12 +5,14 @@ import shutil
 
 import pytest
 
+from layerpool.coordinator.model_change import request_model_change
 from layerpool.coordinator.model_source import open_or_import_model
 from layerpool.models.directory import open_model
 from layerpool.models.files import ModelError
 from layerpool.models.llama import gguf_checkpoint, import_checkpoint, tokenizer_files
 from layerpool.models.reference import generate_reference
 from tests.coordinator.command_pool import CommandPool, read_token_ids
+from tests.coordinator.local_node import LocalNode
 from tests.coordinator.test_model_change import check_served_model, create_model
 from tests.coordinator.test_model_fence import start_first_nodes
 from tests.coordinator.test_model_source import checkpoint_path, open_checkpoint  # noqa: F401
@@ -147,3 +149,21 @@ def test_import_that_ignored_the_config_does_not_block_a_model_change(tmp_path, 
             token_counts.add(answer["usage"]["prompt_tokens"])
     [token_count] = token_counts
     assert token_count != len(previous.tokenizer.encode(body["prompt"]))
+
+
+@pytest.mark.parametrize("case", ["earlier release", "new file"])
+async def test_model_change_selects_an_import_with_all_settings(tmp_path, monkeypatch, case):
+    local = LocalNode(tmp_path / "data")
+    await local.create_pool()
+    with monkeypatch.context() as patch:
+        if case == "earlier release":
+            patch.setattr(tokenizer_files, "apply_tokenizer_config", lambda *arguments: {})
+        previous = import_model(
+            tmp_path, "byte_fallback", {} if case == "new file" else LLAMA_CLASS
+        )
+    source = tmp_path / "checkpoint"
+    (source / "added_tokens.json").write_text('{"<new>": 399}')
+    expected = open_or_import_model(str(source), tmp_path / "other").tokenizer_digest
+    identity = await request_model_change(local.directory, str(source))
+    assert previous.tokenizer_digest != identity.tokenizer_digest == expected
+    assert open_or_import_model(str(source), local.directory).tokenizer_digest == expected

@@ -155,3 +155,19 @@ def test_template_with_tools_renders_them_itself(tmp_path, call_template, expect
     assert tokenizer.tool_format == expected
     token_ids = tokenizer.encode_chat([{"role": "user", "content": "hi"}], [TOOL])
     assert token_ids == tokenizer.encode("add")
+
+
+@pytest.mark.parametrize("fields", [{}, {"reasoning_content": "thought"}])
+@pytest.mark.parametrize(("is_refused", "expected"), [(True, "[a][b]"), (False, "[a][][b]")])
+def test_empty_answer_is_omitted_only_if_the_template_refuses_it(
+    tmp_path, fields, is_refused, expected
+):
+    check = "{% if not m.content %}{{ raise_exception('empty') }}{% endif %}" * is_refused
+    template = "{% for m in messages %}" + check + "[{{ m.content }}]{% endfor %}"
+    tokenizer = write_tokenizer(tmp_path, create_document("byte_level"), chat_template=template)
+    messages = [
+        {"role": "user", "content": "a"},
+        {"role": "assistant", "content": "", **fields},
+        {"role": "user", "content": "b"},
+    ]
+    assert decode_all(tokenizer, tokenizer.encode_chat(messages)) == expected

@@ -204,7 +204,8 @@ async def restore_backup(backup_path: Path, data_directory: Path) -> PoolPolicy:
             async with SqliteStore(staged_path) as store:
                 authority, policy = await _verify_backup(store)
                 policy.coordinators = {}
-                restore_id = secrets.token_hex(8).encode()
+                policy.restore_ids.append(secrets.token_hex(8))
+                restore_id = policy.restore_ids[-1].encode()
                 puts = {POLICY_KEY: msgspec.json.encode(policy), RESTORE_KEY: restore_id}
                 await store.commit(puts, [AUTHORITY_KEY])
                 await store.checkpoint_wal()

@@ -61,7 +61,7 @@ async def request_model_change(data_directory: Path, source: str) -> ModelIdenti
     """Import `source`, and make it the model of a running pool or of a stopped one on SQLite."""
     state = read_coordinator_state(data_directory)
     with inherit_directory_owner(data_directory):
-        directory = open_or_import_model(source, data_directory)
+        directory = open_or_import_model(source, data_directory, applies_config=True)
     directory.tokenizer.check_template()
     model = identify_model(directory)
     source = pin_source(source, model.revision)
@@ -173,7 +173,9 @@ def _load_model(config: CoordinatorConfig, policy: PoolPolicy) -> ModelDirectory
     is_same_model = policy.model.is_same_model(identify_model(model))
     if not is_same_model and model.manifest.digest == policy.model_digest:
         # An import of a release before 0.4.0 counts as current, but can have another tokenizer.
-        model = open_or_import_model(source, data_directory / SECOND_IMPORTS_DIRECTORY)
+        model = open_or_import_model(
+            source, data_directory / SECOND_IMPORTS_DIRECTORY, applies_config=True
+        )
     if not policy.model.is_same_model(identify_model(model)):
         raise LayerpoolError(f"{source} has other weights or another tokenizer on this machine")
     return model

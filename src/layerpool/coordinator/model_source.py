@@ -13,6 +13,8 @@ from layerpool.models.files import (
     MANIFEST_FILE_NAME,
     ModelError,
     compute_model_digest,
+    compute_tokenizer_digest,
+    hash_tokenizer_files,
     report_file_errors,
 )
 
@@ -24,11 +26,17 @@ logger = logging.getLogger(__name__)
 
 
 def open_or_import_model(
-    source: str, data_directory: Path, max_context_tokens: int | None = None
+    source: str,
+    data_directory: Path,
+    max_context_tokens: int | None = None,
+    applies_config: bool = False,
 ) -> ModelDirectory:
-    """Open a model directory, or the import of a checkpoint under `data_directory`."""
+    """Open a model directory, or the import of a checkpoint under `data_directory`.
+
+    With `applies_config`, an import that lacks a local checkpoint's tokenizer settings is old.
+    """
     with report_file_errors(f"cannot open --model {source}"):
-        model = open_model(_find_model_directory(source, data_directory))
+        model = open_model(_find_model_directory(source, data_directory, applies_config))
     is_import = model.path != Path(source).expanduser()
     # Without that directory, an origin supplies the weights.
     if is_import or (not model.is_synthetic and (model.path / LAYERS_DIRECTORY_NAME).exists()):
@@ -70,7 +78,7 @@ def _restore_missing_layers(source: str, model: ModelDirectory) -> None:
     restore_layer_files(source, model.path, layer_indexes)
 
 
-def _find_model_directory(source: str, data_directory: Path) -> Path:
+def _find_model_directory(source: str, data_directory: Path, applies_config: bool) -> Path:
     path = Path(source).expanduser()
     if (path / MANIFEST_FILE_NAME).exists():
         return path
@@ -82,7 +90,9 @@ def _find_model_directory(source: str, data_directory: Path) -> Path:
         is_imported = (directory / MANIFEST_FILE_NAME).exists()
         if is_imported and open_model(directory).manifest.revision == revision:
             return directory
-    return find_current_import(source, _get_import_directory(source, data_directory))
+    return find_current_import(
+        source, _get_import_directory(source, data_directory), applies_config
+    )
 
 
 def _get_import_directory(source: str, data_directory: Path) -> Path:
@@ -90,7 +100,7 @@ def _get_import_directory(source: str, data_directory: Path) -> Path:
     return data_directory / "models" / key
 
 
-def find_current_import(source: str, first_directory: Path) -> Path:
+def find_current_import(source: str, first_directory: Path, applies_config: bool = False) -> Path:
     """Return the import of what `source` holds now, and create it if there is none.
 
     Further versions are next to `first_directory`. None is modified or deleted: a running
@@ -103,7 +113,7 @@ def find_current_import(source: str, first_directory: Path) -> Path:
     imports = [path for path in paths if (path / MANIFEST_FILE_NAME).exists()]
     imports.sort(key=_get_last_use_ns, reverse=True)
     if Path(source).exists():
-        return _update_imports(Path(source), first_directory, imports)
+        return _update_imports(Path(source), first_directory, imports, applies_config)
     if not imports:
         _import_checkpoint(source, first_directory)
         return first_directory
@@ -114,23 +124,30 @@ def find_current_import(source: str, first_directory: Path) -> Path:
     return imports[0]
 
 
-def _update_imports(source: Path, first_directory: Path, imports: list[Path]) -> Path:
-    from layerpool.models.llama.importer import is_import_current
+def _update_imports(
+    source: Path, first_directory: Path, imports: list[Path], applies_config: bool
+) -> Path:
+    from layerpool.models.llama.importer import is_import_current, open_checkpoint
 
+    candidates = imports
+    if applies_config and imports and source.is_dir():
+        files = open_checkpoint(str(source), first_directory).read_tokenizer_files()
+        digest = hash_tokenizer_files(files)
+        candidates = [path for path in imports if compute_tokenizer_digest(path) == digest]
     stamp, file_stamp = _compute_source_stamp(source), _hash_file_states([source])
-    for directory in imports:
+    for directory in candidates:
         stamp_path = directory / SOURCE_STAMP_FILE_NAME
         if stamp_path.exists() and stamp_path.read_bytes() == stamp:
             return directory
-    if imports and _omits_tool_template(source, imports[0] / SOURCE_STAMP_FILE_NAME):
+    if candidates and _omits_tool_template(source, candidates[0] / SOURCE_STAMP_FILE_NAME):
         logger.warning(
             "serving the import %s, which lacks the tool_use template of %s; to use that, run "
             "`layerpool model import`, and `layerpool change-model` with its directory",
-            imports[0],
+            candidates[0],
             source,
         )
-        return imports[0]
-    for directory in imports:
+        return candidates[0]
+    for directory in candidates:
         logger.info("comparing checkpoint %s with its import %s", source, directory)
         if is_import_current(str(source), directory, not _is_unchanged_file(source, directory)):
             break

@@ -71,6 +71,7 @@ class PoolPolicy(Document):
     # Set by `layerpool change-model`. Until then, each --model gives the name and the context.
     model_context_tokens: int = 0
     model_config_json: str = ""
+    restore_ids: list[str] = msgspec.field(default_factory=list)  # that led here, oldest first
 
     @property
     def model(self) -> ModelIdentity:

@@ -51,6 +51,7 @@ class ChatTemplate:
         self, messages: Messages, tools: list[JsonObject], variables: JsonObject
     ) -> str:
         traits = self.get_traits(bool(tools))
+        messages = [item for item in messages if _accepts_message(item, traits)] or messages
         if not traits.writes_names:
             messages = chat_history.move_names_to_content(messages)
         messages = chat_history.order_tool_results(messages, traits.writes_result_names)
@@ -126,6 +127,14 @@ class _GenerationTag(Extension):
         line_number = next(parser.stream).lineno
         body = parser.parse_statements(("name:endgeneration",), drop_needle=True)
         return jinja2.nodes.Scope(body, lineno=line_number)  # `set` is local, as in transformers
+
+
+def _accepts_message(message: JsonObject, traits: TemplateTraits) -> bool:
+    """A model can end its answer at once, and some templates refuse such a history."""
+    if message["role"] != "assistant" or message["content"] or message.get("tool_calls"):
+        return True
+    has_reasoning = bool(message.get("reasoning_content"))
+    return traits.accepts_reasoning_alone if has_reasoning else traits.accepts_empty_answers
 
 
 def _adapt_roles(messages: Messages, traits: TemplateTraits) -> Messages:

@@ -35,6 +35,8 @@ class TemplateTraits:
     writes_system_alone: bool  # with the tools, in a conversation without another message
     accepts_repeated_roles: bool
     accepts_assistant_first: bool
+    accepts_empty_answers: bool
+    accepts_reasoning_alone: bool  # in an answer without content
     accepts_any_call_id: bool
     accepts_name_only_tools: bool  # without a description and parameters
     writes_parallel_calls: bool
@@ -79,6 +81,7 @@ def probe_template(
     named_result_text = try_render(_QUESTION, _create_calls("name"), result | {"name": _TEXT})
     assistant_first_text = try_render(_ANSWER, _QUESTION)
     user_answer = _ANSWER | {"role": "user"}
+    empty_answer = _ANSWER | {"content": ""}
     user_first_text = try_render(user_answer, _QUESTION)
     writes_roles = try_render(_QUESTION, _ANSWER) != try_render(_QUESTION, user_answer)
     return TemplateTraits(
@@ -97,6 +100,10 @@ def probe_template(
         accepts_repeated_roles=bool(user_first_text and try_render(_QUESTION, _ANSWER, _ANSWER)),
         accepts_assistant_first=bool(assistant_first_text)
         and not (writes_roles and assistant_first_text == user_first_text),
+        accepts_empty_answers=bool(try_render(_QUESTION, empty_answer, _QUESTION)),
+        accepts_reasoning_alone=bool(
+            try_render(_QUESTION, empty_answer | {"reasoning_content": _TEXT}, _QUESTION)
+        ),
         accepts_any_call_id=bool(try_render(_QUESTION, _create_calls(_TEXT, call_id="call_" * 6))),
         accepts_name_only_tools=bool(
             try_render(_QUESTION, tools=[_TOOL | {"function": {"name": "a"}}])

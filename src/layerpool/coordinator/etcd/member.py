@@ -119,6 +119,7 @@ class EtcdMember:
         self._is_previous_log_contained = True  # in that recovery
         # The second coordinator of a pool, from its enrollment until its member has voted.
         self._joining_peer: PeerEntry | None = None
+        self._next_join_count = 1  # which the present start saves when it replaces the data
         self._replacement_lock = asyncio.Lock()
 
     def prepare_new_cluster(self) -> None:
@@ -135,7 +136,7 @@ class EtcdMember:
         return MajorityClient(
             self._get_endpoints,
             self.process.client_context,
-            lambda: self._membership,
+            self._get_client_membership,
             self._get_enrolled_names,
         )
 
@@ -190,6 +191,15 @@ class EtcdMember:
         peers = self._peer_list.get_peers()
         return [self._local_url, *(get_client_url(peer.address) for peer in peers)]
 
+    def _get_client_membership(self) -> Membership | None:
+        """Behind a NAT, this machine may be unable to reach its own advertised address."""
+        if (membership := self._membership) is None or self._name not in membership.voters:
+            return membership
+        voter = membership.voters[self._name]
+        if voter.client_url == get_client_url(self._peer_list.entry.address):
+            voter = voter._replace(client_url=self._local_url)
+        return membership._replace(voters=membership.voters | {self._name: voter})
+
     def _get_enrolled_names(self) -> set[str]:
         """A voter counts even if this coordinator has missed its enrollment."""
         voters = self._membership.voters if self._membership else {}
@@ -216,6 +226,7 @@ class EtcdMember:
             self._failure_count,
             self._peer_list.get_revoked_certificates(),
             self._verified_copy is not None and self._verified_copy == self._inspection.copy,
+            dict(self._peer_list.file.join_counts),
         )
 
     async def _poll_peers(self) -> dict[str, MemberReport]:
@@ -255,7 +266,7 @@ class EtcdMember:
                 if self._get_enrolled_names() == {self._name} or self._joining_peer:
                     is_second = self._get_enrolled_names() <= {self._name, peer.name}
                     self._joining_peer = entry if is_second else None
-                await self._peer_list.enroll_peer(entry)
+                await self._peer_list.enroll_peer(entry, request.join_count)
         except OSError as error:
             self._commit_error = error
             cause = describe_disk_error(error, self._data_directory)
@@ -277,6 +288,7 @@ class EtcdMember:
         try:
             while True:
                 reports = await self._poll_peers()
+                self._next_join_count = self._peer_list.get_next_join_count(*reports.values())
                 live_reports = [report for report in reports.values() if report.has_quorum]
                 self._is_joining = bool(live_reports)
                 if live_reports:
@@ -444,6 +456,7 @@ class EtcdMember:
         self._history, self._failure_count = history, 0
         file = self._peer_list.file
         file.cluster, file.is_new_cluster, file.lost_ids = history.cluster, False, lost_ids
+        file.join_counts[self._name] = self._next_join_count
         await self._peer_list.expire_lost_option()
 
     async def _join_cluster(self, live_report: MemberReport) -> bool:
@@ -465,6 +478,9 @@ class EtcdMember:
             return False
         if self._peer_list.file.cluster is None or not is_related(own_report, live_report):
             self._peer_list.file.peers = dict(live_report.peers)
+            self._peer_list.file.join_counts = {
+                name: count for name, count in live_report.join_counts.items() if name != self._name
+            }
         self._membership = await self._admin.get_membership(url)
         if self.process.version[:2] < (version := await self._admin.get_cluster_version(url)):
             self._log_warning(
@@ -482,7 +498,7 @@ class EtcdMember:
             self._membership = await self._admin.get_membership(url)
             is_contained = await self._verify_learner(url, member_id, history)
             # In this order: no restart may discard the log of a voter, and no recovery omit it.
-            await self._peer_list.request_enrollment(live_report)
+            await self._peer_list.request_enrollment(live_report, self._next_join_count)
             lost_ids = live_report.lost_ids - {own_report.entry.identity.certificate_id}
             await self._commit_replacement(history, lost_ids, is_contained)
             await self._starter.promote_learner(url, member_id)

@@ -56,8 +56,9 @@ class MemberFile(Document, rename={"peers": "roster", "cluster": "lineage"}):
     lost_ids: frozenset[str] = frozenset()
     used_lost_names: frozenset[str] = frozenset()  # of --lost-coordinator, while it is still passed
     has_external_store: bool = False  # a worker has proved a move to an existing etcd cluster
-    # The certificate ids of the coordinators whose names others have taken, until they rejoin.
-    replaced_ids: frozenset[str] = frozenset()
+    # By name: grows whenever its holder joins or recovers, and so orders the disks of one name.
+    join_counts: dict[str, int] = msgspec.field(default_factory=dict)
+    revoked_certificates: RevokedCertificates = RevokedCertificates()  # if policy.json is deleted
 
 
 class GetCopyReport(Request):
@@ -71,6 +72,7 @@ class EnrollMember(Request):
 
     address: Address
     cluster_token: str
+    join_count: int = 0
 
 
 class PeerList:
@@ -110,7 +112,12 @@ class PeerList:
     def get_revoked_certificates(self) -> RevokedCertificates:
         """Without a majority this coordinator cannot read the store, so its own list may lag."""
         own, reported = self._policies.get_revoked_certificates(), self._reported_revocations
+        if self._policies.current is None:
+            own = self.file.revoked_certificates
         return reported if is_later_revocation_list(reported, own) else own
+
+    def get_restore_ids(self) -> list[str] | None:
+        return self._policies.current.restore_ids if self._policies.current else None
 
     def merge_revocations(self, certificates: RevokedCertificates) -> None:
         own = self.get_revoked_certificates()
@@ -165,32 +172,42 @@ class PeerList:
         self.file.used_lost_names = self._option_names
         await self.save_file()
 
-    async def enroll_peer(self, entry: PeerEntry) -> None:
-        self._set_holder(entry)
+    async def enroll_peer(self, entry: PeerEntry, join_count: int = 0) -> None:
+        name, counts = entry.identity.name, self.file.join_counts
+        is_new_holder = self.file.peers.get(name) != entry
+        counts[name] = max(counts.get(name, 0) + is_new_holder, join_count)
+        self.file.peers[name] = entry
         self.file.lost_ids -= {entry.identity.certificate_id}
         await self.save_file()
 
-    def _set_holder(self, entry: PeerEntry) -> None:
-        """Record that `entry` is the current member of its name."""
-        if previous := self.file.peers.get(entry.identity.name):
-            self.file.replaced_ids |= {previous.identity.certificate_id}
-        self.file.replaced_ids -= {entry.identity.certificate_id}
-        self.file.peers[entry.identity.name] = entry
+    def get_next_join_count(self, *reports: MemberReport) -> int:
+        counts = [self.file.join_counts, *(report.join_counts for report in reports)]
+        return 1 + max(item.get(self._name, 0) for item in counts)
 
     def _is_replaced(self, report: MemberReport) -> bool:
-        """False for an old disk at its successor's address, since the successor is then gone."""
-        holder = self.file.peers.get(report.entry.identity.name)
+        """Whether a later disk of that name has been a member, and may have later writes.
+
+        False for an old disk at its successor's address, since the successor is then gone.
+        """
+        name = report.entry.identity.name
+        holder = self.file.peers.get(name)
         return (
-            report.entry.identity.certificate_id in self.file.replaced_ids
+            report.join_counts.get(name, 0) < self.file.join_counts.get(name, 0)
+            and report.peers.get(name) == report.entry  # an empty disk replaces a lost one
             and not report.has_quorum
             and holder is not None
             and holder.address != report.entry.address
         )
 
-    async def request_enrollment(self, live_report: MemberReport) -> None:
+    async def request_enrollment(self, live_report: MemberReport, join_count: int = 0) -> None:
         """Make the running members save this one, so that each later recovery waits for it."""
         assert live_report.history is not None
-        request = EnrollMember(self.entry.address, live_report.history.cluster.cluster_token)
+        cluster_token = live_report.history.cluster.cluster_token
+        # Another coordinator may have enrolled while this one waited to become the learner.
+        report = await self.call_peer(live_report.entry.address, GetCopyReport(), MemberReport)
+        if report is not None and report.history == live_report.history:
+            self._merge_report(live_report := report)
+        request = EnrollMember(self.entry.address, cluster_token, join_count)
         enrolled_names = live_report.get_enrolled_names()
         addresses = [live_report.peers[name].address for name in enrolled_names - {self._name}]
         calls = (
@@ -294,10 +311,11 @@ class PeerList:
             return  # never a member, so its list may combine unrelated pools
         if report.history and report.history.cluster == self.file.cluster:
             self.merge_revocations(report.revoked_certificates)
-        if report.has_quorum:
-            self._set_holder(report.entry)
         for name, entry in report.peers.items():
-            if (
+            count = report.join_counts.get(name, 0)
+            if name != self._name and count > self.file.join_counts.get(name, 0):
+                peers[name], self.file.join_counts[name] = entry, count
+            elif (
                 name not in peers
                 or entry == report.entry
                 or self.is_revoked(peers[name].identity)
@@ -314,6 +332,7 @@ class PeerList:
 
     async def save_file(self) -> None:
         async with self._save_lock:
+            self.file.revoked_certificates = self.get_revoked_certificates()
             content = msgspec.json.encode(self.file, order="deterministic")
             if content != self._saved_content:
                 copy = msgspec.json.decode(content, type=MemberFile)

@@ -67,6 +67,7 @@ class MemberReport(msgspec.Struct, frozen=True):
     failure_count: int = 0  # successive failed starts, other than joins
     revoked_certificates: RevokedCertificates = RevokedCertificates()
     is_verified: bool = False  # `copy` was selected for a recovery, and no database contradicts it
+    join_counts: dict[str, int] = {}  # as in `MemberFile`
 
     def get_enrolled_names(self) -> set[str]:
         return {

@@ -2,7 +2,8 @@
 
 Such a disk is identical to that of a pool with one coordinator, so the evidence is elsewhere:
 in the peer lists of the other coordinators, and in the signed peer list that each worker keeps.
-A restored coordinator has a new certificate id, and is therefore in neither.
+A restored coordinator has a new certificate id, and is therefore in neither. A worker's list
+also shows a restore to the coordinators that it has replaced.
 """
 
 from __future__ import annotations
@@ -20,6 +21,7 @@ from layerpool.coordinator.etcd.recovery import MemberReport, PeerEntry
 from layerpool.coordinator.state import ACCESS_FILE_NAME, SQLITE_FILE_NAME, CoordinatorState
 from layerpool.protocol.messages import RevokedCertificates
 from layerpool.security.files import sync_directory
+from layerpool.transport.connection import PeerRefusedError
 from layerpool.transport.tasks import wait_for_event
 
 POLL_INTERVAL_S = 0.5
@@ -32,6 +34,7 @@ class SignedPeerList(msgspec.Struct):
     peers: dict[str, PeerEntry]
     revoked_certificates: RevokedCertificates  # shows which of two certificates of a name is valid
     has_external_store: bool
+    restore_ids: list[str] = []
 
 
 class RollbackDetector:
@@ -46,12 +49,14 @@ class RollbackDetector:
         peer_list = self._peer_list
         # Only the creator's disk has ever held the store of a pool on an existing etcd cluster.
         has_external_store = self._state.store_kind == "external" and self._state.is_creator
-        if not (has_external_store or peer_list.get_peers()):
+        restore_ids = peer_list.get_restore_ids() or []
+        if not (has_external_store or peer_list.get_peers() or restore_ids):
             return b""
         document = SignedPeerList(
             {**peer_list.get_entries(), peer_list.entry.identity.name: peer_list.entry},
             peer_list.get_revoked_certificates(),
             has_external_store,
+            restore_ids,
         )
         content = msgspec.json.encode(document, order="deterministic")
         return self._compute_signature(content) + content
@@ -62,6 +67,7 @@ class RollbackDetector:
         if not hmac.compare_digest(signature, self._compute_signature(content)):
             return False
         document = msgspec.json.decode(content, type=SignedPeerList)
+        self._check_restore_ids(document.restore_ids)
         if not self._has_own_identity(document.peers):
             return False
         if document.has_external_store and self._state.store_kind == "sqlite":
@@ -70,6 +76,21 @@ class RollbackDetector:
             return True
         self._peer_list.merge_revocations(document.revoked_certificates)
         return self._add_peers(document.peers)
+
+    def _check_restore_ids(self, restore_ids: list[str]) -> None:
+        """Refuse a worker that has served a restore of this state; both pools would lead it."""
+        own_ids = self._peer_list.get_restore_ids()
+        if (
+            own_ids is not None
+            and own_ids != restore_ids
+            and own_ids == restore_ids[: len(own_ids)]
+        ):
+            message = (
+                "a restore has replaced this coordinator's state, so it refuses the restored "
+                "pool's workers; stop it, or, to return to its state, back it up and restore that"
+            )
+            self._peer_list.warnings.log_warning(message)
+            raise PeerRefusedError(message)
 
     async def check_sqlite_store(self, data_directory: Path) -> None:
         """If the pool has moved to etcd since the store was written, rejoin instead of using it."""
