@@ -10,4 +10,4 @@
 
 **Remaining.** The wait is a timeout, not a confirmation. After a slower takeover or count, the key can still exceed its limit by the tokens that the dead process had not saved.
 
-**Test.** `test_release_waits_for_the_tokens_that_an_exited_gateway_has_sent` in `tests/gateway/test_reservation_release.py`.
+**Test.** `test_release_waits_for_the_tokens_that_an_exited_gateway_has_sent` in `tests/gateway/test_reservation_release.py`. Its case with a slow takeover is an expected failure.

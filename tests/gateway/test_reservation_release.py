@@ -310,8 +310,20 @@ async def test_poll_continues_a_response_that_has_lost_its_reservation(
         assert (await read_json(limited_session.get(gateway.url + path)))["status"] == "in_progress"
 
 
+@pytest.mark.parametrize(
+    "is_takeover_slow",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="no leader confirms its count"
+            ),
+        ),
+    ],
+)
 async def test_release_waits_for_the_tokens_that_an_exited_gateway_has_sent(
-    start_gateway, limited_session, monkeypatch
+    start_gateway, limited_session, monkeypatch, is_takeover_slow
 ):
     monkeypatch.setattr(orphaned_usage, "POLL_INTERVAL_S", 1.0)  # leaves a second for the save
     first, second = await start_gateway(), await start_gateway()
@@ -327,6 +339,6 @@ async def test_release_waits_for_the_tokens_that_an_exited_gateway_has_sent(
         second.backend.orphaned_outputs = [TokenRun(request_id, 0, [97] * 40)]
         del second.backend.is_ready
 
-    asyncio.get_running_loop().call_later(1, finish_takeover)
+    asyncio.get_running_loop().call_later(3600 if is_takeover_slow else 1, finish_takeover)
     answer = await read_json(limited_session.post(f"{second.url}/v1/completions", json=BODY))
     assert answer["usage"]["total_tokens"] == DAILY_LIMIT - 3 - 40
