@@ -342,3 +342,25 @@ async def test_release_waits_for_the_tokens_that_an_exited_gateway_has_sent(
     asyncio.get_running_loop().call_later(3600 if is_takeover_slow else 1, finish_takeover)
     answer = await read_json(limited_session.post(f"{second.url}/v1/completions", json=BODY))
     assert answer["usage"]["total_tokens"] == DAILY_LIMIT - 3 - 40
+
+
+async def test_released_stream_counts_while_another_gateway_still_serves_it(
+    start_gateway, limited_session, monkeypatch
+):
+    monkeypatch.setattr(UsageCounters, "save_forever", lambda self: asyncio.sleep(3600))
+    first, second = await start_gateway(), await start_gateway()
+    first.backend.token_limit = second.backend.token_limit = 0
+    body, responses = BODY | {"stream": True}, []
+    for index in range(3):
+        responses.append(await limited_session.post(f"{first.url}/v1/completions", json=body))
+        await first.api_keys.usage.save_usage()
+        url = f"{second.url}/v1/streams/{responses[-1].headers['X-Request-Id']}"
+        async with limited_session.get(url):
+            await wait_until(lambda index=index: len(second.backend.streams) > index)
+            await second.api_keys.usage.save_usage()
+        await wait_until(lambda: second.backend.streams[-1].is_closed)
+        await second.api_keys.usage.save_usage()
+        assert (await limited_session.post(f"{url}/release")).status == 204
+    assert first.backend.streams[-1].request.max_tokens < DAILY_LIMIT // 2
+    for response in responses:
+        response.close()

@@ -16,6 +16,7 @@ class Reservation(msgspec.Struct, frozen=True, array_like=True):
     gateway_id: str | None  # of the process that runs the request; None if it is interrupted
     model_hash: int = 0  # the request runs and resumes only while the pool serves that model
     is_released: bool = False  # by another gateway, to which the process seemed to have died
+    is_shared: bool = False  # two gateways have run it at once, so it may run without an owner
 
     @property
     def is_running(self) -> bool:

@@ -357,7 +357,8 @@ class TokenBudgets:
         exited_ids &= self._counted_gateway_ids
         request_ids = [name for name, x in stored.items() if x.gateway_id not in live_ids]
         removed_ids = await find_expired_requests(self._store, request_ids)
-        removed_ids |= await find_ended_requests(self._store, request_ids)
+        unshared_ids = [name for name in request_ids if not stored[name].is_shared]
+        removed_ids |= await find_ended_requests(self._store, unshared_ids)
         return {
             request_id: replace(x, is_released=True) if x.gateway_id in exited_ids else x
             for request_id, x in stored.items()

@@ -100,13 +100,15 @@ def create_puts(
             token_count = old.token_count + previous_count - count_tokens(Counter(stored.counters))
             is_local = old.gateway_id == gateway_id
             owner_id, is_released = old.gateway_id, old.is_released
+            is_shared = old.is_shared
             if update.state == "running":  # only `reclaim_reservations` ends a release
+                is_shared |= old.is_running and not is_local
                 owner_id = gateway_id
                 is_released = is_released and is_local and update.is_uninterrupted
             elif is_local:
                 owner_id, is_released = None, False
             if stored.has_ended is not True and token_count > 0:
-                new = Reservation(token_count, owner_id, update.model_hash, is_released)
+                new = Reservation(token_count, owner_id, update.model_hash, is_released, is_shared)
                 key_reservations[update.request_id] = new
     puts = {name: msgspec.json.encode(value) for name, value in (values | reservations).items()}
     return puts | {
