@@ -39,6 +39,15 @@ def read_toml(path: Path, struct_type: type[T]) -> T:
         raise ConfigurationError(f"{path}: {error}".replace("`$.", "`")) from error
 
 
+def check_host_names(**hosts: str | None) -> None:
+    """Raise `ValueError` for a value that no resolver accepts, such as one with an empty label."""
+    for key, host in hosts.items():
+        try:
+            (host or "").encode("idna")
+        except UnicodeError as error:
+            raise ValueError(f"{key} {host!r} is not a host name or an IP address") from error
+
+
 def load_config(
     config_type: type[T],
     config_path: Path | None,

@@ -48,7 +48,7 @@ class Beacon(asyncio.DatagramProtocol):
 
     async def send_datagrams(self, node_addresses: Iterable[Address]) -> None:
         for host, port in node_addresses:
-            with contextlib.suppress(OSError):
+            with contextlib.suppress(OSError, UnicodeError):
                 ip_address = await asyncio.to_thread(socket.gethostbyname, host)
                 destination = (ip_address, port + ENROLLMENT_PORT_OFFSET)
                 self._transport.sendto(_DATAGRAM.pack(_MAGIC, self._node_port), destination)

@@ -6,7 +6,7 @@ from typing import Annotated
 
 import msgspec
 
-from layerpool.configuration import ConfigurationError, load_config
+from layerpool.configuration import ConfigurationError, check_host_names, load_config
 from layerpool.desktop.config import get_default_data_directory
 from layerpool.desktop.network import get_default_host
 from layerpool.settings import (
@@ -70,6 +70,7 @@ class CoordinatorConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
     max_waiting_requests: Count | None = None
 
     def __post_init__(self) -> None:
+        check_host_names(host=self.host, advertise_host=self.advertise_host)
         if self.https_key and not self.https_certificate:
             raise ValueError("https_key needs https_certificate")
         if self.etcd_key and not self.etcd_certificate:

@@ -11,7 +11,7 @@ import msgspec
 import psutil
 from platformdirs import user_data_path
 
-from layerpool.configuration import ConfigurationError, load_config
+from layerpool.configuration import ConfigurationError, check_host_names, load_config
 from layerpool.desktop.schedule import CpuFraction, Gigabytes, MemoryGigabytes, ScheduleWindow
 from layerpool.security.interface import Role
 from layerpool.settings import DEFAULT_WORKER_PORT, WorkerLimits
@@ -71,6 +71,9 @@ class WorkerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     failure_domain: Annotated[str, msgspec.Meta(max_length=128)] = ""
     schedule: tuple[ScheduleWindow, ...] = ()
 
+    def __post_init__(self) -> None:
+        check_host_names(host=self.host, advertise_host=self.advertise_host)
+
 
 def load_worker_config(config_path: Path | None, options: dict[str, object]) -> WorkerConfig:
     try:
@@ -78,7 +81,7 @@ def load_worker_config(config_path: Path | None, options: dict[str, object]) -> 
     except msgspec.ValidationError as error:
         reason, _, key = str(error).partition(" - at `$.")
         option = "--" + key.rstrip("`").replace("_", "-")
-        raise ConfigurationError(f"{option}: {reason}") from error
+        raise ConfigurationError(f"{option}: {reason}" if key else reason) from error
 
 
 def get_configured_caps(config: WorkerConfig) -> WorkerLimits:

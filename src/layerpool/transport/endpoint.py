@@ -108,9 +108,12 @@ class Endpoint:
                 connection.close()
 
     async def _create_transport(self, address: Address) -> tuple[asyncio.Transport, FrameReader]:
-        return await asyncio.get_running_loop().create_connection(
-            FrameReader, *address, ssl=self._credentials.client_context
-        )
+        try:
+            return await asyncio.get_running_loop().create_connection(
+                FrameReader, *address, ssl=self._credentials.client_context
+            )
+        except UnicodeError as error:
+            raise OSError(f"{address.host!r} is not a host name") from error
 
     async def _create_server(
         self, create_reader: Callable[[], FrameReader], address: Address

@@ -85,7 +85,7 @@ class GatewayDirectory:
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_S):
                 _, writer = await asyncio.open_connection(host, int(port))
-        except OSError:
+        except (OSError, UnicodeError):
             return True
         writer.close()
         return False
