@@ -37,3 +37,20 @@ def test_a_joiner_gets_no_more_second_copies_than_its_link_can_follow():
     layer_bytes_per_s = tokens_per_s * pool.manifest.cache_bytes_per_token
     layer_count = len(get_standby_layers(pool, "joiner"))
     assert 0.4 < layer_count * layer_bytes_per_s / pool.nodes["joiner"].link_bytes_per_s < 0.75
+
+
+def test_a_throttled_decode_owner_gets_no_new_second_copy_until_it_recovers():
+    """It has lost its standbys, and is the only node that could replace those of node-02."""
+    pool = Pool([(1, 80), (0.25, 80), (0.25, 80)], 18, 100).run(30)
+    pool.throttle_node("node-00", 0.3)
+    pool.run(60)
+    pool.nodes["node-00"].cached &= pool.routes.get_layers()["node-00"]
+    cached_layers = set(pool.nodes["node-00"].cached)
+    pool.remove_node("node-02")
+    pool.run(150)
+    owners = get_owners(pool.routes.decode)
+    assert set(owners.values()) == {"node-00", "node-01"}
+    assert get_standby_layers(pool, "node-00") <= cached_layers
+    pool.throttle_node("node-00", 1)
+    pool.run(150)
+    assert pool.nodes["node-00"].cached == pool.nodes["node-01"].cached == set(owners)

@@ -15,7 +15,7 @@ from layerpool.planner.snapshot import Snapshot
 UNSUITABLE_COST = 10.0  # of a standby in its owner's failure domain, or without room to take over
 NEW_COPY_COST = 2.0  # above that of any suitable copy that exists
 QUEUE_COST_RATIO = 0.15  # of the cost of a copy, for the same time in a queue of other copies
-THROTTLED_OWNER_LINK_SHARE = 0.15  # up to which a throttled owner gets new second copies
+THROTTLED_OWNER_LINK_SHARE = 0.15  # up to which a throttled prompt owner gets new second copies
 LAYERS_PER_STEP = 16
 
 Standbys = list[dict[int, str]]
@@ -128,6 +128,8 @@ class _Placer:
             THROTTLED_OWNER_LINK_SHARE,
             model.parameters.link_share,
         )
+        # The transfer that creates a copy would use the CPU quota that every decode step waits for.
+        self._max_link_shares[model.is_degraded & has_cache.any(axis=1)] = 0.0
         self._group_sizes = np.zeros((len(model.nodes),) * 2)  # by `[owner, standby]`
         self._read_s = np.zeros_like(self._group_sizes)
         self._read_counts = np.zeros_like(self._group_sizes)
