@@ -17,3 +17,5 @@ has ever reached the restored one serves both until it reconnects. Two restores 
 The old coordinator still answers requests that need no worker.
 
 **Test.** `test_replaced_coordinator_refuses_the_workers_of_a_restore`.
+The open case is the expected failure `test_connected_worker_leaves_a_coordinator_that_a_restore_replaces`. A worker
+would have to send a changed list to its other coordinators; that was not tried.

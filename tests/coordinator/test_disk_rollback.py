@@ -3,6 +3,7 @@
 import contextlib
 import re
 import shutil
+import time
 
 import pytest
 
@@ -168,3 +169,22 @@ def test_replaced_coordinator_refuses_the_workers_of_a_restore(pool):
     pool.kill_nodes("c1")
     restore_backup("c0", 2)  # the log's way back to that state
     pool.wait_for_status(access["admin_key"], index=2)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only a registration shows the restore"
+)
+def test_connected_worker_leaves_a_coordinator_that_a_restore_replaces(pool):
+    model_path, backup_path = create_model(pool, "model", 2), pool.directory / "pool.backup"
+    pool.start_coordinator(0, model_path)
+    pool.wait_for_log("c0", "Serving at")
+    access, option = pool.read_access(), f"--coordinator=127.0.0.1:{pool.get_port(1)}"
+    pool.start_worker("w0", "--name", "w0", "--join", access["worker_token"], option)
+    pool.wait_for_log("c0", "'w0' connected")
+    pool.run_command("backup", backup_path, "--data-directory", pool.directory / "c0")
+    pool.run_command("restore", backup_path, "--data-directory", pool.directory / "c1")
+    pool.start_coordinator(1, model_path)
+    pool.wait_until((pool.directory / "w0/signed-peer-list.v1.json").exists)
+    time.sleep(5)
+    if "a restore has replaced" not in pool.read_log("c0"):
+        pytest.fail("both coordinators lead w0")
