@@ -77,8 +77,7 @@ class WeightDisk:
         if layer not in self.downloads:
             self._delete_layers(self._select_evictions(layer))
             if self._ranks[layer] > LOADED_RANK:  # one incomplete prefetch is enough
-                for other in [key for key in self.downloads if self._ranks[key] > LOADED_RANK]:
-                    self.discard_download(other)
+                self._discard_prefetches()
             writer = WeightFileWriter(self.files, layer)
             self.downloads[layer] = Download(self._get_size(layer), writer, self._thread)
         return self.downloads[layer]
@@ -96,6 +95,8 @@ class WeightDisk:
     async def enforce_limits(self) -> None:
         if get_time_s() - self._scanned_s > SCAN_INTERVAL_S:
             await self.scan_directory()
+            if self.files.free_bytes < PREFETCH_RESERVE_BYTES:
+                self._discard_prefetches()
             sizes = self._get_file_sizes()
             prefetched_bytes = sum(n for key, n in sizes.items() if self._ranks[key] > LOADED_RANK)
             excess_bytes = min(MIN_FREE_BYTES - self.files.free_bytes, prefetched_bytes)
@@ -123,6 +124,10 @@ class WeightDisk:
         finally:
             self._thread.submit(writer.discard)
             self._stored_layer = None
+
+    def _discard_prefetches(self) -> None:
+        for layer in [key for key in self.downloads if self._ranks[key] > LOADED_RANK]:
+            self.discard_download(layer)
 
     def _select_evictions(self, layer: int) -> list[int] | None:
         rank = self._ranks[layer]
