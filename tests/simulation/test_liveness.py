@@ -15,7 +15,7 @@ from tests.simulation.test_planned_moves import LAYER_COUNT
 
 start_pool = test_planned_moves.start_pool
 
-REGRESSION_SEEDS = (22,)
+REGRESSION_SEEDS = (22, 300285)
 SEEDS = range(int(os.environ.get("FIRST_SEED", 0)), int(os.environ.get("LAST_SEED", 4)))
 SLOT_COUNTS = (1, 2, 2, 3, 3, 4, 6)
 FAULTS = ("cut", "cut", "cut", "drain", "drain", "kill", "join")
@@ -74,6 +74,8 @@ class FaultyPool:
         for _ in range(duration_s):
             if sum(not client.is_done for client in self.pool.clients) < self.stream_count:
                 self.pool.start_stream(8, 10 + len(self.pool.clients) % 7)
+            if not has_plan(self.slot_counts, self.cut_pairs):
+                self.pool.checker.record_fault()  # it justifies refusals for as long as it lasts
             self.pool.run_for(1)
             self.check_drained_workers()
 
