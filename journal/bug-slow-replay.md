@@ -35,10 +35,24 @@ Such a stream gets `stream_stalled` after `stall_timeout_s`, as P4 says, and can
 | The replay alone, by the cost model, on all of the remaining speed | about 440 s |
 | The last stream's first token | after 650 to 700 s |
 
-The desktops were mostly 80 to 100% busy, so no plan gains much. The rest goes to whole layers, and to the decodes of resumed streams, which get a token
-every 1.6 s. Shorter streams go first, so the two longest pass 600 s. No defect was found, and nothing was tried: slower decodes would pause resumed streams for
-over 3 s (replay.md), and a timeout that a replay extends would change P4. The 24-node runs were not traced again.
+**A defect in that run: the longest replay stayed on the slower route.** Both routes used the same five desktops, where the prompt route gets 15% of the time.
+A stream of 7,248 tokens replayed there at 19 tokens/s. Meanwhile the decode route, which had replayed 55 tokens/s, had no replay left, and served new requests.
+Such a replay now changes to the decode route, and the prompt route starts nothing until it has resumed (`release_slow_replay`). That stream resumed after 667 s instead
+of 853 s; the others did not change. The cost is a gap of 1.6 s for the running streams meanwhile, and later first tokens.
+
+**Why the rest stays open.** On a later commit the warm-up ended with other streams, and no replay was left on the prompt route. The last stream resumed after 699 s.
+The four fastest desktops were 90 to 99% busy throughout, and the slowest 69%.
+
+| Failed attempt: a longer gap for resumed streams | Last stream | Longest later pause |
+| --- | --- | --- |
+| 1.6 s, as it is | 699 s | 2.5 s |
+| 2.6 s | 647 s | 4.1 s |
+| 8 s, with the earlier streams | 553 s | 14 s |
+
+So this pool meets 600 s only if its resumed streams nearly stop, against the documented 1.6 s. No scheduler meets it for every loss: the replay's work grows with the
+cache, and the remaining speed can be arbitrarily low. P4 then requires the error after `stall_timeout_s`, and the stream can be resumed. The 24-node runs were not traced again.
 
 **Tests.** `test_every_stream_of_a_large_replay_resumes_before_the_stall_timeout` in tests/simulation/test_long_replay.py is the expected failure for that.
-The fix has `test_the_planned_load_follows_the_streams_that_have_resumed` in tests/planner/test_replay.py. It checks the cause only, because the whole
+The change of routes has `test_last_replay_leaves_a_slow_prompt_route_and_precedes_new_prompts`.
+The first fix has `test_the_planned_load_follows_the_streams_that_have_resumed` in tests/planner/test_replay.py. It checks the cause only, because the whole
 scenario takes 16 minutes to simulate.

@@ -5,6 +5,7 @@ from dataclasses import replace
 import msgspec
 import pytest
 
+from layerpool.leader.sequence_log import _create_entries
 from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.messages import LogEntry
 from layerpool.scheduler.prefixes import RETENTION_S
@@ -200,7 +201,7 @@ def test_new_leader_keeps_and_shares_the_prefix_of_a_running_stream(pipeline):
 
 
 def test_prefix_of_an_unclaimed_adopted_sequence_goes_with_it(pipeline):
-    """Its API key is unknown, so no revocation would evict it."""
+    """Its tokens are unknown, so no request could reuse it."""
     pipeline.count_computed_tokens("first", SYSTEM_PROMPT)
     stream = pipeline.start_stream("second", [*SYSTEM_PROMPT, 5])
     entry = LogEntry(stream.trusted_cache, "second", 0, stream.output_token_ids, stream.prefix)
@@ -212,3 +213,50 @@ def test_prefix_of_an_unclaimed_adopted_sequence_goes_with_it(pipeline):
         scheduler.prefixes.expire_revoked_extents(lambda key: False)
         successor.evict_prefixes()
         assert scheduler.prefixes.finished_token_count == expected_count
+
+
+def adopt_streams(pipeline):
+    """Return a new leader's pipeline, which has read the log of `pipeline`."""
+    successor = SharingPipeline()
+    entries = _create_entries(pipeline.scheduler.admitted.values(), {})
+    successor.scheduler.adopt_sequences(0.0, entries)
+    successor.scheduler.next_sequence_id, successor.outputs = 100, pipeline.outputs
+    return successor
+
+
+def revoke_key(pipeline, key_id):
+    for _ in range(2):  # the coordinator polls the store, and the leader ticks
+        pipeline.scheduler.expire_revoked_keys(key_id.__eq__)
+        pipeline.scheduler.expire_sequences(pipeline.now_s, True)
+        pipeline.evict_prefixes()
+
+
+@pytest.mark.parametrize("failed_part", ["leader", "gateway"])
+def test_revocation_frees_the_blocks_that_wait_for_a_client_after_a_failure(pipeline, failed_part):
+    pipeline.count_computed_tokens("first", SYSTEM_PROMPT)
+    pipeline.start_stream("second", [*SYSTEM_PROMPT, 5])
+    if failed_part == "leader":
+        pipeline = adopt_streams(pipeline)
+    else:
+        pipeline.scheduler.detach_request(pipeline.now_s, "second", is_gateway_lost=True)
+    revoke_key(pipeline, "other")
+    assert pipeline.scheduler.admitted
+    revoke_key(pipeline, "key")
+    assert not pipeline.scheduler.get_live_sequence_ids()
+
+
+def test_adopted_blocks_belong_to_the_key_that_reads_the_most_of_them(pipeline):
+    private_prompt = [*SYSTEM_PROMPT, *range(300)]
+    pipeline.count_computed_tokens("first", private_prompt, api_key_id="alice")
+    streams = [
+        pipeline.submit_prompt(key_id, [*prompt, 7], api_key_id=key_id, max_tokens=1000)
+        for key_id, prompt in (("bob", SYSTEM_PROMPT), ("alice", private_prompt))
+    ]
+    pipeline.run_until(lambda: all(stream.output_token_ids for stream in streams))
+    successor = adopt_streams(pipeline)
+    for stream in streams:
+        successor.scheduler.attach_request(0.0, stream.request, [])
+    successor.scheduler.discard_request(0.0, "alice")
+    revoke_key(successor, "alice")
+    computed_count = successor.count_computed_tokens("probe", private_prompt, api_key_id="bob")
+    assert computed_count == len(private_prompt) - 96

@@ -231,3 +231,34 @@ def test_small_backlog_of_long_prompts_does_not_overflow_onto_many_streams():
     pipeline.run_step()
     assert pipeline.get_positions(short, Route.DECODE)
     assert not any(pipeline.get_positions(prompt, Route.DECODE) for prompt in prompts)
+
+
+class SlowPromptRoute(TwoRoutes):
+    """The prompt route starts chunks at `tokens_per_s`."""
+
+    def __init__(self, tokens_per_s):
+        super().__init__()
+        self.scheduler.timing = PipelineTiming(LayerCost(0.002, 0.005, 0.0), 2, 6, 0, 0, 0)
+        self.scheduler.prompt_timing = self.scheduler.timing
+        self.scheduler._prompt_policy.is_chunk_due = self.is_chunk_due
+        self._tokens_per_s = tokens_per_s
+
+    def is_chunk_due(self, now_s, in_flight_s):
+        token_count = sum(len(b.token_ids) for b in self.batches if b.route is Route.PROMPT)
+        return not in_flight_s and token_count < self._tokens_per_s * now_s
+
+
+@pytest.mark.parametrize(("tokens_per_s", "is_moved"), [(100, False), (10, True)])
+def test_last_replay_leaves_a_slow_prompt_route_and_precedes_new_prompts(tokens_per_s, is_moved):
+    """The decode route computes 100 tokens per second."""
+    pipeline = SlowPromptRoute(tokens_per_s)
+    pipeline.submit_request("short", prompt_length=500, is_resumed=True)  # takes the decode route
+    replay = pipeline.submit_request("long", prompt_length=8000, is_resumed=True)
+    pipeline.run_until(lambda: replay.needs_handover)
+    pipeline.run_until(lambda: not replay.needs_handover)
+    assert (len(pipeline.get_positions(replay, Route.PROMPT)) < 1000) == is_moved
+    prompt = pipeline.submit_request("new", prompt_length=4000)
+    pipeline.run_until(lambda: replay.output_token_ids)
+    assert prompt.issued_length < 200
+    positions = [p for route in Route for p in pipeline.get_positions(replay, route)]
+    assert sorted(positions)[:8000] == list(range(8000))

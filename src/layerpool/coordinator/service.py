@@ -489,7 +489,7 @@ class Coordinator:
                 self._close_leader(pipeline_id)
             else:
                 leader.apply_control_state(state)
-                leader.controller.scheduler.prefixes.expire_revoked_extents(self.is_key_revoked)
+                leader.controller.scheduler.expire_revoked_keys(self.is_key_revoked)
 
     def _limit_report_rate(self, state: ControlState) -> None:
         """Keep current the reports of the pipelines that this coordinator leads, or soon may."""

@@ -97,8 +97,14 @@ def _create_entries(sequences: Iterable[Sequence], token_counts: dict[int, int])
     for sequence in sorted(sequences, key=attrgetter("last_microbatch_id", "sequence_id")):
         index, output = token_counts.get(sequence.sequence_id, 0), sequence.output_token_ids
         token_counts[sequence.sequence_id] = len(output)
-        cache, request_id, prefix = sequence.trusted_cache, sequence.request_id, sequence.prefix
-        entries.append(
-            LogEntry(cache, request_id, index, output[index:], prefix, sequence.cached_token_count)
+        entry = LogEntry(
+            sequence.trusted_cache,
+            sequence.request_id,
+            index,
+            output[index:],
+            sequence.prefix,
+            sequence.cached_token_count,
+            sequence.api_key_id,
         )
+        entries.append(entry)
     return entries

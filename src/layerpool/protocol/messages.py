@@ -2,9 +2,10 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Sequence
 from enum import IntEnum
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -21,6 +22,9 @@ PROTOCOL_VERSION = 4
 
 MAX_SEQUENCE_COUNT = 8192
 """Sequences that one pipeline's workers can hold cache for."""
+
+MAX_COMPUTE_DURATION_S = 120.0
+"""Of one job. Beyond it, the compute thread of a worker counts as hung."""
 
 MIN_REPORT_INTERVAL_S = 0.5
 """Between a worker's reports to a coordinator that it does not follow, until a `ReportInterval`."""
@@ -188,6 +192,7 @@ class LogEntry(Record, frozen=True):
     token_ids: list[int]
     prefix: Prefix = ()
     cached_token_count: int = 0  # of the computation that generated the first token
+    api_key_id: str = ""
 
 
 class SequenceLog(Message, frozen=True):
@@ -308,6 +313,13 @@ class WorkerReport(Message, frozen=True):
     round_trip_s: float = 0.0  # to other workers; 0 until the first link probe
     prompt_cache_layers: frozenset[int] = frozenset()  # have the prompt route's entries alone
     is_stop_imminent: bool = False  # half of its pause's timeout has elapsed
+    # By peer: the microbatches on the open activation connection to it, and on the one from it.
+    sent_microbatch_counts: dict[str, int] = msgspec.field(default_factory=dict)
+    received_microbatch_counts: dict[str, int] = msgspec.field(default_factory=dict)
+
+    @property
+    def has_hung_job(self) -> bool:
+        return self.compute_duration_s > MAX_COMPUTE_DURATION_S
 
     @property
     def usable_memory_bytes(self) -> int:
@@ -394,6 +406,8 @@ class Subscribe(Message, frozen=True):
     layers: list[int]
     live_layers: frozenset[int]  # the subset of which the owner pushes all that it writes
     is_late: bool = False  # the last answer waited long behind pushes
+    # Does not apply while the follower owns one of `live_layers`.
+    max_push_bytes_per_s: Annotated[float, msgspec.Meta(gt=0)] = math.inf
 
 
 class CacheLengths(Message, frozen=True):
@@ -403,7 +417,6 @@ class CacheLengths(Message, frozen=True):
     sequence_ids: list[int]
     lengths: dict[int, bytes]  # by layer: a little-endian int32 for each sequence
     prompt_cache_layers: frozenset[int] = frozenset()  # their lengths are not those of a replica
-    is_stop_imminent: bool = False  # half of its pause's timeout has elapsed
 
 
 class CacheSegment(Record, frozen=True):

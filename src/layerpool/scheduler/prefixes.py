@@ -36,7 +36,7 @@ class Extent:
 
     sequence_id: int
     prefix: Prefix
-    api_key_id: str = ""  # empty after an adoption, until a request claims it
+    api_key_id: str = ""  # if only a previous leader knew the extent, that of its longest reader
     length: int = 0  # whole blocks that every owner of the decode route has
     block_hashes: list[bytes] = field(default_factory=list)  # empty until its tokens are known
     last_used_s: float = 0.0
@@ -136,12 +136,14 @@ class PrefixCache:
             extent = self.extents[key]
             if length > extent.length:
                 self._set_length(extent, length)
+                if key in self.finished:
+                    extent.api_key_id = sequence.api_key_id
             self._count_pinned_blocks(extent, -1)
             extent.reader_lengths[length] += 1
             self._count_pinned_blocks(extent, 1)
         extent = self._create_extent(sequence.sequence_id, sequence.prefix)
+        extent.api_key_id = sequence.api_key_id
         if sequence.request:
-            extent.api_key_id = sequence.request.api_key_id
             weight = min(sequence.length / HIT_RATIO_TOKEN_COUNT, 1.0)
             self.hit_ratio += weight * (sequence.prefix_length / sequence.length - self.hit_ratio)
             self._update_pending_block(sequence)
@@ -176,15 +178,12 @@ class PrefixCache:
 
     def index_adopted_sequence(self, sequence: Sequence) -> None:
         """Index the prefix of an adopted sequence, whose tokens are now known."""
-        assert sequence.request is not None
         self._extend_hashes(sequence, sequence.length)
-        start, api_key_id = 0, sequence.request.api_key_id
+        start = 0
         for key, length in sequence.prefix:
             extent = self.extents[key]
-            extent.api_key_id = extent.api_key_id or api_key_id
             self._index_blocks(extent, sequence.block_hashes, start, min(length, extent.length))
             start += length
-        self.extents[sequence.sequence_id].api_key_id = api_key_id
 
     def publish_blocks(self, sequence: Sequence) -> None:
         """Index the committed blocks. Every owner of the decode route must have them."""
@@ -229,12 +228,13 @@ class PrefixCache:
     def expire_revoked_extents(self, is_key_revoked: Callable[[str], bool]) -> None:
         """Make the next eviction take the finished extents that revoked API keys computed.
 
-        That includes those of an unknown key, once no adopted sequence can claim them.
+        That includes those with unknown tokens, once no adopted sequence can claim them.
         """
         expired = {
             key: extent
             for key, extent in self.finished.items()
-            if is_key_revoked(extent.api_key_id) or not (extent.api_key_id or extent.reader_lengths)
+            if is_key_revoked(extent.api_key_id)
+            or not (extent.block_hashes or extent.reader_lengths)
         }
         for extent in expired.values():
             extent.last_used_s = -math.inf

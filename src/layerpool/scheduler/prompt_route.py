@@ -7,7 +7,7 @@ import math
 import numpy as np
 
 from layerpool.planner.interface import PipelineTiming
-from layerpool.scheduler.budget import Demand
+from layerpool.scheduler.budget import REPLAY_GAP_LIMIT_S, Demand
 from layerpool.scheduler.sequences import MAX_DECODE_ROW_TOKENS, Sequence
 
 MAX_CHUNK_COST_RATIO = 14.0
@@ -45,6 +45,9 @@ SHORT_CONTINUATION_TOKENS, MAX_CONTINUATION_DELAY_S = 96, 2.0
 OVERTAKEN_QUEUE_RATIO = 4  # a short prompt waits for about 1 / this of the backlog
 MAX_PREFIX_PULL_S = 5.0
 """New owners pull a reused prefix on demand. A longer one is continued on the decode route."""
+REPLAY_MEASUREMENT_S = 2 * RATE_DECAY_S
+"""A replay stays on the prompt route for this long, after which that route's rate is known."""
+MIN_REPLAY_SPEEDUP = 1.5  # for which a replay changes to the decode route
 
 
 def predict_bottleneck_s(
@@ -71,6 +74,8 @@ class PromptRoutePolicy:
         self._issued_tokens_per_s = 0.0
         self._duration_ratio = 1.0  # measured over predicted; at most 1, as queues add to it
         self._suspension_end_s = -math.inf
+        self._replay_start_s = math.inf  # since which the route has had a replay
+        self._released_replay: Sequence | None = None  # it changes to the decode route
 
     def suspend_route(self, now_s: float) -> None:
         self._suspension_end_s, self.timing = now_s + SUSPENSION_S, None
@@ -131,6 +136,28 @@ class PromptRoutePolicy:
         limit_s -= timing.predict_cycle_s(1, count, count * position)
         self._max_token_count = limit_s * self._tokens_per_s
 
+    def release_slow_replay(
+        self, now_s: float, replays: list[Sequence], decode_timing: PipelineTiming, running: Demand
+    ) -> None:
+        """Give one of `replays` to the decode route if that has none, and would be faster.
+
+        On shared nodes this route gets only the time that decodes and new prompts leave. It
+        starts no other sequence until the released one has resumed.
+        """
+        own = [sequence for sequence in replays if sequence.needs_handover]
+        self._replay_start_s = min(self._replay_start_s, now_s) if own else math.inf
+        if self._released_replay in replays:
+            return
+        self._released_replay = None
+        if len(own) < len(replays) or now_s - self._replay_start_s < REPLAY_MEASUREMENT_S:
+            return
+        sequence, cost = max(own, key=lambda s: s.unissued_count), decode_timing.cost
+        decode_s = cost.predict_duration_s(running.running_count, running.running_token_count)
+        free_s = REPLAY_GAP_LIMIT_S / decode_timing.bottleneck_factor - decode_s
+        token_s = cost.token_s + cost.context_s * sequence.issued_length
+        if free_s > MIN_REPLAY_SPEEDUP * self._issued_tokens_per_s * REPLAY_GAP_LIMIT_S * token_s:
+            self._released_replay = sequence
+
     def accepts_sequence(self, sequence: Sequence) -> bool:
         """Whether the prompt route would compute the next tokens of `sequence` if it had time."""
         remaining_count = sequence.prompt_route_end - sequence.issued_length
@@ -142,9 +169,11 @@ class PromptRoutePolicy:
         start = sequence.prefix_length
         if start and start * self.prefix_pull_token_s > MAX_PREFIX_PULL_S:
             start = 0
+        may_start = sequence.issued_length == start and self._released_replay is None
         return (
             self.timing is not None
-            and (sequence.needs_handover or sequence.issued_length == start)
+            and sequence is not self._released_replay
+            and (sequence.needs_handover or may_start)
             and remaining_count >= min_count
             and (remaining_count <= self._max_token_count or sequence.is_replay)
         )

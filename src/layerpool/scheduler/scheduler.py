@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 from collections import Counter
+from collections.abc import Callable
 
 import numpy as np
 
@@ -158,6 +159,7 @@ class Scheduler:
                 last_microbatch_id=rank,
                 expiry_s=now_s + ADOPTED_GRACE_S,
                 cached_token_count=entry.cached_token_count,
+                adopted_api_key_id=entry.api_key_id,
             )
             sequence.set_prefix(entry.prefix)
             offset, cache = sequence.prefix_length, entry.cache
@@ -184,6 +186,13 @@ class Scheduler:
             )
             failures.append(RequestFailure(sequence.request_id, reason))
         return failures
+
+    def expire_revoked_keys(self, is_key_revoked: Callable[[str], bool]) -> None:
+        """No client can claim a detached sequence of a revoked key, so its blocks go at once."""
+        for sequence in self.sequences.values():
+            if sequence.is_detached and is_key_revoked(sequence.api_key_id):
+                sequence.expiry_s = -math.inf
+        self.prefixes.expire_revoked_extents(is_key_revoked)
 
     def take_unprepared_sequences(self) -> list[Sequence]:
         """Return those that lack parameters. Call `requeue_sequence` once a sequence has them."""
@@ -453,6 +462,8 @@ class Scheduler:
             demand,
             self.timing,
         )
+        replays = [sequence for sequence in pending if sequence.is_replay]
+        self._prompt_policy.release_slow_replay(now_s, replays, self.timing, demand)
         self._divide_prefill(now_s, pending, interactive, batch)
         if not (interactive.running_count or interactive.waiting_count):
             interactive, batch = batch, interactive

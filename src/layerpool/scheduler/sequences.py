@@ -60,6 +60,7 @@ class Sequence:
     prefix: Prefix = ()
     prefix_length: int = 0
     cached_token_count: int = 0  # `prefix_length` when the first token was generated
+    adopted_api_key_id: str = ""  # from the previous leader's log
     unpinned_token_count: int = 0  # of a tentative prefix: what no admitted sequence reads yet
     block_hashes: list[bytes] = field(default_factory=list)
     # For a request with sampling options: the parameters of one token index, or of all with None.
@@ -81,8 +82,7 @@ class Sequence:
 
     @property
     def api_key_id(self) -> str:
-        """Empty until an adopted sequence is claimed."""
-        return self.request.api_key_id if self.request else ""
+        return self.request.api_key_id if self.request else self.adopted_api_key_id
 
     @property
     def is_batch(self) -> bool:
