@@ -1,4 +1,4 @@
-# Streams pause for over 3 s without a crash (two causes fixed)
+# Streams paused for over 3 s without a crash
 
 **Found by** the simulated days of figures-0.3.0.md: nine of 40, and 5.3 s in the evening scenario.
 
@@ -34,11 +34,11 @@ One simulated run each. The other 38 days were not run again.
 | The first 260 s of day 116 | 4.2 s, during three slowdowns; otherwise 2.2 s |
 | render.toml with `speed_noise = 0.25` | 1.7 s. Layers moved in two cutovers, both within 1.1 s of the slowdown, so the noise caused no thrashing. |
 
-**Open: a full link at a node with several stages.** In that pause of day 116, one node received the activations of five stages, the pushes of 17 layers
+**A full link at a node with several stages.** In that pause of day 116, one node received the activations of five stages, the pushes of 17 layers
 and four copies, and its link was 90 to 100% busy. A small pool of that shape pauses for 2.4 to 4.1 s without a fault. The likely cause is that
 activations have no priority on the wire, and wait at each of the node's stages. In one run, the leader then revoked the epoch for a lost microbatch.
 
 **Failed attempt.** `PushLimiter` also counted the activations. With a limit of 85% for both, three seeds went from 3.5, 2.9 and 4.1 s to 2.4, 2.9 and 4.1 s.
 With 70%, they gave 2.4, 4.1 and 5.7 s.
 
-**Test.** `test_a_full_link_pauses_no_stream` in tests/simulation/test_full_link.py, an expected failure.
+**Fix and tests.** See bug-activations-starve-on-full-link.md. Day 116 was not run again after it.

@@ -15,12 +15,12 @@ In the first 260 s of that day, no node was then excluded. The longest pause was
 
 **Cost.** A layer with a suspended or refused standby has one copy, so its owner's crash causes a replay. On a full link, those copies fell behind before too.
 
-**Open.** The limit is a share of the measured link rate. After a link slows down sharply, it is too high until the next probes.
-The first version of the test had such a change at the end of its warm-up, with a large backlog, and passed or failed with unrelated changes.
+**That fix was incomplete.** After the link slowed down under a backlog, the pool still paused for 40 s: see bug-activations-starve-on-full-link.md.
+The first version of the test had such a change at the end of its warm-up, and passed or failed with unrelated changes.
 
 **Review of the replaced test,** by a second reader (a model). The replacement was less strict in three ways.
 
-| Difference | Finding | Now |
+| Difference | Finding | Result of the review |
 | --- | --- | --- |
 | The link no longer slows down under a backlog | With the fix, that run still pauses for all of its 40 s. The healthy desktop received 40 times the link's rate until the limit began. It was excluded 10 s later, and 11 streams were preempted. | It is back, as an expected failure over several seeds. After an unrelated change of timing, seeds 1 to 4 paused for at most 2.4 s, and seed 5 for 40 s. |
 | Nothing checked that standbys remain | Suspending all of them would have passed. | The check of 12 current layers is back. 24 are. |
@@ -30,4 +30,3 @@ The first version of the test had such a change at the end of its warm-up, with 
 
 **Tests.** `test_the_pushes_to_standbys_do_not_stop_the_pipeline` in tests/simulation/test_full_link.py, whose pool paused for 40 s without
 the fix and 3.3 s with it; tests/worker/test_push_limit.py; `test_a_joiner_gets_no_more_second_copies_than_its_link_can_follow`. It was not run on real processes.
-`test_a_link_that_slows_down_under_pushes_pauses_no_stream` is the expected failure for the open part.

@@ -20,10 +20,6 @@ DURATION_S = 40
 HARDWARE = dataclasses.replace(ONE_MACHINE, min_cost_scale=1.0)
 
 
-class LongPauseError(Exception):
-    pass
-
-
 @cache
 def measure_run(seed, hardware=HARDWARE):
     """Return the longest pause, and the number of layers whose cache on node `a` is current."""
@@ -44,19 +40,15 @@ def test_the_pushes_to_standbys_do_not_stop_the_pipeline():
     assert cached_layer_count >= 12
 
 
-@pytest.mark.xfail(strict=True, raises=LongPauseError, reason="journal/bug-pauses-without-crash.md")
-def test_a_full_link_pauses_no_stream():
-    for seed in range(1, 9):
-        if (pause_s := measure_run(seed)[0]) > cases.MAX_RENDER_PAUSE_S:
-            raise LongPauseError(seed, pause_s)
+@pytest.mark.parametrize("seed", range(1, 9))
+def test_a_full_link_pauses_no_stream(seed):
+    assert measure_run(seed)[0] <= cases.MAX_RENDER_PAUSE_S
 
 
-@pytest.mark.xfail(strict=True, raises=LongPauseError, reason="journal/bug-standbys-fill-link.md")
-def test_a_link_that_slows_down_under_pushes_pauses_no_stream():
+@pytest.mark.parametrize("seed", range(1, 17))
+def test_a_link_that_slows_down_under_pushes_pauses_no_stream(seed):
     """The warm-up ends by limiting the links, 30 s before the measurement starts.
 
     The backlog at that moment depends on the seed, and on any change of the messages' timing.
     """
-    for seed in range(5, 17):
-        if (pause_s := measure_run(seed, ONE_MACHINE)[0]) > cases.MAX_RENDER_PAUSE_S:
-            raise LongPauseError(seed, pause_s)
+    assert measure_run(seed, ONE_MACHINE)[0] <= cases.MAX_RENDER_PAUSE_S

@@ -116,3 +116,22 @@ async def test_chunks_of_a_throttled_source_leave_the_window_to_others(clock):
         for uses_window in [False] * 3 + [True] * link.WINDOW_CHUNK_COUNT:
             reservation = scheduler.reserve_chunk(urgent, CHUNK_BYTES, uses_window)
             assert await stack.enter_async_context(reservation)
+
+
+@pytest.mark.parametrize("is_full", [False, True])
+async def test_copies_wait_for_an_overdue_chunk_only_on_a_full_link(clock, is_full):
+    scheduler, priority = LinkScheduler(is_full=lambda: is_full), Priority(TrafficClass.URGENT)
+    scheduler.bytes_per_s = LINK_BYTES_PER_S
+    scheduler.record_bytes(TrafficClass.ACTIVATIONS, 1)
+
+    async def request_chunk():
+        async with scheduler.reserve_chunk(priority, CHUNK_BYTES) as is_granted:
+            return is_granted
+
+    async with scheduler.reserve_chunk(priority, CHUNK_BYTES):
+        clock.now_s += link.OVERDUE_CHUNK_S
+        task = asyncio.create_task(request_chunk())
+        await asyncio.sleep(0)
+        clock.now_s += 2 * link.GRANT_TIMEOUT_S
+        assert await task != is_full
+    assert await request_chunk()

@@ -1,5 +1,7 @@
 """The limit on the pushes that a worker receives for its standbys."""
 
+import math
+
 from layerpool.protocol.plans import Holding
 from layerpool.worker.cache.push_limit import MAX_FULL_SUSPENSION_S, PushLimiter
 
@@ -47,3 +49,14 @@ def test_a_layer_that_is_no_standby_any_more_is_not_suspended():
     assert 19 in follower.receive_pushes(1, 48)
     follower.standbys.pop()
     assert follower.receive_pushes(1, 48) == set(range(12, 19))
+
+
+def test_pushes_are_paced_to_what_the_activations_leave():
+    follower = Follower()
+    follower.receive_pushes(5, 20)
+    assert follower.limiter.max_bytes_per_s == math.inf
+    follower.limiter.record_activations(400)
+    assert not follower.receive_pushes(1, 20)
+    assert 400 < follower.limiter.max_bytes_per_s < LINK_BYTES_PER_S - 400
+    follower.receive_pushes(30, 20)
+    assert follower.limiter.max_bytes_per_s == math.inf

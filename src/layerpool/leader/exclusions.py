@@ -10,6 +10,7 @@ from collections.abc import Callable, Collection
 from layerpool.leader.detours import DetourPolicy, OwnerSearch
 from layerpool.leader.members import Exclusion, FailureRecord, Member, MemberTable
 from layerpool.leader.peer_tests import ConnectivityFault, PeerTest
+from layerpool.leader.stalls import is_in_transit
 from layerpool.planner.cut_links import Link
 from layerpool.protocol.messages import Message, PeerTestResult
 
@@ -97,7 +98,8 @@ class ExclusionPolicy:
                 self._detours.record_test(now_s, test)
                 self._detours.update_detour(now_s)
                 return faults[0].explanation
-            if not test.get_failed_pairs(connected):  # otherwise a link is congested: test again
+            is_congested = test.get_failed_pairs(connected) or is_in_transit(suspects, healthy)
+            if not is_congested:  # otherwise the next tick tests again
                 return self._handle_unexplained_stall(now_s, suspects)
         return None
 

@@ -204,8 +204,11 @@ class PipelineController:
     def handle_report(
         self, now_s: float, name: str, incarnation: int, address: Address, report: WorkerReport
     ) -> None:
-        """Call `handle_disconnect` between the reports of two connections of one name."""
-        if name not in self._member_names or report.probe is None:
+        """Call `handle_disconnect` between the reports of two connections of one name.
+
+        A worker with a hung job cannot apply a fence, so it times out like a frozen one.
+        """
+        if name not in self._member_names or report.probe is None or report.has_hung_job:
             return
         member = self.members.connected.get(name)
         if member is None:

@@ -12,7 +12,13 @@ BLOCKED_CATCH_UP_TIMEOUT_S = 2.0
 """For a new owner that waits for its cache. A revocation would replay what it still lacks."""
 BLOCKED_PROMPT_TIMEOUT_S = 10.0
 """No running stream waits for the prompt route, so its new owners get longer to catch up."""
-MAX_COMPUTE_DURATION_S = 120.0
+
+
+def is_in_transit(suspects: list[str], members: dict[str, Member]) -> bool:
+    """Whether `suspects` are the ends of a hop whose connection has undelivered microbatches."""
+    sender, receiver = suspects[0], suspects[-1]
+    sent_count = members[sender].report.sent_microbatch_counts.get(receiver, 0)
+    return sent_count > members[receiver].report.received_microbatch_counts.get(sender, sent_count)
 
 
 class StallDetector:
@@ -40,7 +46,7 @@ class StallDetector:
         holders = [name for name, r in reports.items() if r.oldest_microbatch_id == microbatch_id]
         pending = [s for s in stages if not reports[s.node].has_forwarded(microbatch_id, s)]
         is_computing = any(
-            0 < members[name].report.compute_duration_s < MAX_COMPUTE_DURATION_S
+            members[name].report.compute_duration_s > 0
             for name in holders
             if not reports[name].is_blocked
         )

@@ -42,6 +42,9 @@ MAX_DEBT_S = 0.1
 MAX_RATE_CORRECTION = 2.0
 WINDOW_CHUNK_COUNT = 4
 OVERDUE_CHUNK_S = 0.15  # the source of an older request is stalled, and does not use the link
+FULL_LINK_SHARE = 0.7  # of the link's rate; above it, overdue chunks queue on the link instead
+FULL_LINK_WINDOW_S = 0.5
+ACTIVATION_RETENTION_S = 5.0  # after the last activations, copies on a full link yield to the next
 
 MIN_CHUNK_BYTES = 16 * 2**10
 MAX_CHUNK_BYTES = 4 * 2**20
@@ -76,11 +79,17 @@ class LinkScheduler:
     the link. A chunk waits for its class's clock, and for room in the window of chunks in flight.
     """
 
-    def __init__(self, is_cpu_limited: Callable[[], bool] = lambda: False) -> None:
+    def __init__(
+        self,
+        is_cpu_limited: Callable[[], bool] = lambda: False,
+        is_full: Callable[[], bool] = lambda: False,
+    ) -> None:
         self.bytes_per_s = 0.0  # 0 while it is not measured; only the window applies then
         self.shares = RATE_SHARES
         self.credit_s = CHUNK_DURATION_S  # idle time that a late chunk may make up for
         self._is_cpu_limited = is_cpu_limited
+        self._is_full = is_full
+        self._activation_s = -math.inf  # of the last activations
         self._clocks_s = dict.fromkeys(RATE_SHARES, -math.inf)
         self._preempted_until_s = dict.fromkeys(RATE_SHARES, -math.inf)
         self._waiting: list[_Request] = []
@@ -93,6 +102,8 @@ class LinkScheduler:
         is_limited = is_copy and self._is_cpu_limited()
         min_duration_s = size_bytes / CPU_LIMITED_COPY_BYTES_PER_S * is_limited
         now_s = get_time_s()
+        if traffic_class is TrafficClass.ACTIVATIONS:
+            self._activation_s = now_s
         duration_s = size_bytes / self.bytes_per_s if self.bytes_per_s else 0.0
         for other, share in self.shares.items():
             clock_s = max(self._clocks_s[other], now_s - self.credit_s)
@@ -170,9 +181,20 @@ class LinkScheduler:
             for r in self._in_flight
             if r.uses_window and r.priority.traffic_class <= traffic_class
         ]
+        if traffic_class >= TrafficClass.URGENT and self._is_congested(window):
+            return math.inf
         if len(window) >= WINDOW_CHUNK_COUNT:
             return max(grant_s, window[-WINDOW_CHUNK_COUNT].time_s + OVERDUE_CHUNK_S)
         return grant_s
+
+    def _is_congested(self, window: list[_Request]) -> bool:
+        """Whether chunks queue on the link, where activations get the share of only one source."""
+        now_s = get_time_s()
+        return (
+            now_s - self._activation_s < ACTIVATION_RETENTION_S
+            and self._is_full()
+            and any(now_s - request.time_s >= OVERDUE_CHUNK_S for request in window)
+        )
 
 
 class Link:
@@ -181,7 +203,7 @@ class Link:
     def __init__(self) -> None:
         # Whether tokens wait for the CPU time that copies would take.
         self.is_cpu_limited: Callable[[], bool] = lambda: False
-        self.ingress = LinkScheduler(lambda: self.is_cpu_limited())
+        self.ingress = LinkScheduler(lambda: self.is_cpu_limited(), self._is_ingress_full)
         self.egress = LinkScheduler(lambda: self.is_cpu_limited())
         self.sent_bytes = 0  # of payloads, on all connections
         self.received_bytes = 0
@@ -191,6 +213,8 @@ class Link:
         self._assigned_bytes_per_s = 0.0
         self._carried_bytes_per_s = 0.0
         self._recipients_s: dict[str, float] = {}  # by peer: its last urgent chunk
+        self._window_start = (-math.inf, 0)  # the time, and `received_bytes` then
+        self._received_bytes_per_s = 0.0  # in the last window
 
     @property
     def bytes_per_s(self) -> float:
@@ -221,6 +245,15 @@ class Link:
         assigned_rate = self._assigned_bytes_per_s
         rate = min(max(assigned_rate, bytes_per_s), MAX_RATE_CORRECTION * assigned_rate)
         self.ingress.bytes_per_s = self.egress.bytes_per_s = rate
+
+    def _is_ingress_full(self) -> bool:
+        """Return False while a queue is allowed, or the link's rate is not measured."""
+        now_s, (start_s, start_bytes) = get_time_s(), self._window_start
+        if now_s - start_s >= FULL_LINK_WINDOW_S:
+            self._received_bytes_per_s = (self.received_bytes - start_bytes) / (now_s - start_s)
+            self._window_start = (now_s, self.received_bytes)
+        max_rate = FULL_LINK_SHARE * self.bytes_per_s
+        return not self._allows_queueing and 0 < max_rate < self._received_bytes_per_s
 
     def count_recipients(self, peer: str, traffic_class: TrafficClass) -> int:
         """Record a chunk for `peer`, and return how many peers have windows of urgent chunks."""

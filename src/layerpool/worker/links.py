@@ -24,6 +24,7 @@ class ActivationLink:
 
     def __init__(self, endpoint: Endpoint, address: Address, tasks: TaskSet) -> None:
         self.address = address
+        self.sent_count = 0  # of the microbatches on the open connection
         self._connection: Connection | None = None
         self._pending: deque[tuple[Microbatch, ByteArray]] = deque(
             maxlen=MAX_QUEUED_MICROBATCH_COUNT
@@ -33,6 +34,7 @@ class ActivationLink:
     def send_microbatch(self, microbatch: Microbatch, activations: ByteArray) -> None:
         if self._connection and not self._connection.is_closed:
             self._connection.send(microbatch, [activations.reshape(-1).data])
+            self.sent_count += 1
         else:
             self._pending.append((microbatch, activations))
 
@@ -51,4 +53,5 @@ class ActivationLink:
                     await connection.receive()
             except CONNECTION_ERRORS as error:
                 logger.debug("activation connection to %s ended: %r", self.address, error)
+            self.sent_count = 0
             await asyncio.sleep(RETRY_DELAY_S)

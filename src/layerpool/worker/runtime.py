@@ -95,6 +95,7 @@ class WorkerRuntime:
         self._job_start_s = -BUSY_DURATION_S
         self._busy_s = 0.0
         self._activation_bytes = 0
+        self._received_counts: dict[Connection, int] = {}  # of microbatches; oldest first
         self._resident_bytes = 0
         self._peak_resident_bytes = 0
         endpoint.link.is_cpu_limited = self._is_cpu_limited
@@ -176,13 +177,21 @@ class WorkerRuntime:
             is_stop_imminent=get_time_s() >= self._stop_imminent_s,
             sent_s=get_time_s(),
             prompt_cache_layers=frozenset(node.caches.layers.difference(replica_layers)),
+            sent_microbatch_counts={name: link.sent_count for name, link in self._links.items()},
+            received_microbatch_counts={c.peer.name: n for c, n in self._received_counts.items()},
         )
 
     async def receive_activations(self, connection: Connection) -> None:
-        while True:
-            microbatch, payload = await connection.receive_expected(Microbatch)
-            self.node.handle_microbatch(microbatch, payload)
-            self._endpoint.link.ingress.record_bytes(TrafficClass.ACTIVATIONS, len(payload))
+        self._received_counts[connection] = 0
+        try:
+            while True:
+                microbatch, payload = await connection.receive_expected(Microbatch)
+                self._received_counts[connection] += 1
+                self.node.handle_microbatch(microbatch, payload)
+                self._endpoint.link.ingress.record_bytes(TrafficClass.ACTIVATIONS, len(payload))
+                self._follower.record_activations(len(payload))
+        finally:
+            del self._received_counts[connection]
 
     def send_to_leader(self, message: Message) -> None:
         self._send_to_leader(message)

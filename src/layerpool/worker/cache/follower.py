@@ -156,6 +156,9 @@ class CacheFollower:
                     transfers[layer] = Transfer(layer, "cache", source.name, present, total)
         return list(transfers.values())
 
+    def record_activations(self, size_bytes: int) -> None:
+        self._push_limiter.record_activations(size_bytes)
+
     def pull_prompt_entries(self) -> None:
         for source in self._get_prompt_sources():
             source.has_backlog.set()
@@ -272,7 +275,10 @@ class CacheFollower:
             key=lambda holding: (self._is_third_copy(holding.layer), not holding.has_weights),
         )
         previous_layers, rate = set(limiter.suspended_at_s), self._endpoint.link.bytes_per_s
+        previous_max_rate = limiter.max_bytes_per_s
         limiter.update_suspensions(get_time_s(), rate, standbys, self._live_layers)
+        if limiter.max_bytes_per_s != previous_max_rate:
+            self.request_lengths()  # each `Subscribe` has the source's share of that rate
         self._live_layers.difference_update(limiter.suspended_at_s)
         for layer in sorted(previous_layers.symmetric_difference(limiter.suspended_at_s)):
             for name in self._writers.get(layer, ()):
@@ -308,7 +314,9 @@ class CacheFollower:
         while assignment := self._node.assignment:
             source.needs_request.clear()
             live_layers = frozenset(self._live_layers.intersection(source.layers))
-            connection.send(Subscribe(self._node.stamp, source.layers, live_layers, source.is_late))
+            share = max(len(live_layers), 1) / max(len(self._live_layers), 1)
+            stamp, max_rate = self._node.stamp, share * self._push_limiter.max_bytes_per_s
+            connection.send(Subscribe(stamp, source.layers, live_layers, source.is_late, max_rate))
             layers = source.interrupted_layers.union(self._get_catch_up_layers(source))
             source.requests.append((get_time_s(), assignment.serial, layers))
             source.interrupted_layers = set()

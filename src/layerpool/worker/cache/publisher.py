@@ -71,8 +71,14 @@ class Subscription:
     queue: deque[tuple[float, CacheSegment | CacheLengths]] = field(default_factory=deque)
     is_owner: bool = False  # of a subscribed layer, in the newest plan
     is_catching_up: bool = False  # also, a cutover is under way
+    pacing_rate: float = math.inf  # of the last update
     has_items: asyncio.Event = field(default_factory=asyncio.Event)
     needs_flush: asyncio.Event = field(default_factory=asyncio.Event)
+
+    def apply_pacing_rate(self) -> None:
+        max_rate = math.inf if self.is_owner else self.request.max_push_bytes_per_s
+        rate = math.inf if self.is_catching_up else min(self.pacing_rate, max_rate)
+        self.connection.set_pacing_rate(rate)
 
 
 class CachePublisher:
@@ -169,8 +175,8 @@ class CachePublisher:
         subscription.is_catching_up = subscription.is_owner and len(plans) > 1
         if subscription.is_catching_up and not was_catching_up:
             self._link.egress.delay_copies(CATCH_UP_COPY_DELAY_S)
-        if subscription.is_catching_up:  # the kernel may still hold a part of the last update
-            subscription.connection.set_pacing_rate(math.inf)
+        subscription.apply_pacing_rate()  # the kernel may still hold a part of the last update
+        if subscription.is_catching_up:
             subscription.needs_flush.set()
 
     async def _send_updates(self, subscription: Subscription) -> None:
@@ -221,8 +227,9 @@ class CachePublisher:
             if is_granted:
                 for _ in segments:
                     subscription.queue.popleft()
-                rate = pacer.record_update(get_time_s(), size_bytes, self._link.bytes_per_s)
-                connection.set_pacing_rate(math.inf if subscription.is_catching_up else rate)
+                link_rate = self._link.bytes_per_s
+                subscription.pacing_rate = pacer.record_update(get_time_s(), size_bytes, link_rate)
+                subscription.apply_pacing_rate()
                 self._send_entries(connection, merge_segments(segments))
 
     async def _serve_pulls(self, connection: Connection, pull: CachePull) -> None:

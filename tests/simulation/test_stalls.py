@@ -1,0 +1,43 @@
+"""Microbatches that do not advance, although every worker sends heartbeats."""
+
+from layerpool.environment import sleep
+from layerpool.leader.exclusions import MAX_DIAGNOSIS_DURATION_S
+from layerpool.protocol.messages import MAX_COMPUTE_DURATION_S
+from layerpool.worker import executor
+from tests.simulation import test_planned_moves
+from tests.simulation.test_cut_links import list_owners
+
+start_pool = test_planned_moves.start_pool
+
+
+def start_stream(pool):
+    client = pool.start_stream(8, 40)
+    pool.wait_until(lambda: client.token_count > 3, 20)
+    return client
+
+
+def test_layers_leave_a_worker_whose_compute_thread_hangs(start_pool, monkeypatch):
+    pool = start_pool([6.1] * 3)
+    client, name, run_job = start_stream(pool), list_owners(pool)[-1], executor.run_job
+
+    def run_blocking_job(job, *arguments):
+        if job in pool.machines[name].node.jobs:
+            sleep(10**5)
+        run_job(job, *arguments)
+
+    monkeypatch.setattr(executor, "run_job", run_blocking_job)
+    pool.wait_until(lambda: client.is_done, MAX_COMPUTE_DURATION_S + 40)
+    assert name not in list_owners(pool)
+    assert "does not end" in pool.get_node(name).explanation
+
+
+def test_microbatch_that_a_working_connection_delays_is_not_lost(start_pool):
+    pool = start_pool([3.1] * 2, standby_mode="off")
+    client, (sender, receiver) = start_stream(pool), list_owners(pool)
+    transport = pool.machines[sender].node._port._links[receiver]._connection._transport
+    epoch = pool.get_status().pipelines[0].epoch
+    transport.peer.pause_reading()
+    pool.run_for(MAX_DIAGNOSIS_DURATION_S - 2)
+    transport.peer.resume_reading()
+    pool.wait_until(lambda: client.is_done, 60)
+    assert pool.get_status().pipelines[0].epoch == epoch
