@@ -46,7 +46,8 @@ class ScriptedPipeline:
             self.table.connected[name].is_following = True
 
     def _create_report(self, name):
-        return SimpleNamespace(sent_s=self.now_s, **self.fields[name])
+        counts = {"sent_microbatch_counts": {}, "received_microbatch_counts": {}}
+        return SimpleNamespace(sent_s=self.now_s, **counts, **self.fields[name])
 
     def run_for(self, duration_s):
         """Return the nodes that were unhealthy at any tick."""
