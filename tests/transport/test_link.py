@@ -118,20 +118,26 @@ async def test_chunks_of_a_throttled_source_leave_the_window_to_others(clock):
             assert await stack.enter_async_context(reservation)
 
 
-@pytest.mark.parametrize("is_full", [False, True])
-async def test_copies_wait_for_an_overdue_chunk_only_on_a_full_link(clock, is_full):
+@pytest.mark.parametrize(
+    ("is_full", "overdue_count", "is_grant_expected"),
+    [(False, 4, True), (True, 3, True), (True, 4, False)],
+)
+async def test_copies_wait_for_an_overdue_window_only_on_a_full_link(
+    clock, is_full, overdue_count, is_grant_expected
+):
     scheduler, priority = LinkScheduler(is_full=lambda: is_full), Priority(TrafficClass.URGENT)
-    scheduler.bytes_per_s = LINK_BYTES_PER_S
     scheduler.record_bytes(TrafficClass.ACTIVATIONS, 1)
 
     async def request_chunk():
         async with scheduler.reserve_chunk(priority, CHUNK_BYTES) as is_granted:
             return is_granted
 
-    async with scheduler.reserve_chunk(priority, CHUNK_BYTES):
+    async with contextlib.AsyncExitStack() as stack:
+        for _ in range(overdue_count):
+            await stack.enter_async_context(scheduler.reserve_chunk(priority, CHUNK_BYTES))
         clock.now_s += link.OVERDUE_CHUNK_S
         task = asyncio.create_task(request_chunk())
         await asyncio.sleep(0)
         clock.now_s += 2 * link.GRANT_TIMEOUT_S
-        assert await task != is_full
+        assert await task == is_grant_expected
     assert await request_chunk()

@@ -45,6 +45,7 @@ OVERDUE_CHUNK_S = 0.15  # the source of an older request is stalled, and does no
 FULL_LINK_SHARE = 0.7  # of the link's rate; above it, overdue chunks queue on the link instead
 FULL_LINK_WINDOW_S = 0.5
 ACTIVATION_RETENTION_S = 5.0  # after the last activations, copies on a full link yield to the next
+CONGESTION_RETENTION_S = 60.0  # after a whole window was overdue, one such chunk stops the copies
 
 MIN_CHUNK_BYTES = 16 * 2**10
 MAX_CHUNK_BYTES = 4 * 2**20
@@ -90,6 +91,7 @@ class LinkScheduler:
         self._is_cpu_limited = is_cpu_limited
         self._is_full = is_full
         self._activation_s = -math.inf  # of the last activations
+        self._congestion_s = -math.inf  # when a whole window was last overdue on a full link
         self._clocks_s = dict.fromkeys(RATE_SHARES, -math.inf)
         self._preempted_until_s = dict.fromkeys(RATE_SHARES, -math.inf)
         self._waiting: list[_Request] = []
@@ -190,11 +192,12 @@ class LinkScheduler:
     def _is_congested(self, window: list[_Request]) -> bool:
         """Whether chunks queue on the link, where activations get the share of only one source."""
         now_s = get_time_s()
-        return (
-            now_s - self._activation_s < ACTIVATION_RETENTION_S
-            and self._is_full()
-            and any(now_s - request.time_s >= OVERDUE_CHUNK_S for request in window)
-        )
+        if now_s - self._activation_s >= ACTIVATION_RETENTION_S or not self._is_full():
+            return False
+        overdue_count = sum(now_s - request.time_s >= OVERDUE_CHUNK_S for request in window)
+        if overdue_count >= WINDOW_CHUNK_COUNT:  # more than one slow source has in flight
+            self._congestion_s = now_s
+        return overdue_count > 0 and now_s - self._congestion_s < CONGESTION_RETENTION_S
 
 
 class Link:
