@@ -13,12 +13,13 @@ a backlog, 2 of 12 seeds paused for the whole 40 s.
 | A chunk that is 0.15 s old leaves the window of a copy, because its source may be frozen. On a full link every chunk is that old, so up to 16 were in flight instead of four. | Once four are overdue on a full link with activations, no chunk is granted there while one is overdue, for 60 s. |
 | The limit of the pushes ignored the activations, and acted only by suspending standbys, after a second. Queued pushes kept their share. | The limit is a share of what the activations leave, and the owners pace their pushes to it. |
 
-**Result.** Simulated, one run for each seed. The 8 seeds without a fault paused for at most 2.6 s, and the 16 with the slowdown for at most 2.2 s. No node was excluded.
+**Result.** Simulated, one run for each seed. The 8 seeds without a fault paused for at most 1.8 s, and the 16 with the slowdown for at most 2.3 s. No node was excluded.
 
-**Cost.** That desktop keeps fewer standbys current: 10 to 24 of its 24 layers, against 17 to 24 in the runs that did not replay. Its pool generated more tokens. A cut link is found as
-fast as before, but a connection that delivers nothing although new ones work causes a revocation after 6.5 s instead of 1.5 s. Reports and `Subscribe` have new fields.
+**Cost.** That desktop keeps fewer standbys current: 11 to 24 of its 24 layers, against 17 to 24 in the runs that did not replay. A cut link is found as
+fast as before, but a connection that delivers nothing although new ones work causes a revocation after 6.5 s instead of 1.5 s. After one owner's link fell to 10% in a pool of six,
+the longest pause was 7.0 s against 3.9 s, in one run each with different streams. Reports and `Subscribe` have new fields.
 
-**Limit.** The tests measure from 30 s after the slowdown. Workers learn the new rate from their probes, and in those 30 s streams paused for up to 7.8 s.
+**Limit.** The tests measure from 30 s after the slowdown. Workers learn the new rate from their probes, and in those 30 s streams paused for up to 7.2 s.
 
 **Failed attempts.** Each used nine seeds with the slowdown, unless it says otherwise.
 

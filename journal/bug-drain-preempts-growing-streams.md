@@ -19,7 +19,7 @@ that recent streams have had, and the same run paused for 0.1 s. Moves that can 
 
 **The first answers.** Until streams with a similar `max_tokens` have ended, the expected length is `max_tokens`. No plan had room for that peak, so only 8,192
 tokens were protected, and the same run without the earlier streams paused for 31 s. A larger expected peak thus got less room than a smaller one.
-It now counts up to the capacity of the largest plan, so the drain waits until enough streams have ended. The migration test differs from this case
+On real processes, with answers that may end early, it now pauses for 0.1 s. The peak counts up to the capacity of the largest plan, so the drain waits until enough streams have ended. The migration test differs from this case
 in `ignore_eos`: its streams cannot end early, so they are preempted with any plan, and the drain still does not wait for them.
 `test_drain_does_not_wait_for_max_tokens_that_no_plan_has_room_for` now sets `ignore_eos` too, because it otherwise described this bug.
 
