@@ -11,6 +11,7 @@ from hypothesis import strategies as st
 
 from layerpool.planner.division.layout import PIPELINE_NODE_COUNT, plan_pool
 from layerpool.planner.interface import PoolNodeView
+from layerpool.planner.packing import can_hold_model
 from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.plans import PoolLayout
 from tests.planner.pools import create_manifest
@@ -166,7 +167,11 @@ def test_layout_converges_and_assigns_every_node(node_counts, pipeline_count):
     for count in node_counts:
         nodes = select_nodes(count)
         layout = converge_layout(layout, nodes, pipeline_count=pipeline_count)
-        assert get_memberships(layout).keys() == nodes.keys()
+        memory_bytes = (node.memory_bytes for node in nodes.values())
+        if can_hold_model(MANIFEST, memory_bytes, MANIFEST.min_context_tokens):
+            assert get_memberships(layout).keys() == nodes.keys()
+        else:  # it keeps the absent members that it needs
+            assert get_memberships(layout).keys() >= nodes.keys()
         assert not any(m.leaving_nodes or m.is_dissolving for m in layout.pipelines.values())
         if pipeline_count is None and count >= 24:
             assert 8 <= count / len(layout.pipelines) < 2 * PIPELINE_NODE_COUNT + 4

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import math
 from collections.abc import Collection
 from statistics import median
 
@@ -36,6 +37,7 @@ SLOW_LINK_DELAY_S = 60.0
 """A link counts as typical until it has been slow for this long. Workers probe at different times,
 so a change of the whole network would otherwise dissolve pipelines."""
 LIGHT_LOAD_STREAMS_PER_NODE = 4  # a quarter of the peak, which half of the nodes can serve
+MAX_SPLIT_DELAY_S = 3600.0
 
 logger = logging.getLogger(__name__)
 
@@ -59,6 +61,21 @@ class LinkRateFilter:
         }
 
 
+class SplitBackoff:
+    """Delays the next split after cut links have ended a pipeline, which it could recreate."""
+
+    def __init__(self) -> None:
+        self.end_s = -math.inf
+        self._delay_s = 0.0
+
+    def record_failure(self, now_s: float) -> None:
+        is_repeated = now_s < self.end_s + MAX_SPLIT_DELAY_S
+        self._delay_s = (
+            min(2 * self._delay_s, MAX_SPLIT_DELAY_S) if is_repeated else SETTLE_DURATION_S
+        )
+        self.end_s = now_s + self._delay_s
+
+
 class LayoutManager:
     """One coordinator runs it at a time; compare-and-swap makes an overlap harmless."""
 
@@ -77,6 +94,7 @@ class LayoutManager:
         self._router = router
         self._absent_since_s: dict[str, float] = {}
         self._link_filter = LinkRateFilter()
+        self._split_backoff = SplitBackoff()
         self._layout_version = 0
         self._changed_s = get_time_s()
 
@@ -110,8 +128,10 @@ class LayoutManager:
             and len(nodes) - len(draining_names) < self._settings.min_worker_count
         ):
             return
-        states = {self._router.get_pipeline_state(key) for key in layout.pipelines}
-        if layout.version != self._layout_version or states != {"serving"}:
+        unready_ids = {
+            k for k in layout.pipelines if self._router.get_pipeline_state(k) != "serving"
+        }
+        if layout.version != self._layout_version or unready_ids:
             self._layout_version, self._changed_s = layout.version, now_s
         pipeline_ids = layout.get_pipeline_ids()
         self._absent_since_s = {
@@ -134,6 +154,12 @@ class LayoutManager:
             draining_names | unusable_names,
             self._may_split(now_s, len(nodes)),
             {name: r.owned_layers for name, r in reports.items() if name in state.drained_nodes},
+            unready_ids,
+            {
+                key: leader.load.cache_token_count + leader.load.growth_token_count
+                for key, leader in self._router.leaders.items()
+            },
+            now_s >= self._split_backoff.end_s,
         )
         # After a restore of the store, workers may know later versions, and would refuse this one.
         worker_versions = [
@@ -147,6 +173,8 @@ class LayoutManager:
             return
         new_layout = msgspec.structs.replace(new_layout, version=version)
         removed_ids = sorted(layout.pipelines.keys() - new_layout.pipelines.keys())
+        if any(pipeline_ids.get(name) in removed_ids for name in isolated_names):
+            self._split_backoff.record_failure(now_s)
         removed_keys = [
             get_key(pipeline_id)
             for pipeline_id in removed_ids[:MAX_REMOVED_PIPELINE_COUNT]

@@ -387,9 +387,10 @@ class Router:
         streams = self._streams[request_id]
         pipeline_id = streams[0].pipeline_id
         leader = None if pipeline_id is None else self.leaders.get(pipeline_id)
-        if (leader is None or not self._can_continue(leader)) and (
-            leaders := self._get_available_leaders()
-        ):
+        leaders = [] if leader and self._can_continue(leader) else self._get_available_leaders()
+        if leader and streams[0].token_ids:  # it may recover before another one has loaded
+            leaders = [other for other in leaders if other.load.state == "serving"]
+        if leaders:
             token_count = len(streams[0].request.prompt_token_ids) + len(streams[0].token_ids)
             leader = self._select_leader(leaders, token_count)
         for stream in streams:

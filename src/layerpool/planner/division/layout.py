@@ -37,6 +37,8 @@ class _Pipeline:
     nodes: list[str] = field(default_factory=list)
     leaving_nodes: list[str] = field(default_factory=list)
     is_dissolving: bool = False
+    is_ready: bool = True  # its leader serves
+    required_token_count: int = 0  # the cache of its admitted streams, with their growth
 
     @property
     def staying_nodes(self) -> list[str]:
@@ -51,12 +53,20 @@ class _PoolPlanner:
         draining_names: Collection[str],
         drained_layers: Mapping[str, Collection[int]],
         manifest: ModelManifest,
+        unready_ids: Collection[int],
+        required_token_counts: Mapping[int, int],
     ) -> None:
         self.nodes, self.draining_names, self.manifest = nodes, draining_names, manifest
         self.drained_layers = drained_layers
         self.next_pipeline_id = layout.next_pipeline_id
         self.pipelines = {
-            pipeline_id: _Pipeline(list(m.nodes), list(m.leaving_nodes), m.is_dissolving)
+            pipeline_id: _Pipeline(
+                list(m.nodes),
+                list(m.leaving_nodes),
+                m.is_dissolving,
+                pipeline_id not in unready_ids,
+                required_token_counts.get(pipeline_id, 0),
+            )
             for pipeline_id, m in layout.pipelines.items()
         }
         self.speeds = {n: 1 / predict_nominal_duration_s(view.cost) for n, view in nodes.items()}
@@ -79,11 +89,12 @@ class _PoolPlanner:
             self.manifest, memory_bytes, self.drained_layers, token_count
         )
 
-    def can_serve_full_context(self, members: Iterable[str]) -> bool:
-        """The condition for dividing nodes: a division must not shorten the longest request."""
+    def can_serve_full_context(self, members: Iterable[str], token_count: int = 0) -> bool:
+        """The condition for dividing nodes: room for the longest request, and for `token_count`."""
         names = (n for n in members if n in self.nodes and n not in self.draining_names)
         memory_bytes = (self.nodes[name].memory_bytes for name in names)
-        return can_hold_model(self.manifest, memory_bytes, self.manifest.max_context_tokens)
+        token_count = max(token_count, self.manifest.max_context_tokens)
+        return can_hold_model(self.manifest, memory_bytes, token_count)
 
     def can_serve_after_drains(self, members: Iterable[str]) -> bool:
         return self.can_serve(node for node in members if node not in self.draining_names)
@@ -130,11 +141,13 @@ class _PoolPlanner:
         return max(1, int(capacity), len(self.active_pipelines))
 
     def remove_absent_nodes(self, absent_durations_s: dict[str, float]) -> None:
+        """A pipeline that cannot run keeps its absent members, which may return with its cache."""
         for pipeline in self.pipelines.values():
+            timeout_s = ABSENCE_TIMEOUT_S if self.can_serve(pipeline.nodes) else math.inf
             pipeline.nodes = [
                 node
                 for node in pipeline.nodes
-                if node in self.nodes or absent_durations_s.get(node, 0.0) < ABSENCE_TIMEOUT_S
+                if node in self.nodes or absent_durations_s.get(node, 0.0) < timeout_s
             ]
             pipeline.leaving_nodes = [n for n in pipeline.leaving_nodes if n in pipeline.nodes]
             if pipeline.leaving_nodes and not self.can_serve_after_drains(pipeline.staying_nodes):
@@ -224,7 +237,8 @@ class _PoolPlanner:
         members = sorted(self.list_useful_nodes(pipeline), key=lambda n: (self.speeds[n], n))
         offset = rank % max(len(members), 1)
         for node in members[offset:] + members[:offset]:
-            if self.can_serve_full_context(n for n in pipeline.staying_nodes if n != node):
+            remaining = (name for name in pipeline.staying_nodes if name != node)
+            if self.can_serve_full_context(remaining, pipeline.required_token_count):
                 return node
         return None
 
@@ -240,7 +254,10 @@ class _PoolPlanner:
             if (pipeline := pipelines.get(name)) is None:
                 return True
             remaining = [node for node in pipeline.nodes if node not in (name, *selected)]
-            return len(remaining) >= size - 1 and self.can_serve_full_context(remaining)
+            token_count = pipeline.required_token_count
+            return len(remaining) >= size - 1 and self.can_serve_full_context(
+                remaining, token_count
+            )
 
         layers_per_speed = self.manifest.layer_count * count / (sum(self.speeds.values()) or 1.0)
         shares = {name: layers_per_speed * self.speeds[name] for name in names if self.speeds[name]}
@@ -315,6 +332,9 @@ class _PoolPlanner:
             elif pipeline.is_dissolving and len(self.active_pipelines) < count:
                 pipeline.is_dissolving = False
         self.dissolve_pipelines(count)
+        if not any(pipeline.is_ready for pipeline in self.active_pipelines):
+            for pipeline in self.pipelines.values():
+                pipeline.is_dissolving &= not pipeline.is_ready
         leaving = [n for p in self.pipelines.values() for n in p.leaving_nodes if n in self.nodes]
         vacated = [node for node in leaving if not self.nodes[node].owns_layers]
         if len(self.active_pipelines) < count and vacated:
@@ -344,19 +364,34 @@ def plan_pool(
     draining_names: Collection[str] = (),
     may_split: bool = True,
     drained_layers: Mapping[str, Collection[int]] | None = None,
+    unready_ids: Collection[int] = (),
+    required_token_counts: Mapping[int, int] | None = None,
+    may_add_pipelines: bool = True,
 ) -> PoolLayout:
     """Return `layout` itself if nothing should change, and otherwise its next version.
 
     `absent_durations_s` is for the members of `layout` that are not in `nodes`. A fixed
     `pipeline_count` is reached as far as each pipeline can hold the model. `draining_names` add no
     capacity. `may_split` says that the pool can spare the nodes of a new pipeline for a minute.
-    The memory of each node in `drained_layers` counts only for those layers.
+    The memory of each node in `drained_layers` counts only for those layers. A pipeline that serves
+    is dissolved only while one that is not in `unready_ids` remains, and gives up nodes only if the
+    others hold its `required_token_counts`.
     """
-    planner = _PoolPlanner(layout, nodes, draining_names, drained_layers or {}, manifest)
+    planner = _PoolPlanner(
+        layout,
+        nodes,
+        draining_names,
+        drained_layers or {},
+        manifest,
+        unready_ids,
+        required_token_counts or {},
+    )
     planner.remove_absent_nodes(absent_durations_s)
     planner.remove_pipelines(idle_pipeline_ids, absent_durations_s)
     count = planner.choose_pipeline_count(pipeline_count)
     if planner.pipelines:
+        if not may_add_pipelines:
+            count = min(count, len(planner.pipelines))
         is_idle = idle_pipeline_ids >= planner.pipelines.keys()
         is_oversized = count >= MAX_SIZE_RATIO * len(planner.active_pipelines)
         may_fetch = is_idle or is_oversized or pipeline_count is not None

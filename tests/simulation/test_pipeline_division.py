@@ -1,0 +1,109 @@
+"""A change of the division into pipelines stops no request that the present one can serve."""
+
+import asyncio
+
+import pytest
+
+from layerpool.coordinator.division import LayoutManager
+from layerpool.planner.division.layout import ABSENCE_TIMEOUT_S
+from layerpool.protocol.measurements import LayerCost
+from layerpool.simulation.clock import InvariantError
+from layerpool.worker.weights.download import WeightClient
+from tests.simulation import test_planned_moves
+from tests.simulation.test_cut_links import complete_request, cut_links
+from tests.simulation.test_planned_moves import start_two_streams
+
+start_pool = test_planned_moves.start_pool
+
+
+def get_layout(pool):
+    return pool.coordinators[0].service._router._layout
+
+
+def add_loading_pipeline(pool, monkeypatch):
+    """Add two workers whose downloads take a minute each."""
+    download_layer = WeightClient.download_layer
+
+    async def download_layer_slowly(*arguments, **options):
+        await asyncio.sleep(60)
+        return await download_layer(*arguments, **options)
+
+    monkeypatch.setattr(WeightClient, "download_layer", download_layer_slowly)
+    for worker in [pool.add_worker(3.1), pool.add_worker(3.1)]:
+        worker.start_process()
+    pool.run_for(20)
+    assert [item.load.state for item in pool.get_status().pipelines] == ["serving", "loading"]
+
+
+def freeze_worker(pool, duration_s):
+    pool.workers[0].process.set_frozen(True)
+    pool.checker.record_fault()
+    pool.run_for(duration_s)
+    pool.workers[0].process.set_frozen(False)
+
+
+def test_split_without_room_for_the_streams_blocks_no_request(start_pool):
+    pool = start_pool([3.1] * 3, pipeline_count=2, standby_mode="off")
+    clients = start_two_streams(pool, 20)
+    pool.add_worker(3.1).start_process()
+    pool.run_for(8)
+    complete_request(pool, 5)
+    assert not any(client.is_done for client in clients)
+
+
+def test_drain_does_not_dissolve_the_only_serving_pipeline(start_pool, monkeypatch):
+    pool = start_pool([3.1] * 2, pipeline_count=2, standby_mode="off")
+    add_loading_pipeline(pool, monkeypatch)
+    pool.drain_worker("worker-0")
+    pool.run_for(10)
+    complete_request(pool, 5)
+    pool.wait_until(lambda: pool.get_node("worker-0").state == "drained", 300)
+    complete_request(pool, 5)
+
+
+def test_freeze_moves_no_stream_to_a_loading_pipeline(start_pool, monkeypatch):
+    pool = start_pool([3.1] * 2, pipeline_count=2, standby_mode="off")
+    add_loading_pipeline(pool, monkeypatch)
+    client = pool.start_stream(10, 20)
+    pool.wait_until(lambda: client.token_count, 10)
+    freeze_worker(pool, 7)
+    pool.wait_until(lambda: client.is_done, 20)
+
+
+def test_pipeline_with_a_cut_link_is_not_recreated_at_once(start_pool):
+    pool = start_pool([3.1] * 3, pipeline_count=2, standby_mode="off")
+    pool.add_worker(3.1).start_process()
+    pool.run_for(30)
+    first, second = (stage.node for stage in pool.get_status().pipelines[1].stages)
+    pairs = cut_links(pool, [first], [second])
+    for _ in range(100):
+        pool.start_stream(10, 2)
+        pool.run_for(1)
+    assert get_layout(pool).next_pipeline_id == 2
+    pool.network.unblock_pairs(pairs)
+    pool.wait_until(lambda: len(pool.leaders) == 2, 120)
+    complete_request(pool, 10)
+
+
+def test_needed_worker_keeps_its_cache_over_a_long_sleep(start_pool, monkeypatch):
+    """The layout stays as it is after the return, as if its next update were slow."""
+    pool = start_pool([3.1] * 2)
+    client = pool.start_stream(60, 40)
+    pool.wait_until(lambda: client.token_count > 10, 20)
+    freeze_worker(pool, ABSENCE_TIMEOUT_S + 10)
+    monkeypatch.setattr(LayoutManager, "update_layout", lambda *_: asyncio.sleep(0))
+    pool.run_for(5)
+    assert pool.workers[0].node.owned_layers
+    pool.wait_until(lambda: client.is_done, 30)
+
+
+@pytest.mark.xfail(strict=True, raises=InvariantError, reason="no stream changes pipeline by plan")
+def test_drain_does_not_wait_for_the_streams_of_a_dissolved_pipeline(start_pool):
+    pool = start_pool([3.1] * 4, pipeline_count=2, standby_mode="off")
+    pool.layer_cost = LayerCost(0.2, 0.002, 0.0)
+    client = pool.start_stream(4, 120)
+    pool.wait_until(lambda: client.token_count, 10)
+    pipeline = next(item for item in pool.get_status().pipelines if item.load.running_count)
+    name = pipeline.stages[0].node
+    pool.drain_worker(name)
+    pool.wait_until(lambda: pool.get_node(name).state == "drained", 80)
