@@ -15,8 +15,14 @@ That check compared certificates, so it missed a machine with a copy of the data
 independent tester (a model) showed. After a stop of the whole pool both copies even started a recovery, in 2
 of 3 runs. The check now compares the address too, and precedes a recovery as well.
 
+On an existing etcd nothing checked the name, as a third one showed: each copy overwrote the other's registration, and the
+others answered 503 while the hidden one led. A lease now requires that no other address is registered under the name. The
+coordinator without it closes its API and waits. That costs a read a second, up to 3 s after a crash with a change of address,
+and one store timeout at a start while that etcd is down.
+
 **Cost.** One more request, in a join or recovery under a new certificate or address. If the other
 coordinators list different copies, both wait until one is stopped.
 
-**Test.** `test_replaced_coordinator_stays_out_while_its_successor_responds` and
+**Test.** `test_second_coordinator_with_a_name_waits_for_the_first`,
+`test_replaced_coordinator_stays_out_while_its_successor_responds` and
 `test_copy_of_the_newest_log_starts_no_second_recovery`.

@@ -19,6 +19,11 @@ or an interpreter with `-P`, which every printed definition passes.
 A developer (a model) found the same mistake in a running coordinator. A change of its address reopens
 the data directory, and created a pool if the disk had gone meanwhile. It now exits.
 
+A later independent tester (a model) copied a pool to a new disk and mounted that on the same path. Without the disk, the
+coordinator served the hidden original, with a revoked key: `/etc/fstab` was checked only for a directory without a pool.
+Each start now checks it, and so do `backup`, `restore` and the other commands on a data directory. An obsolete entry in
+`/etc/fstab` above a working pool must be removed. Without an entry, only the systemd unit protects that case.
+
 **Cost and limits.** To replace a service's pool, the operator deletes the record or starts once in a
 terminal. A service that has never run this release with its disk has no record. Its files, options and
 environment then equal those of a first start, which 0.3.0 allows under a service. It was not run under
@@ -26,6 +31,7 @@ a service manager.
 
 **Test.** `test_service_waits_for_its_data_disk`,
 `test_no_pool_is_created_on_the_mount_point_of_an_absent_disk`,
+`test_pool_under_the_mount_point_of_an_absent_disk_is_not_used`,
 `test_earlier_service_creates_no_pool_without_a_disk_that_fstab_lacks`,
 `test_operator_replaces_the_deleted_pool_of_a_service` and
 `test_address_change_creates_no_pool_on_an_empty_mount_point` in tests/coordinator/test_disk_failures.py.

@@ -115,6 +115,29 @@ def test_no_pool_is_created_on_the_mount_point_of_an_absent_disk(tmp_path, tiny_
         pool.wait_for_log("c0", "Serving at")
 
 
+def test_pool_under_the_mount_point_of_an_absent_disk_is_not_used(tmp_path, tiny_model_path):
+    """A pool was copied to a disk, which hides the outdated original while it is mounted."""
+    script = (
+        "from layerpool.cli.main import main; from layerpool.desktop import mounts; "
+        f"mounts.FSTAB_PATH = {str(tmp_path / 'fstab')!r}; main()"
+    )
+    with CommandPool(tmp_path, (sys.executable, "-c", script)) as pool:
+        pool.start_coordinator(0, tiny_model_path)
+        pool.wait_for_log("c0", "Serving at")
+        pool.kill_nodes("c0")
+        pool.run_command("backup", tmp_path / "backup", "--data-directory", tmp_path / "c0")
+        mount_point = str(tmp_path).replace(" ", "\\040")
+        (tmp_path / "fstab").write_text(f"LABEL=data {mount_point} ext4 nofail 0 2\n")
+        for *arguments, name in [
+            ("backup", tmp_path / "outdated", "c0"),
+            ("change-model", tiny_model_path, "c0"),
+            ("restore", tmp_path / "backup", "c1"),
+        ]:
+            arguments += ["--data-directory", tmp_path / name]
+            assert "is not mounted" in pool.run_command(*arguments, expected_status=1)
+        check_failed_start(pool, tiny_model_path, "is not mounted")
+
+
 def test_earlier_service_creates_no_pool_without_a_disk_that_fstab_lacks(pool, tiny_model_path):
     def run_service():
         """Like a unit of release 0.3.0, which has no --require-pool."""

@@ -63,6 +63,36 @@ def test_coordinator_with_the_previous_model_neither_blocks_nor_joins_the_pool(t
             check_served_model(pool, access, first, index)
 
 
+def test_coordinator_that_missed_a_model_change_gives_no_final_error(tmp_path):
+    with CommandPool(tmp_path) as pool:
+        first = create_model(pool, "first", 2, "--max-context-tokens", 32)
+        second = create_model(pool, "second", 3)
+        access = start_first_nodes(pool, first, "--replicated")
+        pool.command = (sys.executable, delayed_coordinator.__file__, str(tmp_path))
+        pool.start_coordinator(1, first, "--join", access["coordinator_token"])
+        pool.command = COMMAND
+        check_served_model(pool, access, first, 1)
+        (tmp_path / "policy-blocked").touch()
+        (tmp_path / "store-blocked").touch()
+        pool.run_command("change-model", second, "--data-directory", tmp_path / "c0")
+        check_served_model(pool, access, second)
+        key = access["api_key"]
+        path = f"/v1/streams/{pool.send_request('/v1/completions', key, REQUEST)['id']}"
+
+        (tmp_path / "store-blocked").unlink()
+        for body in (REQUEST | {"model": "second"}, REQUEST | {"prompt": [5] * 100}):
+            pool.send_request("/v1/completions", key, body, index=1, expected_status=503)
+        pool.send_request(path, key, index=1, expected_status=503)
+        (tmp_path / "policy-blocked").unlink()
+        error = pool.send_request(path, key, index=1, expected_status=503)["error"]
+        assert error["code"] == "pool_unavailable"
+
+        check_served_model(pool, access, second, 1)
+        with pool.open_request(path, key, index=1) as response:
+            assert response.status == 200
+        pool.send_request("/v1/models/first", key, index=1, expected_status=404)
+
+
 @pytest.mark.parametrize("context_token_count", [512, 16384])
 def test_change_model_applies_the_name_and_context_of_equal_weights(tmp_path, context_token_count):
     with CommandPool(tmp_path) as pool:

@@ -151,6 +151,35 @@ def test_import_that_ignored_the_config_does_not_block_a_model_change(tmp_path, 
     assert token_count != len(previous.tokenizer.encode(body["prompt"]))
 
 
+def test_restored_pool_imports_a_checkpoint_that_new_pools_refuse(tmp_path, monkeypatch):
+    config = {"added_tokens_decoder": {"399": {"content": "<reserved>", "special": True}}}
+    source, directory = tmp_path / "checkpoint", tmp_path / "c0"
+    with monkeypatch.context() as patch:
+        patch.setattr(tokenizer_files, "apply_tokenizer_config", lambda *arguments: {})
+        import_model(tmp_path, "byte_fallback", config)
+        open_or_import_model(str(source), directory)
+    body = {"prompt": "b<reserved>c", "max_tokens": 8, "seed": 1}
+    with CommandPool(tmp_path) as pool:
+
+        def get_answer():
+            pool.start_coordinator(0, source)
+            pool.wait_for_log("c0", "Serving at")
+            access = pool.read_access()
+            pool.start_worker("desk", "--name", "desk", "--join", access["worker_token"])
+            pool.wait_for_status(access["admin_key"])
+            answer = pool.send_request("/v1/completions", access["api_key"], body)
+            pool.kill_nodes("c0", "desk")
+            return answer["choices"], answer["usage"]["prompt_tokens"]
+
+        expected = get_answer()
+        pool.run_command("backup", tmp_path / "backup", "--data-directory", directory)
+        shutil.rmtree(directory)
+        pool.run_command("restore", tmp_path / "backup", "--data-directory", directory)
+        assert get_answer() == expected
+        options = ("--model", source, "--data-directory", tmp_path / "new")
+        assert "the id 399" in pool.run_command("coordinator", *options, expected_status=1)
+
+
 @pytest.mark.parametrize("case", ["earlier release", "new file"])
 async def test_model_change_selects_an_import_with_all_settings(tmp_path, monkeypatch, case):
     local = LocalNode(tmp_path / "data")

@@ -368,7 +368,7 @@ async def test_model_change_ends_running_requests(start_gateway, session):
         await read_event(response)
         model_changed.set()
         assert (await read_event(response))["error"]["code"] == "model_changed"
-    await read_json(post_body(session, gateway, prompt="a"), 410)
+    await read_json(post_body(session, gateway, prompt="a"), 503)
 
 
 @pytest.mark.parametrize(("message_length", "expected_count"), [(10, 512), (1900, 93)])

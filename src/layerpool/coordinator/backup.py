@@ -40,6 +40,7 @@ from layerpool.coordinator.state import (
     read_coordinator_state,
 )
 from layerpool.desktop.disk import DiskError, check_directory
+from layerpool.desktop.mounts import check_mounts
 from layerpool.desktop.operating_system import lock_data_directory
 from layerpool.errors import LayerpoolError
 from layerpool.security.authority import PoolAuthority
@@ -182,6 +183,7 @@ async def write_backup(data_directory: Path, backup_path: Path) -> None:
 
 async def restore_backup(backup_path: Path, data_directory: Path) -> PoolPolicy:
     """Make `data_directory` the first coordinator of the pool in `backup_path`."""
+    check_mounts(data_directory)
     with lock_data_directory(data_directory):
         staged_path = data_directory / RESTORED_STORE_FILE_NAME
         names = list_store_files(data_directory)

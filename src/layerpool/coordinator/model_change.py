@@ -91,10 +91,23 @@ async def wait_for_model_change(
     config: CoordinatorConfig, policies: PolicyCache, model: Model
 ) -> None:
     identity = identify_model(model)
-    while (policy := policies.current) is None or (
-        policy.can_serve(identity) and _get_pool_manifest(config, policy, model) == model.manifest
-    ):
+    while (policy := policies.current) is None or _is_pool_model(config, policy, model, identity):
         await asyncio.sleep(POLL_INTERVAL_S)
+
+
+async def has_pool_model(
+    config: CoordinatorConfig, store: Store, policies: PolicyCache, model: Model
+) -> bool:
+    """Implements `ModelCheck`."""
+    policy = await policies.refresh_policy(store)
+    return _is_pool_model(config, policy, model, identify_model(model))
+
+
+def _is_pool_model(
+    config: CoordinatorConfig, policy: PoolPolicy, model: Model, identity: ModelIdentity
+) -> bool:
+    has_same_manifest = _get_pool_manifest(config, policy, model) == model.manifest
+    return policy.can_serve(identity) and has_same_manifest
 
 
 async def prepare_pool_model(
@@ -169,7 +182,8 @@ def _match_pool_tokenizer(model: ModelDirectory, policy: PoolPolicy) -> ModelDir
 
 def _load_model(config: CoordinatorConfig, policy: PoolPolicy) -> ModelDirectory:
     source, data_directory = policy.model_source, Path(config.data_directory)
-    model = _match_pool_tokenizer(open_or_import_model(source, data_directory), policy)
+    model = open_or_import_model(source, data_directory, allows_original_tokenizer=True)
+    model = _match_pool_tokenizer(model, policy)
     is_same_model = policy.model.is_same_model(identify_model(model))
     if not is_same_model and model.manifest.digest == policy.model_digest:
         # An import of a release before 0.4.0 counts as current, but can have another tokenizer.

@@ -30,13 +30,18 @@ def open_or_import_model(
     data_directory: Path,
     max_context_tokens: int | None = None,
     applies_config: bool = False,
+    allows_original_tokenizer: bool = False,
 ) -> ModelDirectory:
     """Open a model directory, or the import of a checkpoint under `data_directory`.
 
     With `applies_config`, an import that lacks a local checkpoint's tokenizer settings is old.
+    With `allows_original_tokenizer`, a new import omits those settings if they are invalid. Pass it
+    only if an existing pool's policy then checks the tokenizer.
     """
     with report_file_errors(f"cannot open --model {source}"):
-        model = open_model(_find_model_directory(source, data_directory, applies_config))
+        model = open_model(
+            _find_model_directory(source, data_directory, applies_config, allows_original_tokenizer)
+        )
     is_import = model.path != Path(source).expanduser()
     # Without that directory, an origin supplies the weights.
     if is_import or (not model.is_synthetic and (model.path / LAYERS_DIRECTORY_NAME).exists()):
@@ -78,7 +83,9 @@ def _restore_missing_layers(source: str, model: ModelDirectory) -> None:
     restore_layer_files(source, model.path, layer_indexes)
 
 
-def _find_model_directory(source: str, data_directory: Path, applies_config: bool) -> Path:
+def _find_model_directory(
+    source: str, data_directory: Path, applies_config: bool, allows_original: bool
+) -> Path:
     path = Path(source).expanduser()
     if (path / MANIFEST_FILE_NAME).exists():
         return path
@@ -91,7 +98,7 @@ def _find_model_directory(source: str, data_directory: Path, applies_config: boo
         if is_imported and open_model(directory).manifest.revision == revision:
             return directory
     return find_current_import(
-        source, _get_import_directory(source, data_directory), applies_config
+        source, _get_import_directory(source, data_directory), applies_config, allows_original
     )
 
 
@@ -100,7 +107,9 @@ def _get_import_directory(source: str, data_directory: Path) -> Path:
     return data_directory / "models" / key
 
 
-def find_current_import(source: str, first_directory: Path, applies_config: bool = False) -> Path:
+def find_current_import(
+    source: str, first_directory: Path, applies_config: bool = False, allows_original: bool = False
+) -> Path:
     """Return the import of what `source` holds now, and create it if there is none.
 
     Further versions are next to `first_directory`. None is modified or deleted: a running
@@ -113,9 +122,11 @@ def find_current_import(source: str, first_directory: Path, applies_config: bool
     imports = [path for path in paths if (path / MANIFEST_FILE_NAME).exists()]
     imports.sort(key=_get_last_use_ns, reverse=True)
     if Path(source).exists():
-        return _update_imports(Path(source), first_directory, imports, applies_config)
+        return _update_imports(
+            Path(source), first_directory, imports, applies_config, allows_original
+        )
     if not imports:
-        _import_checkpoint(source, first_directory)
+        _import_checkpoint(source, first_directory, allows_original)
         return first_directory
     if Path(source).is_absolute():
         logger.warning("checkpoint %s is missing; serving its import %s", source, imports[0])
@@ -125,7 +136,11 @@ def find_current_import(source: str, first_directory: Path, applies_config: bool
 
 
 def _update_imports(
-    source: Path, first_directory: Path, imports: list[Path], applies_config: bool
+    source: Path,
+    first_directory: Path,
+    imports: list[Path],
+    applies_config: bool,
+    allows_original: bool,
 ) -> Path:
     from layerpool.models.llama.importer import is_import_current, open_checkpoint
 
@@ -154,7 +169,7 @@ def _update_imports(
     else:
         later_directories = (Path(f"{first_directory}-v{number}") for number in count(2))
         directory = next(d for d in chain([first_directory], later_directories) if d not in imports)
-        _import_checkpoint(str(source), directory)
+        _import_checkpoint(str(source), directory, allows_original)
     if imports and directory != imports[0]:
         logger.warning(
             "checkpoint %s has changed; pass --model %s for its previous version, or delete that "
@@ -235,8 +250,10 @@ def _report_revision(source: str, revision: str) -> None:
         )
 
 
-def _import_checkpoint(source: str, directory: Path) -> None:
+def _import_checkpoint(source: str, directory: Path, allows_original: bool) -> None:
     from layerpool.models.llama import import_checkpoint
 
     logger.info("importing checkpoint %s into %s", source, directory)
-    import_checkpoint(source, directory, saves_original_tokenizer=True)
+    import_checkpoint(
+        source, directory, saves_original_tokenizer=True, allows_original_tokenizer=allows_original
+    )

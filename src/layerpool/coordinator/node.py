@@ -31,6 +31,7 @@ from layerpool.coordinator.etcd.process import get_client_url
 from layerpool.coordinator.etcd.rollback import RollbackDetector
 from layerpool.coordinator.https import list_declared_hosts
 from layerpool.coordinator.migration import copy_to_etcd
+from layerpool.coordinator.name_holder import NameRegistration
 from layerpool.coordinator.policy import (
     ModelIdentity,
     PolicyCache,
@@ -79,6 +80,7 @@ class CoordinatorNode:
     policies: PolicyCache
     member: EtcdMember | None
     rollback_detector: RollbackDetector
+    registration: NameRegistration | None = None  # on an existing etcd
 
 
 async def retry_until_available(operation: Callable[[], Awaitable[T]]) -> T:
@@ -114,7 +116,7 @@ async def open_node(
             await rollback_detector.check_sqlite_store(data_directory)
         store_kind = select_store_kind(config, state.store_kind)
 
-        member = None
+        member, registration = None, None
         store: SqliteStore | EtcdStore
         sqlite_store = None
         if state.store_kind == "sqlite" or (data_directory / SQLITE_FILE_NAME).exists():
@@ -133,6 +135,7 @@ async def open_node(
                 config.etcd_key,
             )
             store = EtcdStore(client, state.authority.pool_id)
+            registration = NameRegistration(store, state.identity.name, address)
         write_document(data_directory / STATE_FILE_NAME, state)
         stack.push_async_callback(store.close)
         node = CoordinatorNode(
@@ -143,6 +146,7 @@ async def open_node(
             policies,
             member,
             rollback_detector,
+            registration,
         )
 
         delete_stale_snapshots(data_directory)
@@ -165,6 +169,9 @@ async def open_node(
                 await run_concurrently(_upgrade_store(store), policies.refresh_forever(store))
             await policies.refresh_forever(store)
 
+        if registration is not None:
+            with contextlib.suppress(StoreUnavailableError):
+                await registration.wait_until_free()
         # Only the store can refuse a model: the copy of the policy may predate a change.
         if store_kind == "sqlite" or not (
             policies.current and policies.current.is_known_model(model)
@@ -232,6 +239,8 @@ async def _register_node(
         policy.https_hosts[identity.name] = https_hosts
         policy.expire_initial_worker_token()
 
+    if node.registration is not None:
+        await node.registration.wait_until_free()
     await node.policies.update_policy(node.store, add_address)
 
 

@@ -20,6 +20,7 @@ from layerpool.coordinator.address_change import wait_for_address_change
 from layerpool.coordinator.config import CoordinatorConfig
 from layerpool.coordinator.https import HttpsPort, get_api_url, load_office_context
 from layerpool.coordinator.model_change import (
+    has_pool_model,
     identify_model,
     prepare_pool_model,
     read_lease_condition,
@@ -73,14 +74,19 @@ def run_coordinator_process(config: CoordinatorConfig, report_ready: ReadyCallba
         raise LayerpoolError("pass --model: a model directory, a checkpoint or a Hugging Face name")
     office_context = load_office_context(config)
     data_directory = Path(config.data_directory)
-    if os.path.exists(data_directory / STATE_FILE_NAME):
+    check_mounts(data_directory)
+    has_state = os.path.exists(data_directory / STATE_FILE_NAME)
+    if has_state:
         save_service_record(data_directory)
-    else:
-        check_mounts(data_directory)
-        if config.join is None:
-            check_service_record(data_directory)
+    elif config.join is None:
+        check_service_record(data_directory)
     with lock_data_directory(data_directory):
-        model = open_or_import_model(config.model, data_directory, config.max_context_tokens)
+        model = open_or_import_model(
+            config.model,
+            data_directory,
+            config.max_context_tokens,
+            allows_original_tokenizer=has_state or config.join is not None,
+        )
 
         async def serve_until_signal() -> None:
             task = asyncio.create_task(serve_pool(config, model, office_context, report_ready))
@@ -102,7 +108,7 @@ async def serve_pool(
     office_context: ssl.SSLContext | None,
     report_ready: ReadyCallback,
 ) -> None:
-    """Run until cancelled. A new address or store reopens everything, as a restart would."""
+    """Run until cancelled. A new address or store, or the loss of the name, acts as a restart."""
 
     async def serve_models(node: CoordinatorNode, https: HttpsSettings) -> None:
         nonlocal model
@@ -124,9 +130,11 @@ async def serve_pool(
                 await run_concurrently(
                     wait_for_address_change(config, host),
                     node.rollback_detector.wait_until_sqlite_store_outdated(),
+                    *([node.registration.wait_until_taken()] if node.registration else []),
                     return_when=asyncio.FIRST_COMPLETED,
                 )
         (data_directory / STATE_FILE_NAME).stat()  # without it, `open_node` would create a pool
+        check_mounts(data_directory)
 
 
 async def _serve_model(
@@ -151,7 +159,7 @@ async def _serve_model(
         model,
         node.policies.get_revoked_certificates,
         node.member.is_voting if node.member else None,
-        lambda: read_lease_condition(node.store, model),
+        lambda: _read_lease_condition(node, model),
         lambda: node.policies.current.coordinators.values() if node.policies.current else (),
         node.rollback_detector,
     )
@@ -167,6 +175,7 @@ async def _serve_model(
         https,
         pool_settings.stall_timeout_s,
         model_changed=model_changed,
+        has_pool_model=lambda: has_pool_model(config, node.store, node.policies, model),
         node_name=settings.name,
         advertised_host=node.address.host,
         data_directory=Path(config.data_directory),
@@ -177,6 +186,14 @@ async def _serve_model(
         await wait_for_model_change(config, node.policies, model)
         model_changed.set()
         await asyncio.sleep(MODEL_CHANGE_DELAY_S)
+
+
+async def _read_lease_condition(node: CoordinatorNode, model: Model) -> dict[str, int] | None:
+    name_condition = await node.registration.read_lease_condition() if node.registration else {}
+    model_condition = await read_lease_condition(node.store, model)
+    if name_condition is None or model_condition is None:
+        return None
+    return name_condition | model_condition
 
 
 async def _wait_until_listening(address: Address) -> None:

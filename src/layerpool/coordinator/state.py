@@ -7,6 +7,7 @@ from typing import Literal
 
 import msgspec
 
+from layerpool.desktop.mounts import check_mounts
 from layerpool.errors import LayerpoolError
 from layerpool.security.authority import PoolAuthority
 from layerpool.security.files import Document, DocumentT, read_document
@@ -68,6 +69,7 @@ def read_access_file(data_directory: Path) -> AccessFile | None:
 
 
 def read_coordinator_state(data_directory: Path) -> CoordinatorState:
+    check_mounts(data_directory)
     state = read_state_file(data_directory)
     if state is None:
         raise LayerpoolError(

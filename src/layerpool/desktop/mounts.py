@@ -1,4 +1,4 @@
-"""Tells the mount point of an absent disk from an empty directory."""
+"""Tells the mount point of an absent disk from the disk itself."""
 
 import os
 import re
@@ -28,5 +28,5 @@ def check_mounts(directory: Path) -> None:
         if path.is_relative_to(mount_point) and not is_mounted:
             raise DiskError(
                 f"{directory} is on {mount_point}, which is in {FSTAB_PATH} but is not mounted; "
-                "mount its disk"
+                "mount its disk, or remove that entry if the disk is gone for good"
             )

@@ -36,6 +36,7 @@ from layerpool.gateway.keys.usage_file import USAGE_FILE_NAME, UsageFile
 from layerpool.gateway.listener import Connections, open_listeners
 from layerpool.gateway.memory import reclaim_memory_forever
 from layerpool.gateway.metrics import Metrics
+from layerpool.gateway.model_check import ModelCheck, create_model_check
 from layerpool.gateway.openai.completions import CompletionsApi
 from layerpool.gateway.openai.parameters import MODEL_ALIAS, check_model_name
 from layerpool.gateway.openai.responses import ResponsesApi
@@ -66,6 +67,7 @@ async def serve_gateway(
     *,
     retention_s: float = DEFAULT_RETENTION_S,
     model_changed: asyncio.Event | None = None,
+    has_pool_model: ModelCheck | None = None,
     node_name: str = "",
     advertised_host: str | None = None,
     data_directory: Path | None = None,
@@ -108,6 +110,7 @@ async def serve_gateway(
             *([] if https.allows_plain_http else [require_https]),
             answer_preflight,
             create_authentication(api_keys, public_paths, connections),
+            *([create_model_check(has_pool_model)] if has_pool_model else []),
         ],
     )
     application.on_response_prepare.append(add_cors_headers)

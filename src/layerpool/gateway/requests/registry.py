@@ -22,6 +22,7 @@ from layerpool.gateway.keys.queue_slots import QueueSlots
 from layerpool.gateway.keys.token_budget import TokenBudgets
 from layerpool.gateway.keys.usage import USAGE_COUNTERS
 from layerpool.gateway.metrics import Metrics
+from layerpool.gateway.model_check import MODEL_SWITCH_MESSAGE
 from layerpool.gateway.openai.parameters import GenerationBody
 from layerpool.gateway.requests.admission import Admission, create_records
 from layerpool.gateway.requests.background import BackgroundResponses
@@ -101,7 +102,7 @@ class GenerationRegistry:
             api_keys.store, api_keys.usage.gateways, backend.get_queue_limit, self._is_waiting
         )
         self.background = background
-        self._model_change_error: ApiError | None = None
+        self._has_model_changed = False
         self._admission_threads = FairExecutor(
             ADMISSION_THREAD_COUNT, "admission", KEY_ADMISSION_THREAD_COUNT
         )
@@ -338,10 +339,10 @@ class GenerationRegistry:
         """Once the event is set, end every unfinished request and refuse all others."""
         await model_changed.wait()
         message = f"the pool no longer serves {self._model.manifest.name!r}; send the request again"
-        self._model_change_error = ApiError(410, "model_changed", message)
+        self._has_model_changed = True
         for generation in self._active.values():
             if not generation.is_complete and generation.outcome is None:
-                generation.fail(self._model_change_error)
+                generation.fail(ApiError(410, "model_changed", message))
 
     async def follow_cancellations_forever(self) -> None:
         """Stop responses that were cancelled or deleted through another gateway."""
@@ -413,8 +414,9 @@ class GenerationRegistry:
         generation.stop()
 
     def _check_model(self) -> None:
-        if (error := self._model_change_error) is not None:
-            raise ApiError(error.status, error.code, str(error))
+        """The request may be valid for the next model, which only the next gateway can tell."""
+        if self._has_model_changed:
+            raise PoolUnavailableError(MODEL_SWITCH_MESSAGE)
 
     def _check_memory(self, key: ApiKey) -> None:
         if (

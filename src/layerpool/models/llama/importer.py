@@ -66,6 +66,7 @@ def import_checkpoint(
     quantization: Quantization | None = None,
     tokenizer_source: str | None = None,
     saves_original_tokenizer: bool = False,
+    allows_original_tokenizer: bool = False,
 ) -> ModelManifest:
     """Write a model directory from the checkpoint that `open_checkpoint` finds at `source`.
 
@@ -88,7 +89,7 @@ def import_checkpoint(
         checkpoint = open_checkpoint(source, directory)
         config = select_config(checkpoint, input_type, quantization)
         if tokenizer_source is None:
-            tokenizer_files = checkpoint.read_tokenizer_files()
+            tokenizer_files = _select_tokenizer_files(checkpoint, allows_original_tokenizer)
         else:
             tokenizer_files = read_tokenizer_files(open_repository(tokenizer_source))
 
@@ -117,6 +118,20 @@ def import_checkpoint(
         manifest = _create_manifest(checkpoint, config, layers, kernels)
         write_manifest(directory, manifest)
     return manifest
+
+
+def _select_tokenizer_files(checkpoint: Checkpoint, allows_original: bool) -> dict[str, bytes]:
+    """A pool from before 0.4.0 can have a checkpoint whose tokenizer settings are now refused."""
+    try:
+        return checkpoint.read_tokenizer_files()
+    except ModelError as error:
+        if not (allows_original and isinstance(checkpoint, SafetensorsCheckpoint)):
+            raise
+        files = read_tokenizer_files(checkpoint.repository, applies_config=False)
+        logger.warning(
+            "%s; importing tokenizer.json unchanged, as releases before 0.4.0 did", error
+        )
+        return files
 
 
 def is_import_current(source: str, directory: Path, compares_settings: bool = True) -> bool:
