@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import shutil
 import sys
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -142,6 +142,18 @@ async def test_lone_member_defers_a_long_defragmentation(local, monkeypatch, cap
         monkeypatch.setattr(maintenance, "MAX_BLOCKING_BYTES", QUOTA_MB * 10**6)
         await etcd_maintenance.erase_deleted_values()
         assert "defragmented" in caplog.text
+
+
+async def test_member_defers_a_long_defragmentation_while_another_is_down(cluster, monkeypatch):
+    monkeypatch.setattr(maintenance, "MAX_BLOCKING_BYTES", 0)
+    await cluster.create_pool(3)
+    member = Mock(process=Mock(directory=cluster.get_directory(0), client_context=cluster.context))
+    etcd_maintenance = maintenance.EtcdMaintenance(member, cluster.get_url(0), cluster.store)
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback(etcd_maintenance.close)
+        assert await retry_until_available(etcd_maintenance._can_defragment)
+        cluster.kill_nodes(2)
+        assert not await retry_until_available(etcd_maintenance._can_defragment)
 
 
 async def test_deleted_value_leaves_the_files_of_an_idle_member(local, monkeypatch):

@@ -36,8 +36,7 @@ COMPACTION_DELAY_S = 3.0  # in which reads of several pages finish
 MAX_QUOTA_FRACTION = 0.75
 MIN_FREED_FRACTION = 0.1
 DEFRAGMENTATION_TIMEOUT_S = 300
-# With fewer voters, a defragmentation blocks the store. At 5 ms per MB, a lease outlasts this size.
-MIN_REDUNDANT_VOTER_COUNT = 3
+# A defragmentation blocks a store that needs this member. At 5 ms per MB, a lease outlasts this.
 MAX_BLOCKING_BYTES = 200_000_000
 LOCK_KEY = "maintenance/defragmentation"
 
@@ -99,14 +98,23 @@ class EtcdMaintenance:
     async def _can_defragment(self) -> bool:
         """Whether the coordinators keep their leases meanwhile."""
         _, used_bytes = await self._read_sizes()
+        if used_bytes <= MAX_BLOCKING_BYTES:
+            return True
         members = (await self._post("cluster/member/list", {}))["members"]
-        voter_count = sum(not member.get("isLearner") for member in members)
-        if voter_count >= MIN_REDUNDANT_VOTER_COUNT or used_bytes <= MAX_BLOCKING_BYTES:
+        own_id = (await self._post("maintenance/status", {}))["header"]["member_id"]
+        voters = [member for member in members if not member.get("isLearner")]
+        responding_count = 0
+        for member in voters:
+            if member["ID"] != own_id and member.get("clientURLs"):
+                with contextlib.suppress(StoreUnavailableError):
+                    await self._client.post(member["clientURLs"][0], "kv/range", {"key": "AA=="})
+                    responding_count += 1
+        if responding_count > len(voters) // 2:
             return True
         logger.warning(
-            "etcd's database may keep deleted values while it has over %d MB and under %d voters",
+            "etcd's database may keep deleted values while it has over %d MB and the other "
+            "responding members are no majority",
             MAX_BLOCKING_BYTES // 10**6,
-            MIN_REDUNDANT_VOTER_COUNT,
         )
         return False
 
