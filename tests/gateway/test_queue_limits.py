@@ -120,6 +120,15 @@ def test_key_that_waits_through_other_gateways_is_refused_and_displaces_no_other
         leader.select_pipeline("other")
 
 
+def test_unsaved_requests_beyond_the_half_of_a_key_displace_no_other_key():
+    """They passed the check before the leader reported the key's requests of other gateways."""
+    leader, unsaved_key_ids = IdleLeader(), ["busy"] * KEY_LIMIT
+    leader.send_report(POOL_LIMIT - 1, {"busy": KEY_LIMIT})
+    assert leader.select_pipeline("other", unsaved_key_ids) == 0
+    with pytest.raises(PoolOverloadedError, match=f"{POOL_LIMIT} requests are already waiting"):
+        leader.select_pipeline("other", [*unsaved_key_ids, "third"])
+
+
 async def test_failed_save_releases_its_share_of_the_limits(api_key, gateway, leader, session):
     async with session.get(f"{gateway.url}/v1/models") as response:  # caches the key
         assert response.status == 200

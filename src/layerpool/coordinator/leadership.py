@@ -144,7 +144,7 @@ class PipelineLeader:
             controller.placement.is_rebalancing_enabled = state.is_rebalancing_enabled
 
     def describe_load(self) -> LedPipeline:
-        counts = self.controller.scheduler.count_waiting_by_key().most_common(REPORTED_KEY_COUNT)
+        counts = self.controller.count_waiting_by_key().most_common(REPORTED_KEY_COUNT)
         load = self.controller.get_load()
         return LedPipeline(self.pipeline_id, self.revision, load, dict(counts))
 

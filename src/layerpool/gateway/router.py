@@ -179,28 +179,28 @@ class Router:
     def check_queue(self, api_key_id: str, unsaved_key_ids: Sequence[str] = ()) -> None:
         """Raise `PoolOverloadedError` if the queue, or the key's half of it, is full.
 
-        A key can exceed its half through resumes and preemptions. That excess does not count
-        against the other keys.
+        A key can exceed its half through resumes, preemptions, replays, and unsaved requests that
+        still wait for a slot. That excess does not count against the other keys.
         """
         if (limit := self.get_queue_limit()) is None:
             return
         leaders, key_limit = self._get_available_leaders(), get_key_limit(limit)
-        reported_counts: Counter[str] = Counter()
+        reported_counts = Counter(unsaved_key_ids)
+        local_counts = reported_counts + self._waiting_counts
         for leader in leaders:
             reported_counts.update(leader.key_waiting_counts)
         reported_count = sum(leader.load.waiting_count + leader.opened_count for leader in leaders)
         # A report omits the requests that were in transit; `_waiting_counts` omits other gateways.
         views = (
-            (reported_count, reported_counts),
-            (self._waiting_counts.total(), self._waiting_counts),
+            (reported_count + len(unsaved_key_ids), reported_counts),
+            (local_counts.total(), local_counts),
         )
         total_count = max(
             count - sum(n - key_limit for n in key_counts.values() if n > key_limit)
             for count, key_counts in views
         )
-        key_count = max(reported_counts[api_key_id], self._waiting_counts[api_key_id])
-        key_count += unsaved_key_ids.count(api_key_id)
-        if message := describe_excess(limit, total_count + len(unsaved_key_ids) + 1, key_count + 1):
+        key_count = max(reported_counts[api_key_id], local_counts[api_key_id])
+        if message := describe_excess(limit, total_count + 1, key_count + 1):
             raise PoolOverloadedError(message)
 
     def open_stream(

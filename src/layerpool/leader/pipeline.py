@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+from collections import Counter
 from collections.abc import Collection, Iterable
 
 from layerpool.leader.assignments import AssignmentSender
@@ -110,6 +111,11 @@ class PipelineController:
             if layout_version != self._assignments.layout_version and not member.is_following:
                 member.sent_revocation_epoch = 0  # it may have refused the fence for its version
         self._assignments.layout_version, self._member_names = layout_version, names
+
+    def count_waiting_by_key(self) -> Counter[str]:
+        """Return the `waiting_count` of `get_load` by API key id."""
+        early_requests = (entries[0][0] for entries in self._requests.early_requests.values())
+        return self.scheduler.key_waiting_counts + Counter(x.api_key_id for x in early_requests)
 
     def get_load(self) -> PipelineLoad:
         scheduler = self.scheduler

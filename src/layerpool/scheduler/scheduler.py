@@ -77,6 +77,7 @@ class Scheduler:
         self.imminent_growth_token_count = 0  # the part of that which every plan needs room for
         self.max_waiting_token_count = 0
         self.demand = Demand()  # of both routes
+        self.key_waiting_counts: Counter[str] = Counter()  # `demand.waiting_count` by API key id
         self.budget = Budget()
         self.cache_token_count = 0  # without retained blocks
         self.desired_cache_token_count = 0.0
@@ -203,13 +204,6 @@ class Scheduler:
     def requeue_sequence(self, now_s: float, sequence: Sequence) -> None:
         if self.sequences.get(sequence.request_id) is sequence:
             self._queues.enqueue_sequence(now_s, sequence)
-
-    def count_waiting_by_key(self) -> Counter[str]:
-        """Count the sequences without cache: new, preempted and resumed ones."""
-        if len(self.sequences) == len(self.admitted):
-            return Counter()
-        sequences = self.sequences.values()
-        return Counter(s.api_key_id for s in sequences if not (s.sequence_id or s.is_detached))
 
     def get_live_sequence_ids(self) -> set[int]:
         return {*self.prefixes.extents, *self._get_orphaned_ids()}
@@ -420,6 +414,7 @@ class Scheduler:
         fitting = self._admission.find_fitting_sequences(self._get_limited_capacity())
         interactive, batch, pending = Demand(), Demand(), []
         demand, queued_count, max_waiting_count = Demand(), 0, 0
+        key_counts = self.key_waiting_counts = Counter()
         for sequence in self.sequences.values():
             if sequence.expiry_s is not None:
                 continue
@@ -435,8 +430,10 @@ class Scheduler:
             elif sequence.sequence_id or sequence in fitting:
                 pending.append(sequence)
                 demand.add_prefill(sequence, sequence.committed_length)
+                key_counts[sequence.api_key_id] += 1
             else:
                 demand.waiting_count += 1
+                key_counts[sequence.api_key_id] += 1
             if not sequence.sequence_id:
                 queued_count += sequence.reserved_token_count
                 max_waiting_count = max(max_waiting_count, sequence.cache_token_count)
