@@ -36,6 +36,12 @@ def test_bom_and_crlf_give_the_same_configuration(tmp_path):
     assert load_content(tmp_path, SAMPLE.replace("\n", "\r\n").encode("utf-8-sig")) == config
 
 
+def test_join_file_option_overrides_the_token_in_the_file(tmp_path):
+    (tmp_path / "token.txt").write_text("new")
+    config = load_content(tmp_path, 'join = "old"', join_file=tmp_path / "token.txt")
+    assert read_join_token(config) == "new"
+
+
 def test_options_take_precedence_and_paths_are_relative_to_the_file(tmp_path):
     config = load_content(tmp_path, SAMPLE, memory_gb=4.0, name=None)
     assert (config.name, config.memory_gb) == ("desk-07", 4)

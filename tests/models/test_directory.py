@@ -1,4 +1,6 @@
 import zlib
+from pathlib import Path
+from tempfile import mkdtemp
 
 import pytest
 from blake3 import blake3
@@ -27,7 +29,9 @@ def test_derived_weights_equal_stored_weights(tmp_path):
 
 def test_digest_includes_weights_and_sizes_but_not_costs_or_name(tmp_path):
     def compute_digest(name="a", **changes):
-        return create_model(tmp_path, replace(CONFIG, **changes), name, False).digest
+        return create_model(
+            Path(mkdtemp(dir=tmp_path)), replace(CONFIG, **changes), name, False
+        ).digest
 
     assert compute_digest() == compute_digest("b", token_cost_ms=1, layer_cost_factors={0: 2})
     changes = [{}, {"seed": 1}, {"activation_bytes": 64}, {"cache_bytes_per_token": 64}]

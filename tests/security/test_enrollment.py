@@ -116,6 +116,16 @@ async def test_secret_is_sent_only_to_a_coordinator_of_the_pinned_pool(config, t
             await call_as_administrator(node, CreateToken("worker", ""))
 
 
+async def test_revoked_host_name_does_not_block_another_desktop(config, tmp_path):
+    async with open_pool(config) as (node, token):
+        await load_or_enroll(tmp_path / "first", None, token, default_name="desk")
+        await call_as_administrator(node, RevokeNode("desk"))
+        second = await load_or_enroll(tmp_path / "second", None, token, default_name="desk")
+        assert second.identity.name == "desk-2"
+        first = await load_or_enroll(tmp_path / "first", None, token, default_name="desk")
+        assert node.policies.is_revoked(first.identity)
+
+
 async def test_revocation_of_nodes_and_tokens(config, tmp_path):
     async with open_pool(config) as (node, token):
         worker = await load_or_enroll(tmp_path / "desk", "desk", token)

@@ -52,6 +52,7 @@ def create_context(directory, authority, hosts):
         *((host, True) for host in ("localhost", "dev", "pool.example", "a.b.example")),
         *((host, True) for host in ("10.9.8.7", "192.168.1.2", "127.0.0.1", "203.0.113.9")),
         *((host, False) for host in ("bank.example", "web.dev", "www.pool.example", "printer")),
+        ("other.b.example", False),
         ("198.51.100.1", False),
         ("2001:db8::1", False),
     ],
@@ -61,6 +62,13 @@ def test_authority_permits_only_the_pools_hosts(tmp_path, host, is_permitted):
     authority = create_pool_authority().derive_https_authority(hosts)
     context = create_context(tmp_path, authority, [host])
     assert is_verified(context, authority.certificate_pem, host) == is_permitted
+
+
+def test_host_name_that_is_a_top_level_domain_permits_no_website(tmp_path):
+    authority = create_pool_authority().derive_https_authority(["ai", "chat.office.ai"])
+    for host, expected in {"chat.office.ai": True, "www.unrelated.ai": False}.items():
+        context = create_context(tmp_path, authority, [host])
+        assert is_verified(context, authority.certificate_pem, host) == expected
 
 
 def test_earlier_copies_still_verify_what_they_permit(tmp_path, monkeypatch):

@@ -125,21 +125,39 @@ def find_coordinator_directory(cluster_path: Path) -> Path:
 
 
 def _find_default_access_file() -> Path:
-    """Return the file of `layerpool up` in this directory, or else of this user's coordinator."""
+    """Return the file of `layerpool up` in this directory, or else of this user's coordinator.
+
+    The file of a stopped `layerpool up` comes last.
+    """
     from layerpool.coordinator.config import CONFIG_VARIABLE, load_coordinator_config
     from layerpool.coordinator.state import ACCESS_FILE_NAME
 
-    if DEFAULT_CLUSTER_PATH.exists():
+    if DEFAULT_CLUSTER_PATH.exists() and not _is_launcher_stopped(DEFAULT_CLUSTER_PATH.parent):
         return DEFAULT_CLUSTER_PATH
     config_path = os.environ.get(CONFIG_VARIABLE)
     config = load_coordinator_config(Path(config_path) if config_path else None, {})
     path = Path(config.data_directory) / ACCESS_FILE_NAME
     if not path.exists():
+        if DEFAULT_CLUSTER_PATH.exists():
+            return DEFAULT_CLUSTER_PATH
         raise LayerpoolError(
             f"neither {DEFAULT_CLUSTER_PATH} nor {path} exists; pass --cluster with a "
             "coordinator's data directory, or --url and --key"
         )
     return path
+
+
+def _is_launcher_stopped(state_directory: Path) -> bool:
+    """False for a directory that only holds a copy of another machine's cluster.json."""
+    from filelock import FileLock
+
+    if not (state_directory / "launcher.json").exists():
+        return False
+    try:
+        with FileLock(state_directory / "launcher.lock", timeout=0):
+            return True
+    except OSError:  # includes `filelock.Timeout`
+        return False
 
 
 def _read_access_file(path: Path) -> _AccessFile:

@@ -1,6 +1,7 @@
 """The commands that run on a coordinator's machine: coordinator, token, backup and restore."""
 
 import asyncio
+import logging
 import os
 import shlex
 import time
@@ -32,6 +33,8 @@ LocalClusterOption = Annotated[
         help="A cluster.json or access.json of a pool on this machine, or its directory.",
     ),
 ]
+
+logger = logging.getLogger(__name__)
 
 
 def run_coordinator(
@@ -176,7 +179,13 @@ def run_coordinator(
                 f"  layerpool worker --join {access.worker_token}\n"
             )
 
-    run_coordinator_process(config, print_instructions)
+    def report_ready(access: AccessFile, path: Path) -> None:
+        try:
+            print_instructions(access, path)
+        except OSError as error:  # a coordinator may outlive its terminal
+            logger.warning("cannot print the instructions: %s; the keys are in %s", error, path)
+
+    run_coordinator_process(config, report_ready)
 
 
 def _get_data_directory(config_path: Path | None, data_directory: Path | None) -> Path:

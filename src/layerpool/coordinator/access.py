@@ -279,7 +279,7 @@ class AccessService:
                 f"join token {request.token_id} expired at {format_expiry(expiry_s)}; take the "
                 "current one from a coordinator's access.json, or run `layerpool token create`"
             )
-        if policy.is_revoked(identity):
+        if policy.is_revoked(identity) and not request.is_name_flexible:  # else it gets a suffix
             raise LayerpoolError(
                 f"node {identity.name} is revoked; it needs a token from `layerpool token create`"
             )

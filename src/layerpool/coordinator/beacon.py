@@ -62,7 +62,8 @@ async def open_beacon(node_address: Address) -> AsyncIterator[Beacon]:
             lambda: Beacon(node_address.port), local_addr=(host, port)
         )
     except OSError as error:
-        raise LayerpoolError(f"cannot listen on UDP {host}:{port}: {error.strerror}") from error
+        cause = error.strerror or error.__cause__ or error  # uvloop wraps the error of `bind`
+        raise LayerpoolError(f"cannot listen on UDP {host}:{port}: {cause}") from error
     try:
         yield beacon
     finally:

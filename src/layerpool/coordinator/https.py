@@ -17,7 +17,11 @@ from layerpool.gateway.https import HttpsSettings, is_loopback
 from layerpool.security.authority import PoolAuthority
 from layerpool.security.files import write_private_file
 from layerpool.security.https import AUTHORITY_FILE_NAME, ServerCertificates, load_server_context
-from layerpool.security.name_constraints import is_private_address, is_valid_host
+from layerpool.security.name_constraints import (
+    is_private_address,
+    is_valid_host,
+    list_parent_domains,
+)
 
 HOST_POLL_INTERVAL_S = 1.0
 DISK_RETRY_DELAY_S = 30.0
@@ -94,6 +98,12 @@ class HttpsPort:
         pool_hosts = set(self._declared_hosts).union(*policy.https_hosts.values() if policy else ())
         if (own_hosts, pool_hosts) == self._issued_hosts:
             return
+        for name in list_parent_domains(pool_hosts):
+            logger.warning(
+                "the pool's authority does not permit the name %s, because one of its subdomains "
+                "is also a name of the pool; use another name, an address or --https-certificate",
+                name,
+            )
         authority = self._authority.derive_https_authority(pool_hosts)
         self._certificates.issue_certificates(authority, own_hosts)
         if authority.certificate_pem != self.settings.authority_pem:

@@ -255,5 +255,9 @@ def _import_checkpoint(source: str, directory: Path, allows_original: bool) -> N
 
     logger.info("importing checkpoint %s into %s", source, directory)
     import_checkpoint(
-        source, directory, saves_original_tokenizer=True, allows_original_tokenizer=allows_original
+        source,
+        directory,
+        saves_original_tokenizer=True,
+        is_managed=True,
+        allows_original_tokenizer=allows_original,
     )

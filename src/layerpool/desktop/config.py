@@ -77,15 +77,20 @@ class WorkerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 def load_worker_config(config_path: Path | None, options: dict[str, object]) -> WorkerConfig:
     try:
-        return load_config(WorkerConfig, config_path, options, _PATH_KEYS)
+        config = load_config(WorkerConfig, config_path, options, _PATH_KEYS)
     except msgspec.ValidationError as error:
         reason, _, key = str(error).partition(" - at `$.")
         option = "--" + key.rstrip("`").replace("_", "-")
         raise ConfigurationError(f"{option}: {reason}" if key else reason) from error
+    if options.get("join_file") and not options.get("join"):  # it overrides the file's `join` too
+        return msgspec.structs.replace(config, join=None)
+    return config
 
 
 def get_configured_caps(config: WorkerConfig) -> WorkerLimits:
     """Fill in the caps that depend on this machine. The data directory must exist."""
+    from layerpool.models.files import select_cache_directory  # imports numpy
+
     if config.memory_gb is None:
         memory_bytes = psutil.virtual_memory().total * DEFAULT_RESOURCE_SHARE
     else:
@@ -93,7 +98,8 @@ def get_configured_caps(config: WorkerConfig) -> WorkerLimits:
     if config.disk_gb is None:
         # Cached layers count as free space, or the cap would shrink with every restart.
         data_directory = Path(config.data_directory)
-        cached_bytes = sum(path.stat().st_size for path in data_directory.glob("layers/*"))
+        cache_directory = select_cache_directory(data_directory / "layers")
+        cached_bytes = sum(path.stat().st_size for path in cache_directory.glob("*"))
         free_bytes = shutil.disk_usage(data_directory).free
         disk_bytes = (free_bytes + cached_bytes) * DEFAULT_RESOURCE_SHARE
     else:

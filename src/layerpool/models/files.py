@@ -5,6 +5,7 @@ from __future__ import annotations
 import codecs
 import contextlib
 import json
+import os
 import uuid
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -18,7 +19,9 @@ from layerpool.models.interface import LayerFile, ModelManifest
 
 FORMAT_VERSION = 1
 MANIFEST_FILE_NAME = "manifest.json"
+PARTIAL_MANIFEST_FILE_NAME = "manifest.json.partial"  # marks an unfinished model directory
 LAYERS_DIRECTORY_NAME = "layers"
+SEPARATE_CACHE_DIRECTORY_NAME = "cached-layers"
 TOKENIZER_FILE_NAME = "tokenizer.json"
 TOKENIZER_CONFIG_FILE_NAME = "tokenizer_config.json"
 ORIGINAL_FILE_NAMES = {  # of the files as releases before 0.4.0 imported them
@@ -31,6 +34,8 @@ TEMPLATE_TOKENS_KEY = "template_tokens"
 CHAT_TEMPLATE_FILE_NAME = "chat_template.jinja"
 _TOKENIZER_FILE_NAMES = (TOKENIZER_FILE_NAME, TOKENIZER_CONFIG_FILE_NAME, CHAT_TEMPLATE_FILE_NAME)
 CHUNK_BYTES = 1 << 18
+PARTIAL_LAYER_GLOB = "[0-9a-f]" * 32 + ".partial"
+_LAYER_GLOB = "[0-9a-f]" * 64 + ".bin"
 
 Chunk = bytes | memoryview
 
@@ -66,9 +71,34 @@ def read_manifest(directory: Path) -> ModelManifest:
         raise ModelError(f"invalid model manifest {path}: {error}") from error
 
 
+def check_output_directory(directory: Path, is_managed: bool = False) -> None:
+    """Raise `ModelError` if a new model in `directory` would replace a model or a user's file.
+
+    `is_managed` states that layerpool has created `directory` for its own imports.
+    """
+    if (directory / MANIFEST_FILE_NAME).exists():
+        raise ModelError(f"{directory} already holds a model; choose another directory")
+    if (directory / "config.json").exists():
+        raise ModelError(f"{directory} holds a checkpoint; choose another directory")
+    # Releases before 0.4.0 wrote no marker, but their layer files follow their tokenizer files.
+    patterns = [f"{LAYERS_DIRECTORY_NAME}/{name}" for name in (PARTIAL_LAYER_GLOB, _LAYER_GLOB)]
+    if is_managed or any(any(directory.glob(x)) for x in (PARTIAL_MANIFEST_FILE_NAME, *patterns)):
+        return
+    for name in (*_TOKENIZER_FILE_NAMES, *ORIGINAL_FILE_NAMES.values()):
+        if os.path.lexists(directory / name):
+            raise ModelError(f"{directory} already holds {name}; choose another directory")
+
+
+def claim_output_directory(directory: Path) -> None:
+    """Let `check_output_directory` accept the files that are written until `write_manifest`."""
+    directory.mkdir(parents=True, exist_ok=True)
+    (directory / PARTIAL_MANIFEST_FILE_NAME).touch()
+    sync_directory(directory)
+
+
 def write_manifest(directory: Path, manifest: ModelManifest) -> None:
     """Make all files durable, and then manifest.json, which marks `directory` as complete."""
-    temporary_path = directory / f"{MANIFEST_FILE_NAME}.partial"
+    temporary_path = directory / PARTIAL_MANIFEST_FILE_NAME
     temporary_path.write_bytes(msgspec.json.format(msgspec.json.encode(manifest)) + b"\n")
     layers_directory = directory / LAYERS_DIRECTORY_NAME
     paths = [get_layer_path(layers_directory, layer) for layer in manifest.layers]
@@ -87,6 +117,14 @@ def write_manifest(directory: Path, manifest: ModelManifest) -> None:
 def compute_model_digest(*parts: object) -> str:
     """Return the digest of JSON-serializable `parts`, independent of dictionary order."""
     return blake3(msgspec.json.encode(parts, order="sorted")).hexdigest()
+
+
+def select_cache_directory(layers_directory: Path) -> Path:
+    """A worker deletes files from its cache, so that is never the `layers` of a model directory."""
+    manifest_path = Path(os.path.realpath(layers_directory)).parent / MANIFEST_FILE_NAME
+    if os.path.exists(manifest_path):
+        return layers_directory.with_name(SEPARATE_CACHE_DIRECTORY_NAME)
+    return layers_directory
 
 
 def get_layer_path(layers_directory: Path, layer: LayerFile) -> Path:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import re
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from ipaddress import IPv4Address, IPv4Network, IPv6Address, ip_address, ip_network
 
 from cryptography import x509
@@ -41,13 +41,23 @@ def is_private_address(host: str) -> bool:
     return address is not None and any(address in network for network in PRIVATE_NETWORKS)
 
 
+def list_parent_domains(hosts: Collection[str]) -> list[str]:
+    """Return the names in `hosts` that have a subdomain in `hosts`, except `localhost`.
+
+    No constraint permits both without permitting all subdomains, so these are not permitted.
+    """
+    names = {host for host in hosts if parse_address(host) is None} - {"localhost"}
+    return sorted(name for name in names if any(other.endswith(f".{name}") for other in names))
+
+
 def create_name_constraints(hosts: Iterable[str]) -> x509.NameConstraints:
     """Permit the private networks, `localhost` and `hosts`, in an order that `hosts` does not set.
 
     A permitted name includes its subdomains, and a desktop may be named `dev` or `app`. So they are
-    excluded, unless one of them is in `hosts` too.
+    excluded. Those of `localhost`, which are no websites, stay if one of them is in `hosts`.
     """
     public_hosts = {"localhost", *(host for host in hosts if not is_private_address(host))}
+    public_hosts.difference_update(list_parent_domains(public_hosts))
     names = sorted(host for host in public_hosts if parse_address(host) is None)
     public_networks = {
         ip_network((address, PUBLIC_PREFIX_LENGTHS[address.version]), strict=False)

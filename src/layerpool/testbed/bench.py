@@ -88,11 +88,21 @@ def run_bench(
 def create_run_directory(directory: Path, scenario_path: Path) -> None:
     if (directory / "streams.jsonl").exists():
         raise LayerpoolError(f"{directory} already holds a run; choose another --output-directory")
+    copy_path = directory / "scenario.toml"
     try:
         directory.mkdir(parents=True, exist_ok=True)
         # Without a byte order mark, which TOML parsers refuse.
         text = scenario_path.read_text("utf-8-sig")
-        (directory / "scenario.toml").write_text(text, "utf-8")
+        if not copy_path.exists():
+            # Each run writes `copy_path` first, so no run has written these files.
+            for name in ("report.json", "events.jsonl", "cutovers.jsonl", "status.jsonl"):
+                if (path := directory / name).exists():
+                    raise LayerpoolError(f"{path} exists; choose another --output-directory")
+        elif copy_path.read_text("utf-8-sig", errors="replace") != text:
+            raise LayerpoolError(
+                f"{copy_path} differs from {scenario_path}; choose another --output-directory"
+            )
+        copy_path.write_text(text, "utf-8")
     except OSError as error:
         raise LayerpoolError(f"cannot write {error.filename}: {error.strerror}") from error
 

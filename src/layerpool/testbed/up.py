@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import contextlib
 import logging
-import shutil
 import time
 from dataclasses import replace
 from pathlib import Path
@@ -14,7 +13,7 @@ from layerpool.coordinator.model_source import find_current_import, open_or_impo
 from layerpool.coordinator.policy import PolicyCache
 from layerpool.coordinator.state import POLICY_FILE_NAME
 from layerpool.errors import LayerpoolError
-from layerpool.models.files import MANIFEST_FILE_NAME, read_manifest
+from layerpool.models.files import MANIFEST_FILE_NAME, check_output_directory, read_manifest
 from layerpool.settings import DEFAULT_HTTP_PORT
 from layerpool.testbed.hosts.launcher import raise_file_limit
 from layerpool.testbed.hosts.model_cache import get_cached_model
@@ -99,9 +98,11 @@ def _import_model(source: str, state_directory: Path) -> Path:
                 f"{state_directory} holds {imported}; use another --state-directory"
             )
     else:
+        # `source_path` records that these directories are for imports, which may be unfinished.
+        for path in (directory, *state_directory.glob(f"{directory.name}-v*")):
+            if path == directory or not source_path.is_file():
+                check_output_directory(path, is_managed=source_path.is_file())
         state_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        if source_path.is_file():  # an earlier import was interrupted
-            shutil.rmtree(directory, ignore_errors=True)
         source_path.write_text(identity)
     return find_current_import(identity, directory)
 

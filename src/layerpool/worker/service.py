@@ -84,6 +84,7 @@ class Worker:
         self._port = 0
         self._cache_expiry = CacheExpiry()
         self._addresses = dict.fromkeys(settings.coordinator_addresses)
+        self._reachable_addresses: set[Address] = set()
         self._signed_peer_list = b""
         try:
             self._signed_peer_list = read_state(
@@ -165,10 +166,14 @@ class Worker:
             self._endpoint.set_revoked_certificates(newest)
 
     def _save_addresses(self, addresses: list[Address]) -> None:
-        """`addresses` is empty until the coordinator has read the store."""
+        """`addresses` is empty until the coordinator has read the store.
+
+        A coordinator may advertise a wrong address, so those at which one answers are saved too.
+        """
         for address in addresses:
             self.add_coordinator_address(address)
         if addresses:
+            addresses = [*addresses, *sorted(self._reachable_addresses.difference(addresses))]
             self._host.write_state(self._settings.data_directory / ADDRESS_FILE_NAME, addresses)
 
     def _save_peer_list(self, signed_list: bytes) -> None:
@@ -182,11 +187,13 @@ class Worker:
             delay_s = RECONNECT_DELAY_S
             try:
                 async with self._endpoint.connect(address, "control", "coordinator") as connection:
+                    self._reachable_addresses.add(address)
                     if connection.peer_incarnation in self._connections:  # a second address
                         delay_s = REFUSED_RECONNECT_DELAY_S
                     else:
                         await self._serve_coordinator(connection)
             except CONNECTION_ERRORS as error:
+                self._reachable_addresses.discard(address)
                 if isinstance(error, PeerRefusedError):
                     delay_s = REFUSED_RECONNECT_DELAY_S
                 if repr(error) != last_error:

@@ -14,9 +14,11 @@ from layerpool.durability import sync_file
 from layerpool.models.files import (
     CHAT_TEMPLATE_FILE_NAME,
     LAYERS_DIRECTORY_NAME,
-    MANIFEST_FILE_NAME,
     ORIGINAL_FILE_NAMES,
+    PARTIAL_LAYER_GLOB,
     ModelError,
+    check_output_directory,
+    claim_output_directory,
     compute_model_digest,
     compute_tokenizer_digest,
     get_layer_path,
@@ -67,6 +69,7 @@ def import_checkpoint(
     tokenizer_source: str | None = None,
     saves_original_tokenizer: bool = False,
     allows_original_tokenizer: bool = False,
+    is_managed: bool = False,
 ) -> ModelManifest:
     """Write a model directory from the checkpoint that `open_checkpoint` finds at `source`.
 
@@ -81,10 +84,7 @@ def import_checkpoint(
     from layerpool.models.parallel import get_core_count  # a worker needs none of these imports
 
     with report_file_errors(f"cannot import {source} into {directory}"):
-        if (directory / MANIFEST_FILE_NAME).exists():
-            raise ModelError(f"{directory} already holds a model; choose another directory")
-        if (directory / "config.json").exists():
-            raise ModelError(f"{directory} holds a checkpoint; choose another directory")
+        check_output_directory(directory, is_managed)
         kernels = Kernels(min(get_core_count(), MAX_THREAD_COUNT) if quantization else 1)
         checkpoint = open_checkpoint(source, directory)
         config = select_config(checkpoint, input_type, quantization)
@@ -94,7 +94,7 @@ def import_checkpoint(
             tokenizer_files = read_tokenizer_files(open_repository(tokenizer_source))
 
         layers_directory = directory / LAYERS_DIRECTORY_NAME
-        for path in layers_directory.glob("*.partial"):
+        for path in layers_directory.glob(PARTIAL_LAYER_GLOB):
             path.unlink()
         # The layers of a killed import are replaced, so they need no further space.
         existing_bytes = sum(path.stat().st_size for path in layers_directory.glob("*.bin"))
@@ -209,9 +209,9 @@ def _write_tokenizer_files(directory: Path, files: dict[str, bytes]) -> None:
     from layerpool.models.tokenizer import ModelTokenizer
 
     hash_tokenizer_files(files)  # raises ModelError for a file that is not text
-    directory.mkdir(parents=True, exist_ok=True)
-    if CHAT_TEMPLATE_FILE_NAME not in files:
-        (directory / CHAT_TEMPLATE_FILE_NAME).unlink(missing_ok=True)  # of an interrupted import
+    claim_output_directory(directory)
+    for file_name in (CHAT_TEMPLATE_FILE_NAME, *ORIGINAL_FILE_NAMES.values()):
+        (directory / file_name).unlink(missing_ok=True)  # of an interrupted import
     for file_name, content in files.items():
         (directory / file_name).write_bytes(content)
     ModelTokenizer(directory)  # raises ModelError for an invalid file

@@ -8,8 +8,15 @@ import msgspec
 
 from layerpool.models.files import (
     LAYERS_DIRECTORY_NAME,
+    MANIFEST_FILE_NAME,
+    check_output_directory,
+    claim_output_directory,
     compute_model_digest,
+    compute_tokenizer_digest,
     hash_layer_blob,
+    hash_tokenizer_files,
+    read_manifest,
+    report_file_errors,
     write_layer_blob,
     write_manifest,
 )
@@ -29,11 +36,37 @@ _BYTES_PER_PROCESS = 500_000_000  # less work does not repay the start of a proc
 def create_model(
     directory: Path, config: SyntheticConfig, name: str = "synthetic", write_weights: bool = True
 ) -> ModelManifest:
-    """Create a model in `directory`. Without `write_weights`, only the digests are computed."""
+    """Create a model in `directory`. Without `write_weights`, only the digests are computed.
+
+    An existing model is only replaced by one with the same digest, such as one with other costs.
+    """
+    with report_file_errors(f"cannot create a model in {directory}"):
+        if not _has_same_model(directory, config):
+            check_output_directory(directory)
+        claim_output_directory(directory)
+        layers_directory = directory / LAYERS_DIRECTORY_NAME if write_weights else None
+        manifest = _create_manifest(config, name, layers_directory)
+        for file_name, content in build_tokenizer_files().items():
+            (directory / file_name).write_text(content, "utf-8")
+        write_manifest(directory, manifest)
+    return manifest
+
+
+def _has_same_model(directory: Path, config: SyntheticConfig) -> bool:
+    return (
+        (directory / MANIFEST_FILE_NAME).exists()
+        and read_manifest(directory).digest == _create_manifest(config, "", None).digest
+        and compute_tokenizer_digest(directory)
+        == hash_tokenizer_files({k: v.encode() for k, v in build_tokenizer_files().items()})
+    )
+
+
+def _create_manifest(
+    config: SyntheticConfig, name: str, layers_directory: Path | None
+) -> ModelManifest:
+    """Also write the layer files, unless `layers_directory` is None."""
     from layerpool.models.parallel import get_core_count, run_tasks  # workers do not need it
 
-    directory.mkdir(parents=True, exist_ok=True)
-    layers_directory = directory / LAYERS_DIRECTORY_NAME if write_weights else None
     model_bytes = config.layer_count * config.layer_weight_bytes
     layers = run_tasks(
         _create_layer,
@@ -42,11 +75,9 @@ def create_model(
         "Creating layers",
     )
     tokenizer_files = build_tokenizer_files()
-    for file_name, content in tokenizer_files.items():
-        (directory / file_name).write_text(content, "utf-8")
     known_answer = compute_known_answer()
     sizes = (config.activation_bytes, config.cache_bytes_per_token)
-    manifest = ModelManifest(
+    return ModelManifest(
         name=name,
         backend="synthetic",
         digest=compute_model_digest("synthetic", known_answer, sizes, layers, tokenizer_files),
@@ -59,8 +90,6 @@ def create_model(
         known_answer=known_answer,
         config=msgspec.to_builtins(config, str_keys=True),
     )
-    write_manifest(directory, manifest)
-    return manifest
 
 
 def _create_layer(

@@ -44,6 +44,7 @@ POLL_INTERVAL_S = 0.1
 LOG_TAIL_CHARACTERS = 1500
 DISK_PROFILE_FILE_NAME = "disk-profile.json"
 COORDINATOR_MODEL_DIRECTORY_NAME = "coordinator-model"
+LOCK_FILE_NAME = "launcher.lock"
 
 
 class LocalPool(Pool):
@@ -114,8 +115,25 @@ class LocalPool(Pool):
         with self._lock:
             self._resources.close()
 
+    def _check_replaced_files(self) -> None:
+        """Raise `LayerpoolError` if the start would delete a file that no launcher has written."""
+        copy_path = self.state_directory / COORDINATOR_MODEL_DIRECTORY_NAME
+        is_new = not any(
+            os.path.exists(self.state_directory / name)
+            for name in (STATE_FILE_NAME, LOCK_FILE_NAME)
+        )
+        if self.model.path.resolve().is_relative_to(copy_path.resolve()) or (
+            is_new and os.path.exists(copy_path)
+        ):
+            raise LayerpoolError(f"{copy_path} would be replaced; use another --state-directory")
+        if is_new and not self._external_access and os.path.exists(self.cluster_path):
+            raise LayerpoolError(
+                f"{self.cluster_path} would be replaced; use another --state-directory"
+            )
+
     def _prepare_directory(self) -> None:
-        lock = FileLock(self.state_directory / "launcher.lock", thread_local=False)
+        self._check_replaced_files()
+        lock = FileLock(self.state_directory / LOCK_FILE_NAME, thread_local=False)
         try:
             self.state_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
             self.log_directory.mkdir(parents=True, exist_ok=True)
@@ -131,6 +149,7 @@ class LocalPool(Pool):
             self._cleanup.register_resource("directory", str(self.state_directory))
         self._state = read_state(self.state_directory / STATE_FILE_NAME, LauncherState)
         self._state.access = self._external_access or self._state.access
+        self._save_state()  # for `_check_replaced_files`
         copy_without_layers(
             self.model.path, self.state_directory / COORDINATOR_MODEL_DIRECTORY_NAME
         )

@@ -12,6 +12,7 @@ from pathlib import Path
 import numpy as np
 
 from layerpool.environment import get_time_s
+from layerpool.models.files import select_cache_directory
 from layerpool.models.interface import ByteArray, ModelManifest
 from layerpool.worker.host import Host
 
@@ -19,7 +20,7 @@ IO_CHUNK_BYTES = 2 * 2**20
 """A CPU quota cannot interrupt a system call; it freezes the process afterwards, for the excess."""
 SYNC_CHUNK_BYTES = 64 * 2**20  # bounds the CPU time of one fsync, for the same reason
 WRITE_RETRY_DELAY_S = 60.0
-LAYER_FILE_PATTERN = re.compile(r"[0-9a-f]{64}\.bin")
+LAYER_FILE_PATTERN = re.compile(r"[0-9a-f]{64}\.(bin|writing)")
 
 logger = logging.getLogger(__name__)
 
@@ -32,7 +33,7 @@ class WeightFiles:
         self.free_bytes = 0  # of the file system, at the last scan
         self.error = ""  # of the last failed operation, until a file is written
         self.host = host
-        self.directory = host.open_directory(directory)
+        self.directory = host.open_directory(select_cache_directory(directory))
         self.layer_files = manifest.layers
         self._unusable_layers: frozenset[int] = frozenset()  # their files could not be deleted
         self._write_retry_s = -WRITE_RETRY_DELAY_S
@@ -42,7 +43,7 @@ class WeightFiles:
         with contextlib.suppress(OSError):  # `scan_directory` records it
             names = self.directory.list_files()
         for name in set(names) - model_names:
-            if name.endswith(".writing") or LAYER_FILE_PATTERN.fullmatch(name):  # of another model
+            if LAYER_FILE_PATTERN.fullmatch(name):  # unfinished, or of another model
                 with contextlib.suppress(OSError):
                     self.directory.delete_file(name)
         self.scan_directory()

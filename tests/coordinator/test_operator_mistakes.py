@@ -1,0 +1,51 @@
+"""A pool survives a closed terminal, a wrong advertised address and a stale state directory."""
+
+import json
+import os
+import subprocess
+
+import pytest
+from filelock import FileLock
+
+from layerpool.cli.access import find_pool
+from tests.coordinator.command_pool import CommandPool
+from tests.coordinator.test_model_change import create_model
+
+
+@pytest.mark.skipif(not os.path.exists("/dev/full"), reason="needs /dev/full")
+def test_coordinator_serves_although_standard_output_fails(tmp_path):
+    with CommandPool(tmp_path) as pool:
+        model_path = create_model(pool, "model", 2)
+        pool.command = ("sh", "-c", 'exec "$@" > /dev/full', "sh", *pool.command)
+        pool.start_coordinator(0, model_path)
+        pool.wait_for_log("c0", "cannot print the instructions")
+        pool.wait_for_status(pool.read_access()["admin_key"], lambda status: True)
+        with pytest.raises(subprocess.TimeoutExpired):
+            pool.processes["c0"].wait(1)
+
+
+def test_worker_saves_the_address_at_which_its_coordinator_answers(tmp_path):
+    with CommandPool(tmp_path) as pool:
+        model_path = create_model(pool, "model", 2)
+        pool.start_coordinator(0, model_path, "--advertise-host", "127.0.0.9")
+        pool.wait_for_log("c0", "Serving at")
+        access = pool.read_access()
+        pool.start_worker("desk", "--join", access["worker_token"])
+        pool.wait_for_log("desk", "connected to coordinator")
+        path = tmp_path / "desk/coordinators.v1.json"
+        pool.wait_until(lambda: "127.0.0.9" in path.read_text().partition(",")[0])  # advertised
+        assert "127.0.0.1" in path.read_text()
+
+
+def test_only_a_running_up_pool_precedes_the_coordinator(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "coordinator.toml").write_text('data_directory = "."')
+    monkeypatch.setenv("LAYERPOOL_COORDINATOR_CONFIG", "coordinator.toml")
+    (tmp_path / ".layerpool").mkdir()
+    for name in ("access.json", ".layerpool/cluster.json"):
+        (tmp_path / name).write_text(json.dumps({"url": "http://localhost", "admin_key": name}))
+    assert find_pool(None, None, None).key == ".layerpool/cluster.json"  # of another machine
+    (tmp_path / ".layerpool/launcher.json").write_text("{}")
+    assert find_pool(None, None, None).key == "access.json"
+    with FileLock(tmp_path / ".layerpool/launcher.lock"):
+        assert find_pool(None, None, None).key == ".layerpool/cluster.json"

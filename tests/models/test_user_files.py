@@ -1,0 +1,120 @@
+"""layerpool deletes or replaces only files that it wrote."""
+
+import shutil
+
+import msgspec
+import pytest
+
+from layerpool.errors import LayerpoolError
+from layerpool.models.directory import open_model
+from layerpool.models.llama import import_checkpoint
+from layerpool.models.synthetic import SyntheticConfig, create_model
+from layerpool.testbed.bench import create_run_directory
+from layerpool.testbed.hosts.pool import LocalPool
+from layerpool.testbed.hosts.spec import PoolSpec
+from layerpool.testbed.options import PoolOptions
+from layerpool.testbed.up import create_up_spec
+from layerpool.worker.host import Host
+from layerpool.worker.weights.files import WeightFiles
+from tests.models.llama.checkpoints import DEFAULT_SETTINGS, generate_tensors, write_checkpoint
+
+CONFIG = SyntheticConfig(layer_count=2, layer_weight_bytes=4096)
+OTHER_CONFIG = msgspec.structs.replace(CONFIG, seed=5)
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def write_user_file(path):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_text('{"owner": "user"}')
+    return {path: path.read_bytes()}
+
+
+@pytest.fixture
+def checkpoint_path(tmp_path):
+    write_checkpoint(tmp_path / "checkpoint", DEFAULT_SETTINGS, generate_tensors(DEFAULT_SETTINGS))
+    return tmp_path / "checkpoint"
+
+
+def import_with_up(source, state_directory):
+    return create_up_spec(None, str(source), 1, PoolOptions(), state_directory).model_path
+
+
+def test_up_keeps_a_checkpoint_in_its_import_directory(tmp_path, checkpoint_path):
+    source = checkpoint_path.rename(tmp_path / "model")
+    expected = read_files(source)
+    for _ in range(2):
+        with pytest.raises(LayerpoolError, match="holds a checkpoint"):
+            import_with_up(source, tmp_path)
+        assert read_files(source) == expected
+        (tmp_path / "model-source.txt").write_text(str(source))  # as release 0.3.0 left it
+
+
+def test_up_finishes_an_interrupted_import(tmp_path, checkpoint_path):
+    directory = import_with_up(checkpoint_path, tmp_path / "state")
+    (directory / "manifest.json").unlink()
+    shutil.rmtree(directory / "layers")
+    assert open_model(import_with_up(checkpoint_path, tmp_path / "state")).has_weights
+
+
+@pytest.mark.parametrize("name", ["tokenizer.json", "chat_template.jinja", "manifest.json"])
+@pytest.mark.parametrize("command", ["create", "import", "up"])
+def test_new_model_replaces_no_user_file(tmp_path, checkpoint_path, command, name):
+    directory = tmp_path / "model"
+    expected = write_user_file(directory / name)
+    write_model = {
+        "create": lambda: create_model(directory, CONFIG),
+        "import": lambda: import_checkpoint(str(checkpoint_path), directory),
+        "up": lambda: import_with_up(checkpoint_path, tmp_path),
+    }[command]
+    for _ in range(2):
+        with pytest.raises(LayerpoolError, match=r"already holds|invalid model manifest"):
+            write_model()
+    assert read_files(directory) == expected
+
+
+def test_import_keeps_a_partial_download(tmp_path, checkpoint_path):
+    expected = write_user_file(tmp_path / "model/layers/download.partial")
+    import_checkpoint(str(checkpoint_path), tmp_path / "model")
+    assert expected.items() <= read_files(tmp_path).items()
+
+
+def test_create_only_replaces_the_same_model(tmp_path):
+    create_model(tmp_path, CONFIG, write_weights=False)
+    create_model(tmp_path, CONFIG)
+    expected = read_files(tmp_path)
+    with pytest.raises(LayerpoolError, match="already holds a model"):
+        create_model(tmp_path, OTHER_CONFIG)
+    assert read_files(tmp_path) == expected
+
+
+def test_worker_deletes_no_layer_of_a_model_directory(tmp_path):
+    manifests = [create_model(tmp_path / "a", CONFIG), create_model(tmp_path / "b", OTHER_CONFIG)]
+    write_user_file(tmp_path / "worker/layers/notes.writing")
+    expected = read_files(tmp_path)
+    for manifest in manifests:
+        for name in ("a", "worker"):
+            WeightFiles(Host(), tmp_path / name / "layers", manifest).delete_layer(0)
+    assert read_files(tmp_path) == expected
+
+
+@pytest.mark.parametrize("name", ["cluster.json", "coordinator-model/notes.txt"])
+def test_launcher_replaces_no_user_file(tmp_path, name):
+    create_model(tmp_path / "model", CONFIG)
+    expected = write_user_file(tmp_path / "state" / name)
+    for _ in range(2):
+        pool = LocalPool(PoolSpec(tmp_path / "model", ()), tmp_path / "state")
+        with pytest.raises(LayerpoolError, match="would be replaced"), pool:
+            pass
+    assert read_files(tmp_path / "state") == expected
+
+
+@pytest.mark.parametrize("name", ["scenario.toml", "report.json"])
+def test_run_replaces_no_user_file(tmp_path, name):
+    (tmp_path / "other.toml").write_text("")
+    expected = write_user_file(tmp_path / "run" / name)
+    with pytest.raises(LayerpoolError, match="choose another --output-directory"):
+        create_run_directory(tmp_path / "run", tmp_path / "other.toml")
+    assert read_files(tmp_path / "run") == expected
