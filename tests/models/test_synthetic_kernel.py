@@ -1,5 +1,7 @@
 """Invariance and mutation tests, on stored weights and a fragmented cache as workers have them."""
 
+import tracemalloc
+
 import numpy as np
 import pytest
 
@@ -8,6 +10,7 @@ from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout, SamplingP
 from layerpool.models.reference import generate_reference
 from layerpool.models.registry import create_backend
 from layerpool.models.synthetic import SyntheticConfig, create_model
+from layerpool.models.synthetic.backend import create_derived_layer
 
 LAYER_COUNT = 3
 BLOCKS_PER_SEQUENCE = 12
@@ -138,3 +141,22 @@ def test_known_answer_equals_the_recorded_value(model):
     known_answer = create_backend(model.manifest, 1).compute_known_answer()
     assert known_answer == model.manifest.known_answer
     assert known_answer.startswith("30696f513c1ef36f")
+
+
+def test_large_entries_are_computed_in_chunks_that_change_no_bit():
+    config, token_count = SyntheticConfig(cache_bytes_per_token=2**15), 32 * BLOCK_TOKEN_COUNT
+    layer, tables = create_derived_layer(config, 0), np.arange(32, dtype=np.int32)[None]
+    cache, expected_cache = np.zeros((2, token_count, config.cache_bytes_per_token), np.uint8)
+    inputs = layer.embed(np.arange(token_count))
+    tracemalloc.start()
+    try:
+        layout = BatchLayout(np.array([0]), np.array([token_count]), tables)
+        outputs = layer.forward(inputs, layout, cache)
+        assert tracemalloc.get_traced_memory()[1] < cache.nbytes / 2
+    finally:
+        tracemalloc.stop()
+    for position in range(token_count):
+        layout = BatchLayout(np.array([position]), np.array([1]), tables)
+        expected = layer.forward(inputs[[position]], layout, expected_cache)
+        assert (outputs[position] == expected).all()
+    assert np.array_equal(cache, expected_cache)

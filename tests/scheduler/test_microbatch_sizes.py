@@ -5,6 +5,7 @@ from layerpool.models.interface import RowOptions, SamplingParameters
 from layerpool.planner.interface import PipelineTiming
 from layerpool.protocol.measurements import LayerCost
 from layerpool.scheduler.budget import Budget
+from layerpool.scheduler.microbatches import MAX_MICROBATCH_BYTES
 from layerpool.scheduler.scheduler import MAX_READY_DELAY_S
 from layerpool.transport.connection import MAX_SEND_BUFFER_BYTES
 from layerpool.transport.frames import MAX_HEADER_BYTES, MAX_PAYLOAD_BYTES
@@ -73,3 +74,12 @@ def test_stalled_stage_receives_no_more_microbatches_than_its_queue_holds():
     pipeline.now_s += 1
     pipeline.issue_microbatches()
     assert 1 < len(scheduler.in_flight) <= MAX_QUEUED_MICROBATCH_COUNT // 4
+
+
+def test_prefill_writes_a_bounded_size_of_large_cache_entries(monkeypatch):
+    manifest = msgspec.structs.replace(pipeline_module.MANIFEST, cache_bytes_per_token=2**15)
+    monkeypatch.setattr(pipeline_module, "MANIFEST", manifest)
+    pipeline = create_single_stage_pipeline()
+    pipeline.submit_request("long", prompt_length=2000)
+    token_count = max(len(batch.token_ids) for batch in pipeline.issue_microbatches())
+    assert token_count * manifest.cache_bytes_per_token == MAX_MICROBATCH_BYTES

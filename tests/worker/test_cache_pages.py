@@ -1,5 +1,6 @@
 import mmap
 import os
+import queue
 import subprocess
 import sys
 import time
@@ -159,3 +160,13 @@ def test_large_mapping_is_released_only_after_its_last_view():
     while process.memory_info().rss > max_resident_bytes:
         assert time.monotonic() < deadline_s
         time.sleep(0.01)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="other systems unmap at once")
+def test_dropped_mapping_counts_as_unreleased_until_its_pages_are_returned(monkeypatch):
+    release_queue = queue.SimpleQueue()
+    monkeypatch.setattr(pages, "_start_release_thread", lambda: release_queue)
+    map_array(2**30)
+    assert pages.get_unreleased_bytes() >= 2**30
+    release_queue.get().release_pages()
+    assert pages.get_unreleased_bytes() < 2**30

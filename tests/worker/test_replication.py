@@ -21,12 +21,13 @@ from layerpool.protocol.plans import Holding, Plan, Stage
 from layerpool.security.authority import create_pool_authority
 from layerpool.settings import Address
 from layerpool.transport.endpoint import Endpoint
+from layerpool.transport.link import MAX_CHUNK_BYTES
 from layerpool.transport.tasks import TaskSet
 from layerpool.worker.cache import follower as cache_follower
 from layerpool.worker.cache.follower import CacheFollower
 from layerpool.worker.cache.paged import PagedCache
 from layerpool.worker.cache.publisher import CachePublisher
-from layerpool.worker.cache.updates import apply_segments
+from layerpool.worker.cache.updates import apply_segments, split_segment
 from layerpool.worker.jobs import Job
 from layerpool.worker.node import WorkerNode
 from tests.transport.test_endpoint import TIMEOUT_S, create_credentials
@@ -317,3 +318,22 @@ def test_fences_and_releases_discard_entries_ahead_of_the_prefix(cache, is_relea
     cache.truncate_sequences([] if is_released else [TrustedCache(1, 45, ())])
     apply_entries(cache, 0, 40)
     assert cache.count_entries(0) == 40
+
+
+async def test_large_job_is_pushed_in_chunks(pipeline):
+    decode, _, replica = pipeline.replicas.values()
+    await pipeline.start_replication(NAMES)
+    token_count = 5 * MAX_CHUNK_BYTES // 2 // ENTRY_BYTES
+    node = replica.node
+    with mock.patch.object(node, "handle_cache_update", wraps=node.handle_cache_update) as handler:
+        decode.write_entries(1, 0, token_count)
+        await replica.wait_for_entries(1, token_count)
+    assert max(len(call.args[1]) for call in handler.call_args_list) <= MAX_CHUNK_BYTES
+
+
+def test_split_segment_keeps_every_token_in_order():
+    parts = split_segment(CacheSegment([3, 4], [7, 8], [10, 0], [5, 3]), MAX_CHUNK_BYTES // 8)
+    assert list(parts) == [
+        CacheSegment([3, 4], [7], [10], [4]),
+        CacheSegment([3, 4], [7, 8], [14, 0], [1, 3]),
+    ]

@@ -21,6 +21,7 @@ from layerpool.scheduler.sequences import MAX_DECODE_ROW_TOKENS, Sequence
 
 MAX_MICROBATCH_BYTES = 8 * 2**20
 MAX_DECODE_ACTIVATION_BYTES = 32 * 2**20
+"""Both also bound the cache entries that a job writes to one layer, since a replay copies them."""
 MAX_ROW_GROUP_HEADER_BYTES = 4 * 2**20
 """A frame's header must hold four groups: the decodes and the prefill of both service tiers."""
 MAX_PREFILL_TOKEN_COUNT = 2048
@@ -85,6 +86,7 @@ class MicrobatchBuilder:
         self.all_layers_ratio = 1.0  # of a replay's budget, for a row that passes all layers
         self.prompt_cache = PromptCacheLedger(manifest.max_prompt_cache_tokens)
         self._manifest = manifest
+        self._token_bytes = max(manifest.activation_bytes, manifest.cache_bytes_per_token)
         self._queues = queues
         self._prompt_policy = prompt_policy
         self._get_admissible_sequences = get_admissible_sequences
@@ -160,7 +162,7 @@ class MicrobatchBuilder:
     ) -> None:
         max_header_bytes = batch.header_bytes + MAX_ROW_GROUP_HEADER_BYTES
         max_token_count = len(batch.token_ids)
-        max_token_count += math.ceil(MAX_DECODE_ACTIVATION_BYTES / self._manifest.activation_bytes)
+        max_token_count += math.ceil(MAX_DECODE_ACTIVATION_BYTES / self._token_bytes)
         while (
             ready
             and len(batch.rows) < max_row_count
@@ -180,7 +182,7 @@ class MicrobatchBuilder:
     ) -> None:
         """Add up to `max_token_count` tokens, until one layer takes `layer_duration_s`."""
         cost = timing.cost
-        free_count = min(MAX_MICROBATCH_BYTES // self._manifest.activation_bytes, max_token_count)
+        free_count = min(max(MAX_MICROBATCH_BYTES // self._token_bytes, 1), max_token_count)
         max_header_bytes = batch.header_bytes + MAX_ROW_GROUP_HEADER_BYTES
         while free_count > 0 and batch.header_bytes < max_header_bytes:
             free_s = layer_duration_s

@@ -195,6 +195,9 @@ class SimulatedHost(Host):
     ) -> None:
         pass
 
+    def get_unreleased_bytes(self) -> int:
+        return 0
+
     def get_resident_bytes(self) -> int:
         if (node := self.machine.node) is None:
             return 0

@@ -19,7 +19,13 @@ from layerpool.models.interface import Backend, ByteArray, Model, ModelManifest
 from layerpool.models.registry import create_backend
 from layerpool.security.files import sync_directory
 from layerpool.transport.frames import Buffer
-from layerpool.worker.pages import CacheMemory, create_cache_memory, map_array, populate_pages
+from layerpool.worker.pages import (
+    CacheMemory,
+    create_cache_memory,
+    get_unreleased_bytes,
+    map_array,
+    populate_pages,
+)
 
 UNCACHE_STEP_BYTES = 32 * 2**20
 
@@ -122,6 +128,9 @@ class Host:
         is_throttled: bool,
     ) -> None:
         populate_pages(get_memory, byte_ranges, is_throttled)
+
+    def get_unreleased_bytes(self) -> int:
+        return get_unreleased_bytes()
 
     def get_total_memory_bytes(self) -> int:
         return psutil.virtual_memory().total

@@ -7,6 +7,7 @@ import logging
 
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
 from layerpool.transport.heap import HEAP_TRIM_INTERVAL_S, trim_heap
+from layerpool.worker.host import Host
 from layerpool.worker.node import WorkerNode
 from layerpool.worker.weights.loader import WeightLoader
 
@@ -17,13 +18,19 @@ MIN_TRIMMED_BLOCK_COUNT = 64
 MAX_PREPARED_BLOCK_COUNT = 128
 TRIM_STEP_BYTES = 64 * 2**20  # releasing them blocks the event loop for 3 to 10 ms
 MAX_RUNTIME_BYTES = 0.7 * RUNTIME_ALLOWANCE_BYTES  # resident besides weights and cache
+MAX_EXCESS_BYTES = 0.1 * RUNTIME_ALLOWANCE_BYTES  # that the cache may take of the allowance
+MIN_HEADROOM_BYTES = 0.2 * RUNTIME_ALLOWANCE_BYTES  # between the resident size and the limit
 
 logger = logging.getLogger(__name__)
 
 
 class MemoryGuard:
-    def __init__(self, node: WorkerNode, loader: WeightLoader, layer_sizes: list[int]) -> None:
+    def __init__(
+        self, node: WorkerNode, loader: WeightLoader, layer_sizes: list[int], host: Host
+    ) -> None:
         self.limit_bytes = 0
+        self._met_limit_bytes = 0  # the last limit that weights and cache were within
+        self._host = host
         self._node = node
         self._loader = loader
         self._layer_sizes = layer_sizes
@@ -33,11 +40,29 @@ class MemoryGuard:
 
     def limit_runtime_memory(self, now_s: float, resident_bytes: int) -> None:
         """Trim the heap. Collect garbage, which stalls the stage, only near the allowance."""
-        if now_s - self._trimmed_s > HEAP_TRIM_INTERVAL_S:
+        is_near_allowance = resident_bytes - self._get_used_bytes() > MAX_RUNTIME_BYTES
+        if is_due := now_s - self._trimmed_s > HEAP_TRIM_INTERVAL_S:
             self._trimmed_s = now_s
-            if resident_bytes - self._get_used_bytes() > MAX_RUNTIME_BYTES:
+            if is_near_allowance:
                 gc.collect()
+        if is_due or is_near_allowance:
             trim_heap()
+
+    def is_release_pending(self) -> bool:
+        """Whether counted memory that is not resident yet needs the pages of dropped layers."""
+        unreleased_bytes = self._host.get_unreleased_bytes()
+        return unreleased_bytes > 0 and unreleased_bytes > self._get_free_bytes()
+
+    def has_memory_for_cache(self) -> bool:
+        """Whether all counted pages may become resident now."""
+        return self._get_excess_bytes() <= MAX_EXCESS_BYTES and not self.is_release_pending()
+
+    def is_limit_imminent(self) -> bool:
+        """Whether the cache has grown so far that eviction cannot wait for the leader."""
+        if self._get_excess_bytes() <= MAX_EXCESS_BYTES:
+            return False
+        resident_bytes = self._host.get_resident_bytes() - self._host.get_unreleased_bytes()
+        return resident_bytes > max(self.limit_bytes, self._met_limit_bytes) - MIN_HEADROOM_BYTES
 
     def has_memory_for(self, layer: int) -> bool:
         return self._get_missing_bytes(layer) <= self._get_free_bytes()
@@ -64,7 +89,8 @@ class MemoryGuard:
         Memory that a holding still needs is not spare: these pages would block its weights.
         """
         cache = self._node.cache
-        if cache.is_trimming or self._get_spare_bytes() < 2 * LOW_MEMORY_RATIO * self.limit_bytes:
+        spare_bytes = self._get_spare_bytes() - self._host.get_unreleased_bytes()
+        if cache.is_trimming or spare_bytes < 2 * LOW_MEMORY_RATIO * self.limit_bytes:
             return []
         # Half of the free blocks that `enforce_limit` leaves resident.
         max_count = max(cache.used_block_count // 4, MIN_TRIMMED_BLOCK_COUNT) // 2
@@ -82,12 +108,13 @@ class MemoryGuard:
             for cache in node.caches:
                 cache.trim_memory(0, TRIM_STEP_BYTES)
         if self._get_free_bytes() >= 0:
-            self._within_limit_s = now_s
+            self._within_limit_s, self._met_limit_bytes = now_s, self.limit_bytes
             return self._unblock_recovery(now_s)
         excess_s = now_s - self._within_limit_s
         self._loader.downloads.clear()
         candidates = []
-        if excess_s > STANDBY_EVICTION_DELAY_S:
+        is_trimming = any(cache.is_trimming for cache in node.caches)
+        if excess_s > STANDBY_EVICTION_DELAY_S or (not is_trimming and self.is_limit_imminent()):
             candidates += [key for key in reversed(node.holdings) if key not in node.owned_layers]
         if excess_s > OWNED_EVICTION_DELAY_S:
             candidates += sorted(node.owned_layers, reverse=True)
@@ -133,6 +160,10 @@ class MemoryGuard:
     def _get_spare_bytes(self) -> int:
         """Return the memory that stays free once all holdings are complete."""
         return self._get_free_bytes() - sum(map(self._get_missing_bytes, self._node.holdings))
+
+    def _get_excess_bytes(self) -> int:
+        """Until the worker has got below a lowered limit, the previous one counts here."""
+        return -self._get_free_bytes() - max(self._met_limit_bytes - self.limit_bytes, 0)
 
     def _get_free_bytes(self) -> int:
         return self.limit_bytes - RUNTIME_ALLOWANCE_BYTES - self._get_used_bytes()

@@ -30,6 +30,8 @@ MAP_FIXED = 0x10
 MEM_COMMIT, MEM_RESERVE, MEM_DECOMMIT, MEM_RELEASE = 0x1000, 0x2000, 0x4000, 0x8000
 PAGE_READWRITE = 4
 
+_unreleased_sizes: dict[int, int] = {}  # by the id of each mapping in the release queue
+
 
 class _LinuxMapping(mmap.mmap):
     """If it is large, a thread returns its pages in chunks after its last reference is dropped.
@@ -42,6 +44,7 @@ class _LinuxMapping(mmap.mmap):
 
     def __del__(self) -> None:
         if self.release_queue and not self.closed:
+            _unreleased_sizes[id(self)] = len(self)
             self.release_queue.put(self)
 
     def update_release_queue(self) -> None:
@@ -60,8 +63,15 @@ class _LinuxMapping(mmap.mmap):
             size_bytes = min(RELEASE_CHUNK_BYTES, len(self) - offset)
             start_s = time.thread_time()
             _load_libc().madvise(address + offset, size_bytes, mmap.MADV_DONTNEED)
+            _unreleased_sizes[id(self)] -= size_bytes
             time.sleep(IDLE_RATIO * (time.thread_time() - start_s))
+        del _unreleased_sizes[id(self)]
         self.close()
+
+
+def get_unreleased_bytes() -> int:
+    """Return an upper bound on the pages of dropped mappings that are still resident."""
+    return sum(_unreleased_sizes.copy().values())
 
 
 @functools.cache

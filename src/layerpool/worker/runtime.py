@@ -79,7 +79,8 @@ class WorkerRuntime:
             self._report_loaded_layer,
         )
         layer_sizes = [file.size_bytes for file in manifest.layers]
-        self._memory: MemoryGuard = MemoryGuard(self.node, self.loader, layer_sizes)
+        self._memory: MemoryGuard = MemoryGuard(self.node, self.loader, layer_sizes, host)
+        self.loader.is_release_pending = self._memory.is_release_pending
         self._host = host
         self._endpoint = endpoint
         self._backend = backend
@@ -89,7 +90,9 @@ class WorkerRuntime:
         self._stop_s = math.inf  # when the present pause times out
         self._stop_imminent_s = math.inf  # when half of that timeout has elapsed
         self._failure_domain = settings.failure_domain
-        self._populator = PagePopulator(host, cache, self._follower.request_lengths)
+        self._populator = PagePopulator(
+            host, cache, self._follower.request_lengths, self._memory.has_memory_for_cache
+        )
         self._links: dict[str, ActivationLink] = {}
         self._link_monitor = LinkMonitor(endpoint)
         self._job_start_s = -BUSY_DURATION_S
@@ -205,6 +208,7 @@ class WorkerRuntime:
     def start_job(self, job: Job) -> None:
         self._job_start_s = get_time_s()
         self.executor.start_job(job)
+        self._check_cache_growth()
 
     def publish_entries(self, job: Job) -> None:
         self.publisher.publish_entries(job)
@@ -216,6 +220,7 @@ class WorkerRuntime:
         cache = self.node.cache
         if not all(map(cache.is_populated, cache.layers.values())):
             self._populator.populate_new_blocks()
+        self._check_cache_growth()
 
     def handle_assignment(self, is_new_revocation: bool) -> None:
         if assignment := self.node.assignment:
@@ -277,13 +282,21 @@ class WorkerRuntime:
         self._busy_s += sum(job.layer_durations_s)
         self.node.finish_job(job)
 
+    def _check_cache_growth(self) -> None:
+        """Jobs and copies can fill the whole allowance within `MAINTENANCE_INTERVAL_S`."""
+        if self._memory.is_limit_imminent():
+            asyncio.get_running_loop().call_soon(self._enforce_memory_limit)
+
+    def _enforce_memory_limit(self) -> None:
+        if self._memory.enforce_limit(get_time_s()):
+            self.loader.update_layers()
+            self._follow_layers()
+        elif self._memory.admit_caches():
+            self._follow_layers()
+
     async def _maintain_memory(self) -> None:
         while True:
-            if self._memory.enforce_limit(get_time_s()):
-                self.loader.update_layers()
-                self._follow_layers()
-            elif self._memory.admit_caches():
-                self._follow_layers()
+            self._enforce_memory_limit()
             self.loader.is_prefetch_enabled = self._host.is_prefetch_enabled()
             self._populator.populate_ranges(self._memory.prepare_pages())
             self._populator.populate_new_blocks()

@@ -32,6 +32,7 @@ SWEEP_ENTRY_COUNT = 32
 END_TOKEN_PERIOD = 256
 """The end token has the largest logit once in this many tokens, on average."""
 
+_MAX_CHUNK_BYTES = 2**20  # of the entries that are written or gathered at once
 _FULL_ENTRY_COUNT = 2  # the previous entry and a pseudorandom earlier one
 _SWEEP_STEPS = np.arange(1, SWEEP_ENTRY_COUNT + 1)
 _SWEEP_MULTIPLIERS = derive_words("sweep", SWEEP_ENTRY_COUNT)
@@ -124,12 +125,17 @@ class KernelLayer:
         hashes += _sum_products(outputs, self._activation_multipliers)
 
         # An entry depends on no other entry of this layer, so a chunk is computed in parallel.
-        entries = hashes[:, None] * self._entry_multipliers
-        cache[layout.token_slots] = _convert_to_bytes(entries, self._entry_bytes)
+        step = max(_MAX_CHUNK_BYTES // self._entry_bytes, 1)
+        chunks = [slice(start, start + step) for start in range(0, len(inputs), step)]
+        for chunk in chunks:
+            entries = hashes[chunk, None] * self._entry_multipliers
+            cache[layout.token_slots[chunk]] = _convert_to_bytes(entries, self._entry_bytes)
 
-        full_entries = _convert_to_words(cache[reads.full_slots]).reshape(len(inputs), -1)
+        for chunk in chunks:
+            entries = _convert_to_words(cache[reads.full_slots[chunk]])
+            entries = entries.reshape(len(entries), -1)
+            hashes[chunk] += _sum_products(entries, self._context_multipliers)
         first_words = cache[:, :WORD_BYTES].view(np.uint64)[:, 0]
-        hashes += _sum_products(full_entries, self._context_multipliers)
         hashes += _sum_products(first_words[reads.sweep_slots], _SWEEP_MULTIPLIERS)
         outputs += inputs
         outputs ^= mix_words(hashes)[:, None]

@@ -8,7 +8,7 @@ from layerpool.protocol.messages import CacheSegment, LiveSequences, TrustedCach
 from layerpool.transport.frames import Buffer
 from layerpool.worker.cache.paged import PagedCache
 from layerpool.worker.cache.prompt_demand import PromptDemand
-from layerpool.worker.cache.updates import apply_segments, read_segments
+from layerpool.worker.cache.updates import apply_segments, read_segments, split_segment
 
 
 class CacheSet:
@@ -85,10 +85,11 @@ class CacheSet:
                 length = int(source.layers[layer].lengths[index])
                 if destination is self.prompts:
                     length = min(length, self.demand.lengths.get(sequence_id, 0))
-                if length:
-                    segment = CacheSegment([layer], [sequence_id], [0], [length])
-                    segments, arrays = read_segments(source, [segment])
-                    apply_segments(destination, segments, arrays[0].data.cast("B"), self._is_live)
+                segment = CacheSegment([layer], [sequence_id], [0], [length])
+                for part in split_segment(segment, source.entry_bytes) if length else ():
+                    segments, arrays = read_segments(source, [part])
+                    for array in arrays:  # none if `part` is beyond the sequence's maximum length
+                        apply_segments(destination, segments, array.data.cast("B"), self._is_live)
             memory.set_huge_pages(destination.uses_huge_pages)
             del source.layers[layer]
 

@@ -15,19 +15,39 @@ from layerpool.environment import create_thread_pool
 from layerpool.worker.cache.paged import LayerCache, PagedCache
 from layerpool.worker.host import Host
 
+RETRY_DELAY_S = 0.02
+
 
 class PagePopulator:
-    def __init__(self, host: Host, cache: PagedCache, on_writable: Callable[[], None]) -> None:
-        """`on_writable` is called when a layer accepts copies again."""
+    def __init__(
+        self,
+        host: Host,
+        cache: PagedCache,
+        on_writable: Callable[[], None],
+        has_memory: Callable[[], bool],
+    ) -> None:
+        """`on_writable` is called when a layer accepts copies again.
+
+        New blocks wait until `has_memory` returns True.
+        """
         self.is_throttled = False  # then the thread leaves most of the CPU quota to the others
         self._host = host
         self._cache = cache
         self._on_writable = on_writable
+        self._has_memory = has_memory
+        self._retry: asyncio.TimerHandle | None = None
         self._thread = create_thread_pool("page-populator")
         self._pending_layers: weakref.WeakSet[LayerCache] = weakref.WeakSet()
 
     def populate_new_blocks(self) -> None:
         """Start on each layer's blocks from its `populated_block_count` on, in order."""
+        if self._retry:
+            self._retry.cancel()
+            self._retry = None
+        if not self._has_memory():
+            loop = asyncio.get_running_loop()
+            self._retry = loop.call_later(RETRY_DELAY_S, self.populate_new_blocks)
+            return
         cache, ranges_by_start = self._cache, {}
         for layer_cache in cache.layers.values():
             start = layer_cache.populated_block_count
@@ -49,7 +69,19 @@ class PagePopulator:
     ) -> asyncio.Future[None]:
         arguments = (weakref.ref(layer_cache.memory), byte_ranges, self.is_throttled)
         loop = asyncio.get_running_loop()
-        return loop.run_in_executor(self._thread, self._host.populate_pages, *arguments)
+        future = loop.run_in_executor(self._thread, self._host.populate_pages, *arguments)
+        future.add_done_callback(
+            partial(self._repeat_trim, weakref.ref(layer_cache), self._cache.trim_count)
+        )
+        return future
+
+    def _repeat_trim(
+        self, reference: weakref.ref[LayerCache], trim_count: int, _: asyncio.Future[None]
+    ) -> None:
+        """The thread may have populated blocks that the cache trimmed after their submission."""
+        cache, layer_cache = self._cache, reference()
+        if layer_cache and trim_count != cache.trim_count and layer_cache in cache.layers.values():
+            cache.release_trimmed_pages(layer_cache)
 
     def _finish_layer(
         self, reference: weakref.ref[LayerCache], block_count: int, _: asyncio.Future[None]

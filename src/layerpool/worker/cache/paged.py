@@ -73,6 +73,7 @@ class PagedCache:
         self._mapped_block_count = self._get_target_block_count()
         self.uses_huge_pages = entry_bytes >= MIN_HUGE_PAGE_ENTRY_BYTES
         self.is_trimming = False
+        self.trim_count = 0  # of the calls that returned pages to the system
         self.index_limit = 1  # no sequence index has reached it
 
     @property
@@ -268,6 +269,7 @@ class PagedCache:
 
     def _release_blocks(self, sorted_blocks: list[int]) -> None:
         """Also release the pages that `sorted_blocks` share with other free blocks."""
+        self.trim_count += 1
         self._resident_free_blocks.difference_update(sorted_blocks)
         self._free_blocks.sort()  # it remains a heap
         margin = -(-mmap.PAGESIZE // self._block_bytes)
@@ -285,6 +287,13 @@ class PagedCache:
             self._next_block = self._free_blocks.pop()
         for cache in self.layers.values():
             cache.populated_block_count = min(cache.populated_block_count, self._next_block)
+
+    def release_trimmed_pages(self, layer_cache: LayerCache) -> None:
+        """Return the layer's pages that do not count as resident, in case they were populated."""
+        blocks = np.array(sorted(set(self._free_blocks) - self._resident_free_blocks), np.int64)
+        blocks = np.append(blocks, np.arange(self._next_block, self._mapped_block_count))
+        for start, end in self._get_page_ranges(blocks):
+            layer_cache.memory.release_range(start, end)
 
     def resize_memory(self) -> None:
         if self.needs_resize and not self.is_in_use():
@@ -312,7 +321,7 @@ class PagedCache:
     def _get_page_ranges(self, sorted_blocks: IndexArray) -> list[tuple[int, int]]:
         """Return the byte ranges of the pages that lie wholly inside `sorted_blocks`."""
         first_blocks = sorted_blocks[np.diff(sorted_blocks, prepend=-2) > 1]
-        last_blocks = sorted_blocks[np.diff(sorted_blocks, append=self._next_block + 1) > 1]
+        last_blocks = sorted_blocks[np.diff(sorted_blocks, append=self._max_block_count + 1) > 1]
         starts = -(-first_blocks * self._block_bytes // mmap.PAGESIZE) * mmap.PAGESIZE
         ends = (last_blocks + 1) * self._block_bytes // mmap.PAGESIZE * mmap.PAGESIZE
         return list(zip(starts[starts < ends].tolist(), ends[starts < ends].tolist(), strict=True))

@@ -32,6 +32,7 @@ from layerpool.worker.cache.updates import (
     get_written_segments,
     merge_segments,
     read_segments,
+    split_segment,
 )
 from layerpool.worker.jobs import Job
 from layerpool.worker.node import WorkerNode
@@ -43,7 +44,7 @@ OWNER_UPDATE_INTERVAL_S = 0.08
 STANDBY_UPDATE_INTERVAL_S = 0.16
 MAX_STANDBY_UPDATE_INTERVAL_S = 0.32
 MAX_STANDBY_UPDATES_PER_S = 12.5  # to all standbys together, as far as that interval allows
-MAX_UPDATE_BYTES = 2 * 2**20  # unless one job wrote more to one layer
+MAX_UPDATE_BYTES = 2 * 2**20  # up to MAX_CHUNK_BYTES if one job wrote more to one layer
 MAX_UNSENT_BYTES = 2 * 2**20
 MAX_UNSENT_DURATION_S = 0.03  # of the link; the rest of a queue stays visible to MAX_LAG_S
 DRAIN_POLL_INTERVAL_S = 0.01
@@ -108,7 +109,7 @@ class CachePublisher:
                 layers = [key for key in segment.layers if key in subscription.request.live_layers]
                 for offset in range(0, len(layers), step):
                     part = replace(segment, layers=layers[offset : offset + step])
-                    subscription.queue.append((now_s, part))
+                    subscription.queue += [(now_s, p) for p in split_segment(part, entry_bytes)]
                     subscription.has_items.set()
                     if subscription.is_catching_up:
                         subscription.needs_flush.set()

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Iterator
 from functools import reduce
 from itertools import chain, compress, groupby
 
@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from layerpool.models.interface import ByteArray, IndexArray
 from layerpool.protocol.messages import CacheSegment
 from layerpool.transport.frames import Buffer, ProtocolError
+from layerpool.transport.link import MAX_CHUNK_BYTES
 from layerpool.worker.cache.paged import CacheInUseError, LayerCache, PagedCache
 from layerpool.worker.jobs import Job
 
@@ -25,6 +26,28 @@ def count_segment_entries(segment: CacheSegment) -> int:
 def select_rows(segment: CacheSegment, is_selected: Collection[bool]) -> CacheSegment:
     columns = (segment.sequence_ids, segment.start_positions, segment.token_counts)
     return CacheSegment(segment.layers, *(list(compress(c, is_selected)) for c in columns))
+
+
+def split_segment(segment: CacheSegment, entry_bytes: int) -> Iterator[CacheSegment]:
+    """Divide the tokens, in order, into parts whose copies stay within `MAX_CHUNK_BYTES`."""
+    max_count = max(MAX_CHUNK_BYTES // (len(segment.layers) * entry_bytes), 1)
+    if sum(segment.token_counts) <= max_count:
+        yield segment
+        return
+    part, free_count = CacheSegment(segment.layers, [], [], []), max_count
+    rows = zip(segment.sequence_ids, segment.start_positions, segment.token_counts, strict=True)
+    for sequence_id, start, token_count in rows:
+        end = start + token_count
+        while start < end:
+            if not free_count:
+                yield part
+                part, free_count = CacheSegment(segment.layers, [], [], []), max_count
+            count = min(end - start, free_count)
+            part.sequence_ids.append(sequence_id)
+            part.start_positions.append(start)
+            part.token_counts.append(count)
+            start, free_count = start + count, free_count - count
+    yield part
 
 
 def merge_segments(segments: Iterable[CacheSegment]) -> list[CacheSegment]:

@@ -19,6 +19,7 @@ from layerpool.worker.weights.disk import WeightDisk
 from layerpool.worker.weights.download import Download, MemorySink, Outcome, WeightClient
 
 POLL_INTERVAL_S = 0.5
+RELEASE_POLL_INTERVAL_S = 0.005
 RETRY_DELAY_S = 0.5
 MAX_RETRY_DELAY_S = 3.0  # reached by a layer that keeps failing
 PREEMPTION_DELAY_S = 3.0  # added before a retry may interrupt another download
@@ -50,6 +51,7 @@ class WeightLoader:
         self.client = WeightClient(endpoint)
         self.is_prefetch_enabled = True
         self.is_paused = False
+        self.is_release_pending: Callable[[], bool] = lambda: False  # of memory for `downloads`
         self._node = node
         self._backend = backend
         self._disk = disk
@@ -134,6 +136,10 @@ class WeightLoader:
         self.downloads[layer] = Download(file.size_bytes, sink, self._thread)
         return self.downloads[layer], sink
 
+    async def _wait_for_release(self) -> None:
+        while self.is_release_pending():
+            await asyncio.sleep(RELEASE_POLL_INTERVAL_S)
+
     def _add_layer(self, layer: int, download: Download) -> None:
         if self.downloads.get(layer) is download and isinstance(download.sink, MemorySink):
             del self.downloads[layer]
@@ -154,7 +160,9 @@ class WeightLoader:
 
     async def _read_layer(self, layer: int) -> None:
         """One thread reads while another hashes."""
-        (download, sink), start_s = self._start_download(layer), get_time_s()
+        download, sink = self._start_download(layer)
+        await self._wait_for_release()
+        start_s = get_time_s()
         for offset in range(0, download.size_bytes, READ_STEP_BYTES):
             destination = sink.weights[offset : offset + READ_STEP_BYTES]
             is_read = await asyncio.to_thread(self._files.read_range, layer, offset, destination)
@@ -253,6 +261,8 @@ class WeightLoader:
                 del self.downloads[layer]
 
     async def _receive_layer(self, layer: int, download: Download) -> Outcome:
+        if isinstance(download.sink, MemorySink):
+            await self._wait_for_release()
         if (sources := await self._locate_weights(layer)) is None:
             return Outcome.FAILED
         return await self.client.download_layer(
