@@ -9,7 +9,8 @@ checkpoint from its old import.
 the original tokenizer.
 
 **Fix.** If those settings are refused, a coordinator of an existing pool imports `tokenizer.json` unchanged. The policy then
-checks its digest. A new pool still refuses the checkpoint.
+checks its digest. A new pool still refuses the checkpoint. The first version of this fix let `change-model` select such an
+import, so the import now records its error.
 
 **Limits.** A new import still refuses `is_causal: false`, and limits a Mistral model to its sliding window. 0.3.0 computed both
 differently from transformers, so neither was restored.

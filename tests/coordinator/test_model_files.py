@@ -178,6 +178,9 @@ def test_restored_pool_imports_a_checkpoint_that_new_pools_refuse(tmp_path, monk
         assert get_answer() == expected
         options = ("--model", source, "--data-directory", tmp_path / "new")
         assert "the id 399" in pool.run_command("coordinator", *options, expected_status=1)
+    shutil.rmtree(source)  # the import is then used without a comparison, as that of a name is
+    with pytest.raises(ModelError, match="the id 399"):
+        open_or_import_model(str(source), directory, applies_config=True)
 
 
 @pytest.mark.parametrize("case", ["earlier release", "new file"])

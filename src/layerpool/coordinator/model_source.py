@@ -17,6 +17,7 @@ from layerpool.models.files import (
     hash_tokenizer_files,
     report_file_errors,
 )
+from layerpool.models.import_refusal import check_refusal
 
 SOURCE_STAMP_FILE_NAME = "source.v1.stamp"
 FILE_STAMP_FILE_NAME = "source-file.v1.stamp"  # of a GGUF file, without its siblings
@@ -43,6 +44,8 @@ def open_or_import_model(
             _find_model_directory(source, data_directory, applies_config, allows_original_tokenizer)
         )
     is_import = model.path != Path(source).expanduser()
+    if is_import and not allows_original_tokenizer:
+        check_refusal(model.path)
     # Without that directory, an origin supplies the weights.
     if is_import or (not model.is_synthetic and (model.path / LAYERS_DIRECTORY_NAME).exists()):
         try:

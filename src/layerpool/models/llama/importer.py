@@ -29,6 +29,7 @@ from layerpool.models.files import (
     write_layer_blob,
     write_manifest,
 )
+from layerpool.models.import_refusal import save_refusal
 from layerpool.models.interface import LayerFile, ModelManifest
 from layerpool.models.llama.backend import LlamaBackend
 from layerpool.models.llama.blobs import get_blob_bytes
@@ -88,8 +89,11 @@ def import_checkpoint(
         kernels = Kernels(min(get_core_count(), MAX_THREAD_COUNT) if quantization else 1)
         checkpoint = open_checkpoint(source, directory)
         config = select_config(checkpoint, input_type, quantization)
+        refusal = ""
         if tokenizer_source is None:
-            tokenizer_files = _select_tokenizer_files(checkpoint, allows_original_tokenizer)
+            tokenizer_files, refusal = _select_tokenizer_files(
+                checkpoint, allows_original_tokenizer
+            )
         else:
             tokenizer_files = read_tokenizer_files(open_repository(tokenizer_source))
 
@@ -104,6 +108,7 @@ def import_checkpoint(
             count_model_bytes(config) - existing_bytes,
         )
         _write_tokenizer_files(directory, tokenizer_files)
+        save_refusal(directory, refusal)
         if saves_original_tokenizer and isinstance(checkpoint, SafetensorsCheckpoint):
             original_files = read_tokenizer_files(checkpoint.repository, applies_config=False)
             for name, original_name in ORIGINAL_FILE_NAMES.items():
@@ -120,10 +125,15 @@ def import_checkpoint(
     return manifest
 
 
-def _select_tokenizer_files(checkpoint: Checkpoint, allows_original: bool) -> dict[str, bytes]:
-    """A pool from before 0.4.0 can have a checkpoint whose tokenizer settings are now refused."""
+def _select_tokenizer_files(
+    checkpoint: Checkpoint, allows_original: bool
+) -> tuple[dict[str, bytes], str]:
+    """Return the files, and the error of the settings if the files omit them.
+
+    A pool from before 0.4.0 can have a checkpoint whose tokenizer settings are now refused.
+    """
     try:
-        return checkpoint.read_tokenizer_files()
+        return checkpoint.read_tokenizer_files(), ""
     except ModelError as error:
         if not (allows_original and isinstance(checkpoint, SafetensorsCheckpoint)):
             raise
@@ -131,7 +141,7 @@ def _select_tokenizer_files(checkpoint: Checkpoint, allows_original: bool) -> di
         logger.warning(
             "%s; importing tokenizer.json unchanged, as releases before 0.4.0 did", error
         )
-        return files
+        return files, str(error)
 
 
 def is_import_current(source: str, directory: Path, compares_settings: bool = True) -> bool:
