@@ -55,17 +55,37 @@ These are the shares of the ceiling in generated tokens, in the last 30 s of one
 | 8a224d3, which sends the sequence log at other times | 72% | 58% | 65% |
 
 In seed 1, both commits reach the same plan within 10 s, with one layer on the victim. The first guess, a regression by the log's change, was wrong: the other seeds
-missed before it. The cause is not traced, and no fix was tried. The test is an expected failure again, with the same limits and all three seeds.
+missed before it. The test is an expected failure again, with the same limits and all three seeds.
+
+The planner selects the ceiling's layer counts there. The victim spends 27% of its quota on frames and their bytes, which the ceiling leaves out.
+With those counts fixed by hand and the victim first, second or last, seed 7 reached 70 to 72% in simulation, and 75 to 81% without standbys. So none of these placements reaches 80%
+with standbys on that hardware. Dropping the prompt route, fewer microbatches and rarer probes together raised seeds 7 and 8 from 63 and 68% to 69%.
+Without the victim, the other nodes have room for 39,500 entries, and the streams need about 44,000.
 
 **On real processes** (d6c2be8; docs/performance.md has the table). The pools of three and seven desktops recovered in the two runs without steal
 time, and not in the third, with 4.7%. The pool of six missed in all three, at 71, 74 and 63%, although it reached 82% in simulation. It was at only 74 to 77%
-in the 20 s before the slowdown. Whether any placement of it reaches 80% is not shown, so it stays open.
+in the 20 s before the slowdown.
+
+**Cause 3.** The victim's quota limits the pool of six. Its three streams circulated in three microbatches, where two would have cost the victim 30% less time. The scheduler's
+timing left out the margin for a throttled node's traffic. It also read the longer gap as latency, and answered that with more microbatches.
+
+**Fix 3.** The timing has that margin, and a long gap adds no microbatch while the bottleneck is throttled (tests/scheduler/test_throttled_budget.py).
+bug-throttled-quota-overhead.md has two further uses of the quota. Each figure is one real run, with the six workers on four cores and at most 0.2% steal time:
+
+| Plan after the slowdown | Before the fixes | With those two | With fix 3 too |
+| --- | --- | --- | --- |
+| Six stages, with four layers on the victim | | 65, 67% | 93%, fixed by hand |
+| Six stages, with three layers on the victim | | 87%, fixed by hand | |
+| Eight stages, with three layers on the victim | 73% | | 71% |
+
+**Open: the pool of six.** The planner selected the first plan in two runs and the last in two, depending on the plan before the slowdown and on its first estimate of the victim.
+The last misses 80%, although a placement that fits reaches it. Its stages are on full nodes, which cannot exchange layers for throughput. The cost model also predicts about 120 ms for
+cycles of 80 to 90 ms, since it counts a throttled stage's lower speed and its stall. Neither was changed.
 
 **Earlier real runs** had only four cores of a busy machine. With the fix, pool 4 moved the last layer and reached 73%, with 21% steal time.
 With attempt 2, pool 11 reached 65%, with 7% steal time and six workers on the four cores.
 
-**Open.** Once a move has taken the last free memory, two full nodes cannot exchange layers to gain throughput. A speed probe uses a throttled node's
-quota for 0.5 s in every 4 s.
+**Open.** Once a move has taken the last free memory, two full nodes cannot exchange layers to gain throughput.
 
 **Tests.** `test_throughput_returns_if_the_other_nodes_have_full_memory` in tests/simulation/test_slowdown_limits.py, and tests/planner/test_standby_traffic.py.
 tests/simulation/test_throttled_standby.py is the expected failure.

@@ -213,17 +213,19 @@ class CostModel:
             # Decodes go first, so prompts reduce only their rate, and not their latency.
             total_factor = (factors / shares[indexes] if route else factors).sum()
             overhead_s = self.hop_overhead_s * len(stages) if route else prediction.hop_overhead_s
+            node_factors = np.bincount(indexes, factors, len(shares)) / shares
+            if not route:
+                node_factors *= np.where(self.is_degraded, self.parameters.throttle_margin, 1.0)
             timings.append(
                 PipelineTiming(
                     cost=self.cost,
-                    bottleneck_factor=float(
-                        max(np.bincount(indexes, factors, len(shares)) / shares)
-                    ),
+                    bottleneck_factor=float(node_factors.max()),
                     total_factor=float(total_factor),
                     slowest_hop_token_s=max(hops_s, default=0.0),
                     total_hop_token_s=sum(hops_s),
                     hop_overhead_s=float(overhead_s),
                     stage_factors=tuple(zip(stages, factors.tolist(), strict=True)),
+                    is_bottleneck_throttled=bool(self.is_degraded[node_factors.argmax()]),
                 )
             )
         return timings

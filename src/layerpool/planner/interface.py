@@ -125,6 +125,7 @@ class PipelineTiming:
     total_hop_token_s: float
     hop_overhead_s: float  # sum over the hops, independent of size
     stage_factors: tuple[tuple[Stage, float], ...] = ()  # the terms of `total_factor`
+    is_bottleneck_throttled: bool = False
 
     def predict_cycle_s(
         self, microbatch_count: int, token_count: float, attended_token_count: float

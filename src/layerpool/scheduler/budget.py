@@ -153,8 +153,10 @@ class BudgetPolicy:
         total_attended_count = attended_count + batch_count * batch_position
         self._minimize_gap_s(timing, total_count, total_attended_count)
 
-        # What the timing misses is mostly latency, which further microbatches fill.
-        count = round(self._microbatch_count * min(max(self._gap_ratio, 1.0), MAX_COUNT_RATIO))
+        # What the timing misses is mostly latency, which further microbatches fill. At a throttled
+        # bottleneck it is the wait for CPU quota instead, of which they would use more.
+        max_ratio = 1.0 if timing.is_bottleneck_throttled else MAX_COUNT_RATIO
+        count = round(self._microbatch_count * min(max(self._gap_ratio, 1.0), max_ratio))
         count = max(min(count, int(total_count)), 1)
         duration_s = timing.cost.predict_duration_s(token_count / count, attended_count / count)
         # Prefill evens out the microbatches, so with it a spare row keeps decodes from waiting.
