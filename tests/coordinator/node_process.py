@@ -11,6 +11,7 @@ import sys
 import msgspec
 
 from layerpool.coordinator.config import CoordinatorConfig
+from layerpool.coordinator.etcd.admin import EtcdAdmin
 from layerpool.coordinator.etcd.process import _OPTIONS
 from layerpool.coordinator.node import open_node
 from layerpool.coordinator.policy import ModelIdentity
@@ -32,7 +33,18 @@ def schedule_kill(step_count):
     os.rename, os.replace = wrap_function(os.rename), wrap_function(os.replace)
 
 
+def block_quorum_checks(flag_path):
+    """Fail this process's linearizable reads while `flag_path` exists, as on a lagging member."""
+    check_quorum = EtcdAdmin.check_quorum
+
+    async def check_unless_blocked(admin, url):
+        return not os.path.exists(flag_path) and await check_quorum(admin, url)
+
+    EtcdAdmin.check_quorum = check_unless_blocked
+
+
 async def run_node(config):
+    block_quorum_checks(os.path.join(config.data_directory, "reads-blocked"))
     async with open_node(config, ModelIdentity("model", "digest")) as node:
         await node.member.wait_until_voting()
         print("voting", flush=True)

@@ -8,6 +8,7 @@ import pytest
 
 from layerpool.coordinator.access import RevokeNode
 from layerpool.coordinator.commands import call_local_coordinator
+from layerpool.coordinator.etcd.member import LAG_TIMEOUT_S, QUORUM_LOSS_TIMEOUT_S
 from layerpool.security.authority import create_identity
 from layerpool.security.credentials import issue_credentials
 from layerpool.store.etcd import EtcdStore
@@ -34,6 +35,22 @@ async def test_member_rejoins_with_kept_old_or_empty_disk(cluster):
                 EtcdStore(cluster.create_client([index]), cluster.authority.pool_id)
             )
             assert await cluster.get_voter_names() == ALL_NAMES
+
+
+async def test_lagging_member_is_replaced_unless_the_quorum_needs_it(cluster):
+    await cluster.create_pool(3)
+    flag_path, processes = cluster.get_directory(2) / "reads-blocked", cluster.get_process_tree(2)
+    async with RecordingWriter(cluster.store) as writer:
+        cluster.kill_nodes(1)
+        flag_path.touch()
+        await asyncio.sleep(QUORUM_LOSS_TIMEOUT_S + LAG_TIMEOUT_S + 3)
+        assert cluster.get_process_tree(2) == processes
+        await cluster.start_voters(1)
+        await cluster.wait_for_output(2, "does not catch up")
+        flag_path.unlink()
+        await wait_until(lambda: cluster.read_log(2).count("caught up and votes") == 2)
+        await writer.check_writes(EtcdStore(cluster.create_client([2]), cluster.authority.pool_id))
+    assert await cluster.get_voter_names() == ALL_NAMES
 
 
 async def test_old_disk_does_not_form_a_quorum_with_a_lagging_member(cluster):

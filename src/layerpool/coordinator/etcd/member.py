@@ -74,6 +74,7 @@ from layerpool.transport.tasks import run_concurrently
 PEER_POLL_INTERVAL_S = 1.0
 CHECK_INTERVAL_S = 0.5
 QUORUM_LOSS_TIMEOUT_S = 2.0  # several elections
+LAG_TIMEOUT_S = 8.0
 ORPHAN_LEARNER_TIMEOUT_S = 3.0
 FAILING_MEMBER_TIMEOUT_S = 10.0
 
@@ -540,8 +541,9 @@ class EtcdMember:
     # Running
 
     async def _monitor_member(self) -> None:
-        """Return when etcd has exited, stays suspended, or must stop for a recovery."""
+        """Return when etcd has exited, stays suspended or lagging, or must stop for a recovery."""
         quorum_time_s, was_suspended = time.monotonic(), False
+        lag_start_s: float | None = None
         learner_times_s: dict[str, float] = {}
         while self.process.pid is not None:
             if self._commit_error is not None and self._uncommitted_lost_ids is not None:
@@ -551,7 +553,7 @@ class EtcdMember:
             if is_suspended and was_suspended:
                 logger.warning("etcd is suspended; replacing its process")
                 return
-            was_suspended = is_suspended
+            was_suspended, is_lagging = is_suspended, False
             if await self._admin.check_quorum(self._local_url):
                 if not self._has_quorum:
                     self._peer_list.warnings.reset_intervals()
@@ -564,10 +566,16 @@ class EtcdMember:
                 quorum_time_s = time.monotonic()
             else:
                 self._has_quorum = False
-                is_quorum_lost = time.monotonic() - quorum_time_s > QUORUM_LOSS_TIMEOUT_S
-                if is_quorum_lost and await self._is_recovery_possible():
-                    logger.warning("etcd has no quorum; stopping this member for a recovery")
-                    return
+                if time.monotonic() - quorum_time_s > QUORUM_LOSS_TIMEOUT_S:
+                    reports = await self._poll_peers()
+                    if await self._is_recovery_possible(reports):
+                        logger.warning("etcd has no quorum; stopping this member for a recovery")
+                        return
+                    is_lagging = await self._is_lagging(reports)
+            lag_start_s = (lag_start_s or time.monotonic()) if is_lagging else None
+            if lag_start_s and time.monotonic() - lag_start_s > LAG_TIMEOUT_S:
+                logger.warning("etcd does not catch up with its leader; replacing this member")
+                return
             await asyncio.sleep(CHECK_INTERVAL_S if self.is_voting() else POLL_INTERVAL_S)
         await self.process.stop_process()
         self._log_warning(f"etcd exited: {self.process.describe_exit()}")
@@ -583,9 +591,20 @@ class EtcdMember:
                     logger.warning("another coordinator has a different etcd log; stopping etcd")
                     return
 
-    async def _is_recovery_possible(self) -> bool:
+    async def _is_lagging(self, reports: dict[str, MemberReport]) -> bool:
+        """Whether this member, whose reads fail, has a leader and is not needed for the quorum.
+
+        After a freeze, the leader can keep its send queue full of duplicates of one message. Only
+        the member's removal or a snapshot empties that queue.
+        """
+        names = [name for name, report in reports.items() if report.has_quorum]
+        with contextlib.suppress(EtcdError):
+            if is_majority(names, self._get_enrolled_names()):
+                return "leader" in await self._admin.get_status(self._local_url)
+        return False
+
+    async def _is_recovery_possible(self, reports: dict[str, MemberReport]) -> bool:
         """A member that is only cut off keeps running, because it can resume as it is."""
-        reports = await self._poll_peers()
         if histories := [report.history for report in reports.values() if report.has_quorum]:
             return self._history not in histories  # the others have recovered without this member
         if not self._has_all_reports(reports):
