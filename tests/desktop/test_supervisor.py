@@ -38,6 +38,17 @@ async def test_drain_ends_at_its_timeout(caplog):
     assert "before the drain has finished" in caplog.text
 
 
+@pytest.mark.parametrize(("pause_timeout_s", "expected_s"), [(300, 20), (5, 5)])
+async def test_drain_shortens_the_timeout_of_a_running_pause(pause_timeout_s, expected_s):
+    worker = FakeWorker()
+    worker.owns_layers = False
+    limits = WorkerLimits(
+        10**9, 10**9, is_paused=True, pause_reason="schedule", pause_timeout_s=pause_timeout_s
+    )
+    await drain_worker(worker, limits, ShutdownRequest(), timeout_s=20)
+    assert (worker.limits.pause_reason, worker.limits.pause_timeout_s) == ("schedule", expected_s)
+
+
 async def test_second_signal_ends_the_drain():
     with handle_termination_signals() as shutdown:
         signal.raise_signal(signal.SIGTERM)

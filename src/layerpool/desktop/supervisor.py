@@ -85,7 +85,10 @@ async def drain_worker(
 ) -> None:
     """Pause `worker`, without saving the pause, and wait for its layers to move to other nodes."""
     logger.info("draining for at most %g s; a second signal exits immediately", timeout_s)
-    if not limits.is_paused:
+    if limits.is_paused:
+        pause_timeout_s = min(limits.pause_timeout_s, timeout_s)
+        limits = dataclasses.replace(limits, pause_timeout_s=pause_timeout_s)
+    else:
         limits = dataclasses.replace(
             limits, is_paused=True, pause_reason="shutdown", pause_timeout_s=timeout_s
         )
