@@ -1,5 +1,8 @@
 """Typed TOML files, and their merging with command-line options."""
 
+import ipaddress
+import os
+import re
 import tomllib
 from collections.abc import Collection, Mapping
 from pathlib import Path
@@ -44,8 +47,18 @@ def check_host_names(**hosts: str | None) -> None:
     for key, host in hosts.items():
         try:
             (host or "").encode("idna")
-        except UnicodeError as error:
+            if host and re.search(r"[\s:/]", host):
+                ipaddress.ip_address(host)
+        except ValueError as error:
             raise ValueError(f"{key} {host!r} is not a host name or an IP address") from error
+
+
+def check_utf8_text(value: object) -> None:
+    """Raise `ConfigurationError` if a string in `value` is from an argument that is not UTF-8."""
+    try:
+        msgspec.json.encode(value)
+    except UnicodeEncodeError as error:
+        raise ConfigurationError(f"argument {error.object!a} is not valid UTF-8") from error
 
 
 def load_config(
@@ -65,7 +78,12 @@ def load_config(
         values = msgspec.to_builtins(read_toml(config_path, config_type))
         for key in (*path_keys, *path_or_name_keys):
             if values[key] is not None:
-                path = config_path.parent / Path(str(values[key])).expanduser()
+                text = os.path.expanduser(str(values[key]))
+                if "\0" in text or text.startswith("~"):
+                    raise ConfigurationError(
+                        f"{config_path}: {key} {text!r} has a NUL character or an unknown ~user"
+                    )
+                path = config_path.parent / text
                 if key in path_keys or path.exists():
                     values[key] = str(path)
     for key, value in options.items():

@@ -49,3 +49,30 @@ def test_only_a_running_up_pool_precedes_the_coordinator(tmp_path, monkeypatch):
     assert find_pool(None, None, None).key == "access.json"
     with FileLock(tmp_path / ".layerpool/launcher.lock"):
         assert find_pool(None, None, None).key == ".layerpool/cluster.json"
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_text"),
+    [
+        (("remove", "a\udcff"), "is not valid UTF-8"),
+        (("token", "revoke-node", "a\udcff"), "is not valid UTF-8"),
+        (("worker", "--failure-domain", "a\udcff"), "is not valid UTF-8"),
+        (("worker", "--advertise-host", "desk:7410"), "is not a host name"),
+        (("worker", "--advertise-host", "my desk"), "is not a host name"),
+        (("worker", "--config", "user.toml"), "unknown ~user"),
+        (("worker", "--config", "nul.toml"), "NUL character"),
+        (("restore", "text.txt"), "is not a valid backup"),
+    ],
+)
+def test_invalid_argument_gets_one_line(tmp_path, monkeypatch, arguments, expected_text):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("XDG_DATA_HOME", str(tmp_path))
+    (tmp_path / "user.toml").write_text('data_directory = "~no-such-user/x"')
+    (tmp_path / "nul.toml").write_text(r'data_directory = "a\u0000"')
+    (tmp_path / "text.txt").write_text("text" * 100)
+    (line,) = CommandPool(tmp_path).run_command(*arguments, expected_status=1).splitlines()
+    assert expected_text in line and "move the data directory" not in line
+
+
+def test_url_of_the_dashboard_names_the_pool():
+    assert find_pool(["http://localhost:8000/#pool"], "key", None).urls == ["http://localhost:8000"]

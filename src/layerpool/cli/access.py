@@ -104,6 +104,7 @@ def find_pool(
     for url in urls:
         if not url.startswith(("http://", "https://")):
             raise LayerpoolError(f"URL {url!r} must start with http:// or https://")
+    urls = [url.partition("#")[0] for url in urls]  # the dashboard's address has a fragment
     return PoolAccess([url.rstrip("/").removesuffix("/v1") for url in urls], key)
 
 

@@ -15,6 +15,7 @@ from layerpool.cli.access import (
     find_pool,
 )
 from layerpool.cli.keys import key_app
+from layerpool.configuration import check_utf8_text
 
 CONDITIONS = {
     "owner": "its owner runs `layerpool resume`",
@@ -91,6 +92,7 @@ def remove_node(
     cluster: ClusterOption = None,
 ) -> None:
     """Remove a worker that is not connected from the status, and end its drain."""
+    check_utf8_text(node)
     find_pool(urls, key, cluster).send_request("DELETE", f"/admin/nodes/{quote(node, safe='')}")
     typer.echo(
         f"Removed {node}. It can connect again, unless `layerpool token revoke-node` is run."

@@ -55,7 +55,7 @@ from layerpool.security.rpc import (
 from layerpool.store.etcd import EtcdStore
 from layerpool.store.etcd_client import CorruptValueError
 from layerpool.store.interface import StoreUnavailableError
-from layerpool.store.sqlite import SqliteStore, copy_database_files, delete_database
+from layerpool.store.sqlite import RESTORE_REMEDY, SqliteStore, copy_database_files, delete_database
 
 AUTHORITY_KEY = "backup/authority"
 REFUSAL_FILE_NAME = "restore-refused.v1"
@@ -215,7 +215,8 @@ async def restore_backup(backup_path: Path, data_directory: Path) -> PoolPolicy:
             delete_database(staged_path)
             if isinstance(error, OSError | StoreUnavailableError):
                 raise LayerpoolError(f"cannot restore into {data_directory}: {error}") from error
-            raise LayerpoolError(f"{backup_path} is not a valid backup: {error}") from error
+            cause = str(error).removesuffix(f"; {RESTORE_REMEDY}")
+            raise LayerpoolError(f"{backup_path} is not a valid backup: {cause}") from error
         commit_staged_store(data_directory, CoordinatorState(authority, "sqlite", is_creator=True))
     return policy
 

@@ -5,6 +5,7 @@ from __future__ import annotations
 from pathlib import Path
 from typing import TypeVar
 
+from layerpool.configuration import check_utf8_text
 from layerpool.coordinator.state import read_coordinator_state
 from layerpool.security.credentials import CREDENTIALS_FILE_NAME, create_tls_context
 from layerpool.security.rpc import CoordinatorUnavailableError, Request, call_coordinator
@@ -26,6 +27,7 @@ async def call_local_coordinator(
     data_directory: Path, request: Request, result_type: type[T], timeout_s: float = 20.0
 ) -> T:
     """Authenticate with the certificate in `data_directory`, which only its owner can read."""
+    check_utf8_text(request)
     state = read_coordinator_state(data_directory)
     if state.local_address is None:
         raise CoordinatorUnavailableError(f"the coordinator in {data_directory} has never started")

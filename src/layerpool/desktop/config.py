@@ -11,7 +11,12 @@ import msgspec
 import psutil
 from platformdirs import user_data_path
 
-from layerpool.configuration import ConfigurationError, check_host_names, load_config
+from layerpool.configuration import (
+    ConfigurationError,
+    check_host_names,
+    check_utf8_text,
+    load_config,
+)
 from layerpool.desktop.schedule import CpuFraction, Gigabytes, MemoryGigabytes, ScheduleWindow
 from layerpool.security.interface import Role
 from layerpool.settings import DEFAULT_WORKER_PORT, WorkerLimits
@@ -73,6 +78,7 @@ class WorkerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def __post_init__(self) -> None:
         check_host_names(host=self.host, advertise_host=self.advertise_host)
+        check_utf8_text(self.failure_domain)
 
 
 def load_worker_config(config_path: Path | None, options: dict[str, object]) -> WorkerConfig:

@@ -54,15 +54,15 @@ PRAGMA user_version = 2;
 COMMIT;
 """
 
-_RESTORE_REMEDY = "move the data directory away, and run `layerpool restore` with a backup"
+RESTORE_REMEDY = "move the data directory away, and run `layerpool restore` with a backup"
 _REMEDIES = {  # by primary result code
     sqlite3.SQLITE_BUSY: "another process is using it",
     sqlite3.SQLITE_FULL: "free space on that disk",
     sqlite3.SQLITE_IOERR: "free space on that disk if it is full; otherwise check it for faults",
     sqlite3.SQLITE_READONLY: "make the file and its directory writable for this account",
     sqlite3.SQLITE_CANTOPEN: "make the file and its directory writable for this account",
-    sqlite3.SQLITE_CORRUPT: _RESTORE_REMEDY,
-    sqlite3.SQLITE_NOTADB: _RESTORE_REMEDY,
+    sqlite3.SQLITE_CORRUPT: RESTORE_REMEDY,
+    sqlite3.SQLITE_NOTADB: RESTORE_REMEDY,
 }
 
 logger = logging.getLogger(__name__)
@@ -154,7 +154,7 @@ class SqliteStore:
                 _check_row(*row)
             query = "SELECT coalesce(max(revision), 0) FROM entries"
             if self._connection.execute(query).fetchone()[0] > _read_revision(self._connection):
-                raise sqlite3.DatabaseError(f"its revision counter is too low; {_RESTORE_REMEDY}")
+                raise sqlite3.DatabaseError(f"its revision counter is too low; {RESTORE_REMEDY}")
 
         await self._run_without_timeout(check_database, "is corrupt")
 
@@ -402,7 +402,7 @@ def _read_revision(connection: sqlite3.Connection) -> int:
     match connection.execute("SELECT revision FROM counters").fetchall():
         case [(int(revision),)]:
             return revision
-    raise sqlite3.DatabaseError(f"its revision counter is invalid; {_RESTORE_REMEDY}")
+    raise sqlite3.DatabaseError(f"its revision counter is invalid; {RESTORE_REMEDY}")
 
 
 def _check_acknowledged_revision(connection: sqlite3.Connection, path: Path) -> None:
@@ -410,7 +410,7 @@ def _check_acknowledged_revision(connection: sqlite3.Connection, path: Path) -> 
     if revision < expected_revision:
         raise sqlite3.DatabaseError(
             f"it has lost commits {revision + 1} to {expected_revision}, because its WAL is "
-            f"damaged or missing; {_RESTORE_REMEDY}; or, to continue without those commits, which "
+            f"damaged or missing; {RESTORE_REMEDY}; or, to continue without those commits, which "
             f"may include revocations, delete *.sqlite{REVISION_FILE_SUFFIX} in the data directory"
         )
 
@@ -423,18 +423,18 @@ def _check_row(key: bytes, value: bytes, revision: int, checksum: int) -> None:
     with contextlib.suppress(TypeError):  # corruption can change the type of a column
         if _compute_checksum(key, value, revision) == checksum:
             return
-    raise sqlite3.DatabaseError(f"an entry does not match its checksum; {_RESTORE_REMEDY}")
+    raise sqlite3.DatabaseError(f"an entry does not match its checksum; {RESTORE_REMEDY}")
 
 
 def _check_structure(connection: sqlite3.Connection) -> None:
     [(result,)] = connection.execute("PRAGMA integrity_check(1)").fetchall()
     if result != "ok":
-        raise sqlite3.DatabaseError(f"{' '.join(result.split())}; {_RESTORE_REMEDY}")
+        raise sqlite3.DatabaseError(f"{' '.join(result.split())}; {RESTORE_REMEDY}")
 
 
 def _describe_error(error: Exception) -> str:
     if isinstance(error, UnicodeDecodeError):  # SQLite's message quotes the damaged text
-        return f"malformed database schema; {_RESTORE_REMEDY}"
+        return f"malformed database schema; {RESTORE_REMEDY}"
     remedy = _REMEDIES.get(getattr(error, "sqlite_errorcode", 0) & 0xFF)
     return f"{error}; {remedy}" if remedy else str(error)
 
