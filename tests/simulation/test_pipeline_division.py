@@ -70,6 +70,28 @@ def test_freeze_moves_no_stream_to_a_loading_pipeline(start_pool, monkeypatch):
     pool.wait_until(lambda: client.is_done, 20)
 
 
+def test_new_requests_avoid_a_pipeline_whose_worker_keeps_freezing(start_pool):
+    pool = start_pool([3.1] * 4, pipeline_count=2, standby_mode="off")
+    for _ in range(2):
+        freeze_worker(pool, 3)
+        pool.run_for(8)
+
+    def count_requests():
+        return sum(
+            item.load.running_count + item.load.waiting_count
+            for item in pool.get_status().pipelines
+            if any(stage.node == "worker-0" for stage in item.stages)
+        )
+
+    for duration_s, is_avoided in ((0, True), (90, False)):
+        pool.run_for(duration_s)
+        assert [item.load.state for item in pool.get_status().pipelines] == ["serving"] * 2
+        clients = [pool.start_stream(4, 20) for _ in range(4)]
+        pool.run_for(3)
+        assert (count_requests() == 0) == is_avoided
+        pool.wait_until(lambda clients=clients: all(client.is_done for client in clients), 60)
+
+
 def test_pipeline_with_a_cut_link_is_not_recreated_at_once(start_pool):
     pool = start_pool([3.1] * 3, pipeline_count=2, standby_mode="off")
     pool.add_worker(3.1).start_process()
@@ -107,3 +129,19 @@ def test_drain_does_not_wait_for_the_streams_of_a_dissolved_pipeline(start_pool)
     name = pipeline.stages[0].node
     pool.drain_worker(name)
     pool.wait_until(lambda: pool.get_node(name).state == "drained", 80)
+
+
+@pytest.mark.xfail(strict=True, raises=InvariantError, reason="no stream changes pipeline by plan")
+def test_running_streams_leave_a_pipeline_whose_worker_keeps_freezing(start_pool):
+    pool = start_pool([3.1] * 4, pipeline_count=2, standby_mode="off")
+    pool.layer_cost = LayerCost(0.1, 0.001, 0.0)
+    clients = [pool.start_stream(4, 120) for _ in range(2)]
+    for _ in range(2):
+        pool.run_for(8)
+        freeze_worker(pool, 3)
+    pool.run_for(8)
+    assert not any(client.is_done for client in clients)
+    pool.workers[0].process.set_frozen(True)
+    pool.run_for(1)
+    counts = {client: client.token_count for client in clients}
+    pool.wait_until(lambda: all(c.token_count > count for c, count in counts.items()), 2)

@@ -37,6 +37,7 @@ RESUME_RELOCATION_DELAY_S = LEADERLESS_TIMEOUT_S + 3.0
 OUTDATED_REPORT_S = 1.0
 RELOCATION_DELAY_S = 3.0
 WAITING_WEIGHT = 2
+UNRELIABLE_OWNER_WEIGHT = 64  # in requests, so that such a pipeline still takes an overflow
 CONGESTION_RATIO = 6
 MAX_AFFINITY_COUNT = 20_000
 AFFINITY_LOAD_RATIO, AFFINITY_LOAD_MARGIN = 1.5, 4
@@ -357,6 +358,7 @@ class Router:
         is_outdated = get_time_s() - leader.reported_s > OUTDATED_REPORT_S
         is_delayed = load.state != "serving" or not leader.link or is_outdated
         count = load.running_count + WAITING_WEIGHT * load.waiting_count + leader.selected_count
+        count += UNRELIABLE_OWNER_WEIGHT * load.has_unreliable_owner
         relative_load = (count + extra_count) / max(load.capacity_tokens_per_s, 1e-9)
         return bool(members and members.is_dissolving), is_delayed, relative_load
 

@@ -299,6 +299,13 @@ class MemberTable:
             if record.failure_count > 1 and self._runs_layers(member)
         }
 
+    def has_unreliable_owner(self) -> bool:
+        """Whether an owner has failed repeatedly. One that the pipeline needs is not excluded."""
+        return any(
+            self._count_failures(member.last_report_s, name) > 1 and self._get_pinned_layers(member)
+            for name, member in self.connected.items()
+        )
+
     def _count_failures(self, now_s: float, name: str) -> int:
         record = self.records.get(name)
         if record is None:

@@ -138,6 +138,7 @@ class PipelineController:
             ),
             max_prompt_token_count=self._context_limit.token_count,
             growth_token_count=scheduler.growth_token_count,
+            has_unreliable_owner=self.members.has_unreliable_owner(),
         )
 
     def get_status(self) -> PipelineStatus:

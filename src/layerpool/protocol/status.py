@@ -130,6 +130,7 @@ class PipelineLoad(msgspec.Struct, frozen=True, kw_only=True):
     capacity_tokens_per_s: float  # processed tokens at large batches; weights the routing
     max_prompt_token_count: int | None = None  # set if memory holds less than the model's context
     growth_token_count: int = 0  # that a move leaves free for the admitted requests' next tokens
+    has_unreliable_owner: bool = False  # a worker that keeps failing still runs layers
 
 
 class PipelineStatus(msgspec.Struct, kw_only=True):
