@@ -16,7 +16,7 @@ a backlog, 2 of 12 seeds paused for the whole 40 s.
 **Result.** Simulated, one run for each seed. The 8 seeds without a fault paused for at most 1.8 s, and the 16 with the slowdown for at most 2.3 s. No node was excluded.
 
 **Cost.** That desktop keeps fewer standbys current: 11 to 24 of its 24 layers, against 17 to 24 in the runs that did not replay. A cut link is found as
-fast as before, but a connection that delivers nothing although new ones work causes a revocation after 6.5 s instead of 1.5 s. After one owner's link fell to 10% in a pool of six,
+fast as before, but without Linux, a connection that delivers nothing although new ones work causes a revocation after 6.5 s instead of 1.5 s (bug-dead-connection-counts-as-transit.md). After one owner's link fell to 10% in a pool of six,
 the longest pause was 7.0 s against 3.9 s, in one run each with different streams. Reports and `Subscribe` have new fields.
 
 **Limit.** The tests measure from 30 s after the slowdown. Workers learn the new rate from their probes, and in those 30 s streams paused for up to 7.2 s.

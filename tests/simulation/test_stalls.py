@@ -3,6 +3,7 @@
 from layerpool.environment import sleep
 from layerpool.leader.exclusions import MAX_DIAGNOSIS_DURATION_S
 from layerpool.protocol.messages import MAX_COMPUTE_DURATION_S
+from layerpool.transport.connection import MAX_UNANSWERED_SEGMENT_COUNT, TCP_INFO_PREFIX
 from layerpool.worker import executor
 from tests.simulation import test_planned_moves
 from tests.simulation.test_cut_links import list_owners
@@ -41,3 +42,18 @@ def test_microbatch_that_a_working_connection_delays_is_not_lost(start_pool):
     transport.peer.resume_reading()
     pool.wait_until(lambda: client.is_done, 60)
     assert pool.get_status().pipelines[0].epoch == epoch
+
+
+def test_connection_that_loses_all_packets_is_replaced_at_the_first_revocation(start_pool):
+    """New connections work, as after a firewall has lost its state."""
+    pool = start_pool([3.1] * 2, standby_mode="off")
+    client, (sender, receiver) = start_stream(pool), list_owners(pool)
+    transport = pool.machines[sender].node._port._links[receiver]._connection._transport
+    epoch = pool.get_status().pipelines[0].epoch
+    transport.pipe.is_broken = True
+    transport.getsockopt = lambda *_: TCP_INFO_PREFIX.pack(MAX_UNANSWERED_SEGMENT_COUNT + 1, 0)
+    pool.run_for(1)
+    token_count = client.token_count
+    pool.wait_until(lambda: client.token_count > token_count, 3)
+    pool.wait_until(lambda: client.is_done, 60)
+    assert pool.get_status().pipelines[0].epoch == epoch + 1

@@ -69,12 +69,21 @@ class Connection:
     @property
     def is_peer_host_responsive(self) -> bool:
         """Whether the peer's kernel acknowledges what is sent. Only Linux tells; else False."""
+        count = self._count_unanswered_segments()
+        return count is not None and count <= MAX_UNANSWERED_SEGMENT_COUNT
+
+    @property
+    def is_losing_packets(self) -> bool:
+        """Whether retransmissions get no acknowledgement. Only Linux tells; else False."""
+        return (self._count_unanswered_segments() or 0) > MAX_UNANSWERED_SEGMENT_COUNT
+
+    def _count_unanswered_segments(self) -> int | None:
         if tcp_socket := self._get_linux_socket():
             with contextlib.suppress(OSError):
                 info = tcp_socket.getsockopt(socket.IPPROTO_TCP, TCP_INFO, TCP_INFO_PREFIX.size)
                 unanswered_counts: tuple[int, int] = TCP_INFO_PREFIX.unpack(info)
-                return max(unanswered_counts) <= MAX_UNANSWERED_SEGMENT_COUNT
-        return False
+                return max(unanswered_counts)
+        return None
 
     def restart_timeout(self) -> None:
         """Count the peer's silence from now on."""

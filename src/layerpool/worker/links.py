@@ -31,6 +31,11 @@ class ActivationLink:
         )
         self._task = tasks.start_task(self._maintain_connection(endpoint))
 
+    @property
+    def is_losing_packets(self) -> bool:
+        """Its microbatches are then not in transit, and a new connection may work sooner."""
+        return bool(self._connection and self._connection.is_losing_packets)
+
     def send_microbatch(self, microbatch: Microbatch, activations: ByteArray) -> None:
         if self._connection and not self._connection.is_closed:
             self._connection.send(microbatch, [activations.reshape(-1).data])

@@ -180,7 +180,11 @@ class WorkerRuntime:
             is_stop_imminent=get_time_s() >= self._stop_imminent_s,
             sent_s=get_time_s(),
             prompt_cache_layers=frozenset(node.caches.layers.difference(replica_layers)),
-            sent_microbatch_counts={name: link.sent_count for name, link in self._links.items()},
+            sent_microbatch_counts={
+                name: link.sent_count
+                for name, link in self._links.items()
+                if not link.is_losing_packets
+            },
             received_microbatch_counts={c.peer.name: n for c, n in self._received_counts.items()},
         )
 
@@ -245,7 +249,8 @@ class WorkerRuntime:
         ]
         for name, link in list(self._links.items()):
             is_unused = len(self.node.plans) == 1 and name not in successors
-            if is_unused or addresses.get(name) != link.address:
+            is_broken = is_new_revocation and link.is_losing_packets
+            if is_unused or is_broken or addresses.get(name) != link.address:
                 self._links.pop(name).close()
         for name in addresses.keys() & successors:
             self._get_link(name)
