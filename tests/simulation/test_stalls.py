@@ -2,6 +2,7 @@
 
 from layerpool.environment import sleep
 from layerpool.leader.exclusions import MAX_DIAGNOSIS_DURATION_S
+from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.messages import MAX_COMPUTE_DURATION_S
 from layerpool.transport.connection import MAX_UNANSWERED_SEGMENT_COUNT, TCP_INFO_PREFIX
 from layerpool.worker import executor
@@ -17,19 +18,51 @@ def start_stream(pool):
     return client
 
 
-def test_layers_leave_a_worker_whose_compute_thread_hangs(start_pool, monkeypatch):
-    pool = start_pool([6.1] * 3)
-    client, name, run_job = start_stream(pool), list_owners(pool)[-1], executor.run_job
+def block_jobs(monkeypatch, worker):
+    run_job = executor.run_job
 
     def run_blocking_job(job, *arguments):
-        if job in pool.machines[name].node.jobs:
+        if job in worker.node.jobs:
             sleep(10**5)
         run_job(job, *arguments)
 
     monkeypatch.setattr(executor, "run_job", run_blocking_job)
+
+
+def test_layers_leave_a_worker_whose_compute_thread_hangs(start_pool, monkeypatch):
+    pool = start_pool([6.1] * 3)
+    client, name = start_stream(pool), list_owners(pool)[-1]
+    block_jobs(monkeypatch, pool.machines[name])
     pool.wait_until(lambda: client.is_done, MAX_COMPUTE_DURATION_S + 40)
     assert name not in list_owners(pool)
     assert "does not end" in pool.get_node(name).explanation
+
+
+def test_job_that_queues_behind_a_hung_one_does_not_restart_its_timeout(start_pool, monkeypatch):
+    pool = start_pool([3.1] * 2, standby_mode="off")
+    pool.layer_cost = LayerCost(0.01, 0.002, 0.0)  # only a short job is queued ahead
+    start_stream(pool)
+    worker = pool.machines[list_owners(pool)[0]]
+    block_jobs(monkeypatch, worker)
+    pool.run_for(60)
+    pool.start_stream(4, 4)
+    pool.run_for(MAX_COMPUTE_DURATION_S - 55)
+    assert len(worker.node.jobs) == 2
+    assert pool.get_node(worker.name).state == "unreachable"
+
+
+def test_pipeline_that_needs_a_hung_worker_releases_its_other_members(start_pool, monkeypatch):
+    pool = start_pool([3.1] * 4, pipeline_count=2, standby_mode="off")
+    client = start_stream(pool)
+    pool.run_for(1)
+    pipeline = next(item for item in pool.get_status().pipelines if item.load.running_count)
+    name, partner = (stage.node for stage in pipeline.stages)
+    block_jobs(monkeypatch, pool.machines[name])
+    pool.wait_until(lambda: client.is_done, MAX_COMPUTE_DURATION_S + 60)
+    pool.run_for(20)
+    (remaining,) = pool.get_status().pipelines
+    assert pool.get_node(partner).pipeline_id == remaining.pipeline_id
+    assert pool.get_node(name).state == "unreachable"
 
 
 def test_microbatch_that_a_working_connection_delays_is_not_lost(start_pool):

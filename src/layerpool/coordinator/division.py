@@ -105,6 +105,7 @@ class LayoutManager:
             name: session.report
             for name, session in self._workers.sessions.items()
             if session.is_responsive and session.report and session.report.probe
+            if not session.report.has_hung_job
         }
         draining_names = {
             name

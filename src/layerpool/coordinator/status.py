@@ -42,7 +42,7 @@ def describe_nodes(
             node.has_cut_link = is_in_use and bool(health.explanation)
         if session and session.report and session.report.has_hung_job:
             node.explanation = f"a computation on {name} does not end; restart that worker"
-        if session and name in live_names and not (health and health.has_timed_out):
+        elif session and name in live_names and not (health and health.has_timed_out):
             node.state = _get_live_state(node, session, health)
             node.last_seen_unix_time_s, node.was_in_service = None, False
         if node.state in ("unreachable", "drained"):

@@ -302,7 +302,7 @@ class WorkerReport(Message, frozen=True):
     assignment_serial: int
     catch_up_serial: int  # the assignment as of which it lacks no cache as a new owner
     progress: tuple[RouteProgress, ...]  # indexed by `Route`
-    compute_duration_s: float  # since the newest job was created; 0 without a job
+    compute_duration_s: float  # for which it has had jobs, none of which ended; else 0
     freed_sequence_count: int = 0  # by the last `LiveSequences`
     failure_domain: str = ""
     pause_reason: PauseReason = "owner"  # with `is_paused`

@@ -96,6 +96,7 @@ class WorkerRuntime:
         self._links: dict[str, ActivationLink] = {}
         self._link_monitor = LinkMonitor(endpoint)
         self._job_start_s = -BUSY_DURATION_S
+        self._progress_s = 0.0  # when a job last ended, or the idle compute thread got one
         self._busy_s = 0.0
         self._activation_bytes = 0
         self._received_counts: dict[Connection, int] = {}  # of microbatches; oldest first
@@ -169,7 +170,7 @@ class WorkerRuntime:
             assignment_serial=serial,
             catch_up_serial=self._follower.get_catch_up_serial(serial),
             progress=tuple(map(node.get_progress, Route)),
-            compute_duration_s=get_time_s() - self._job_start_s if node.jobs else 0.0,
+            compute_duration_s=get_time_s() - self._progress_s if node.jobs else 0.0,
             freed_sequence_count=node.freed_sequence_count,
             failure_domain=self._failure_domain,
             error=self.loader.error,
@@ -211,6 +212,8 @@ class WorkerRuntime:
 
     def start_job(self, job: Job) -> None:
         self._job_start_s = get_time_s()
+        if len(self.node.jobs) == 1:
+            self._progress_s = self._job_start_s
         self.executor.start_job(job)
         self._check_cache_growth()
 
@@ -285,6 +288,7 @@ class WorkerRuntime:
 
     def _finish_job(self, job: Job) -> None:
         self._busy_s += sum(job.layer_durations_s)
+        self._progress_s = get_time_s()
         self.node.finish_job(job)
 
     def _check_cache_growth(self) -> None:
