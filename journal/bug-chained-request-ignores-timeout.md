@@ -12,8 +12,7 @@ after three attempts.
 **Cost.** Such an early 200 precedes the admission and has no `X-Request-Id`; only the body confirms the request.
 
 **Streams.** A stream's status does confirm its request, so it cannot come early. Python's package gets `102 Processing` instead,
-which restarts its read timeout. Through the documented nginx (1.22), a request with `timeout=1.5` got its answer after 14 s, and
-another got its 400 after 22 s. The proxy does not repeat a request after an interim response.
+which restarts its read timeout. That [broke the documented nginx](bug-interim-response-breaks-proxy.md), so a request through it gets none.
 
 **Still open.** The status still waits, and the timeout of Node's package covers all time until it. Saving the request without its
 prompt would not help: the predecessor's remaining tokens decide whether that prompt fits the context and the daily limit, and

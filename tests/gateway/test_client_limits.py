@@ -1,6 +1,8 @@
 """Clients that discard bytes, ignore errors or do not reveal their timeout."""
 
 import asyncio
+import json
+from urllib.parse import urlsplit
 
 import openai
 import pytest
@@ -8,6 +10,7 @@ import pytest
 from layerpool.errors import PoolUnavailableError
 from layerpool.gateway.delayed_response import UNKNOWN_TIMEOUT_SILENCE_S
 from layerpool.gateway.event_stream import EventStreams
+from layerpool.gateway.http import PROXY_RETRY_HEADER
 from tests.gateway.fakes import get_expected_text, wait_until
 from tests.gateway.test_answers import post_body
 from tests.gateway.test_request_ends import litellm  # noqa: F401
@@ -81,6 +84,28 @@ async def test_python_package_waits_for_the_status_of_a_chained_stream(
         else:
             *_, last_event = [event async for event in await pending]
             assert last_event.response.usage.output_tokens == 9
+
+
+@pytest.mark.parametrize(("header", "expected_status"), [("Via", 102), (PROXY_RETRY_HEADER, 200)])
+async def test_proxy_gets_no_interim_response(gateway, session, api_key, header, expected_status):
+    """nginx takes one for the final response, and then hides a cut and tries no other server."""
+    gateway.backend.token_limit, fields = 1, {"max_output_tokens": 9, "stream": True}
+    async with post_body(session, gateway, input="a", **fields) as stream:
+        fields["previous_response_id"] = stream.headers["X-Request-Id"]
+    await wait_until(lambda: gateway.backend.streams[0].is_closed)
+    body, url = json.dumps(fields | {"input": "b"}), urlsplit(gateway.url)
+    reader, writer = await asyncio.open_connection(url.hostname, url.port)
+    writer.write(
+        f"POST /v1/responses HTTP/1.1\r\nHost: {url.netloc}\r\nAuthorization: Bearer {api_key}\r\n"
+        f"X-Stainless-Lang: python\r\nX-Stainless-Read-Timeout: 0.1\r\n{header}: true\r\n"
+        f"Content-Length: {len(body)}\r\n\r\n{body}".encode()
+    )
+    await wait_until(lambda: len(gateway.backend.streams) == 2)
+    await asyncio.sleep(0.5)
+    gateway.backend.token_limit = 9
+    status_line = await reader.readline()
+    writer.close()
+    assert int(status_line.split()[1]) == expected_status
 
 
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a stream's status confirms its save")

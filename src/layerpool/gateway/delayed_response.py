@@ -72,13 +72,15 @@ async def wait_with_interim_responses(request: web.Request, work: Coroutine[Any,
     """Return the result of `work`, and leave the status open.
 
     An interim response restarts the timeout of Python's package, but not that of Node's.
+    nginx takes it for the final response, and then neither retries the request nor relays a cut.
     """
 
     async def send_interim_response() -> None:
         if request.transport is not None:
             request.transport.write(b"HTTP/1.1 102 Processing\r\n\r\n")
 
-    if request.headers.get(_SDK_HEADER) != "python" or request.version < HttpVersion11:
+    is_supported = request.version >= HttpVersion11 and PROXY_RETRY_HEADER not in request.headers
+    if request.headers.get(_SDK_HEADER) != "python" or not is_supported:
         return await work
     return await _wait_with_keep_alive(request, work, send_interim_response)
 
