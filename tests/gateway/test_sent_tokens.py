@@ -248,3 +248,27 @@ async def test_resume_on_an_earlier_gateway_uses_the_saved_tokens(
         async with resume_stream(session, first, request_id, 149):
             await wait_until(lambda: len(first.backend.streams) == 4)
     assert [item.known_count for item in first.backend.streams] == [0, 0, 150, 150]
+
+
+@pytest.mark.parametrize("is_published", [False, True])
+async def test_poll_has_the_tokens_that_the_only_gateway_sent_without_the_store(
+    start_only_gateway, session, tmp_path, monkeypatch, is_published
+):
+    first = await start_only_gateway()
+    first.backend.token_limit = 3
+    stream, response = await open_background_stream(session, first)
+    await read_deltas(stream, 3)
+    first.store.is_down, first.backend.token_limit = True, 300
+    await read_deltas(stream, 300)
+    await first.stop()
+    if not is_published:
+        monkeypatch.setattr(SentCountFile, "publish_forever", lambda self: asyncio.sleep(0))
+    second = await start_only_gateway()
+    if is_published:
+        await wait_until(lambda: (tmp_path / SENT_COUNTS_FILE_NAME).read_text().isspace())
+    second.backend.token_limit = 3
+    poll = asyncio.create_task(response.get_body(second))
+    await wait_until(lambda: second.backend.streams)
+    await asyncio.wait([poll], timeout=0.5)
+    second.backend.token_limit = 300
+    assert (await poll)["output"][0]["content"][0]["text"] == get_expected_text(1, 300)

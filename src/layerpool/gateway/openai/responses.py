@@ -217,6 +217,8 @@ class ResponsesApi:
     ) -> web.StreamResponse:
         with self._registry.attach_reader(generation):
             await generation.find_stop_string()
+            if generation.record.is_background:
+                await self._registry.background.restore_sent_tokens(generation)
             if generation.record.is_background and (generation.is_complete or generation.is_ending):
                 await self._registry.background.decide_outcome(generation)
             elif generation.record.is_background:

@@ -42,6 +42,16 @@ class BackgroundResponses:
         self._stall_timeout_s = stall_timeout_s
         self._save_tasks: dict[Generation, asyncio.Task[None]] = {}
 
+    def get_local_sent_count(self, request_id: str) -> int:
+        """Call this before a read of the stored count, since a count moves to the store."""
+        return self._sent_counts.get_durable_count(request_id) if self._sent_counts else 0
+
+    async def restore_sent_tokens(self, generation: Generation) -> None:
+        """Wait for the tokens of which only the count has survived a crash, or raise `ApiError`."""
+        is_count_exact = not generation.record.initial_sent_token_count
+        if is_count_exact and not generation.is_ending:
+            await generation.compute_tokens(generation.sent_token_count)
+
     async def save_tokens(self, generation: Generation, token_count: int) -> bool:
         """Store the first `token_count` tokens and any failure. Returns False after a timeout."""
         interval_count = 0

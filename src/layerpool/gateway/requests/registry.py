@@ -181,6 +181,7 @@ class GenerationRegistry:
         """
         generation = self._get_cached_generation(request_id)
         checkpoint, outcome = None, None
+        local_sent_count = self.background.get_local_sent_count(request_id)
         record = None if generation is None else generation.record
         if record is None and _ID_PATTERN.fullmatch(request_id):
             record, checkpoint = await self._load_request(request_id, key)
@@ -223,6 +224,7 @@ class GenerationRegistry:
         if outcome is not None:
             generation.apply_outcome(outcome)
         if generation.outcome is None:
+            generation.sent_token_count = max(generation.sent_token_count, local_sent_count)
             if checkpoint is not None:
                 generation.restore_checkpoint(checkpoint)
             if generation.reader_count == 0:

@@ -48,11 +48,14 @@ class SentCountFile:
         """Return 0 once the store has the count."""
         return self._counts.get(request_id, 0)
 
+    def get_durable_count(self, request_id: str) -> int:
+        return self._durable_counts.get(request_id, 0)
+
     async def save_count(self, request_id: str, token_count: int) -> bool:
         """Return whether a count of at least `token_count` is on the disk."""
         self._counts[request_id] = max(self.get_count(request_id), token_count)
         await self._update.run_function()
-        return self._durable_counts.get(request_id, 0) >= token_count
+        return self.get_durable_count(request_id) >= token_count
 
     async def publish_forever(self) -> None:
         """Move each count to the store as soon as that accepts it."""
