@@ -4,8 +4,8 @@
 
 **Cause.** A reservation names one gateway. The second one took it over and then marked it as interrupted, so the release removed it while the first one still streamed.
 
-**Fix.** A reservation records that two gateways have run it at once. A release does not remove such a one, so it counts for [the bound](bug-resumes-exceed-daily-limit.md) until its request completes or expires.
+**First fix.** A flag kept the reservation of a request that two gateways had run at once, until it completed or expired. New requests could still use its tokens while it ran, and a release freed nothing after a resume.
 
-**Cost.** That also applies to a stream that was resumed while its dead coordinator still seemed to run it.
+**Fix.** A reservation [lists every gateway that runs its request](bug-deletion-exceeds-daily-limit.md), and a release applies once all have stopped.
 
 **Test.** `test_released_stream_counts_while_another_gateway_still_serves_it` in `tests/gateway/test_reservation_release.py`.

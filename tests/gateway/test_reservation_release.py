@@ -2,11 +2,18 @@
 
 import asyncio
 import json
+import shutil
 
 import pytest
 
 from layerpool.environment import get_time_s
-from layerpool.gateway.keys import fair_writer, orphaned_usage, shared_document, token_budget
+from layerpool.gateway.keys import (
+    fair_writer,
+    orphaned_usage,
+    shared_document,
+    token_budget,
+    usage_file,
+)
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.reservations import RESERVATION_PREFIX
 from layerpool.gateway.keys.usage import UsageCounters
@@ -15,7 +22,7 @@ from layerpool.gateway.requests.registry import SUPERVISION_INTERVAL_S
 from layerpool.protocol.messages import TokenRun
 from layerpool.security.key_digests import get_key_id
 from tests.gateway.conftest import create_session
-from tests.gateway.events import join_text, read_events, read_json
+from tests.gateway.events import join_text, read_event, read_events, read_json
 from tests.gateway.fakes import FakeModel, get_expected_text, wait_until
 
 DAILY_LIMIT = 200
@@ -350,17 +357,79 @@ async def test_released_stream_counts_while_another_gateway_still_serves_it(
     monkeypatch.setattr(UsageCounters, "save_forever", lambda self: asyncio.sleep(3600))
     first, second = await start_gateway(), await start_gateway()
     first.backend.token_limit = second.backend.token_limit = 0
-    body, responses = BODY | {"stream": True}, []
+    completions_url = f"{first.url}/v1/completions"
     for index in range(3):
-        responses.append(await limited_session.post(f"{first.url}/v1/completions", json=body))
-        await first.api_keys.usage.save_usage()
-        url = f"{second.url}/v1/streams/{responses[-1].headers['X-Request-Id']}"
-        async with limited_session.get(url):
-            await wait_until(lambda index=index: len(second.backend.streams) > index)
+        async with limited_session.post(completions_url, json=BODY | {"stream": True}) as response:
+            assert first.backend.streams[-1].request.max_tokens == DAILY_LIMIT - 3 * (index + 1)
+            await first.api_keys.usage.save_usage()
+            url = f"{second.url}/v1/streams/{response.headers['X-Request-Id']}"
+            async with limited_session.get(url):
+                await wait_until(lambda index=index: len(second.backend.streams) > index)
+                await second.api_keys.usage.save_usage()
+            await wait_until(lambda: second.backend.streams[-1].is_closed)
             await second.api_keys.usage.save_usage()
-        await wait_until(lambda: second.backend.streams[-1].is_closed)
-        await second.api_keys.usage.save_usage()
-        assert (await limited_session.post(f"{url}/release")).status == 204
-    assert first.backend.streams[-1].request.max_tokens < DAILY_LIMIT // 2
-    for response in responses:
-        response.close()
+            assert (await limited_session.post(f"{url}/release")).status == 204
+            refusal = await read_json(limited_session.post(completions_url, json=BODY), 429)
+            assert refusal["error"]["code"] == "daily_tokens_reserved"
+        await wait_until(lambda: first.backend.streams[-1].is_closed)
+        await first.api_keys.usage.save_usage()
+
+
+async def test_deletion_keeps_the_reservation_until_every_gateway_has_stopped(
+    start_gateway, limited_session, monkeypatch
+):
+    """The first gateway continues to generate, because it has not noticed the deletion."""
+    monkeypatch.setattr(registry, "CANCELLATION_INTERVAL_S", 3600)
+    monkeypatch.setattr(registry, "CHECKPOINT_TOKEN_COUNT", DAILY_LIMIT)
+    first, second = await start_gateway(), await start_gateway()
+    second.backend.token_limit = 0
+    path = await start_background_response(limited_session, first, 0)
+    await read_json(limited_session.get(second.url + path))
+    await second.api_keys.usage.save_usage()
+    await read_json(limited_session.delete(second.url + path))
+    first.backend.token_limit, second.backend.token_limit = 50, DAILY_LIMIT
+    await wait_until(lambda: len(first.backend.streams[0].token_ids) == 50)
+    await read_json(limited_session.post(f"{second.url}/v1/completions", json=BODY), 429)
+    await read_json(limited_session.get(first.url + path), 404)
+    await first.api_keys.usage.save_usage()
+    answer = await read_json(limited_session.post(f"{second.url}/v1/completions", json=BODY))
+    assert answer["usage"]["total_tokens"] == DAILY_LIMIT - len("user: abc\n") - 50
+
+
+async def test_exited_gateway_releases_no_request_that_another_one_runs(
+    start_gateway, limited_session, monkeypatch
+):
+    monkeypatch.setattr(UsageCounters, "save_forever", lambda self: asyncio.sleep(3600))
+    first, second = await start_gateway(), await start_gateway()
+    second.backend.token_limit = 0
+    path = await start_background_response(limited_session, first, 0)
+    await read_json(limited_session.get(second.url + path))
+    await second.api_keys.usage.save_usage()
+    await second.store.expire_leases()
+    await second.stop()
+    first.backend.token_limit = 0
+    body = BODY | {"stream": True}
+    async with limited_session.post(f"{first.url}/v1/completions", json=body) as response:
+        assert response.status == 429
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="tokens precede their usage's write")
+async def test_limit_holds_after_a_power_loss_of_the_whole_pool(
+    start_gateway, limited_session, tmp_path, monkeypatch
+):
+    """The power fails before the next periodic writes, and no worker's log survives."""
+    monkeypatch.setattr(UsageCounters, "save_forever", lambda self: asyncio.sleep(3600))
+    monkeypatch.setattr(usage_file, "WRITE_INTERVAL_S", 3600)
+    (directory := tmp_path / "live").mkdir()
+    first = await start_gateway(data_directory=directory)
+    first.backend.token_limit, body = 0, BODY | {"stream": True}
+    async with limited_session.post(f"{first.url}/v1/completions", json=body) as response:
+        await first.api_keys.usage.save_usage()
+        first.backend.token_limit = 1
+        await read_event(response)
+        await first.store.expire_leases()
+        image_directory = shutil.copytree(directory, tmp_path / "image")
+        await first.stop()
+    second = await start_gateway(data_directory=image_directory)
+    answer = await (await limited_session.post(f"{second.url}/v1/completions", json=BODY)).json()
+    assert answer["usage"]["total_tokens"] == DAILY_LIMIT - 3 - 1

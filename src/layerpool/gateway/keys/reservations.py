@@ -2,7 +2,10 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
+
 import msgspec
+from msgspec.structs import replace
 
 from layerpool.environment import get_random
 from layerpool.store.interface import Entry
@@ -16,11 +19,31 @@ class Reservation(msgspec.Struct, frozen=True, array_like=True):
     gateway_id: str | None  # of the process that runs the request; None if it is interrupted
     model_hash: int = 0  # the request runs and resumes only while the pool serves that model
     is_released: bool = False  # by another gateway, to which the process seemed to have died
-    is_shared: bool = False  # two gateways have run it at once, so it may run without an owner
+    other_gateway_ids: tuple[str, ...] = ()  # of further processes that run it
 
     @property
     def is_running(self) -> bool:
         return self.gateway_id is not None and not self.is_released
+
+    @property
+    def running_gateway_ids(self) -> tuple[str, ...]:
+        if self.gateway_id is None or self.is_released:
+            return ()
+        return (self.gateway_id, *self.other_gateway_ids)
+
+    def assign_gateways(self, gateway_ids: Sequence[str]) -> Reservation:
+        """Return a copy that `gateway_ids` run. It is interrupted if they are empty."""
+        owner_id = gateway_ids[0] if gateway_ids else None
+        return Reservation(
+            self.token_count, owner_id, self.model_hash, False, tuple(gateway_ids[1:])
+        )
+
+    def release_gateways(self, exited_ids: set[str]) -> Reservation:
+        if remaining_ids := [x for x in self.running_gateway_ids if x not in exited_ids]:
+            return self.assign_gateways(remaining_ids)
+        if self.is_running:
+            return replace(self, is_released=True, other_gateway_ids=())
+        return self
 
 
 def merge_reservations(

@@ -344,7 +344,7 @@ class TokenBudgets:
     ) -> dict[str, Reservation]:
         """Release the requests of exited gateways; omit those that cannot resume."""
         gateways = self._gateways
-        running_ids = {x.gateway_id or "" for x in stored.values() if x.is_running}
+        running_ids = {name for x in stored.values() for name in x.running_gateway_ids}
         owner_ids = sorted(running_ids - {gateways.local_id})
         if owner_ids:
             await gateways.read_gateways()
@@ -355,12 +355,15 @@ class TokenBudgets:
             await self._wait_for_orphaned_usage(key_id)
             self._counted_gateway_ids |= exited_ids
         exited_ids &= self._counted_gateway_ids
-        request_ids = [name for name, x in stored.items() if x.gateway_id not in live_ids]
+        request_ids = [
+            name
+            for name, x in stored.items()
+            if live_ids.isdisjoint((x.gateway_id, *x.other_gateway_ids))
+        ]
         removed_ids = await find_expired_requests(self._store, request_ids)
-        unshared_ids = [name for name in request_ids if not stored[name].is_shared]
-        removed_ids |= await find_ended_requests(self._store, unshared_ids)
+        removed_ids |= await find_ended_requests(self._store, request_ids)
         return {
-            request_id: replace(x, is_released=True) if x.gateway_id in exited_ids else x
+            request_id: x.release_gateways(exited_ids)
             for request_id, x in stored.items()
             if request_id not in removed_ids
         }

@@ -11,6 +11,7 @@ from datetime import UTC, datetime
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from layerpool.gateway.keys.reservations import RESERVATION_PREFIX, Reservation, decode_reservations
 from layerpool.gateway.keys.usage_entry import StoredUsage, decode_entry, decode_usage
@@ -72,6 +73,17 @@ def count_tokens(usage: Counter[str]) -> int:
     return usage["prompt_token_count"] + usage["completion_token_count"]
 
 
+def _apply_state(old: Reservation, update: UsageUpdate, gateway_id: str) -> Reservation:
+    """Add `gateway_id` to the gateways that run the request, or remove it."""
+    is_local = old.gateway_id == gateway_id
+    other_ids = [name for name in old.running_gateway_ids if name != gateway_id]
+    if update.state != "running":
+        return old if old.is_released and not is_local else old.assign_gateways(other_ids)
+    if old.is_released and is_local and update.is_uninterrupted:
+        return old  # only `reclaim_reservations` ends a release
+    return old.assign_gateways([gateway_id, *other_ids])
+
+
 def create_puts(
     updates: list[UsageUpdate], entries: dict[str, Entry | None], gateway_id: str
 ) -> dict[str, bytes]:
@@ -98,17 +110,11 @@ def create_puts(
             default = Reservation(update.max_token_count - previous_count, None)
             old = key_reservations.pop(update.request_id, default)
             token_count = old.token_count + previous_count - count_tokens(Counter(stored.counters))
-            is_local = old.gateway_id == gateway_id
-            owner_id, is_released = old.gateway_id, old.is_released
-            is_shared = old.is_shared
-            if update.state == "running":  # only `reclaim_reservations` ends a release
-                is_shared |= old.is_running and not is_local
-                owner_id = gateway_id
-                is_released = is_released and is_local and update.is_uninterrupted
-            elif is_local:
-                owner_id, is_released = None, False
-            if stored.has_ended is not True and token_count > 0:
-                new = Reservation(token_count, owner_id, update.model_hash, is_released, is_shared)
+            new = _apply_state(old, update, gateway_id)
+            # After a deletion, another gateway generates until it notices that, and is charged.
+            is_stopping = old.is_running and new.is_running and update.ending is None
+            if (stored.has_ended is not True or is_stopping) and token_count > 0:
+                new = replace(new, token_count=token_count, model_hash=update.model_hash)
                 key_reservations[update.request_id] = new
     puts = {name: msgspec.json.encode(value) for name, value in (values | reservations).items()}
     return puts | {
