@@ -19,3 +19,8 @@
 **Remaining.** If the coordinator and both workers with the log fail together, as in a power loss of the whole pool, the last 0.25 s of a stream that nobody resumes are lost. Only a disk flush before each token would prevent that.
 
 **Tests.** `tests/gateway/test_usage_durability.py` and `test_usage.py`. `tests.promises.upgrade` stops all nodes at once, and refuses an excess. `tests/promises/accounting_checker.py` compares usage under random faults.
+
+**Undelivered tokens.** A later tester (a model) cut a follower's power after 100 received tokens, and 216 and 330 were counted; after a kill, 102.
+That is the cost above, and was left as it is: each token is generated and counted once, and a resume delivers it without a second count, as
+`test_unfinished_stream_counts_after_the_loss_of_its_gateway` checks. The leader cannot know what a silent gateway has sent. Counting only acknowledged
+tokens would lose sent ones again, unless each token waited for a round trip before it is sent.
