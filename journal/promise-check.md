@@ -517,3 +517,30 @@ bounds a wait in the queue below the stall timeout, so this is no bug of the pro
 
 The usage of seed 801 has [a fix](bug-sequence-log-loses-usage.md). The stream ran on the leader, which was killed and lost its disk 0.8 s after a cutover. Its successor should
 have counted the last 4.3 s from the workers' sequence log. It took over within 33 ms.
+
+## Seeds 801, 705 and 55103, traced
+
+**Seed 801** broke two rules on 3cfee4e. Both were bugs of the product: [a false 429](bug-one-key-fills-the-queue.md), and
+[a coordinator that stayed unready](bug-etcd-member-never-catches-up.md).
+
+**Seed 55103.** Its options were not recorded, except for three workers and SmolLM2-135M. That model needs 373 MB with the cache of one context, and two
+workers have 313 MB at the default `--memory-share`. A drain is impossible below a share of 0.57. The check expected every planned drain to end. Where the
+other workers' total memory is too small, it now requires `drain_blocked` within 10 s, and for the next 20 s. This run broke no rule; its longest pause was 0.6 s:
+
+```sh
+python -m tests.promises run DIR --seed 55103 --workers 3 --coordinators 1 --model SMOLLM2 --kinds planned_drain --fault-count 2 \
+  --concurrency 4 --text-concurrency 1 --api-concurrency 0 --no-accounting --max-output-tokens 60
+```
+
+**Seed 705.** The recovery rule gave a queued request 60 s for its first token, although preempted streams go before it by design. For a request without a
+token, the 60 s now restart when a request from before the repair ends while requests wait and over half of the cache is in use. Those requests are finite, so
+a lost request is still found. Streams with a token, new requests and coordinators keep their 60 s. `tests/promises/test_driver.py` has the cases.
+
+| Attempt | Result |
+| --- | --- |
+| Restart the 60 s when a queued request gets its first token | Failed twice. In the run that had its cores to itself, preempted streams took all freed cache for 66 s, with pauses of up to 53 s. |
+| The present rule, beside other tests on the same 4 cores | Failed after 239 s. The whole pool then generated under 50 tokens in some periods of 20 s, and preempted streams paused for up to 271 s. |
+| The scheduler alone under a similar load, at 20 tokens a second, 4 seeds | The busy key got half of the tokens, and the longest pause was 22 to 40 s. |
+
+The failed run of the present rule also filled one key's half of the queue, and the overload rule counted 511 of the 512 requests. The history lacked the
+deleting client's request, and a polled background response counted once for each recent poll. Each now counts once while it waits.

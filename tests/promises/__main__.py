@@ -26,15 +26,9 @@ from tests.promises.accounting_checker import check_accounting_history, summariz
 from tests.promises.accounting_recorder import AccountingRecorder
 from tests.promises.api_checker import check_api_history, summarize_api_history
 from tests.promises.checker import check_history, summarize_history
-from tests.promises.driver import (
-    RECOVERY_TIMEOUT_S,
-    Driver,
-    describe_outage,
-    get_newest_status,
-    poll_until,
-)
+from tests.promises.driver import Driver, get_newest_status, poll_until, wait_for_service
 from tests.promises.feature_checker import check_feature_history, summarize_feature_history
-from tests.promises.history import History, get_time_s, read_history, write_history
+from tests.promises.history import History, read_history, write_history
 from tests.promises.pool import FaultyPool
 from tests.promises.recorder import PROMPT_MARKER
 from tests.promises.soak import run_soak, summarize_samples
@@ -162,9 +156,8 @@ def record_attached_pool(options, history):
             time.sleep(options.duration_s)
         except KeyboardInterrupt:
             print("finishing the open requests", flush=True)
-        arguments = recorder, history, cluster.urls, get_time_s()
-        if not poll_until(lambda: not describe_outage(*arguments), RECOVERY_TIMEOUT_S):
-            history.add_violation("recovery", describe_outage(*arguments))
+        if message := wait_for_service(recorder, history, cluster.urls):
+            history.add_violation("recovery", message)
         recorder.finish_requests()
         check_cache_release(recorder, history)
         audit_pool(recorder, history, options)

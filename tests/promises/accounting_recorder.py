@@ -96,6 +96,7 @@ class AccountingRecorder(FeatureRecorder):
         max_tokens, urls = generator.randint(1, self._max_output_tokens), self._cluster.urls
         request = create_response_request(generator, max_tokens, True, True)
         request.exchanges.append(exchange := Exchange(url, get_time_s(), action="create"))
+        self._history.deletion_requests.append(request)
         await self._run_api_exchange(request, exchange, generator.randrange(max_tokens + 8))
         if request.request_id:
             deletion = Deletion(request.request_id, get_time_s())

@@ -180,17 +180,29 @@ def list_waiting_intervals(exchange):
     yield from ((x, y) for x, y in itertools.pairwise(times) if y - x > QUEUE_TOLERANCE_S)
 
 
+def list_polled_intervals(requests):
+    """A background response also waits between its polls, until one shows output or an ending."""
+    for request in requests:
+        if request.request_id and request.body.get("background") and not request.body.get("stream"):
+            first, last = request.exchanges[0], request.exchanges[-1]
+            results = ((item.ended_s, item.result) for item in request.exchanges if item.result)
+            end_times_s = (time_s for time_s, result in results if result.text or result.is_final)
+            yield first.sent_s, next(end_times_s, last.ended_s), (id(request), request.key_index)
+
+
 def check_overload_refusals(history):
     """A 429 needs a full queue, of which no key counts for more than half, or its key's half."""
     requests = history.requests + history.api_requests + history.idle_pool_requests
     requests += [request for usage in history.key_usages for request in usage.requests]
+    requests += history.deletion_requests
     exchanges = [(item, exchange) for item in requests for exchange in item.exchanges]
     intervals = [
-        (*interval, (id(item), request.key_index))
+        (*interval, (id(request if request.is_response else item), request.key_index))
         for request, item in exchanges
         if item.status in (None, 200)
         for interval in list_waiting_intervals(item)
     ]
+    intervals += list_polled_intervals(requests)
     limited_indexes = {usage.key_index for usage in history.key_usages if usage.daily_limit}
     for request, refusal in (entry for entry in exchanges if entry[1].status == 429):
         if request.key_index in limited_indexes and refusal.error_code in DAILY_LIMIT_CODES:

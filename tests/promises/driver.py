@@ -14,6 +14,7 @@ from tests.promises.history import Fault, Window, get_time_s
 
 RECOVERY_TIMEOUT_S = 60.0
 TRANSFER_TIMEOUT_S = 15.0
+BLOCKED_REPORT_TIMEOUT_S = 10.0
 MAX_HOLD_S = 7.0
 PERSISTENT_HOLD_S = 20.0
 MAX_OFFSET_S = 2.0
@@ -34,7 +35,41 @@ def get_newest_status(recorder):
     return max(recorder.statuses.values(), key=lambda entry: entry[0])[1]
 
 
-def describe_outage(recorder, history, urls, since_s):
+def is_cache_limiting(recorder):
+    """Whether a pipeline has waiting requests, and uses over half of its cache capacity."""
+    pipelines = get_newest_status(recorder)["pipelines"] if recorder.statuses else []
+    loads = [pipeline["load"] for pipeline in pipelines]
+    return any(
+        x["waiting_count"] and 2 * x["cache_token_count"] > x["cache_token_capacity"] for x in loads
+    )
+
+
+def wait_for_service(recorder, history, urls, on_poll=lambda: None):
+    """Return None once the pool has recovered, or else why it has not within the timeout.
+
+    A request without a first token may wait for the cache of earlier ones. For such requests only,
+    the timeout restarts when one that was sent before this call ends while the cache is limiting.
+    """
+    since_s = release_s = get_time_s()
+    earlier_requests = [x for x in list(history.requests) if x.exchanges[0].sent_s < since_s]
+    earlier_requests = [request for request in earlier_requests if request.outcome == "open"]
+    is_serving = False
+    while True:
+        on_poll()
+        if not (outage := describe_outage(recorder, history, urls, since_s)):
+            return None
+        other_outage = describe_outage(recorder, history, urls, since_s, ignores_queue=True)
+        is_serving = is_serving or not other_outage
+        open_requests = [request for request in earlier_requests if request.outcome == "open"]
+        if len(open_requests) < len(earlier_requests) and is_cache_limiting(recorder):
+            release_s = get_time_s()
+        earlier_requests = open_requests
+        if get_time_s() > (release_s if is_serving else since_s) + RECOVERY_TIMEOUT_S:
+            return f"{get_time_s() - since_s:.0f} s after the last fault: {other_outage or outage}"
+        time.sleep(0.05)
+
+
+def describe_outage(recorder, history, urls, since_s, ignores_queue=False):
     """Return why the pool has not recovered since `since_s`, or None."""
     for url in urls:
         time_s, status = recorder.statuses.get(url, (0, None))
@@ -51,6 +86,8 @@ def describe_outage(recorder, history, urls, since_s):
         if first.sent_s > since_s and first.chunks:
             served_urls.add(first.url)
         is_waiting = not last.chunks or last.chunks[-1].time_s < since_s
+        if ignores_queue and not any(exchange.chunks for exchange in request.exchanges):
+            continue
         if request.outcome == "open" and first.sent_s < since_s and is_waiting:
             return f"{request.request_id} has no new token from {last.url}"
     missing_urls = set(urls) - served_urls
@@ -154,6 +191,19 @@ class Injection:
             self.history.add_violation("recovery", f"{host} owns layers after {timeout_s:g} s")
         return result
 
+    def check_blocked_drain(self, host):
+        """The status must report an impossible drain, for as long as it lasts."""
+
+        def is_reported():
+            status = get_newest_status(self._driver.recorder)
+            has_warning = any(item["cause"] == "drain_blocked" for item in status["warnings"])
+            [node] = [node for node in status["nodes"] if node["name"] == host]
+            return has_warning and node["is_drain_blocked"]
+
+        is_timely = poll_until(is_reported, BLOCKED_REPORT_TIMEOUT_S)
+        if not is_timely or poll_until(lambda: not is_reported(), PERSISTENT_HOLD_S):
+            self.history.add_violation("recovery", f"the status omits the blocked drain of {host}")
+
     def wait_for_transfer(self):
         def list_transfers():
             return [
@@ -245,14 +295,13 @@ class Driver:
     def wait_for_recovery(self):
         since_s = get_time_s()
 
-        def get_outage():
+        def restart_exited_hosts():
             for host, exit_code in self.pool.collect_exits().items():
                 self.history.add_violation("crash", f"{host} exited with code {exit_code}")
                 self.pool.start_host(host)
-            return describe_outage(self.recorder, self.history, self.pool.urls, since_s)
 
-        if not poll_until(lambda: not get_outage(), RECOVERY_TIMEOUT_S):
-            message = f"{RECOVERY_TIMEOUT_S:g} s after the last fault: {get_outage()}"
+        arguments = self.recorder, self.history, self.pool.urls
+        if message := wait_for_service(*arguments, restart_exited_hosts):
             self.history.add_violation("recovery", message)
             (self.pool.log_directory / "status.json").write_text(json.dumps(self.recorder.statuses))
             return False

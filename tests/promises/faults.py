@@ -169,6 +169,15 @@ def interrupt_migration(injection, victim):
             injection.hold_fault()
 
 
+def can_others_hold_model(pool, host):
+    """False only if their total memory is below the weights and the cache of one context."""
+    manifest = pool.model.manifest
+    cache_bytes = manifest.min_context_tokens * manifest.cache_bytes_per_token
+    others = [worker for worker in pool.spec.workers if worker.name != host]
+    memory_bytes = sum(worker.memory_bytes - RUNTIME_ALLOWANCE_BYTES for worker in others)
+    return memory_bytes >= sum(layer.size_bytes + cache_bytes for layer in manifest.layers)
+
+
 def move_layers(injection, is_drain, throttle_duration_s=6, role="owner"):
     """Alone, a drain or a throttle to 30% must not pause a stream for more than 3 s."""
     host = injection.claim_host(role)
@@ -176,7 +185,11 @@ def move_layers(injection, is_drain, throttle_duration_s=6, role="owner"):
     with injection.record_window("planned_move"):
         if is_drain:
             with injection.drain_host(host):
-                injection.wait_until_vacated(host, DRAIN_TIMEOUT_S)
+                if can_others_hold_model(injection.pool, host):
+                    injection.wait_until_vacated(host, DRAIN_TIMEOUT_S)
+                else:
+                    injection.add_detail("blocked")
+                    injection.check_blocked_drain(host)
         else:
             injection.pool.throttle_host(host, 0.3)
             time.sleep(throttle_duration_s)

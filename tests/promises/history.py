@@ -169,6 +169,7 @@ class History(msgspec.Struct):
     keys: list[KeyRecord] = []
     key_usages: list[KeyUsage] = []
     deletions: list[Deletion] = []
+    deletion_requests: list[Request] = []  # that create the responses for `deletions`
     coordinator_names: list[str] = []
     observations: list[Observation] = []
     planned_epochs: set[tuple[int, int]] = set()  # pipeline and epoch of moves without revocation

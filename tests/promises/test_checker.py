@@ -4,7 +4,12 @@ import pytest
 
 from layerpool.models.directory import open_model
 from layerpool.models.reference import generate_reference
-from tests.promises.api_checker import check_api_history, check_later_views, check_polled_stall
+from tests.promises.api_checker import (
+    check_api_history,
+    check_later_views,
+    check_overload_refusals,
+    check_polled_stall,
+)
 from tests.promises.checker import check_history
 from tests.promises.history import (
     Chunk,
@@ -333,6 +338,21 @@ def test_one_key_that_fills_the_queue_justifies_no_refusal_of_another(
     assert list_broken_api_promises() == set()
     refused_request.key_index = 1
     assert list_broken_api_promises() == {"overload"}
+
+
+@pytest.mark.parametrize(("polled_text", "expected_count"), [("", 0), ("a", 1)])
+def test_polled_and_deleted_responses_wait_in_the_queue(polled_text, expected_count):
+    history = History(max_waiting_requests=4)
+    exchanges = [
+        Exchange("url", time_s, status=200, ended_s=time_s, result=Result("in_progress", text, 0))
+        for time_s, text in [(1.0, ""), (5.0, polled_text), (20.0, "a")]
+    ]
+    history.api_requests.append(Request({"background": True}, "polled", exchanges))
+    stream = Exchange("url", 1.0, status=200, ended_s=20.0)
+    history.deletion_requests.append(Request({"background": True, "stream": True}, "id", [stream]))
+    refusal = Exchange("url", 10.0, -1, 429, 10.1, error_code="pool_overloaded")
+    history.requests.append(Request(BODY, None, [refusal], "refused"))
+    assert len(list(check_overload_refusals(history))) == expected_count
 
 
 def test_admission_beyond_the_queue_limit(history, refused_request, list_broken_api_promises):
