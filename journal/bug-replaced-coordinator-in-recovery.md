@@ -21,9 +21,13 @@ address: an old disk there means that the successor is gone. It can still take i
 The new test then found that of two concurrent joiners, the second did not know the first until its next poll. If it was
 stopped before that, it later recovered without that one's log. A joiner now reads the list again before it enrolls.
 
+A third tester (a model) lost writes when the old machine woke from a suspension. A report with a quorum was exempt from
+the count, and for a moment that machine reported the quorum from before. The exemption is gone: a member saves its count
+before it votes.
+
 **Cost and limits.** If the successor is gone for good and no quorum exists, the others need
 `--lost-coordinator`; so they do for a rolled-back disk at a new address. A coordinator that has never seen the successor
 cannot know of it.
 
-**Test.** `test_recovery_takes_no_replaced_coordinator_for_its_successor`, `test_recovery_waits_for_the_latest_disk_of_a_name`
-and `test_joiner_learns_of_a_coordinator_that_enrolled_during_its_wait`.
+**Test.** `test_recovery_takes_no_replaced_coordinator_for_its_successor`, `test_recovery_waits_for_the_latest_disk_of_a_name`,
+`test_replaced_coordinator_with_an_outdated_quorum_is_no_holder` and `test_joiner_learns_of_a_coordinator_that_enrolled_during_its_wait`.

@@ -7,15 +7,24 @@ took epochs from each other without end. The old one served a key that was revok
 
 **Cause.** Nothing ordered the two states.
 
-**Fix.** The policy lists the restores that led to it, and so does the signed list that workers keep. A
-coordinator whose own list is a proper prefix of a worker's refuses that worker. Times were rejected as the
-order, since clocks jump.
+**First fix.** The policy lists the restores that led to it, and so does the signed list that workers keep. A
+coordinator whose own list is a proper prefix of a worker's refused that worker's registration. Times were rejected as the
+order, since clocks jump. Another tester (a model) broke that in three ways:
 
-**Cost and limits.** A trial restore that the workers reach takes them from the original pool, until that is
-backed up and restored. The check is made at registration: a worker that reaches the old coordinator before it
-has ever reached the restored one serves both until it reconnects. Two restores of one backup have no order.
-The old coordinator still answers requests that need no worker.
+- A trial restore beside the running pool marked every worker. The pool refused each one for good at its next
+  reconnection, which 0.3.0 did not.
+- A replaced coordinator with another model switched the workers to it before they registered. They alternated between
+  the two models, and the restored pool answered only 503.
+- Two restores of one backup had no order, so both led the workers.
 
-**Test.** `test_replaced_coordinator_refuses_the_workers_of_a_restore`.
-The open case is the expected failure `test_connected_worker_leaves_a_coordinator_that_a_restore_replaces`. A worker
-would have to send a changed list to its other coordinators; that was not tried.
+**Fix.** A worker shows its list before the `Welcome`, and to all its coordinators after each change. It also says whether
+it is registered with a coordinator of another restore that has a lease; the restored pool then refuses it, and for 5 s
+every other worker that it has not had. A pool that takes a worker adds the restores in that worker's list to those that it
+has replaced. A coordinator that has seen such proof no longer counts as running, so workers that missed the restore leave it.
+
+**Cost and limits.** One more round trip when a worker connects. A trial restore that runs while the pool has no lease
+takes the workers, until the pool is backed up and restored. The old coordinator still answers requests that need no worker.
+
+**Test.** `test_replaced_coordinator_refuses_the_workers_of_a_restore`, `test_restore_takes_no_worker_until_the_running_pool_stops`,
+`test_connected_worker_leaves_a_coordinator_that_a_restore_replaces`,
+`test_replaced_restore_of_the_same_backup_cannot_change_the_workers_model` and `tests/coordinator/test_restore_fence.py`.

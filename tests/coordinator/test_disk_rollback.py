@@ -3,12 +3,11 @@
 import contextlib
 import re
 import shutil
-import time
 
 import pytest
 
 from tests.coordinator.command_pool import TIMEOUT_S, CommandPool
-from tests.coordinator.test_model_change import create_model
+from tests.coordinator.test_model_change import check_served_model, create_model
 
 
 @pytest.fixture
@@ -171,20 +170,73 @@ def test_replaced_coordinator_refuses_the_workers_of_a_restore(pool):
     pool.wait_for_status(access["admin_key"], index=2)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only a registration shows the restore"
-)
-def test_connected_worker_leaves_a_coordinator_that_a_restore_replaces(pool):
-    model_path, backup_path = create_model(pool, "model", 2), pool.directory / "pool.backup"
+def start_pool_with_backup(pool, model_path):
+    """Start c0, and a worker that also knows the addresses of c1 and c2."""
     pool.start_coordinator(0, model_path)
     pool.wait_for_log("c0", "Serving at")
-    access, option = pool.read_access(), f"--coordinator=127.0.0.1:{pool.get_port(1)}"
-    pool.start_worker("w0", "--name", "w0", "--join", access["worker_token"], option)
-    pool.wait_for_log("c0", "'w0' connected")
-    pool.run_command("backup", backup_path, "--data-directory", pool.directory / "c0")
-    pool.run_command("restore", backup_path, "--data-directory", pool.directory / "c1")
+    access = pool.read_access()
+    options = [f"--coordinator=127.0.0.1:{pool.get_port(index)}" for index in (1, 2)]
+    pool.start_worker("w0", "--name", "w0", "--join", access["worker_token"], *options)
+    pool.wait_for_status(access["admin_key"])
+    pool.run_command("backup", pool.directory / "backup", "--data-directory", pool.directory / "c0")
+    return access
+
+
+def start_restored_coordinator(pool, index, model_path):
+    data_directory = pool.directory / f"c{index}"
+    pool.run_command("restore", pool.directory / "backup", "--data-directory", data_directory)
+    pool.start_coordinator(index, model_path)
+
+
+def check_refusal(pool, name, text):
+    """Coordinator `name` refuses the worker twice, and never accepts it."""
+    pattern = f"(?s)(refused 'w0': {text}.*){{2}}|'w0' connected"
+    pool.wait_until(lambda: re.search(pattern, pool.read_log(name)))
+    assert "'w0' connected" not in pool.read_log(name)
+
+
+def test_restore_takes_no_worker_until_the_running_pool_stops(pool):
+    model_path = create_model(pool, "model", 2)
+    access = start_pool_with_backup(pool, model_path)
+    start_restored_coordinator(pool, 1, model_path)
+    check_refusal(pool, "c1", "the pool still runs")
+    pool.kill_nodes("c1", "w0")
+    pool.start_worker("w0", "--name", "w0", f"--coordinator=127.0.0.1:{pool.get_port(1)}")
+    pool.wait_for_log("w0", "connected to coordinator 'c0'")
+    check_served_model(pool, access, model_path)
+
+    pool.kill_nodes("c0")
     pool.start_coordinator(1, model_path)
-    pool.wait_until((pool.directory / "w0/signed-peer-list.v1.json").exists)
-    time.sleep(5)
-    if "a restore has replaced" not in pool.read_log("c0"):
-        pytest.fail("both coordinators lead w0")
+    check_served_model(pool, access, model_path, index=1)
+
+
+def test_connected_worker_leaves_a_coordinator_that_a_restore_replaces(pool):
+    """c0 keeps running without a majority."""
+    model_path = create_model(pool, "model", 2)
+    pool.start_coordinator(0, model_path, "--replicated")
+    pool.wait_for_log("c0", "Serving at")
+    access, option = pool.read_access(), f"--coordinator=127.0.0.1:{pool.get_port(2)}"
+    pool.start_coordinator(1, model_path, "--join", access["coordinator_token"])
+    pool.start_worker("w0", "--name", "w0", "--join", access["worker_token"], option)
+    pool.wait_for_status(access["admin_key"], index=1)
+    pool.wait_for_log("c0", "'w0' connected")
+    pool.run_command("backup", pool.directory / "backup", "--data-directory", pool.directory / "c0")
+    pool.kill_nodes("c1")
+    start_restored_coordinator(pool, 2, model_path)
+    pool.wait_for_log("c0", "a restore has replaced")
+    check_served_model(pool, access, model_path, index=2)
+
+
+def test_replaced_restore_of_the_same_backup_cannot_change_the_workers_model(pool):
+    model_path, later_path = create_model(pool, "model", 2), create_model(pool, "later", 3)
+    access = start_pool_with_backup(pool, model_path)
+    for index in (1, 2):
+        pool.kill_nodes(f"c{index - 1}")
+        start_restored_coordinator(pool, index, model_path)
+        pool.wait_for_status(access["admin_key"], index=index)
+    pool.run_command("change-model", later_path, "--data-directory", pool.directory / "c2")
+    check_served_model(pool, access, later_path, index=2)
+    pool.kill_nodes("c2")
+    pool.start_coordinator(1, model_path)
+    check_refusal(pool, "c1", "a restore has replaced")
+    assert pool.read_log("w0").count("the pool's model is now") == 1

@@ -65,3 +65,28 @@ async def test_joiner_learns_of_a_coordinator_that_enrolled_during_its_wait(tmp_
     monkeypatch.setattr(peer_list, "call_peer", call_peer)
     await peer_list.request_enrollment(create_report(1))
     assert enrolled_hosts == peer_list.file.peers.keys() == {"c0", "c1"}
+
+
+async def test_replaced_coordinator_with_an_outdated_quorum_is_no_holder(tmp_path, monkeypatch):
+    """Right after a suspension, it still reports the quorum that it had before."""
+    entry, previous, successor = (
+        PeerEntry(create_identity(name, "coordinator", "token"), Address(name, port))
+        for name, port in [("c0", 7400), ("c1", 7400), ("c1", 7410)]
+    )
+    config = CoordinatorConfig("c0", str(tmp_path))
+    credentials, beacon = SimpleNamespace(identity=entry.identity), SimpleNamespace(senders=[])
+    policies = PolicyCache(tmp_path / "policy.json")
+    peer_list = PeerList(config, entry.address, credentials, policies, beacon, [previous.address])
+    await peer_list.enroll_peer(successor, join_count=2)
+    history = History(ClusterIdentity(0, "token", ()), 1)
+    own = MemberReport(entry, {"c0": entry, "c1": successor}, frozenset(), history, False, "", None)
+
+    async def call_peer(address, *arguments):
+        peers, counts = {"c0": entry, "c1": previous}, {"c1": 1}
+        if address == previous.address:
+            arguments = (previous, peers, frozenset(), history, True, None, None)
+            return MemberReport(*arguments, join_counts=counts)
+
+    monkeypatch.setattr(peer_list, "call_peer", call_peer)
+    assert not await peer_list.poll_peers(own)
+    assert peer_list.file.peers["c1"] == successor

@@ -442,6 +442,7 @@ class Coordinator:
             self._broadcast_report()
             self._router.update_routing(self._state.layout)
             self._apply_revoked_certificates()
+            self._workers.announce_restore_status()
             await asyncio.sleep(REPORT_INTERVAL_S)
 
     # Leadership.

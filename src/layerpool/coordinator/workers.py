@@ -17,8 +17,10 @@ from layerpool.protocol.messages import (
     CoordinatorList,
     Message,
     OriginReport,
+    PeerListReport,
     Registration,
     ReportInterval,
+    RestoreStatus,
     RevokedCertificates,
     WeightSources,
     Welcome,
@@ -46,6 +48,7 @@ class WorkerSession:
     origin_sent_bytes: int = 0
     report_interval_s: float = MIN_REPORT_INTERVAL_S  # as last requested
     expected_s: float = 0.0  # of the first report after a change of the interval
+    restore_status: RestoreStatus | None = None  # as last sent
 
     @property
     def deadline_s(self) -> float:
@@ -74,6 +77,10 @@ class SignedPeerLists(Protocol):
 
     def merge_signed_peer_list(self, signed_list: bytes) -> bool: ...
 
+    def get_restore_status(self, has_lease: bool) -> RestoreStatus: ...
+
+    def check_restores(self, report: PeerListReport) -> None: ...
+
 
 class WorkerRegistry:
     def __init__(
@@ -101,6 +108,16 @@ class WorkerRegistry:
     def announce_coordinators(self, addresses: Collection[Address]) -> None:
         if not set(addresses) <= set(self._coordinator_list.addresses):
             self._broadcast_list(replace(self._coordinator_list, addresses=sorted(addresses)))
+        self._announce_peer_list()
+
+    def announce_restore_status(self) -> None:
+        status = self._peer_lists and self._peer_lists.get_restore_status(self._has_lease())
+        for session in self.sessions.values():
+            if status and status != session.restore_status:
+                session.restore_status = status
+                session.connection.send(status)
+
+    def _announce_peer_list(self) -> None:
         signed_list = self._peer_lists.sign_peer_list() if self._peer_lists else b""
         if signed_list != self._coordinator_list.signed_peer_list:
             self._broadcast_list(replace(self._coordinator_list, signed_peer_list=signed_list))
@@ -142,11 +159,18 @@ class WorkerRegistry:
 
     async def serve_worker(self, connection: Connection) -> None:
         name = connection.peer.name
+        if self._peer_lists:  # first, because a `Welcome` can change the worker's model
+            connection.send(self._peer_lists.get_restore_status(self._has_lease()))
+            report, _ = await connection.receive_expected(PeerListReport)
+            self._peer_lists.check_restores(report)
+            self._check_rollback(report.signed_peer_list)
         connection.send(Welcome(self._manifest, self._has_lease()))
         registration, _ = await connection.receive_expected(Registration)
         self._validate_registration(connection, registration)
         if previous := self.sessions.get(name):
             self.remove_session(previous)
+        if self._coordinator_list.signed_peer_list:
+            self._announce_peer_list()  # with the replaced restores of the list that it overwrites
         session = WorkerSession(name, connection, registration, get_time_s())
         self.sessions[name] = session
         connection.send(self._coordinator_list)
@@ -156,6 +180,9 @@ class WorkerRegistry:
                 message, _ = await connection.receive()
                 if connection.is_closed and self.sessions.get(name) is not session:
                     return
+                if isinstance(message, PeerListReport) and self._peer_lists:
+                    self._peer_lists.check_restores(message)
+                    continue
                 session.last_report_s, session.expected_s = get_time_s(), 0.0
                 if isinstance(message, WorkerReport):
                     session.report = message
@@ -175,12 +202,15 @@ class WorkerRegistry:
             return f"{name!r} fails the known-answer test of {manifest.name!r}"
         return None
 
+    def _check_rollback(self, signed_list: bytes) -> None:
+        if self._peer_lists and self._peer_lists.merge_signed_peer_list(signed_list):
+            raise PeerRefusedError("this coordinator's disk is old; it waits for the others")
+
     def _validate_registration(self, connection: Connection, registration: Registration) -> None:
         name = connection.peer.name
-        if self._peer_lists and self._peer_lists.merge_signed_peer_list(
-            registration.signed_peer_list
-        ):
-            raise PeerRefusedError("this coordinator's disk is old; it waits for the others")
+        if self._peer_lists:  # the worker's list may have changed since the `Welcome`
+            self._peer_lists.check_restores(PeerListReport(registration.signed_peer_list, False))
+        self._check_rollback(registration.signed_peer_list)
         if reason := self._find_incompatibility(name, registration):
             self._on_incompatibility(name, reason)
             raise PeerRefusedError(reason)

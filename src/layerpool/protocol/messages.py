@@ -85,6 +85,13 @@ class Refusal(Message, frozen=True):
 # Coordinator to worker.
 
 
+class RestoreStatus(Message, frozen=True):
+    """Precedes `Welcome`, which then waits for a `PeerListReport`. Each change is sent too."""
+
+    restore_id: str  # of the latest restore that led to the coordinator's state; or empty
+    is_active: bool  # it has a lease, and knows of no restore that has replaced that state
+
+
 class Welcome(Message, frozen=True):
     manifest: ModelManifest
     has_lease: bool = False  # which proves that `manifest` is of the pool's current model
@@ -243,6 +250,13 @@ class WeightSources(Message, frozen=True):
 
 
 # Worker to coordinator.
+
+
+class PeerListReport(Message, frozen=True):
+    """Answers the first `RestoreStatus`, and follows each change of the worker's list."""
+
+    signed_peer_list: bytes
+    has_other_pool: bool  # the worker is registered with an active one of another `restore_id`
 
 
 class Registration(Message, frozen=True):

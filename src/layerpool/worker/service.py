@@ -17,11 +17,13 @@ from layerpool.protocol.messages import (
     LogRequest,
     Message,
     OriginReport,
+    PeerListReport,
     PeerTestRequest,
     ProbeRequest,
     Registration,
     Release,
     ReportInterval,
+    RestoreStatus,
     RevokedCertificates,
     WeightSources,
     Welcome,
@@ -94,6 +96,7 @@ class Worker:
             logger.warning("ignoring the saved peer list: %s", error)
         self._connections: dict[int, Connection] = {}  # by the coordinator's incarnation
         self._registered_incarnations: dict[int, FollowerSchedule] = {}
+        self._restore_statuses: dict[int, RestoreStatus] = {}  # by incarnation
         self._revoked_certificates: dict[str, RevokedCertificates] = {}  # by coordinator name
         self._weight_sources: asyncio.Queue[WeightSources] = asyncio.Queue()
 
@@ -178,8 +181,28 @@ class Worker:
 
     def _save_peer_list(self, signed_list: bytes) -> None:
         if signed_list:
-            self._signed_peer_list = signed_list
+            is_changed, self._signed_peer_list = signed_list != self._signed_peer_list, signed_list
             self._host.write_state(self._settings.data_directory / PEER_LIST_FILE_NAME, signed_list)
+            for incarnation in self._registered_incarnations if is_changed else ():
+                self._send_peer_list(incarnation)
+
+    def _send_peer_list(self, incarnation: int) -> None:
+        has_other_pool = any(
+            status.is_active and status.restore_id != self._restore_statuses[incarnation].restore_id
+            for key, status in self._restore_statuses.items()
+            if key in self._registered_incarnations
+        )
+        self._connections[incarnation].send(PeerListReport(self._signed_peer_list, has_other_pool))
+
+    async def _receive_welcome(self, connection: Connection) -> Welcome:
+        message, _ = await connection.receive()
+        if isinstance(message, RestoreStatus):
+            self._restore_statuses[connection.peer_incarnation] = message
+            self._send_peer_list(connection.peer_incarnation)
+            message, _ = await connection.receive()
+        if not isinstance(message, Welcome):
+            raise ProtocolError(f"expected Welcome, got {type(message).__name__}")
+        return message
 
     async def _maintain_connection(self, address: Address) -> None:
         last_error = ""
@@ -204,7 +227,7 @@ class Worker:
     async def _serve_coordinator(self, connection: Connection) -> None:
         self._connections[connection.peer_incarnation] = connection
         try:
-            welcome, _ = await connection.receive_expected(Welcome)
+            welcome = await self._receive_welcome(connection)
             host = self._settings.advertised_host or connection.local_host
             address, is_origin = Address(host, self._port), self._origin_model is not None
             async with self._runtime_lock:
@@ -233,6 +256,7 @@ class Worker:
         finally:
             del self._connections[connection.peer_incarnation]
             self._registered_incarnations.pop(connection.peer_incarnation, None)
+            self._restore_statuses.pop(connection.peer_incarnation, None)
 
     def _check_model(self, connection: Connection, welcome: Welcome) -> None:
         """Only a coordinator with a lease changes the model: any other may have a stale policy."""
@@ -282,6 +306,8 @@ class Worker:
             self._update_revoked_certificates(connection.peer.name, message.revoked_certificates)
             self._save_addresses(message.addresses)
             self._save_peer_list(message.signed_peer_list)
+        elif isinstance(message, RestoreStatus):
+            self._restore_statuses[connection.peer_incarnation] = message
         elif isinstance(message, WeightSources):
             self._weight_sources.put_nowait(message)
         elif isinstance(message, ReportInterval):

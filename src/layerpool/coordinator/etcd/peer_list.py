@@ -116,8 +116,8 @@ class PeerList:
             own = self.file.revoked_certificates
         return reported if is_later_revocation_list(reported, own) else own
 
-    def get_restore_ids(self) -> list[str] | None:
-        return self._policies.current.restore_ids if self._policies.current else None
+    def get_restore_ids(self) -> list[str]:
+        return self._policies.current.restore_ids if self._policies.current else []
 
     def merge_revocations(self, certificates: RevokedCertificates) -> None:
         own = self.get_revoked_certificates()
@@ -188,13 +188,13 @@ class PeerList:
         """Whether a later disk of that name has been a member, and may have later writes.
 
         False for an old disk at its successor's address, since the successor is then gone.
+        `report.has_quorum` proves nothing: it is outdated right after a suspension.
         """
         name = report.entry.identity.name
         holder = self.file.peers.get(name)
         return (
             report.join_counts.get(name, 0) < self.file.join_counts.get(name, 0)
             and report.peers.get(name) == report.entry  # an empty disk replaces a lost one
-            and not report.has_quorum
             and holder is not None
             and holder.address != report.entry.address
         )

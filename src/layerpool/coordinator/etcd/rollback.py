@@ -3,7 +3,7 @@
 Such a disk is identical to that of a pool with one coordinator, so the evidence is elsewhere:
 in the peer lists of the other coordinators, and in the signed peer list that each worker keeps.
 A restored coordinator has a new certificate id, and is therefore in neither. A worker's list
-also shows a restore to the coordinators that it has replaced.
+also shows a restore to the coordinators that it has replaced; see `RestoreFence`.
 """
 
 from __future__ import annotations
@@ -18,10 +18,10 @@ import msgspec
 from layerpool.coordinator.beacon import Beacon
 from layerpool.coordinator.etcd.peer_list import GetCopyReport, PeerList
 from layerpool.coordinator.etcd.recovery import MemberReport, PeerEntry
+from layerpool.coordinator.restore_fence import RestoreFence
 from layerpool.coordinator.state import ACCESS_FILE_NAME, SQLITE_FILE_NAME, CoordinatorState
-from layerpool.protocol.messages import RevokedCertificates
+from layerpool.protocol.messages import PeerListReport, RestoreStatus, RevokedCertificates
 from layerpool.security.files import sync_directory
-from layerpool.transport.connection import PeerRefusedError
 from layerpool.transport.tasks import wait_for_event
 
 POLL_INTERVAL_S = 0.5
@@ -35,6 +35,7 @@ class SignedPeerList(msgspec.Struct):
     revoked_certificates: RevokedCertificates  # shows which of two certificates of a name is valid
     has_external_store: bool
     restore_ids: list[str] = []
+    replaced_restore_ids: list[str] = []  # of other restores, whose workers this pool has taken
 
 
 class RollbackDetector:
@@ -43,13 +44,14 @@ class RollbackDetector:
         self._peer_list = peer_list
         self._beacon = beacon
         self._peers_added = asyncio.Event()
+        self._fence = RestoreFence(peer_list.get_restore_ids, peer_list.warnings.log_warning)
 
     def sign_peer_list(self) -> bytes:
         """Return what a worker keeps. It is empty if it would prove no rollback."""
         peer_list = self._peer_list
         # Only the creator's disk has ever held the store of a pool on an existing etcd cluster.
         has_external_store = self._state.store_kind == "external" and self._state.is_creator
-        restore_ids = peer_list.get_restore_ids() or []
+        restore_ids = peer_list.get_restore_ids()
         if not (has_external_store or peer_list.get_peers() or restore_ids):
             return b""
         document = SignedPeerList(
@@ -57,18 +59,33 @@ class RollbackDetector:
             peer_list.get_revoked_certificates(),
             has_external_store,
             restore_ids,
+            sorted(self._fence.replaced_ids),
         )
         content = msgspec.json.encode(document, order="deterministic")
         return self._compute_signature(content) + content
 
-    def merge_signed_peer_list(self, signed_list: bytes) -> bool:
-        """Return whether a worker's list shows coordinators or a store that this disk lacks."""
+    def get_restore_status(self, has_lease: bool) -> RestoreStatus:
+        return self._fence.get_status(has_lease)
+
+    def check_restores(self, report: PeerListReport) -> None:
+        """Raise `PeerRefusedError` if a restore separates this coordinator from the worker."""
+        document = self._decode_peer_list(report.signed_peer_list)
+        self._fence.check_worker(
+            document.restore_ids if document else [],
+            document.replaced_restore_ids if document else [],
+            report.has_other_pool,
+        )
+
+    def _decode_peer_list(self, signed_list: bytes) -> SignedPeerList | None:
         signature, content = signed_list[:SIGNATURE_BYTES], signed_list[SIGNATURE_BYTES:]
         if not hmac.compare_digest(signature, self._compute_signature(content)):
-            return False
-        document = msgspec.json.decode(content, type=SignedPeerList)
-        self._check_restore_ids(document.restore_ids)
-        if not self._has_own_identity(document.peers):
+            return None
+        return msgspec.json.decode(content, type=SignedPeerList)
+
+    def merge_signed_peer_list(self, signed_list: bytes) -> bool:
+        """Return whether a worker's list shows coordinators or a store that this disk lacks."""
+        document = self._decode_peer_list(signed_list)
+        if document is None or not self._has_own_identity(document.peers):
             return False
         if document.has_external_store and self._state.store_kind == "sqlite":
             self._peer_list.file.has_external_store = True
@@ -76,21 +93,6 @@ class RollbackDetector:
             return True
         self._peer_list.merge_revocations(document.revoked_certificates)
         return self._add_peers(document.peers)
-
-    def _check_restore_ids(self, restore_ids: list[str]) -> None:
-        """Refuse a worker that has served a restore of this state; both pools would lead it."""
-        own_ids = self._peer_list.get_restore_ids()
-        if (
-            own_ids is not None
-            and own_ids != restore_ids
-            and own_ids == restore_ids[: len(own_ids)]
-        ):
-            message = (
-                "a restore has replaced this coordinator's state, so it refuses the restored "
-                "pool's workers; stop it, or, to return to its state, back it up and restore that"
-            )
-            self._peer_list.warnings.log_warning(message)
-            raise PeerRefusedError(message)
 
     async def check_sqlite_store(self, data_directory: Path) -> None:
         """If the pool has moved to etcd since the store was written, rejoin instead of using it."""

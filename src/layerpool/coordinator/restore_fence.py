@@ -1,0 +1,58 @@
+"""Decides which of two pools that a restore separates may lead a worker.
+
+A restored pool takes a worker only if no other pool with a lease has it. From then on, the pools
+that the worker has served refuse it.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+
+from layerpool.environment import get_time_s
+from layerpool.protocol.messages import RestoreStatus
+from layerpool.transport.connection import PeerRefusedError
+
+OTHER_POOL_TIMEOUT_S = 5.0  # longer than the interval at which a refused worker reconnects
+ORIGINAL_ID = ""  # the restore id of a pool that was never restored
+
+
+class RestoreFence:
+    def __init__(
+        self, get_restore_ids: Callable[[], list[str]], log_warning: Callable[[str], None]
+    ) -> None:
+        self.replaced_ids: set[str] = set()  # not saved, since each worker's list has them
+        self._get_restore_ids = get_restore_ids
+        self._log_warning = log_warning
+        self._refuted_id: str | None = None  # an own id that a worker has shown to be replaced
+        self._other_pool_expiry_s = 0.0
+
+    def get_status(self, has_lease: bool) -> RestoreStatus:
+        own_id = [ORIGINAL_ID, *self._get_restore_ids()][-1]
+        return RestoreStatus(own_id, has_lease and own_id != self._refuted_id)
+
+    def check_worker(
+        self, restore_ids: list[str], replaced_ids: list[str], has_other_pool: bool
+    ) -> None:
+        """Raise `PeerRefusedError` unless this pool may lead a worker whose list has these ids."""
+        own_ids = [ORIGINAL_ID, *self._get_restore_ids()]
+        *earlier_ids, worker_id = [ORIGINAL_ID, *restore_ids]
+        if worker_id != own_ids[-1]:
+            if own_ids[-1] in (*earlier_ids, *replaced_ids):
+                self._refuted_id = own_ids[-1]
+                self._refuse_worker(
+                    "a restore has replaced this coordinator's state, so it refuses the restored "
+                    "pool's workers; stop it, or, to return to its state, back it up and restore "
+                    "that"
+                )
+            if has_other_pool:  # a worker that has just started has not reached that pool yet
+                self._other_pool_expiry_s = get_time_s() + OTHER_POOL_TIMEOUT_S
+            if get_time_s() < self._other_pool_expiry_s:
+                self._refuse_worker(
+                    "the pool still runs on other coordinators, so this restored one takes none "
+                    "of its workers; stop those, or this one"
+                )
+        self.replaced_ids |= {*restore_ids, *replaced_ids}.difference(own_ids)
+
+    def _refuse_worker(self, message: str) -> None:
+        self._log_warning(message)
+        raise PeerRefusedError(message)

@@ -1,0 +1,30 @@
+"""Which of two pools that a restore separates may lead a worker."""
+
+import pytest
+
+from layerpool.coordinator import restore_fence
+from layerpool.transport.connection import PeerRefusedError
+
+
+def test_starting_worker_is_refused_while_others_report_a_running_pool(monkeypatch):
+    fence = restore_fence.RestoreFence(lambda: ["trial"], print)
+    for time_s, has_other_pool in [(100, True), (104, False)]:
+        monkeypatch.setattr(restore_fence, "get_time_s", lambda time_s=time_s: time_s)
+        with pytest.raises(PeerRefusedError, match="still runs"):
+            fence.check_worker(["running"], [], has_other_pool)
+    fence.check_worker(["trial"], [], True)
+    assert not fence.replaced_ids
+    monkeypatch.setattr(restore_fence, "get_time_s", lambda: 106)
+    fence.check_worker(["running"], ["first"], False)
+    assert fence.replaced_ids == {"running", "first"}
+
+
+def test_replaced_pool_gives_up_its_other_workers_until_it_has_the_restored_policy():
+    restore_ids = []
+    fence = restore_fence.RestoreFence(lambda: restore_ids, print)
+    assert fence.get_status(has_lease=True).is_active
+    with pytest.raises(PeerRefusedError, match="has replaced"):
+        fence.check_worker(["restored"], [], False)
+    assert not fence.get_status(has_lease=True).is_active
+    restore_ids.append("restored")
+    assert fence.get_status(has_lease=True).is_active
