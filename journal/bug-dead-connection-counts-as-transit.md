@@ -3,13 +3,16 @@
 **Found by** an independent tester (a model) of the core's fixes, on real processes.
 
 **Symptom.** A firewall rule dropped the packets of the open connections between two owners, while new connections worked, as after a firewall has lost its state.
-Streams paused for 9.4 s, and a healthy worker was excluded. Before the fix of bug-activations-starve-on-full-link.md, the pause was 5.0 s, with the same exclusion.
+Streams paused for 8.5 s, and a healthy worker was excluded. Before the fix of bug-activations-starve-on-full-link.md, the pause was 3.6 s, with the same exclusion.
 
 **Cause.** The peer test passed, and the sender's count of microbatches was ahead, so the leader waited 6 s for one in transit. The revocation then kept the
 dead connection, and the second stall excluded the receiver.
 
 **Fix.** A sender reports no count for a connection on which two retransmissions in a row have no acknowledgement, and replaces that connection at a revocation.
 
-**Limit.** Only Linux reports retransmissions. Other systems still wait for 6 s and for the connection's timeout.
+**Result.** Four runs paused for 1.7 to 1.9 s, without an exclusion.
+
+**Limits.** If the sender's own firewall drops the packets, five runs paused for 2.1 to 6.0 s, against 9.4 s before the fix, and the worker can still be excluded.
+The kernel then sends window probes, whose count the peer's keep-alives probably reset. Only Linux reports retransmissions. Other systems still wait for 6 s and for the connection's timeout.
 
 **Test.** `test_connection_that_loses_all_packets_is_replaced_at_the_first_revocation` in tests/simulation/test_stalls.py.
