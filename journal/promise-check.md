@@ -540,6 +540,7 @@ a lost request is still found. Streams with a token, new requests and coordinato
 | --- | --- |
 | Restart the 60 s when a queued request gets its first token | Failed twice. In the run that had its cores to itself, preempted streams took all freed cache for 66 s, with pauses of up to 53 s. |
 | The present rule, beside other tests on the same 4 cores | Failed after 239 s. The whole pool then generated under 50 tokens in some periods of 20 s, and preempted streams paused for up to 271 s. |
+| The present rule, alone on 4 cores, with `--fault-count 1` | No rule broke: 53,107 tokens and 73 justified 429s. The recoveries took 261 and 174 s. One stream paused for 148 s beside 176 preemptions; that pause is not traced. |
 | The scheduler alone under a similar load, at 20 tokens a second, 4 seeds | The busy key got half of the tokens, and the longest pause was 22 to 40 s. |
 
 The failed run of the present rule also filled one key's half of the queue, and the overload rule counted 511 of the 512 requests. The history lacked the
