@@ -4,7 +4,9 @@
 
 **Cause.** nginx takes the 102 for the final response, and relays the real one as its body. The coordinator's death looks like the end of that body, so nginx keeps the client's connection open.
 
-**Fix.** A request with the proxy's header gets no interim response.
+**First fix.** A request with the proxy's header got no interim response. Another tester of fixes (a model) found the same wait of 75 s with the nginx configuration of 0.3.0, which lacks that header.
+
+**Fix.** An interim response also needs `Connection: keep-alive`. Python's package sends that hop-by-hop header, and nginx does not forward it.
 
 **Cost.** Behind the proxy, the client's `timeout` must cover the rest of the previous response, as it must with Node's package.
 

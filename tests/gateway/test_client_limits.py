@@ -86,8 +86,16 @@ async def test_python_package_waits_for_the_status_of_a_chained_stream(
             assert last_event.response.usage.output_tokens == 9
 
 
-@pytest.mark.parametrize(("header", "expected_status"), [("Via", 102), (PROXY_RETRY_HEADER, 200)])
-async def test_proxy_gets_no_interim_response(gateway, session, api_key, header, expected_status):
+@pytest.mark.parametrize(
+    ("headers", "expected_status"),
+    [
+        ("Connection: keep-alive\r\n", 102),
+        (f"Connection: keep-alive\r\n{PROXY_RETRY_HEADER}: true\r\n", 200),
+        ("Connection: close\r\n", 200),  # nginx 1.22 with the configuration of 0.3.0
+        ("", 200),  # nginx 1.31 with that configuration
+    ],
+)
+async def test_proxy_gets_no_interim_response(gateway, session, api_key, headers, expected_status):
     """nginx takes one for the final response, and then hides a cut and tries no other server."""
     gateway.backend.token_limit, fields = 1, {"max_output_tokens": 9, "stream": True}
     async with post_body(session, gateway, input="a", **fields) as stream:
@@ -97,7 +105,7 @@ async def test_proxy_gets_no_interim_response(gateway, session, api_key, header,
     reader, writer = await asyncio.open_connection(url.hostname, url.port)
     writer.write(
         f"POST /v1/responses HTTP/1.1\r\nHost: {url.netloc}\r\nAuthorization: Bearer {api_key}\r\n"
-        f"X-Stainless-Lang: python\r\nX-Stainless-Read-Timeout: 0.1\r\n{header}: true\r\n"
+        f"X-Stainless-Lang: python\r\nX-Stainless-Read-Timeout: 0.1\r\n{headers}"
         f"Content-Length: {len(body)}\r\n\r\n{body}".encode()
     )
     await wait_until(lambda: len(gateway.backend.streams) == 2)

@@ -79,7 +79,10 @@ async def wait_with_interim_responses(request: web.Request, work: Coroutine[Any,
         if request.transport is not None:
             request.transport.write(b"HTTP/1.1 102 Processing\r\n\r\n")
 
-    is_supported = request.version >= HttpVersion11 and PROXY_RETRY_HEADER not in request.headers
+    # The package sends this hop-by-hop header, and nginx does not forward it.
+    is_direct = request.headers.get("Connection", "").lower() == "keep-alive"
+    is_direct &= PROXY_RETRY_HEADER not in request.headers
+    is_supported = is_direct and request.version >= HttpVersion11
     if request.headers.get(_SDK_HEADER) != "python" or not is_supported:
         return await work
     return await _wait_with_keep_alive(request, work, send_interim_response)
