@@ -1,5 +1,9 @@
 """Microbatches that do not advance, although every worker sends heartbeats."""
 
+import asyncio
+
+import pytest
+
 from layerpool.environment import sleep
 from layerpool.leader.exclusions import MAX_DIAGNOSIS_DURATION_S
 from layerpool.protocol.measurements import LayerCost
@@ -90,3 +94,27 @@ def test_connection_that_loses_all_packets_is_replaced_at_the_first_revocation(s
     pool.wait_until(lambda: client.token_count > token_count, 3)
     pool.wait_until(lambda: client.is_done, 60)
     assert pool.get_status().pipelines[0].epoch == epoch + 1
+
+
+class ExclusionError(Exception):
+    pass
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ExclusionError, reason="journal/bug-full-link-fails-peer-test.md"
+)
+def test_worker_whose_full_link_delays_handshakes_is_not_excluded(start_pool, monkeypatch):
+    pool = start_pool([3.1] * 2, standby_mode="off")
+    _, (sender, receiver) = start_stream(pool), list_owners(pool)
+    transport = pool.machines[sender].node._port._links[receiver]._connection._transport
+    connect = pool.network.connect
+
+    async def connect_slowly(*arguments):
+        await asyncio.sleep(4)
+        return await connect(*arguments)
+
+    monkeypatch.setattr(pool.network, "connect", connect_slowly)
+    transport.peer.pause_reading()
+    pool.run_for(MAX_DIAGNOSIS_DURATION_S - 1)
+    if names := [node.name for node in pool.get_status().nodes if node.state == "excluded"]:
+        raise ExclusionError(names)
