@@ -92,6 +92,19 @@ def test_new_requests_avoid_a_pipeline_whose_worker_keeps_freezing(start_pool):
         pool.wait_until(lambda clients=clients: all(client.is_done for client in clients), 60)
 
 
+@pytest.mark.parametrize("interval_s", [0, 3])
+def test_avoided_pipeline_takes_a_request_that_lacks_cache_elsewhere(start_pool, interval_s):
+    pool = start_pool([3.1] * 4, pipeline_count=2, standby_mode="off")
+    for _ in range(2):
+        freeze_worker(pool, 3)
+        pool.run_for(8)
+    clients = [pool.start_stream(70, 50)]
+    pool.run_for(interval_s)
+    clients.append(pool.start_stream(70, 50))
+    pool.wait_until(lambda: all(client.token_count for client in clients), 60)
+    assert not any(client.is_done for client in clients)
+
+
 def test_pipeline_with_a_cut_link_is_not_recreated_at_once(start_pool):
     pool = start_pool([3.1] * 3, pipeline_count=2, standby_mode="off")
     pool.add_worker(3.1).start_process()

@@ -311,11 +311,15 @@ class Router:
         if len(leaders) < 2 or not serving_leaders:
             return
         min_count = min(r.load.waiting_count + r.selected_count for r in serving_leaders)
+        has_avoided_capacity = any(
+            r.load.has_unreliable_owner and not r.load.is_cache_full for r in serving_leaders
+        )
         congested_leaders = {
             leader
             for leader in leaders
             if leader.load.waiting_count > CONGESTION_RATIO * (min_count + 2)
             or (leader.load.waiting_count and leader.load.state != "serving")
+            or (leader.load.is_cache_full and has_avoided_capacity)
         }
         for request_id, streams in reversed(self._streams.items()) if congested_leaders else ():
             if (
@@ -358,9 +362,18 @@ class Router:
         is_outdated = get_time_s() - leader.reported_s > OUTDATED_REPORT_S
         is_delayed = load.state != "serving" or not leader.link or is_outdated
         count = load.running_count + WAITING_WEIGHT * load.waiting_count + leader.selected_count
-        count += UNRELIABLE_OWNER_WEIGHT * load.has_unreliable_owner
+        if load.has_unreliable_owner and self._has_reliable_capacity():
+            count += UNRELIABLE_OWNER_WEIGHT
         relative_load = (count + extra_count) / max(load.capacity_tokens_per_s, 1e-9)
         return bool(members and members.is_dissolving), is_delayed, relative_load
+
+    def _has_reliable_capacity(self) -> bool:
+        """Whether a serving pipeline has free cache and no unreliable owner."""
+        loads = (leader.load for leader in self._get_available_leaders())
+        return any(
+            load.state == "serving" and not (load.has_unreliable_owner or load.is_cache_full)
+            for load in loads
+        )
 
     def follow_prefix(self, request: GenerationRequest, pipeline_id: int) -> int:
         """Prefer the pipeline of the longest earlier prompt that `request` continues."""

@@ -139,6 +139,7 @@ class PipelineController:
             max_prompt_token_count=self._context_limit.token_count,
             growth_token_count=scheduler.growth_token_count,
             has_unreliable_owner=self.members.has_unreliable_owner(),
+            is_cache_full=scheduler.is_cache_full,
         )
 
     def get_status(self) -> PipelineStatus:

@@ -131,6 +131,7 @@ class PipelineLoad(msgspec.Struct, frozen=True, kw_only=True):
     max_prompt_token_count: int | None = None  # set if memory holds less than the model's context
     growth_token_count: int = 0  # that a move leaves free for the admitted requests' next tokens
     has_unreliable_owner: bool = False  # a worker that keeps failing still runs layers
+    is_cache_full: bool = False  # requests have been waiting for memory for seconds
 
 
 class PipelineStatus(msgspec.Struct, kw_only=True):

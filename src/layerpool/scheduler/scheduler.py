@@ -48,6 +48,7 @@ MAX_IN_FLIGHT_HEADER_BYTES = 32 * 2**20
 MAX_IN_FLIGHT_COUNT = 256
 """Of each route. Splits can double it, and a worker queues `MAX_QUEUED_MICROBATCH_COUNT`."""
 DESIRED_CACHE_DECAY_S = 300.0
+FULL_CACHE_DELAY_S = 5.0  # a shorter wait costs less than a failing worker's pauses
 MAX_QUEUED_CACHE_RATIO = 0.12
 """Of the cache in use: the most that the planner is asked to add for waiting sequences."""
 EVICTION_RESERVE_RATIO, MAX_EVICTION_RESERVE_TOKENS = 0.1, 16_384
@@ -76,6 +77,8 @@ class Scheduler:
         self.expected_growth_token_count = 0  # the part of that for moves that vacate no node
         self.imminent_growth_token_count = 0  # the part of that which every plan needs room for
         self.max_waiting_token_count = 0
+        self.is_cache_full = False  # requests have waited for memory for `FULL_CACHE_DELAY_S`
+        self._blocked_since_s = math.inf
         self.demand = Demand()  # of both routes
         self.key_waiting_counts: Counter[str] = Counter()  # `demand.waiting_count` by API key id
         self.budget = Budget()
@@ -415,6 +418,7 @@ class Scheduler:
         interactive, batch, pending = Demand(), Demand(), []
         demand, queued_count, max_waiting_count = Demand(), 0, 0
         key_counts = self.key_waiting_counts = Counter()
+        blocked_since_s, self._blocked_since_s = min(self._blocked_since_s, now_s), math.inf
         for sequence in self.sequences.values():
             if sequence.expiry_s is not None:
                 continue
@@ -432,11 +436,13 @@ class Scheduler:
                 demand.add_prefill(sequence, sequence.committed_length)
                 key_counts[sequence.api_key_id] += 1
             else:
+                self._blocked_since_s = blocked_since_s
                 demand.waiting_count += 1
                 key_counts[sequence.api_key_id] += 1
             if not sequence.sequence_id:
                 queued_count += sequence.reserved_token_count
                 max_waiting_count = max(max_waiting_count, sequence.cache_token_count)
+        self.is_cache_full = now_s - self._blocked_since_s > FULL_CACHE_DELAY_S
         demand.add_demand(interactive)
         demand.add_demand(batch)
         self.demand, self.max_waiting_token_count = demand, max_waiting_count
