@@ -545,3 +545,7 @@ a lost request is still found. Streams with a token, new requests and coordinato
 
 The failed run of the present rule also filled one key's half of the queue, and the overload rule counted 511 of the 512 requests. The history lacked the
 deleting client's request, and a polled background response counted once for each recent poll. Each now counts once while it waits.
+
+**Review of these rules.** An independent reviewer (a model) accepted the drain and overload rules, but found the recovery rule less strict than before: in
+any run, a request that a fault had delayed before its first token could pass the 60 s. The extension now applies only if the same load has exceeded the 60 s
+before the first fault, as in seed 705. All other runs, and `record`, have the earlier rule. Seed 705 was not run again after this change.

@@ -44,11 +44,12 @@ def is_cache_limiting(recorder):
     )
 
 
-def wait_for_service(recorder, history, urls, on_poll=lambda: None):
+def wait_for_service(recorder, history, urls, on_poll=lambda: None, allows_backlog=False):
     """Return None once the pool has recovered, or else why it has not within the timeout.
 
-    A request without a first token may wait for the cache of earlier ones. For such requests only,
-    the timeout restarts when one that was sent before this call ends while the cache is limiting.
+    With `allows_backlog`, a request without a first token may wait for the cache of earlier ones.
+    For such requests only, the timeout restarts when one that was sent before this call ends while
+    the cache is limiting.
     """
     since_s = release_s = get_time_s()
     earlier_requests = [x for x in list(history.requests) if x.exchanges[0].sent_s < since_s]
@@ -59,7 +60,7 @@ def wait_for_service(recorder, history, urls, on_poll=lambda: None):
         if not (outage := describe_outage(recorder, history, urls, since_s)):
             return None
         other_outage = describe_outage(recorder, history, urls, since_s, ignores_queue=True)
-        is_serving = is_serving or not other_outage
+        is_serving = is_serving or (allows_backlog and not other_outage)
         open_requests = [request for request in earlier_requests if request.outcome == "open"]
         if len(open_requests) < len(earlier_requests) and is_cache_limiting(recorder):
             release_s = get_time_s()
@@ -230,6 +231,7 @@ class Driver:
         self.excluded_hosts = {}  # kind -> the hosts that it never selects
         self.prompt_route_timeout_s = 0.0
         self._partitions = []
+        self._allows_backlog = True  # stays so only if the load exceeds the timeout without a fault
 
     @contextlib.contextmanager
     def block_pairs(self, pairs):
@@ -254,8 +256,10 @@ class Driver:
         functions = functions | OPTIONAL_FAULTS if kinds else functions
         if unknown_kinds := set(kinds) - functions.keys():
             raise SystemExit(f"kinds {sorted(unknown_kinds)} are not in {sorted(functions)}")
+        start_s = get_time_s()
         if not self.wait_for_recovery():
             return False
+        self._allows_backlog = get_time_s() - start_s > RECOVERY_TIMEOUT_S
         for host in self.pool.spec.host_names:
             self.pool.snapshot_disk(host)
         queue, deadline_s = [], get_time_s() + duration_s
@@ -301,7 +305,7 @@ class Driver:
                 self.pool.start_host(host)
 
         arguments = self.recorder, self.history, self.pool.urls
-        if message := wait_for_service(*arguments, restart_exited_hosts):
+        if message := wait_for_service(*arguments, restart_exited_hosts, self._allows_backlog):
             self.history.add_violation("recovery", message)
             (self.pool.log_directory / "status.json").write_text(json.dumps(self.recorder.statuses))
             return False
