@@ -14,8 +14,7 @@ directory that layerpool created for imports. `up` no longer deletes a directory
 that check. A worker caches in `cached-layers` if `layers` belongs to a model; a refusal would have stopped workers that are
 already enrolled there. Temporary files are matched by their whole pattern. `bench` and the launcher refuse.
 
-**Cost.** `model create` replaces a model only by one with the same digest. A directory in which `model import` of an earlier
+**Cost.** A directory in which `model import` of an earlier
 release failed before its first layer is refused. Layer files of an interrupted `up` import of another source stay on the disk.
-`bench` refuses the directory of a failed run of another scenario.
 
 **Test.** tests/models/test_user_files.py.

@@ -42,15 +42,20 @@ def read_toml(path: Path, struct_type: type[T]) -> T:
         raise ConfigurationError(f"{path}: {error}".replace("`$.", "`")) from error
 
 
-def check_host_names(**hosts: str | None) -> None:
+def check_host_names(host: str, advertise_host: str | None) -> None:
     """Raise `ValueError` for a value that no resolver accepts, such as one with an empty label."""
-    for key, host in hosts.items():
+    if advertise_host in ("0.0.0.0", "::"):
+        raise ValueError(
+            f"advertise_host {advertise_host!r} is no address that another machine can connect "
+            "to; omit it, or pass this machine's address"
+        )
+    for key, value in {"host": host, "advertise_host": advertise_host}.items():
         try:
-            (host or "").encode("idna")
-            if host and re.search(r"[\s:/]", host):
-                ipaddress.ip_address(host)
+            (value or "").encode("idna")
+            if value and re.search(r"[\s:/]", value):
+                ipaddress.ip_address(value)
         except ValueError as error:
-            raise ValueError(f"{key} {host!r} is not a host name or an IP address") from error
+            raise ValueError(f"{key} {value!r} is not a host name or an IP address") from error
 
 
 def check_utf8_text(value: object) -> None:

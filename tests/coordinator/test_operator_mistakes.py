@@ -2,8 +2,10 @@
 
 import json
 import os
+import signal
 import subprocess
 
+import psutil
 import pytest
 from filelock import FileLock
 
@@ -22,6 +24,19 @@ def test_coordinator_serves_although_standard_output_fails(tmp_path):
         pool.wait_for_status(pool.read_access()["admin_key"], lambda status: True)
         with pytest.raises(subprocess.TimeoutExpired):
             pool.processes["c0"].wait(1)
+
+
+def test_sigint_of_etcd_is_not_logged_as_a_crash(tmp_path):
+    """Ctrl-C signals both processes, and etcd may exit before the coordinator has stopped."""
+    with CommandPool(tmp_path) as pool:
+        pool.start_coordinator(0, create_model(pool, "model", 2), "--replicated")
+        pool.wait_for_log("c0", "Serving at")
+        children = psutil.Process(pool.processes["c0"].pid).children()
+        (etcd,) = (child for child in children if child.name() == "etcd")
+        etcd.send_signal(signal.SIGINT)
+        pool.wait_for_log("c0", "recovering etcd")
+        assert "etcd has stopped at SIGINT" in pool.read_log("c0")
+        assert "etcd exited" not in pool.read_log("c0")
 
 
 def test_worker_saves_the_address_at_which_its_coordinator_answers(tmp_path):
@@ -59,6 +74,8 @@ def test_only_a_running_up_pool_precedes_the_coordinator(tmp_path, monkeypatch):
         (("worker", "--failure-domain", "a\udcff"), "is not valid UTF-8"),
         (("worker", "--advertise-host", "desk:7410"), "is not a host name"),
         (("worker", "--advertise-host", "my desk"), "is not a host name"),
+        (("worker", "--advertise-host", "0.0.0.0"), "another machine can connect"),
+        (("coordinator", "--advertise-host", "0.0.0.0"), "another machine can connect"),
         (("worker", "--config", "user.toml"), "unknown ~user"),
         (("worker", "--config", "nul.toml"), "NUL character"),
         (("restore", "text.txt"), "is not a valid backup"),

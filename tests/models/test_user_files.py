@@ -81,12 +81,22 @@ def test_import_keeps_a_partial_download(tmp_path, checkpoint_path):
     assert expected.items() <= read_files(tmp_path).items()
 
 
-def test_create_only_replaces_the_same_model(tmp_path):
+def test_create_replaces_a_synthetic_model_and_keeps_its_layers(tmp_path):
     create_model(tmp_path, CONFIG, write_weights=False)
     create_model(tmp_path, CONFIG)
+    layer_files = read_files(tmp_path / "layers")
+    assert create_model(tmp_path, OTHER_CONFIG).digest == open_model(tmp_path).manifest.digest
+    assert layer_files.items() < read_files(tmp_path).items()
+
+
+def test_create_replaces_no_import_and_no_edited_model(tmp_path, checkpoint_path):
+    import_checkpoint(str(checkpoint_path), tmp_path / "imported")
+    create_model(tmp_path / "edited", CONFIG)
+    write_user_file(tmp_path / "edited/chat_template.jinja")
     expected = read_files(tmp_path)
-    with pytest.raises(LayerpoolError, match="already holds a model"):
-        create_model(tmp_path, OTHER_CONFIG)
+    for name in ("imported", "edited"):
+        with pytest.raises(LayerpoolError, match="already holds a model"):
+            create_model(tmp_path / name, CONFIG)
     assert read_files(tmp_path) == expected
 
 
@@ -118,3 +128,9 @@ def test_run_replaces_no_user_file(tmp_path, name):
     with pytest.raises(LayerpoolError, match="choose another --output-directory"):
         create_run_directory(tmp_path / "run", tmp_path / "other.toml")
     assert read_files(tmp_path / "run") == expected
+
+
+def test_run_that_did_not_start_is_repeated_with_an_edited_scenario(tmp_path):
+    for text in ("seed = 1", "seed = 2"):
+        (tmp_path / "edited.toml").write_text(text)
+        assert create_run_directory(tmp_path / "run", tmp_path / "edited.toml") == text

@@ -71,6 +71,16 @@ def test_host_name_that_is_a_top_level_domain_permits_no_website(tmp_path):
         assert is_verified(context, authority.certificate_pem, host) == expected
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-authority-omits-parent-name.md"
+)
+def test_authority_permits_a_name_and_one_of_its_subdomains(tmp_path):
+    hosts = ["pool.example", "www.pool.example"]
+    authority = create_pool_authority().derive_https_authority(hosts)
+    context = create_context(tmp_path, authority, hosts)
+    assert all(is_verified(context, authority.certificate_pem, host) for host in hosts)
+
+
 def test_earlier_copies_still_verify_what_they_permit(tmp_path, monkeypatch):
     pool_authority = create_pool_authority()
     earlier = pool_authority.derive_https_authority(["first"])

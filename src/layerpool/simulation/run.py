@@ -92,8 +92,8 @@ class SimulatedRun(Run):
         super()._record_event(record)
         self.log.record_line(f"event {record.action} {' '.join(record.hosts)}")
 
-    def write_records(self, directory: Path) -> None:
-        super().write_records(directory)
+    def write_records(self, directory: Path, scenario_text: str) -> None:
+        super().write_records(directory, scenario_text)
         self.write_log(directory / "diagnostics.log")
 
     def write_log(self, path: Path) -> None:
@@ -123,13 +123,13 @@ def simulate_scenario(
     scenario = read_scenario(scenario_path)
     if seed is not None:
         scenario = msgspec.structs.replace(scenario, seed=seed)
-    create_run_directory(output_directory, scenario_path)
+    scenario_text = create_run_directory(output_directory, scenario_path)
     with start_run(scenario, hardware, pool_options, options) as run:
         try:
             run.advance_to(scenario.duration_s + STEP_S)
             metadata = run.collect_metadata()
         finally:
-            run.write_records(output_directory)
+            run.write_records(output_directory, scenario_text)
     metadata |= dataclasses.asdict(run.pool.spec.options)
     metadata |= {"version": __version__, "network": "simulated", "seed": scenario.seed}
     return write_report(output_directory, metadata | {"model_path": None})

@@ -42,7 +42,7 @@ def run_bench(
     `observe_status` receives each status and the measurement's start on the monotonic clock.
     """
     scenario = read_scenario(scenario_path)
-    create_run_directory(output_directory, scenario_path)
+    scenario_text = create_run_directory(output_directory, scenario_path)
     raise_file_limit()
     with show_progress("Preparing the model"):
         model_path = _find_model(scenario, pool_options.scale, cluster)
@@ -79,13 +79,14 @@ def run_bench(
             metadata |= run.collect_metadata()
         finally:
             stack.close()
-            run.write_records(output_directory)
+            run.write_records(output_directory, scenario_text)
     metadata["warnings"] += warnings
     with show_progress("Writing the report"):
         return write_report(output_directory, metadata)
 
 
-def create_run_directory(directory: Path, scenario_path: Path) -> None:
+def create_run_directory(directory: Path, scenario_path: Path) -> str:
+    """Return the scenario's text. It is saved with the records, so a failed start leaves none."""
     if (directory / "streams.jsonl").exists():
         raise LayerpoolError(f"{directory} already holds a run; choose another --output-directory")
     copy_path = directory / "scenario.toml"
@@ -102,9 +103,10 @@ def create_run_directory(directory: Path, scenario_path: Path) -> None:
             raise LayerpoolError(
                 f"{copy_path} differs from {scenario_path}; choose another --output-directory"
             )
-        copy_path.write_text(text, "utf-8")
+        tempfile.TemporaryFile(dir=directory).close()  # fails now, not after the run
     except OSError as error:
-        raise LayerpoolError(f"cannot write {error.filename}: {error.strerror}") from error
+        raise LayerpoolError(f"cannot write {directory}: {error.strerror}") from error
+    return text
 
 
 def _find_model(scenario: Scenario, scale: int, cluster: Cluster | None) -> Path:

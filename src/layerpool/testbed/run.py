@@ -197,7 +197,8 @@ class Run:
         self.start_s = self.start_s or get_time_s()
         return self.start_s
 
-    def write_records(self, directory: Path) -> None:
+    def write_records(self, directory: Path, scenario_text: str) -> None:
+        (directory / "scenario.toml").write_text(scenario_text, "utf-8")
         start_s = self._get_start_s()
         start_unix_time_s = start_s + self._unix_offset_s
         node_names = {node.name for node in self.scenario.expand_nodes()}

@@ -577,6 +577,9 @@ class EtcdMember:
                 logger.warning("etcd does not catch up with its leader; replacing this member")
                 return
             await asyncio.sleep(CHECK_INTERVAL_S if self.is_voting() else POLL_INTERVAL_S)
+        if self.process.is_interrupted:
+            logger.info("etcd has stopped at SIGINT")
+            return
         await self.process.stop_process()
         self._log_warning(f"etcd exited: {self.process.describe_exit()}")
 

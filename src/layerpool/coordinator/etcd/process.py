@@ -185,6 +185,11 @@ class EtcdProcess:
         return False
 
     @property
+    def is_interrupted(self) -> bool:
+        """Whether SIGINT has ended it, as Ctrl-C does with the coordinator's process group."""
+        return self._process is not None and self._process.returncode == -signal.SIGINT
+
+    @property
     def has_rejected_data(self) -> bool:
         """Whether the process has exited with a fatal error that only damage to its data explains.
 

@@ -38,10 +38,10 @@ def create_model(
 ) -> ModelManifest:
     """Create a model in `directory`. Without `write_weights`, only the digests are computed.
 
-    An existing model is only replaced by one with the same digest, such as one with other costs.
+    Only a synthetic model with unmodified tokenizer files is replaced. Its layer files stay.
     """
     with report_file_errors(f"cannot create a model in {directory}"):
-        if not _has_same_model(directory, config):
+        if not _has_synthetic_model(directory):
             check_output_directory(directory)
         claim_output_directory(directory)
         layers_directory = directory / LAYERS_DIRECTORY_NAME if write_weights else None
@@ -52,10 +52,10 @@ def create_model(
     return manifest
 
 
-def _has_same_model(directory: Path, config: SyntheticConfig) -> bool:
+def _has_synthetic_model(directory: Path) -> bool:
     return (
         (directory / MANIFEST_FILE_NAME).exists()
-        and read_manifest(directory).digest == _create_manifest(config, "", None).digest
+        and read_manifest(directory).backend == "synthetic"
         and compute_tokenizer_digest(directory)
         == hash_tokenizer_files({k: v.encode() for k, v in build_tokenizer_files().items()})
     )
