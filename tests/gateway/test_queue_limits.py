@@ -9,7 +9,9 @@ from layerpool.errors import PoolOverloadedError
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.queue_slots import QUEUE_PREFIX
 from layerpool.gateway.router import Router
-from layerpool.protocol.messages import CoordinatorReport, LedPipeline
+from layerpool.models.interface import SamplingParameters
+from layerpool.protocol.messages import CoordinatorReport, LedPipeline, TokenRun, Tokens
+from layerpool.protocol.requests import GenerationRequest
 from layerpool.protocol.status import PipelineLoad
 from tests.gateway.conftest import create_session
 from tests.gateway.fakes import FakeModel, wait_until
@@ -127,6 +129,39 @@ def test_unsaved_requests_beyond_the_half_of_a_key_displace_no_other_key():
     assert leader.select_pipeline("other", unsaved_key_ids) == 0
     with pytest.raises(PoolOverloadedError, match=f"{POOL_LIMIT} requests are already waiting"):
         leader.select_pipeline("other", [*unsaved_key_ids, "third"])
+
+
+@pytest.mark.parametrize("is_reported", [False, True])
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_request_frees_its_slot_before_the_next_report(is_closed, is_reported):
+    leader = IdleLeader()
+    for index in range(2 * POOL_LIMIT):
+        request = GenerationRequest(
+            request_id=str(index),
+            api_key_id="key",
+            prompt_token_ids=[1],
+            max_tokens=2,
+            ignore_eos=True,
+            sampling=SamplingParameters(seed=0),
+        )
+        stream = leader.router.open_stream(request, [], leader.select_pipeline("key"))
+        if is_reported:  # with those of other gateways, the key's half and the queue are full
+            leader.send_report(POOL_LIMIT, {"key": KEY_LIMIT})
+            with pytest.raises(PoolOverloadedError):
+                leader.select_pipeline("key")
+        if is_closed:
+            stream.close()
+        else:
+            leader.router.handle_leader_message(Tokens([TokenRun(request.request_id, 0, [1])]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last report decides at once")
+async def test_outdated_report_of_other_gateways_refuses_no_request(gateway, leader, session):
+    leader.send_report(POOL_LIMIT)
+    leader.reports_after_selection = True  # that report shows an empty queue
+    body = {"input": "a", "background": True}
+    async with session.post(f"{gateway.url}/v1/responses", json=body) as response:
+        assert response.status == 200
 
 
 async def test_failed_save_releases_its_share_of_the_limits(api_key, gateway, leader, session):

@@ -57,9 +57,9 @@ class LeaderSession:
     reported_s: float
     available_s: float  # when its memory last could hold the model
     selected_count: int = 0  # selections since `load` was reported, for load balancing
-    # By API key id: as reported, plus the streams without a token that were opened since.
+    # By API key id: as reported, plus this gateway's changes since.
     key_waiting_counts: Counter[str] = field(default_factory=Counter)
-    opened_count: int = 0  # streams without a token opened since `load` was reported
+    opened_count: int = 0  # net change of this gateway's streams without a token since `load`
 
     def can_hold_tokens(self, token_count: int) -> bool:
         max_count = self.load.max_prompt_token_count
@@ -233,10 +233,21 @@ class Router:
         streams = self._streams.get(request_id, [])
         if stream in streams:
             streams.remove(stream)
-            self._waiting_counts[stream.request.api_key_id] -= not stream.token_ids
+            self._release_queue_slot(stream)
             if not streams:
                 del self._streams[request_id]
                 self._detach_request(request_id, len(stream.token_ids))
+
+    def _release_queue_slot(self, stream: RoutedStream) -> None:
+        """Call this when `stream` is removed, and before it gets tokens."""
+        if stream.token_ids:
+            return
+        key_id = stream.request.api_key_id
+        self._waiting_counts[key_id] -= 1
+        if stream.pipeline_id in self.leaders:
+            leader = self.leaders[stream.pipeline_id]
+            leader.opened_count = max(leader.opened_count - 1, -leader.load.waiting_count)
+            leader.key_waiting_counts -= Counter([key_id])
 
     def handle_leader_message(self, message: Tokens | RequestFailure) -> None:
         if isinstance(message, RequestFailure):
@@ -255,8 +266,7 @@ class Router:
                     if run.logprobs:
                         first_index = len(stream.token_ids)
                         stream.logprobs.update(enumerate(run.logprobs[offset:], first_index))
-                    if not stream.token_ids:
-                        self._waiting_counts[stream.request.api_key_id] -= 1
+                    self._release_queue_slot(stream)
                     stream.token_ids += run.token_ids[offset:]
                     if stream.request.is_finished(stream.token_ids, self._manifest.end_token_ids):
                         stream.close()
