@@ -413,6 +413,33 @@ async def test_exited_gateway_releases_no_request_that_another_one_runs(
         assert response.status == 429
 
 
+@pytest.mark.parametrize("is_start_saved", [False, True])
+async def test_frozen_gateway_keeps_no_reservation_of_a_resumed_stream(
+    start_gateway, limited_session, monkeypatch, is_start_saved
+):
+    """The first gateway has no lease, but its port accepts connections."""
+    monkeypatch.setattr(UsageCounters, "save_forever", lambda self: asyncio.sleep(3600))
+    first, second = await start_gateway(), await start_gateway()
+    first.backend.token_limit = second.backend.token_limit = 0
+    body = BODY | {"stream": True}
+    async with limited_session.post(f"{first.url}/v1/completions", json=body) as response:
+        await first.api_keys.usage.save_usage()
+        with monkeypatch.context() as patch:
+            if not is_start_saved:
+                patch.setattr(second.api_keys.usage, "_queue_saves", lambda *arguments: [])
+            url = f"{second.url}/v1/streams/{response.headers['X-Request-Id']}"
+            async with limited_session.get(url):
+                await wait_until(lambda: second.backend.streams)
+                await second.api_keys.usage.save_usage()
+            await wait_until(lambda: second.backend.streams[0].is_closed)
+        second.backend.token_limit = DAILY_LIMIT
+        await read_json(limited_session.post(f"{second.url}/v1/completions", json=BODY), 429)
+        first.store.is_down = True
+        await first.store.expire_leases()
+        answer = await read_json(limited_session.post(f"{second.url}/v1/completions", json=BODY))
+        assert answer["usage"]["total_tokens"] == DAILY_LIMIT - 3
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="tokens precede their usage's write")
 async def test_limit_holds_after_a_power_loss_of_the_whole_pool(
     start_gateway, limited_session, tmp_path, monkeypatch

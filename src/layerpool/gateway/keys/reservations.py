@@ -20,6 +20,7 @@ class Reservation(msgspec.Struct, frozen=True, array_like=True):
     model_hash: int = 0  # the request runs and resumes only while the pool serves that model
     is_released: bool = False  # by another gateway, to which the process seemed to have died
     other_gateway_ids: tuple[str, ...] = ()  # of further processes that run it
+    is_resumed: bool = False  # on a further gateway; a frozen process then does not keep it
 
     @property
     def is_running(self) -> bool:
@@ -34,11 +35,13 @@ class Reservation(msgspec.Struct, frozen=True, array_like=True):
     def assign_gateways(self, gateway_ids: Sequence[str]) -> Reservation:
         """Return a copy that `gateway_ids` run. It is interrupted if they are empty."""
         owner_id = gateway_ids[0] if gateway_ids else None
-        return Reservation(
-            self.token_count, owner_id, self.model_hash, False, tuple(gateway_ids[1:])
-        )
+        other_ids = tuple(gateway_ids[1:])
+        return replace(self, gateway_id=owner_id, is_released=False, other_gateway_ids=other_ids)
 
-    def release_gateways(self, exited_ids: set[str]) -> Reservation:
+    def release_gateways(self, exited_ids: set[str], live_ids: set[str]) -> Reservation:
+        """`live_ids` have a lease. A gateway in neither set may be frozen."""
+        if self.is_resumed:
+            exited_ids = set(self.running_gateway_ids) - live_ids
         if remaining_ids := [x for x in self.running_gateway_ids if x not in exited_ids]:
             return self.assign_gateways(remaining_ids)
         if self.is_running:

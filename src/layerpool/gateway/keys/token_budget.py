@@ -363,7 +363,7 @@ class TokenBudgets:
         removed_ids = await find_expired_requests(self._store, request_ids)
         removed_ids |= await find_ended_requests(self._store, request_ids)
         return {
-            request_id: x.release_gateways(exited_ids)
+            request_id: x.release_gateways(exited_ids, live_ids)
             for request_id, x in stored.items()
             if request_id not in removed_ids
         }

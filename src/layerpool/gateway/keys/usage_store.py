@@ -77,6 +77,8 @@ def _apply_state(old: Reservation, update: UsageUpdate, gateway_id: str) -> Rese
     """Add `gateway_id` to the gateways that run the request, or remove it."""
     is_local = old.gateway_id == gateway_id
     other_ids = [name for name in old.running_gateway_ids if name != gateway_id]
+    if other_ids and update.max_token_count:  # 0 if the gateway has only counted orphaned tokens
+        old = replace(old, is_resumed=True)
     if update.state != "running":
         return old if old.is_released and not is_local else old.assign_gateways(other_ids)
     if old.is_released and is_local and update.is_uninterrupted:
