@@ -24,6 +24,11 @@ class NullRecorder:
         return lambda *arguments, **options: None
 
 
+class NullBackground(NullRecorder):
+    def get_local_sent_count(self, request_id):
+        return 0
+
+
 class NullUsage(NullRecorder):
     gateways = SimpleNamespace(other_day_indexes={})
 
@@ -149,7 +154,7 @@ class CoordinatorMachine(machines.CoordinatorMachine):
             self.model,
             api_keys,
             recorder,
-            recorder,
+            NullBackground(),
             stall_timeout_s,
             RETENTION_S,
         )
