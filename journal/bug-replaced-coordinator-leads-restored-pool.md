@@ -22,9 +22,14 @@ it is registered with a coordinator of another restore that has a lease; the res
 every other worker that it has not had. A pool that takes a worker adds the restores in that worker's list to those that it
 has replaced. A coordinator that has seen such proof no longer counts as running, so workers that missed the restore leave it.
 
-**Cost and limits.** One more round trip when a worker connects. A trial restore that runs while the pool has no lease
+A third tester (a model) restarted the only worker during a trial restore. The worker answered both coordinators before it was
+registered with either, and no other worker showed the running pool, so the trial took it for good. A coordinator now
+asks a worker of another pool again after 2 s, and the worker counts a pool from its `Welcome`, since a model can take longer to start.
+
+**Cost and limits.** One more round trip when a worker connects, and 2 s more at its first connection to a restored pool.
+A trial restore that runs while the pool has no lease, or that a worker reaches over 2 s earlier while no other shows the pool,
 takes the workers, until the pool is backed up and restored. The old coordinator still answers requests that need no worker.
 
 **Test.** `test_replaced_coordinator_refuses_the_workers_of_a_restore`, `test_restore_takes_no_worker_until_the_running_pool_stops`,
-`test_connected_worker_leaves_a_coordinator_that_a_restore_replaces`,
+`test_restore_takes_no_worker_that_starts_while_the_pool_runs`, `test_connected_worker_leaves_a_coordinator_that_a_restore_replaces`,
 `test_replaced_restore_of_the_same_backup_cannot_change_the_workers_model` and `tests/coordinator/test_restore_fence.py`.

@@ -210,6 +210,18 @@ def test_restore_takes_no_worker_until_the_running_pool_stops(pool):
     check_served_model(pool, access, model_path, index=1)
 
 
+def test_restore_takes_no_worker_that_starts_while_the_pool_runs(pool):
+    """No other worker shows that pool to the restored coordinator."""
+    model_path = create_model(pool, "model", 2)
+    access = start_pool_with_backup(pool, model_path)
+    pool.kill_nodes("w0")
+    start_restored_coordinator(pool, 1, model_path)
+    pool.wait_for_log("c1", "Serving at")
+    pool.start_worker("w0", "--name", "w0", f"--coordinator=127.0.0.1:{pool.get_port(1)}")
+    check_refusal(pool, "c1", "the pool still runs")
+    check_served_model(pool, access, model_path)
+
+
 def test_connected_worker_leaves_a_coordinator_that_a_restore_replaces(pool):
     """c0 keeps running without a majority."""
     model_path = create_model(pool, "model", 2)

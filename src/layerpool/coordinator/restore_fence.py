@@ -13,6 +13,7 @@ from layerpool.protocol.messages import RestoreStatus
 from layerpool.transport.connection import PeerRefusedError
 
 OTHER_POOL_TIMEOUT_S = 5.0  # longer than the interval at which a refused worker reconnects
+TAKEOVER_DELAY_S = 2.0  # in which a worker that has just started reaches its own pool
 ORIGINAL_ID = ""  # the restore id of a pool that was never restored
 
 
@@ -32,8 +33,11 @@ class RestoreFence:
 
     def check_worker(
         self, restore_ids: list[str], replaced_ids: list[str], has_other_pool: bool
-    ) -> None:
-        """Raise `PeerRefusedError` unless this pool may lead a worker whose list has these ids."""
+    ) -> bool:
+        """Raise `PeerRefusedError` unless this pool may lead a worker whose list has these ids.
+
+        Return whether the list is of another pool, so that leading the worker is a takeover.
+        """
         own_ids = [ORIGINAL_ID, *self._get_restore_ids()]
         *earlier_ids, worker_id = [ORIGINAL_ID, *restore_ids]
         if worker_id != own_ids[-1]:
@@ -52,6 +56,7 @@ class RestoreFence:
                     "of its workers; stop those, or this one"
                 )
         self.replaced_ids |= {*restore_ids, *replaced_ids}.difference(own_ids)
+        return worker_id != own_ids[-1]
 
     def _refuse_worker(self, message: str) -> None:
         self._log_warning(message)

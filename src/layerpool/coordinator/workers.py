@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import logging
 import math
 from collections.abc import Callable, Collection
@@ -10,6 +11,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
+from layerpool.coordinator.restore_fence import TAKEOVER_DELAY_S
 from layerpool.environment import get_random, get_time_s
 from layerpool.models.interface import ModelManifest
 from layerpool.protocol.messages import (
@@ -79,7 +81,7 @@ class SignedPeerLists(Protocol):
 
     def get_restore_status(self, has_lease: bool) -> RestoreStatus: ...
 
-    def check_restores(self, report: PeerListReport) -> None: ...
+    def check_restores(self, report: PeerListReport) -> bool: ...
 
 
 class WorkerRegistry:
@@ -159,11 +161,10 @@ class WorkerRegistry:
 
     async def serve_worker(self, connection: Connection) -> None:
         name = connection.peer.name
-        if self._peer_lists:  # first, because a `Welcome` can change the worker's model
-            connection.send(self._peer_lists.get_restore_status(self._has_lease()))
-            report, _ = await connection.receive_expected(PeerListReport)
-            self._peer_lists.check_restores(report)
-            self._check_rollback(report.signed_peer_list)
+        # First, because a `Welcome` can change the worker's model.
+        if self._peer_lists and await self._check_peer_list(connection, self._peer_lists):
+            await asyncio.sleep(TAKEOVER_DELAY_S)
+            await self._check_peer_list(connection, self._peer_lists)
         connection.send(Welcome(self._manifest, self._has_lease()))
         registration, _ = await connection.receive_expected(Registration)
         self._validate_registration(connection, registration)
@@ -191,6 +192,14 @@ class WorkerRegistry:
                 self._on_message(session, message)
         finally:
             self.remove_session(session)
+
+    async def _check_peer_list(self, connection: Connection, peer_lists: SignedPeerLists) -> bool:
+        """Request the worker's list, and return whether it is of another pool."""
+        connection.send(peer_lists.get_restore_status(self._has_lease()))
+        report, _ = await connection.receive_expected(PeerListReport)
+        is_takeover = peer_lists.check_restores(report)
+        self._check_rollback(report.signed_peer_list)
+        return is_takeover
 
     def _find_incompatibility(self, name: str, registration: Registration) -> str | None:
         manifest = self._manifest

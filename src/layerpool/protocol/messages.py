@@ -253,10 +253,10 @@ class WeightSources(Message, frozen=True):
 
 
 class PeerListReport(Message, frozen=True):
-    """Answers the first `RestoreStatus`, and follows each change of the worker's list."""
+    """Answers each `RestoreStatus` before `Welcome`, and follows each change of the list."""
 
     signed_peer_list: bytes
-    has_other_pool: bool  # the worker is registered with an active one of another `restore_id`
+    has_other_pool: bool  # an active coordinator of another `restore_id` has sent a `Welcome`
 
 
 class Registration(Message, frozen=True):

@@ -96,7 +96,7 @@ class Worker:
             logger.warning("ignoring the saved peer list: %s", error)
         self._connections: dict[int, Connection] = {}  # by the coordinator's incarnation
         self._registered_incarnations: dict[int, FollowerSchedule] = {}
-        self._restore_statuses: dict[int, RestoreStatus] = {}  # by incarnation
+        self._restore_statuses: dict[int, RestoreStatus] = {}  # by incarnation, after Welcome
         self._revoked_certificates: dict[str, RevokedCertificates] = {}  # by coordinator name
         self._weight_sources: asyncio.Queue[WeightSources] = asyncio.Queue()
 
@@ -184,24 +184,24 @@ class Worker:
             is_changed, self._signed_peer_list = signed_list != self._signed_peer_list, signed_list
             self._host.write_state(self._settings.data_directory / PEER_LIST_FILE_NAME, signed_list)
             for incarnation in self._registered_incarnations if is_changed else ():
-                self._send_peer_list(incarnation)
+                self._send_peer_list(incarnation, self._restore_statuses[incarnation].restore_id)
 
-    def _send_peer_list(self, incarnation: int) -> None:
+    def _send_peer_list(self, incarnation: int, restore_id: str) -> None:
         has_other_pool = any(
-            status.is_active and status.restore_id != self._restore_statuses[incarnation].restore_id
-            for key, status in self._restore_statuses.items()
-            if key in self._registered_incarnations
+            status.is_active and status.restore_id != restore_id
+            for status in self._restore_statuses.values()
         )
         self._connections[incarnation].send(PeerListReport(self._signed_peer_list, has_other_pool))
 
     async def _receive_welcome(self, connection: Connection) -> Welcome:
-        message, _ = await connection.receive()
-        if isinstance(message, RestoreStatus):
-            self._restore_statuses[connection.peer_incarnation] = message
-            self._send_peer_list(connection.peer_incarnation)
-            message, _ = await connection.receive()
+        status = None
+        while isinstance(message := (await connection.receive())[0], RestoreStatus):
+            status = message
+            self._send_peer_list(connection.peer_incarnation, status.restore_id)
         if not isinstance(message, Welcome):
             raise ProtocolError(f"expected Welcome, got {type(message).__name__}")
+        if status:
+            self._restore_statuses[connection.peer_incarnation] = status
         return message
 
     async def _maintain_connection(self, address: Address) -> None:

@@ -67,10 +67,10 @@ class RollbackDetector:
     def get_restore_status(self, has_lease: bool) -> RestoreStatus:
         return self._fence.get_status(has_lease)
 
-    def check_restores(self, report: PeerListReport) -> None:
-        """Raise `PeerRefusedError` if a restore separates this coordinator from the worker."""
+    def check_restores(self, report: PeerListReport) -> bool:
+        """Apply `RestoreFence.check_worker` to the worker's list."""
         document = self._decode_peer_list(report.signed_peer_list)
-        self._fence.check_worker(
+        return self._fence.check_worker(
             document.restore_ids if document else [],
             document.replaced_restore_ids if document else [],
             report.has_other_pool,
