@@ -78,9 +78,17 @@ bug-throttled-quota-overhead.md has two further uses of the quota. Each figure i
 | Six stages, with three layers on the victim | | 87%, fixed by hand | |
 | Eight stages, with three layers on the victim | 73% | | 71% |
 
-**Open: the pool of six.** The planner selected the first plan in two runs and the last in two, depending on the plan before the slowdown and on its first estimate of the victim.
-The last misses 80%, although a placement that fits reaches it. Its stages are on full nodes, which cannot exchange layers for throughput. The cost model also predicts about 120 ms for
-cycles of 80 to 90 ms, since it counts a throttled stage's lower speed and its stall. Neither was changed.
+**Cause 4,** traced by an independent tester (a model). The planner does not prefer eight stages. Only two nodes have room for the victim's layers, and six stages would need full nodes
+to exchange layers. The loss came from the scheduler's timing, which selected three microbatches. It omits the waits between several stages of one node. It also applies the throttle to the
+victim's latency, although a short job runs at full speed while the quota lasts. With the eight stages and the count fixed by hand, real round trips took 82, 99 and 108 ms with one, two and three microbatches.
+
+**Fix 4.** On a throttled route, the streams share one microbatch if its job fits into one period of the quota and its predicted gap is shorter (`prefers_one_microbatch`, tests/scheduler/test_throttled_budget.py).
+With a first version of the fix, the eight stages took 79 ms on real processes, and 101 ms without it. One run with the planner's own plan, of seven stages, reached 85% and recovered after 49 s.
+No run has yet shown the final fix with eight stages that the planner selected itself.
+
+**Cost.** If a slowdown is no quota and delays every job, the predicted gap is up to 5% longer than that of several microbatches with their collisions.
+
+**Failed attempt.** The first version applied only if a node had several stages. The victim's six layers then took 117 ms in two microbatches until they had moved.
 
 **Earlier real runs** had only four cores of a busy machine. With the fix, pool 4 moved the last layer and reached 73%, with 21% steal time.
 With attempt 2, pool 11 reached 65%, with 7% steal time and six workers on the four cores.

@@ -6,9 +6,13 @@ from layerpool.protocol.plans import create_stages
 from layerpool.scheduler.budget import BudgetPolicy, Demand
 from tests.planner.pools import Pool
 
+# The owners in a pool of six full nodes, before and after node-00 gives three layers away.
+SIX_STAGES, EIGHT_STAGES = "0000001223333345555", "5530001223333345555"
 
-def count_microbatches(timing, gap_ratio):
-    policy, demand = BudgetPolicy(), Demand(running_count=3, running_token_count=2400)
+
+def count_microbatches(timing, gap_ratio, stream_count=3):
+    policy = BudgetPolicy()
+    demand = Demand(running_count=stream_count, running_token_count=800 * stream_count)
     for _ in range(500):
         budget = policy.compute_budget(timing, demand, Demand(), 0.1, allows_prefill=True)
         policy.record_round_trip(gap_ratio * budget.predicted_gap_s, budget)
@@ -28,3 +32,26 @@ def test_a_long_gap_adds_a_microbatch_at_a_healthy_bottleneck():
     pool = Pool([(1, 80)] * 2, 10, 3).run(20)
     [timing] = pool.planner.get_timings(Routes(create_stages(["node-00"] * 5 + ["node-01"] * 5)))
     assert (count_microbatches(timing, 1.0), count_microbatches(timing, 1.5)) == (2, 3)
+
+
+def get_throttled_timing(owner_indexes):
+    pool = Pool([(speed, 80) for speed in (0.89, 0.87, 0.8, 0.7, 0.9, 0.51)], 19, 3).run(20)
+    pool.throttle_node("node-00", 0.3)
+    pool.planner.record_probe(pool.now_s, "node-00", ProbeResult(2, pool.cost, 0.3 * 0.89))
+    routes = Routes(create_stages(f"node-0{index}" for index in owner_indexes))
+    [timing] = pool.planner.get_timings(routes)
+    return timing
+
+
+def test_few_streams_share_one_microbatch_if_several_would_collide_on_a_throttled_route():
+    assert count_microbatches(get_throttled_timing(EIGHT_STAGES), 1.0) == 1
+
+
+def test_many_streams_keep_several_microbatches_on_that_route():
+    timing = get_throttled_timing(EIGHT_STAGES)
+    assert count_microbatches(timing, 1.0, 12) > 1
+    assert count_microbatches(timing, 1.0, 100) > 1
+
+
+def test_few_streams_share_one_microbatch_if_only_that_fits_into_the_quota():
+    assert count_microbatches(get_throttled_timing(SIX_STAGES), 1.0) == 1

@@ -178,10 +178,8 @@ class CostModel:
         smooth_norms = np.maximum(powers.sum(axis=0), 1.0) ** (1 / 8)
         norms = np.maximum((powers * powers).sum(axis=0), 1.0) ** (1 / 16)
         contentions = 1 + parameters.contention_ratio * (norms - 1)
-        # Microbatches at different stages of one node delay each other, although it has idle time.
-        collisions = (work[0] ** 2 * (1 - 1 / np.maximum(stage_counts[0], 1))).sum(axis=0)
-        collisions /= work[0].max(axis=0) * work[0].sum(axis=0)
-        totals_s = longest_s * contentions * (1 + parameters.collision_ratio * collisions)
+        collision_ratios = self._predict_collision_ratios(work[0], stage_counts[0])
+        totals_s = longest_s * contentions * (1 + collision_ratios)
         totals_s += prompt_s.max(axis=0) * min(parameters.queued_prompt_count / stream_count, 1.0)
         prices = (parameters.decode_stage_price, parameters.prompt_stage_price * has_prompt_route)
         totals_s *= 1 + np.dot(prices, stage_counts.sum(axis=1))
@@ -195,8 +193,20 @@ class CostModel:
             overhead_s,
         )
 
-    def get_timings(self, routes: Routes) -> list[PipelineTiming]:
-        """Return the timing of each route, in the time that the other route leaves its nodes."""
+    def _predict_collision_ratios(self, work: FloatArray, stage_counts: FloatArray) -> FloatArray:
+        """Microbatches at different stages of one node delay each other, although it has idle time.
+
+        The first axis of both arrays is the node.
+        """
+        collisions: FloatArray = (work**2 * (1 - 1 / np.maximum(stage_counts, 1))).sum(axis=0)
+        collisions /= work.max(axis=0) * work.sum(axis=0)
+        return self.parameters.collision_ratio * collisions
+
+    def get_timings(self, routes: Routes, healthy_ratios: FloatArray) -> list[PipelineTiming]:
+        """Return the timing of each route, in the time that the other route leaves its nodes.
+
+        `healthy_ratios` has each node's time without its throttle, over its time with it.
+        """
         prediction = self.predict_routes(routes)
         timings = []
         for route, stages in enumerate(filter(None, routes)):
@@ -216,6 +226,11 @@ class CostModel:
             node_factors = np.bincount(indexes, factors, len(shares)) / shares
             if not route:
                 node_factors *= np.where(self.is_degraded, self.parameters.throttle_margin, 1.0)
+            healthy_factors = factors * healthy_ratios[indexes]
+            collision_ratio = self._predict_collision_ratios(
+                np.bincount(indexes, healthy_factors).astype(np.float64),
+                np.bincount(indexes).astype(np.float64),
+            )
             timings.append(
                 PipelineTiming(
                     cost=self.cost,
@@ -226,6 +241,9 @@ class CostModel:
                     hop_overhead_s=float(overhead_s),
                     stage_factors=tuple(zip(stages, factors.tolist(), strict=True)),
                     is_bottleneck_throttled=bool(self.is_degraded[node_factors.argmax()]),
+                    throttle_wait_factor=float((factors - healthy_factors).sum()),
+                    throttle_stall_s=self.parameters.throttle_stall_s,
+                    collision_ratio=float(collision_ratio),
                 )
             )
         return timings

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from layerpool.protocol.measurements import LayerCost
@@ -10,6 +10,8 @@ from layerpool.protocol.plans import Holding, Stage
 
 Stages = tuple[Stage, ...]
 Holdings = dict[str, tuple[Holding, ...]]
+
+MAX_GAP_LOSS_RATIO = 1.05  # of one microbatch, if a slowdown is no quota and delays every job
 
 
 class Routes(NamedTuple):
@@ -126,6 +128,29 @@ class PipelineTiming:
     hop_overhead_s: float  # sum over the hops, independent of size
     stage_factors: tuple[tuple[Stage, float], ...] = ()  # the terms of `total_factor`
     is_bottleneck_throttled: bool = False
+    throttle_wait_factor: float = 0.0  # the part of `total_factor` that waits for CPU quota
+    throttle_stall_s: float = 0.0  # a job with a shorter wait fits into one period of the quota
+    collision_ratio: float = 0.0  # of the gap, for the waits between several stages of one node
+
+    def prefers_one_microbatch(
+        self, microbatch_count: int, token_count: float, attended_token_count: float
+    ) -> bool:
+        """Whether one microbatch has a shorter gap than `microbatch_count` on a throttled route.
+
+        `predict_cycle_s` favours several: it omits their collisions, and applies a throttle to
+        the latency, although a short job runs at full speed while its node has CPU quota left.
+        """
+        counts = (token_count, attended_token_count)
+        wait_s = self.throttle_wait_factor * self.cost.predict_duration_s(*counts)
+        if not 0 < wait_s <= self.throttle_stall_s:
+            return False
+
+        def predict_gap_ratio(timing: PipelineTiming) -> float:
+            gap_s = timing.predict_cycle_s(microbatch_count, *counts) * (1 + self.collision_ratio)
+            return timing.predict_cycle_s(1, *counts) / gap_s
+
+        within_quota = replace(self, total_factor=self.total_factor - self.throttle_wait_factor)
+        return predict_gap_ratio(within_quota) < 1 and predict_gap_ratio(self) < MAX_GAP_LOSS_RATIO
 
     def predict_cycle_s(
         self, microbatch_count: int, token_count: float, attended_token_count: float

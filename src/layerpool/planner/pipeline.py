@@ -97,8 +97,11 @@ class PipelinePlanner:
         """Return the timing of each route; nothing if one of their nodes is absent."""
         if not routes.decode or not routes.get_layers().keys() <= self._estimator.nodes.keys():
             return []
-        layer_s = {node: e.sustained_layer_s for node, e in self._estimator.nodes.items()}
-        return self._create_model(layer_s, lost_end_layer=0).get_timings(routes)
+        estimates = self._estimator.nodes
+        layer_s = {node: estimate.sustained_layer_s for node, estimate in estimates.items()}
+        model = self._create_model(layer_s, lost_end_layer=0)
+        ratios = [(estimates[n].healthy_layer_s or math.inf) / layer_s[n] for n in model.nodes]
+        return model.get_timings(routes, np.minimum(ratios, 1.0))
 
     def predict_duration_s(self, node: str, sample: StageSample) -> float:
         """Return the time of the job of `sample` at the estimated speed of `node`."""

@@ -158,6 +158,8 @@ class BudgetPolicy:
         max_ratio = 1.0 if timing.is_bottleneck_throttled else MAX_COUNT_RATIO
         count = round(self._microbatch_count * min(max(self._gap_ratio, 1.0), max_ratio))
         count = max(min(count, int(total_count)), 1)
+        if timing.prefers_one_microbatch(count, total_count, total_attended_count):
+            count = 1
         duration_s = timing.cost.predict_duration_s(token_count / count, attended_count / count)
         # Prefill evens out the microbatches, so with it a spare row keeps decodes from waiting.
         spare_count = int(prefill_count >= 4 * count)
