@@ -9,3 +9,13 @@ The two commits alternated. All compared tokens equalled the reference.
 | 83bd978 | 101, 99, 107% | 100, 99, 99% | 8, 0, 10 s | 1.9, 1.3, 2.1 s | 0, 0, 0% |
 
 The difference is within the spread of the runs. Two later changes of the planner and the worker, 2fdc971 and 9a21166, are not in it.
+
+## one-copy on real processes
+
+One run each at `--scale 16`, on the same idle machine. A run takes over 500 s. Three earlier runs were cut at 400 s, and their
+shares of 6 to 48% were an artefact of that.
+
+| Commit | Share after the render | Recovery | Longest pause | Steal time |
+| --- | --- | --- | --- | --- |
+| eefbf26 | 75% | Never | 2.3 s | 0% |
+| 19379c7 | 81% | 105 s | 2.4 s | 1.3% |
