@@ -2,6 +2,8 @@
 
 from dataclasses import replace
 
+import pytest
+
 from layerpool.planner.memory import count_pipeline_capacity
 from tests.planner.pools import WEIGHT_BYTES, Pool
 
@@ -70,3 +72,21 @@ def test_cache_peaks_of_an_earlier_slowdown_delay_no_move():
     pool.throttle_node("node-00", 1)
     pool.throttle_node("node-01", 0.3)
     assert len(pool.run(90, 100).routes.get_layers()["node-01"]) == 3
+
+
+def predict_rate_after_slowdown(initial_stream_tokens):
+    """The 16 streams use 18,400 entries. With a fourth layer, a node has room for 20,000."""
+    pool = Pool([(1, 4 * (WEIGHT_BYTES + 20_000 * ENTRY_BYTES) / 1e9)] * 3, 9, 16, "off")
+    pool.stream_tokens = initial_stream_tokens
+    pool.run(10)
+    pool.stream_tokens = 1150
+    pool.run(90).throttle_node("node-00", 0.3)
+    return pool.run(120, 100).predict_rate()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-cache-reserve-blocks-recovery.md"
+)
+def test_reserve_of_an_earlier_cache_peak_does_not_block_the_recovery_from_a_slowdown():
+    """Both pools have the same load in the 90 s before the slowdown, and after it."""
+    assert predict_rate_after_slowdown(1230) >= 0.8 * predict_rate_after_slowdown(1150)
