@@ -19,3 +19,9 @@ shares of 6 to 48% were an artefact of that.
 | --- | --- | --- | --- | --- |
 | eefbf26 | 75% | Never | 2.3 s | 0% |
 | 19379c7 | 81% | 105 s | 2.4 s | 1.3% |
+
+## Small pools on real processes
+
+Pools of 3, 6, 7 and 10 desktops ran side by side at 4ed424b, three times; docs/performance.md has the table. Before the fixes for
+throttled desktops, the first three gave 78, 84 and 73%; 71, 74 and 63%; and 83, 82 and 65%, the last of each with 4.7% steal time.
+A single run of the six desktops had reached 85% after 633fc9f, on a shared machine. The three idle runs did not confirm it.
