@@ -3,8 +3,6 @@
 import itertools
 import time
 
-import pytest
-
 from tests.coordinator.command_pool import CommandPool, read_events
 from tests.coordinator.test_model_change import BODY, check_served_model, create_model
 from tests.coordinator.test_model_fence import start_first_nodes
@@ -13,9 +11,6 @@ SENT_TOKEN_COUNT = 50
 USAGE_TIMEOUT_S = 5
 
 
-@pytest.mark.xfail(  # it passes if the kill follows a write of the usage file at once
-    strict=False, raises=AssertionError, reason="journal/bug-model-change-discards-usage.md"
-)
 def test_sent_tokens_count_after_a_crash_and_a_model_change(tmp_path):
     with CommandPool(tmp_path) as pool:
         first, second = create_model(pool, "first", 2), create_model(pool, "second", 3)

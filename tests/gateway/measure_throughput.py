@@ -91,8 +91,11 @@ async def measure(directory, connection_count, tokens_per_s, scheme):
     api_keys, backend = ApiKeys(store), FakeBackend()
     address = Address("127.0.0.1", find_free_port())
     model = open_model(directory / "model")
+    https = create_settings(directory)
     server = asyncio.create_task(
-        serve_gateway(backend, store, model, api_keys, address, create_settings(directory), 600)
+        serve_gateway(
+            backend, store, model, api_keys, address, https, 600, data_directory=directory
+        )
     )
     token_count = DURATION_S * tokens_per_s // connection_count
     arguments = (

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import threading
+from types import SimpleNamespace
 
 import pytest
 
@@ -94,6 +95,30 @@ async def test_simultaneous_requests_of_a_key_share_its_memory_limit(gateway, se
     asyncio.get_running_loop().call_later(1, gateway.store.commits_allowed.set)
     pending = [post_completion(session, gateway, prompt="a" * 60, stream=True) for _ in range(4)]
     assert sorted(x.status for x in await asyncio.gather(*pending)) == [200, 200, 429, 429]
+
+
+async def test_request_that_begins_during_a_recount_keeps_its_memory(gateway, session, monkeypatch):
+    """The recount is suspended between two batches, and no further one follows it."""
+    is_suspended, may_continue = asyncio.Event(), asyncio.Event()
+
+    async def suspend_after_batch(delay_s):
+        if delay_s == 0:
+            is_suspended.set()
+            await may_continue.wait()
+        await asyncio.sleep(delay_s)
+
+    patched_asyncio = SimpleNamespace(**vars(asyncio) | {"sleep": suspend_after_batch})
+    monkeypatch.setattr(registry, "asyncio", patched_asyncio)
+    monkeypatch.setattr(registry, "MAX_KEY_VALUE_COUNT", 100)
+    monkeypatch.setattr(registry, "SUPERVISION_BATCH_SIZE", 1)
+    gateway.backend.token_limit, body = 1, {"prompt": "a" * 60, "stream": True}
+    async with post_completion(session, gateway, **body) as first:
+        await is_suspended.wait()
+        async with post_completion(session, gateway, **body) as second:
+            monkeypatch.setattr(registry, "SUPERVISION_INTERVAL_S", 3600)
+            may_continue.set()
+            async with post_completion(session, gateway, **body) as third:
+                assert [first.status, second.status, third.status] == [200, 200, 429]
 
 
 async def test_readers_of_one_request_are_limited(gateway, session, monkeypatch):

@@ -440,7 +440,6 @@ async def test_frozen_gateway_keeps_no_reservation_of_a_resumed_stream(
         assert answer["usage"]["total_tokens"] == DAILY_LIMIT - 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="tokens precede their usage's write")
 async def test_limit_holds_after_a_power_loss_of_the_whole_pool(
     start_gateway, limited_session, tmp_path, monkeypatch
 ):

@@ -9,6 +9,7 @@ from http.client import HTTPException
 import pytest
 
 from layerpool.gateway.keys.usage_file import USAGE_FILE_NAME
+from layerpool.gateway.keys.usage_log import USAGE_LOG_NAME
 from layerpool.leader.sequence_state import NEW_LOG_COPY_DELAY_S
 from layerpool.security.key_digests import get_key_id
 from tests.coordinator.command_pool import TIMEOUT_S, CommandPool, read_events
@@ -124,7 +125,8 @@ def test_unfinished_stream_counts_after_the_loss_of_its_gateway(pool, case):
                 pool.kill_nodes(*(f"c{killed_index}" for killed_index in killed_indexes))
     assert 50 <= received_count < MAX_TOKENS
     for killed_index in killed_indexes if case == "both" else ():
-        (pool.directory / f"c{killed_index}" / USAGE_FILE_NAME).unlink(missing_ok=True)
+        for name in USAGE_FILE_NAME, USAGE_LOG_NAME:
+            (pool.directory / f"c{killed_index}" / name).unlink(missing_ok=True)
         pool.restart_coordinator(killed_index)
     pool.read_usage()  # waits for the failover
     deadline_s = time.monotonic() + 15

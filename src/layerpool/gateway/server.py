@@ -32,7 +32,7 @@ from layerpool.gateway.https import (
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.authentication import create_authentication
 from layerpool.gateway.keys.orphaned_usage import count_orphaned_outputs_forever
-from layerpool.gateway.keys.usage_file import USAGE_FILE_NAME, UsageFile
+from layerpool.gateway.keys.usage_file import UsageFile
 from layerpool.gateway.listener import Connections, open_listeners
 from layerpool.gateway.memory import reclaim_memory_forever
 from layerpool.gateway.metrics import Metrics
@@ -82,8 +82,7 @@ async def serve_gateway(
     api_keys.usage.gateways.node_name = node_name
     api_keys.usage.model_hash = crc32((model.manifest.digest + model.tokenizer_digest).encode())
     api_keys.usage.handle_commit = metrics.record_saved_usage
-    usage_path = data_directory / USAGE_FILE_NAME if data_directory else None
-    usage_file = UsageFile(usage_path, api_keys.usage)
+    usage_file = UsageFile(data_directory, api_keys.usage)
     usage_file.restore_usage()
     sent_counts = None
     if data_directory:
@@ -158,6 +157,7 @@ async def serve_gateway(
         await event_streams.announce_stop()
         await runner.cleanup()
         registry.close()
+        usage_file.close()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(FINAL_USAGE_TIMEOUT_S):
                 await asyncio.gather(

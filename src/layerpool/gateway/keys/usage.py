@@ -14,6 +14,7 @@ from layerpool.environment import get_boot_time_s, get_time_s, get_unix_time_s
 from layerpool.gateway.keys.fair_writer import FairWriter
 from layerpool.gateway.keys.gateway_directory import GatewayDirectory
 from layerpool.gateway.keys.usage_entry import decode_usage
+from layerpool.gateway.keys.usage_log import UsageLog
 from layerpool.gateway.keys.usage_store import (
     DAY_S,
     TOTAL_PREFIX,
@@ -101,6 +102,7 @@ class UsageCounters:
         self.model_hash = 0  # of the model and its tokenizer; set before any request starts
         # Takes the output tokens and the complete requests that only this gateway has counted.
         self.handle_commit: Callable[[int, int], None] = lambda token_count, request_count: None
+        self.log: UsageLog | None = None  # None without a data directory
         self._store = store
         self._writer = FairWriter(store)
         self._get_daily_limit = get_daily_limit
@@ -185,13 +187,27 @@ class UsageCounters:
         return [request.update for request in self._requests.values() if request.change_count]
 
     def restore_updates(self, updates: list[UsageUpdate]) -> None:
-        """Adopt the `list_unsaved_updates` of an earlier process, before any request starts."""
+        """Adopt the last update of each request of an earlier process, before any one starts."""
         for update in updates:
             if update.state == "running":
                 update.state, update.is_uninterrupted = "interrupted", False
             for day in update.days.values():
                 day.increments.clear()  # that process may have saved them
             self._requests[update.request_id] = _TrackedRequest(update, 1, is_restored=True)
+
+    def get_unsaved_totals(self, request_id: str) -> Counter[str]:
+        totals: Counter[str] = Counter()
+        if request := self._requests.get(request_id):
+            for day in request.update.days.values():
+                totals |= Counter(day.totals)
+        return totals
+
+    async def wait_for_log_write(self, request_id: str) -> None:
+        """Call this before tokens are sent. A daily limit must hold after a power loss too."""
+        request = self._requests.get(request_id)
+        if self.log is not None and request is not None and request.change_count:
+            is_limited = self._get_daily_limit(request.update.key_id) is not None
+            await self.log.write_update(request.update, needs_flush=is_limited)
 
     async def wait_for_request_save(self, request_id: str) -> None:
         if request := self._requests.get(request_id):

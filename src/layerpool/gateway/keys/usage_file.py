@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 
 from layerpool.gateway.keys.usage import UsageCounters
+from layerpool.gateway.keys.usage_log import USAGE_LOG_NAME, UsageLog
 from layerpool.gateway.keys.usage_store import UsageUpdate
 from layerpool.security.files import write_private_file
 
@@ -19,26 +20,37 @@ USAGE_FILE_NAME = "unsaved-usage.v1.json"
 WRITE_INTERVAL_S = 0.25
 
 
-class UsageFile:
-    """Does nothing if `path` is None. An outdated file is harmless, as saves are idempotent."""
+class _Snapshot(msgspec.Struct):
+    log_offset: int = 0  # earlier lines of the `UsageLog` are in `updates` or in the store
+    updates: list[UsageUpdate] = []
 
-    def __init__(self, path: Path | None, usage: UsageCounters) -> None:
-        self._path = path
+
+class UsageFile:
+    """Does nothing if `directory` is None. Outdated files are harmless, as saves are idempotent."""
+
+    def __init__(self, directory: Path | None, usage: UsageCounters) -> None:
+        self._path = directory / USAGE_FILE_NAME if directory else None
+        self._log = usage.log = UsageLog(directory / USAGE_LOG_NAME) if directory else None
         self._usage = usage
-        self._written_content = b"[]"
+        self._written_content = msgspec.json.encode(_Snapshot())
         self._has_write_failed = False
         self._executor = ThreadPoolExecutor(1, "usage-file")  # one thread keeps the writes in order
 
     def restore_usage(self) -> None:
-        if self._path is None or not self._path.exists():
+        if self._path is None or self._log is None:
             return
+        snapshot = _Snapshot()
         try:
-            self._written_content = self._path.read_bytes()
-            updates = msgspec.json.decode(self._written_content, type=list[UsageUpdate])
+            if self._path.exists():
+                self._written_content = self._path.read_bytes()
+                snapshot = msgspec.json.decode(self._written_content, type=_Snapshot)
         except (OSError, ValueError, msgspec.DecodeError) as error:
             logger.warning("The unsaved usage in %s is not counted: %s", self._path, error)
-        else:
-            self._usage.restore_updates(updates)
+        self._usage.restore_updates(snapshot.updates + self._log.read_updates(snapshot.log_offset))
+
+    def close(self) -> None:
+        if self._log is not None:
+            self._log.close()
 
     async def write_forever(self) -> None:
         while True:
@@ -46,8 +58,10 @@ class UsageFile:
             await self.write_usage()
 
     async def write_usage(self) -> None:
-        if self._path is not None:
-            content = msgspec.json.encode(self._usage.list_unsaved_updates())
+        if self._path is not None and self._log is not None:
+            content = msgspec.json.encode(
+                _Snapshot(self._log.offset, self._usage.list_unsaved_updates())
+            )
             write = self._executor.submit(self._write_content, self._path, content)
             await asyncio.shield(asyncio.wrap_future(write))
 

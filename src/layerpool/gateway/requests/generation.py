@@ -97,6 +97,7 @@ class Generation:
         self._final_token_count: int | None = None  # once a decoder has reached the output's end
         self._observed_count = 0
         self._accounted_count = 0
+        self._logged_count = 0  # of the tokens whose usage has been written ahead
         self._reported_token_count = -1
         self._has_prompt_usage = False
         self._reported_state: RequestState = "interrupted"
@@ -260,6 +261,15 @@ class Generation:
         if checkpoint.failure and checkpoint.failure.token_count >= len(self.token_ids):
             self._failure = self.saved_failure = checkpoint.failure
 
+    def restore_cached_count(self) -> None:
+        """Use the count of an earlier process of this gateway, if the store does not have it."""
+        totals = self._api_keys.usage.get_unsaved_totals(self.request_id)
+        if totals["completion_token_count"] and not (
+            self.token_ids or self._has_earlier_first_token
+        ):
+            self._cached_token_count = totals["cached_token_count"]
+            self._has_earlier_first_token = True
+
     async def find_stop_string(self) -> None:
         """Search all restored tokens, so that `is_complete` is exact."""
         while self._scan_stop_strings(MAX_SCAN_TOKEN_COUNT) < len(self._token_ids):
@@ -414,6 +424,8 @@ class Generation:
         await self._wait_for_loop_time(
             REQUEST_COST + self.record.value_count // VALUES_PER_COST_UNIT
         )
+        if not is_waiting:  # only once: a wait for each batch would follow a fast computation
+            await self._log_usage()
         decoder, shares = self.create_decoder(), self._api_keys.loop_shares
         key_id, token_cost = self.record.request.api_key_id, self._values_per_token
         has_offsets = self.record.api == "completion" and self.record.request.has_logprobs
@@ -434,11 +446,13 @@ class Generation:
                 if self._stream is None:
                     await self._start_stream()
                 continue
+            if is_waiting and start + len(token_ids) > self._logged_count:
+                await self._log_usage()
             if waiter := shares.reserve_time(key_id, len(token_ids) * token_cost):
                 await waiter
-                token_ids = self.token_ids[start : start + len(token_ids)]  # after an outcome
-                if not token_ids:
-                    continue
+            token_ids = self.token_ids[start : start + len(token_ids)]  # after an outcome
+            if not token_ids:
+                continue
             batch: list[OutputToken] = []
             for index, token_id in enumerate(token_ids, start):
                 offset = decoder.measure_text_offset() if has_offsets else 0
@@ -457,6 +471,13 @@ class Generation:
             if decoder.finish_reason is not None:
                 await self._wait_for_final_saves()
             yield batch
+
+    async def _log_usage(self) -> None:
+        if self._stream is not None:
+            self._observe_tokens()
+        token_count = len(self.token_ids)
+        await self._api_keys.usage.wait_for_log_write(self.request_id)
+        self._logged_count = max(self._logged_count, token_count)
 
     async def _wait_for_final_saves(self) -> None:
         """A whole answer's usage survives a crash, unless the store fails too.

@@ -227,6 +227,7 @@ class GenerationRegistry:
             generation.sent_token_count = max(generation.sent_token_count, local_sent_count)
             if checkpoint is not None:
                 generation.restore_checkpoint(checkpoint)
+            generation.restore_cached_count()
             if generation.reader_count == 0:
                 generation.error = None  # a failed request may be tried again
         self._api_keys.usage.record_resume(request_id)
