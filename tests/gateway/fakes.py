@@ -139,6 +139,7 @@ class FakeBackend:
         self.tokens_per_step = 1
         self.cached_token_count = 0
         self.orphaned_outputs = []
+        self.is_counting_outputs = False
         self.refusal = None
         self.queue_limit = None
         self.drained_nodes = set()
@@ -189,7 +190,14 @@ class FakeBackend:
 
     def pop_orphaned_outputs(self):
         outputs, self.orphaned_outputs = self.orphaned_outputs, []
+        self.is_counting_outputs |= bool(outputs)
         return outputs
+
+    def confirm_orphaned_outputs(self):
+        self.is_counting_outputs = False
+
+    def has_counted_outputs(self, since_s):
+        return self.is_ready() and not (self.orphaned_outputs or self.is_counting_outputs)
 
     def is_isolated(self):
         return False

@@ -16,7 +16,7 @@ from layerpool.gateway.keys import (
 )
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.reservations import RESERVATION_PREFIX
-from layerpool.gateway.keys.usage import UsageCounters
+from layerpool.gateway.keys.usage import SAVE_TIMEOUT_S, UsageCounters
 from layerpool.gateway.requests import registry
 from layerpool.gateway.requests.registry import SUPERVISION_INTERVAL_S
 from layerpool.protocol.messages import TokenRun
@@ -24,6 +24,7 @@ from layerpool.security.key_digests import get_key_id
 from tests.gateway.conftest import create_session
 from tests.gateway.events import join_text, read_event, read_events, read_json
 from tests.gateway.fakes import FakeModel, get_expected_text, wait_until
+from tests.gateway.test_usage import read_final_usage, start_stream
 
 DAILY_LIMIT = 200
 SLOW_LINK_DELAY_S = 0.5
@@ -317,18 +318,7 @@ async def test_poll_continues_a_response_that_has_lost_its_reservation(
         assert (await read_json(limited_session.get(gateway.url + path)))["status"] == "in_progress"
 
 
-@pytest.mark.parametrize(
-    "is_takeover_slow",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="no leader confirms its count"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_takeover_slow", [False, True])
 async def test_release_waits_for_the_tokens_that_an_exited_gateway_has_sent(
     start_gateway, limited_session, monkeypatch, is_takeover_slow
 ):
@@ -346,9 +336,25 @@ async def test_release_waits_for_the_tokens_that_an_exited_gateway_has_sent(
         second.backend.orphaned_outputs = [TokenRun(request_id, 0, [97] * 40)]
         del second.backend.is_ready
 
-    asyncio.get_running_loop().call_later(3600 if is_takeover_slow else 1, finish_takeover)
-    answer = await read_json(limited_session.post(f"{second.url}/v1/completions", json=BODY))
+    url = f"{second.url}/v1/completions"
+    if is_takeover_slow:
+        refusal = await read_json(limited_session.post(url, json=BODY), 503)
+        assert refusal["error"]["code"] == "pool_unavailable"
+    asyncio.get_running_loop().call_later(1, finish_takeover)
+    answer = await read_json(limited_session.post(url, json=BODY))
     assert answer["usage"]["total_tokens"] == DAILY_LIMIT - 3 - 40
+
+
+async def test_orphaned_output_is_confirmed_only_after_its_save(gateway, store, session, api_key):
+    response, request_id = await start_stream(session, gateway, 0)
+    gateway.store.commits_allowed.clear()
+    gateway.backend.orphaned_outputs = [TokenRun(request_id, 0, [97] * 40)]
+    await asyncio.sleep(SAVE_TIMEOUT_S + 3 * orphaned_usage.POLL_INTERVAL_S)
+    assert not gateway.backend.has_counted_outputs(0)
+    gateway.store.commits_allowed.set()
+    await wait_until(lambda: gateway.backend.has_counted_outputs(0))
+    assert (await read_final_usage(store, api_key))["completion_token_count"] == 40
+    response.close()
 
 
 async def test_released_stream_counts_while_another_gateway_still_serves_it(

@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+from collections import Counter
 from types import SimpleNamespace
 
 from layerpool.gateway.keys.loop_share import LoopShares
@@ -31,6 +32,12 @@ class NullBackground(NullRecorder):
 
 class NullUsage(NullRecorder):
     gateways = SimpleNamespace(other_day_indexes={})
+
+    def get_unsaved_totals(self, request_id):
+        return Counter()
+
+    async def wait_for_log_write(self, request_id):
+        pass
 
     async def wait_for_request_save(self, request_id):
         pass

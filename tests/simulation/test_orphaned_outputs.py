@@ -105,6 +105,30 @@ def test_finished_output_outlives_its_coordinator(pool, is_leader):
     kill_and_get_orphaned_output(pool, machine, client)
 
 
+@pytest.mark.parametrize("is_leader", [False, True])
+def test_gateways_learn_when_the_orphaned_outputs_are_counted(pool, is_leader):
+    def list_confirmations():
+        since_s = pool.clock.now_s
+        pool.run_for(1)
+        return [
+            x.service.has_counted_outputs(since_s) for x in pool.coordinators if x is not failed
+        ]
+
+    failed = find_coordinator(pool, is_leader)
+    client = start_stream(pool, failed)
+    assert list_confirmations() == [True, True]
+    failed.process.kill(resets_connections=True)
+    client.cancel_request()
+    pool.run_for(0.5)
+    for _ in range(12):  # includes the time without a leader, and the takeover
+        assert list_confirmations() == [False, False]
+    service = find_coordinator(pool).service
+    assert service.pop_orphaned_outputs()
+    assert list_confirmations() == [False, False]
+    service.confirm_orphaned_outputs()
+    assert list_confirmations() == [True, True]
+
+
 def test_closed_stream_has_only_the_tokens_that_its_gateway_received(pool):
     follower = find_coordinator(pool, is_leader=False)
     client = start_stream(pool, follower)

@@ -143,10 +143,12 @@ class PipelineLeader:
             )
             controller.placement.is_rebalancing_enabled = state.is_rebalancing_enabled
 
-    def describe_load(self) -> LedPipeline:
+    def describe_load(self, is_counting_outputs: bool) -> LedPipeline:
+        """`is_counting_outputs`: the local gateway has not saved all outputs that it has popped."""
         counts = self.controller.count_waiting_by_key().most_common(REPORTED_KEY_COUNT)
         load = self.controller.get_load()
-        return LedPipeline(self.pipeline_id, self.revision, load, dict(counts))
+        has_uncounted = is_counting_outputs or self.controller.may_have_orphaned_outputs()
+        return LedPipeline(self.pipeline_id, self.revision, load, dict(counts), has_uncounted)
 
     def handle_gateway_message(self, gateway: Gateway, message: Submit | Detach) -> None:
         if isinstance(message, Detach):

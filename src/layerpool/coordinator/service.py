@@ -151,6 +151,7 @@ class Coordinator:
         self._max_epochs: dict[int, int] = {}
         self._gateways: set[Gateway] = set()
         self._layer_files = LayerFileMonitor(model)
+        self._is_counting_outputs = False  # until the gateway confirms those that it has popped
         self._has_peers = False  # another coordinator has been in the pool
         self._started_s = self._eligible_s = self._layout_changed_s = get_time_s()
         self._leaders_changed_s = self._refusal_expiry_s = self._started_s
@@ -236,7 +237,15 @@ class Coordinator:
 
     def pop_orphaned_outputs(self) -> list[TokenRun]:
         leaders = self._leaders.values()
-        return [run for leader in leaders for run in leader.controller.pop_orphaned_outputs()]
+        outputs = [run for leader in leaders for run in leader.controller.pop_orphaned_outputs()]
+        self._is_counting_outputs |= bool(outputs)
+        return outputs
+
+    def confirm_orphaned_outputs(self) -> None:
+        self._is_counting_outputs = False
+
+    def has_counted_outputs(self, since_s: float) -> bool:
+        return self._router.has_counted_outputs(since_s)
 
     def is_only_gateway(self) -> bool:
         return isinstance(self._store, SqliteStore)
@@ -403,7 +412,7 @@ class Coordinator:
     def _create_report(self) -> CoordinatorReport:
         leaders = [leader for leader in self._leaders.values() if leader.is_lease_valid()]
         return CoordinatorReport(
-            [leader.describe_load() for leader in leaders],
+            [leader.describe_load(self._is_counting_outputs) for leader in leaders],
             self._workers.count_responsive_sessions(),
             frozenset(
                 name

@@ -84,6 +84,12 @@ class PoolBackend(Protocol):
     def pop_orphaned_outputs(self) -> list[TokenRun]:
         """Return each output whose gateway or previous leader has failed, once, from index 0."""
 
+    def confirm_orphaned_outputs(self) -> None:
+        """Call this once the store has the usage of all outputs that were popped."""
+
+    def has_counted_outputs(self, since_s: float) -> bool:
+        """Return whether each leader has reported after `since_s` that none is left to count."""
+
     def is_ready(self) -> bool: ...
 
     def is_admitting(self) -> bool:

@@ -56,6 +56,7 @@ class LeaderSession:
     load: PipelineLoad
     reported_s: float
     available_s: float  # when its memory last could hold the model
+    counted_s: float = -math.inf  # of its last report without `has_uncounted_outputs`
     selected_count: int = 0  # selections since `load` was reported, for load balancing
     # By API key id: as reported, plus this gateway's changes since.
     key_waiting_counts: Counter[str] = field(default_factory=Counter)
@@ -143,6 +144,10 @@ class Router:
     @property
     def reaches_leader(self) -> bool:
         return self._has_report_within(OUTDATED_REPORT_S)
+
+    def has_counted_outputs(self, since_s: float) -> bool:
+        leaders = map(self.leaders.get, self._layout.pipelines)
+        return all(leader and leader.counted_s > since_s for leader in leaders)
 
     def get_pipeline_state(self, pipeline_id: int) -> PipelineState | None:
         """Return None unless its leader has reported recently."""
@@ -292,6 +297,8 @@ class Router:
             leader.load, leader.reported_s = led.load, now_s
             leader.selected_count = leader.opened_count = 0
             leader.key_waiting_counts = Counter(led.key_waiting_counts)
+            if not led.has_uncounted_outputs:
+                leader.counted_s = now_s
             if led.load.state != "insufficient_memory":
                 leader.available_s = now_s
         if self._needs_routing:

@@ -146,7 +146,9 @@ async def serve_gateway(
                 tasks.create_task(registry.queue_slots.publish_forever())
                 tasks.create_task(registry.enforce_key_limits_forever())
                 tasks.create_task(
-                    count_orphaned_outputs_forever(backend, store, registry.count_output)
+                    count_orphaned_outputs_forever(
+                        backend, store, api_keys.usage, registry.count_output
+                    )
                 )
                 tasks.create_task(usage_file.write_forever())
                 tasks.create_task(event_streams.keep_alive_forever())

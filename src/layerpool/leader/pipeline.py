@@ -189,6 +189,9 @@ class PipelineController:
     def add_orphaned_outputs(self, outputs: Iterable[TokenRun]) -> None:
         self._requests.add_orphaned_outputs(outputs)
 
+    def may_have_orphaned_outputs(self) -> bool:
+        return self.phase is Phase.STARTING or bool(self._requests.orphaned_outputs)
+
     def pop_orphaned_outputs(self) -> list[TokenRun]:
         outputs, self._requests.orphaned_outputs = self._requests.orphaned_outputs, {}
         return list(outputs.values())

@@ -535,6 +535,7 @@ class LedPipeline(Record, frozen=True):
     leadership_revision: int
     load: PipelineLoad
     key_waiting_counts: dict[str, int] = {}  # by API key id, for the keys with the most requests
+    has_uncounted_outputs: bool = False  # the store may lack tokens that a failed gateway has sent
 
 
 class MemberHealth(Record, frozen=True):

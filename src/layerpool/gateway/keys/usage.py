@@ -64,6 +64,7 @@ class _TrackedRequest:
 
     update: UsageUpdate
     change_count: int = 0  # since the last save
+    orphan_change_count: int = 0  # the oldest of those, which have a failed gateway's tokens
     is_restored: bool = False  # from the file of an earlier process
     is_entry_cached: bool = False
     entry: Entry | None = None  # its stored counts, as of the last successful commit
@@ -212,6 +213,15 @@ class UsageCounters:
     async def wait_for_request_save(self, request_id: str) -> None:
         if request := self._requests.get(request_id):
             await self._wait_for_saves([request])
+
+    async def save_orphaned_output(self, request_id: str) -> None:
+        """Until the request's current changes are saved, `has_unsaved_orphans` returns True."""
+        if request := self._requests.get(request_id):
+            request.orphan_change_count = request.change_count
+            await self._wait_for_saves([request])
+
+    def has_unsaved_orphans(self) -> bool:
+        return any(x.change_count and x.orphan_change_count for x in self._requests.values())
 
     async def wait_for_key_save(self, key_id: str) -> None:
         """Save the changes that the key's stored reservations do not cover."""
@@ -430,6 +440,7 @@ class _Snapshot:
             return
         self._save.set_result(None)
         request.change_count -= self._change_count
+        request.orphan_change_count = max(request.orphan_change_count - self._change_count, 0)
         for day_index, saved in self._days.items():
             if (day := days[day_index]) == saved:
                 del days[day_index]

@@ -325,7 +325,7 @@ class GenerationRegistry:
             usage, key_id = self._api_keys.usage, deleted.api_key_id
             for counter, total in zip(USAGE_COUNTERS, totals, strict=True):
                 usage.add_usage(key_id, output.request_id, counter, 0, total)
-        await self._api_keys.usage.wait_for_request_save(output.request_id)
+        await self._api_keys.usage.save_orphaned_output(output.request_id)
 
     async def enforce_key_limits_forever(self) -> None:
         """A request that has lost its tokens fails. One without its slot waits as a resume does."""
