@@ -205,6 +205,30 @@ async def test_more_closed_streams_than_reservations_block_no_key(
         assert await read_allowance() == 1000 - 32 * 3
 
 
+@pytest.mark.parametrize(
+    "max_reservation_count",
+    [
+        token_budget.MAX_RESERVATION_COUNT,
+        pytest.param(
+            12,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a merged reservation has no request ids"
+            ),
+        ),
+    ],
+)
+async def test_released_streams_lower_no_answer_after_a_merge(
+    gateway, store, clock, monkeypatch, max_reservation_count
+):
+    monkeypatch.setattr(token_budget, "MAX_RESERVATION_COUNT", max_reservation_count)
+    secret = await ApiKeys(store).create_key("ana", max_tokens_per_day=1000)
+    async with create_session(secret) as session:
+        for request_id in await interrupt_streams(session, gateway, 30, max_tokens=50):
+            await session.post(f"{gateway.url}/v1/streams/{request_id}/release")
+        await interrupt_streams(session, gateway, 1)
+    assert gateway.backend.streams[-1].request.max_tokens == 1000 - 31 * 3
+
+
 async def test_many_disconnections_refuse_no_request(gateway, store, clock):
     secret = await ApiKeys(store).create_key("ana", max_tokens_per_day=2000)
     async with create_session(secret) as session:

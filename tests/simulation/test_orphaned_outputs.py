@@ -5,6 +5,7 @@ import contextlib
 import pytest
 from msgspec.structs import replace
 
+from layerpool.environment import get_time_s
 from layerpool.leader import recent_outputs, takeover
 from layerpool.leader.epochs import EpochManager
 from layerpool.leader.term import Phase
@@ -108,11 +109,11 @@ def test_finished_output_outlives_its_coordinator(pool, is_leader):
 @pytest.mark.parametrize("is_leader", [False, True])
 def test_gateways_learn_when_the_orphaned_outputs_are_counted(pool, is_leader):
     def list_confirmations():
-        since_s = pool.clock.now_s
+        machines, times_s = [x for x in pool.coordinators if x is not failed], {}
+        for machine in machines:  # each process has its own clock
+            machine.process.call_soon(lambda x=machine: times_s.update({x.name: get_time_s()}))
         pool.run_for(1)
-        return [
-            x.service.has_counted_outputs(since_s) for x in pool.coordinators if x is not failed
-        ]
+        return [x.service.has_counted_outputs(times_s[x.name]) for x in machines]
 
     failed = find_coordinator(pool, is_leader)
     client = start_stream(pool, failed)
