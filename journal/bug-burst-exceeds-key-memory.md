@@ -6,4 +6,4 @@
 
 **Fix.** It is checked again after the tokenization, and counts from then on, also through a recount.
 
-**Test.** `test_simultaneous_requests_of_a_key_share_its_memory_limit` in `tests/gateway/test_request_costs.py`.
+**Tests.** `test_simultaneous_requests_of_a_key_share_its_memory_limit` and `test_request_that_begins_during_a_recount_keeps_its_memory` in `tests/gateway/test_request_costs.py`.

@@ -8,4 +8,6 @@
 
 **Cost.** A merged request counts for the bound on resumes until then, even if it ends. That lowers no answer while the sum is below one daily limit.
 
-**Test.** `test_more_closed_streams_than_reservations_block_no_key` in `tests/gateway/test_token_budget.py`.
+**Open.** Above that sum, requests that have ended or were released still shorten answers, although a key should get what it has left: 728 instead of 907 tokens in the test. It needs over 2,048 interrupted requests of one key. A fix must keep each merged request's id and check it at every shortened admission, without a bound on their number; it was not built.
+
+**Tests.** `test_more_closed_streams_than_reservations_block_no_key` and the expected failure `test_released_streams_lower_no_answer_after_a_merge` in `tests/gateway/test_token_budget.py`.

@@ -20,11 +20,17 @@ the count. The last token now waits for the request's first checkpoint, for up t
 [sequence log](bug-sequence-log-loses-usage.md) now has the count. A new leader repeats it with a first token, and saves it
 with the output's usage. A resume that finds no stored token takes the count from that usage, which costs it one read.
 
-**Still open.** The count is lost if no copy survives: the store refused it, and its coordinator and leader fail either together with
-the log's holders, or over 30 s after the answer while the store still refuses writes, and the coordinator's usage file lacks it. The count is
-unknown at the admission, so the only remedy is to withhold the end of every answer while the store fails. Reporting 0 whenever the
-save is unconfirmed was rejected: that value is wrong, and an unconfirmed commit may still be applied.
+**Fourth fix.** The count is in its coordinator's [usage log](bug-power-loss-exceeds-daily-limit.md) before the first token is sent,
+also on a full disk. After a restart, a resume takes it from there even while the store refuses writes. That closes the case
+for a pool with one coordinator.
 
-**Tests.** `test_repeated_run_has_the_cached_token_count` in `tests/leader/test_logprobs.py`,
+**Still open, and no fix is possible.** The store refuses writes from the admission on, the coordinator fails and stays away, and
+the leader and the workers' log lose the output. Take two such runs, in which 32 and 0 tokens were cached. The count is known only
+after the request is stored, and a resume sends only an id and an index. The surviving nodes therefore have the same state in both
+runs, and give the same answer, which is wrong in one. The first answer would have to withhold its usage until the store returns,
+or report 0 for tokens that were cached. Each breaks a promise in every store outage, without any further fault.
+
+**Tests.** `test_cached_tokens_survive_a_crash_while_the_store_refuses_writes` in `tests/gateway/test_usage_log.py`,
+`test_repeated_run_has_the_cached_token_count` in `tests/leader/test_logprobs.py`,
 `test_successor_repeats_the_cached_token_count` in `tests/simulation/test_orphaned_outputs.py`, and
 `tests/gateway/test_several_gateways.py`, which has the expected failure.

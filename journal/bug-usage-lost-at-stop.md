@@ -16,11 +16,11 @@
 
 **Cost.** A read and a commit at the end of each answer, and up to four small file writes a second. In `benchmarks/token_overhead.py` with 400 streams, the worst case, the earlier log update costs the coordinator 5.5% (± 1.3, two rounds) and the workers' event loops 4 µs a token. Tokens that the leader generated for a gateway until it noticed the failure count although no client received them, as after a disconnection.
 
-**Remaining.** If the coordinator and both workers with the log fail together, as in a power loss of the whole pool, the last 0.25 s of a stream that nobody resumes are lost. Only a disk flush before each token would prevent that.
+**Fifth fix.** For a coordinator that fails together with both workers that have the log, a token's count is [written ahead](bug-power-loss-exceeds-daily-limit.md) to its disk.
 
 **Tests.** `tests/gateway/test_usage_durability.py` and `test_usage.py`. `tests.promises.upgrade` stops all nodes at once, and refuses an excess. `tests/promises/accounting_checker.py` compares usage under random faults.
 
 **Undelivered tokens.** A later tester (a model) cut a follower's power after 100 received tokens, and 216 and 330 were counted; after a kill, 102.
 That is the cost above, and was left as it is: each token is generated and counted once, and a resume delivers it without a second count, as
 `test_unfinished_stream_counts_after_the_loss_of_its_gateway` checks. The leader cannot know what a silent gateway has sent. Counting only acknowledged
-tokens would lose sent ones again, unless each token waited for a round trip before it is sent.
+tokens would lose sent ones again, unless each token waited for a round trip before it is sent. No promise is broken by it: usage and the daily limit count a request's output tokens, each once, and these stay within its reservation.

@@ -446,8 +446,20 @@ async def test_frozen_gateway_keeps_no_reservation_of_a_resumed_stream(
         assert answer["usage"]["total_tokens"] == DAILY_LIMIT - 3
 
 
+@pytest.mark.parametrize(
+    "has_coordinator_returned",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="only its disk has the count"
+            ),
+        ),
+    ],
+)
 async def test_limit_holds_after_a_power_loss_of_the_whole_pool(
-    start_gateway, limited_session, tmp_path, monkeypatch
+    start_gateway, limited_session, tmp_path, monkeypatch, has_coordinator_returned
 ):
     """The power fails before the next periodic writes, and no worker's log survives."""
     monkeypatch.setattr(UsageCounters, "save_forever", lambda self: asyncio.sleep(3600))
@@ -462,6 +474,8 @@ async def test_limit_holds_after_a_power_loss_of_the_whole_pool(
         await first.store.expire_leases()
         image_directory = shutil.copytree(directory, tmp_path / "image")
         await first.stop()
-    second = await start_gateway(data_directory=image_directory)
+    second = await start_gateway(
+        data_directory=image_directory if has_coordinator_returned else None
+    )
     answer = await (await limited_session.post(f"{second.url}/v1/completions", json=BODY)).json()
     assert answer["usage"]["total_tokens"] == DAILY_LIMIT - 3 - 1

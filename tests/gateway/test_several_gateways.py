@@ -121,7 +121,7 @@ async def test_cached_tokens_survive_in_the_usage_of_an_orphaned_output(
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no copy of the first count survives")
 async def test_cached_tokens_survive_the_failure_of_gateway_and_leader(start_gateway, session):
-    """The workers' log is lost too, or the output has expired there."""
+    """The first gateway does not return, and the workers' log has lost the output."""
     first, second = await start_gateway(), await start_gateway()
     first.backend.cached_token_count, first.backend.token_limit = 32, 0
     stream = await create_stream(session, first, stream_options={"include_usage": True})
