@@ -549,3 +549,5 @@ deleting client's request, and a polled background response counted once for eac
 **Review of these rules.** An independent reviewer (a model) accepted the drain and overload rules, but found the recovery rule less strict than before: in
 any run, a request that a fault had delayed before its first token could pass the 60 s. The extension now applies only if the same load has exceeded the 60 s
 before the first fault, as in seed 705. All other runs, and `record`, have the earlier rule. Seed 705 was not run again after this change.
+
+The extension was later removed, since it was weaker than the guarantee. [The pause of 148 s](bug-preempted-stream-starves.md) is traced.

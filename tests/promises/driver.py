@@ -35,42 +35,19 @@ def get_newest_status(recorder):
     return max(recorder.statuses.values(), key=lambda entry: entry[0])[1]
 
 
-def is_cache_limiting(recorder):
-    """Whether a pipeline has waiting requests, and uses over half of its cache capacity."""
-    pipelines = get_newest_status(recorder)["pipelines"] if recorder.statuses else []
-    loads = [pipeline["load"] for pipeline in pipelines]
-    return any(
-        x["waiting_count"] and 2 * x["cache_token_count"] > x["cache_token_capacity"] for x in loads
-    )
-
-
-def wait_for_service(recorder, history, urls, on_poll=lambda: None, allows_backlog=False):
-    """Return None once the pool has recovered, or else why it has not within the timeout.
-
-    With `allows_backlog`, a request without a first token may wait for the cache of earlier ones.
-    For such requests only, the timeout restarts when one that was sent before this call ends while
-    the cache is limiting.
-    """
-    since_s = release_s = get_time_s()
-    earlier_requests = [x for x in list(history.requests) if x.exchanges[0].sent_s < since_s]
-    earlier_requests = [request for request in earlier_requests if request.outcome == "open"]
-    is_serving = False
+def wait_for_service(recorder, history, urls, on_poll=lambda: None):
+    """Return None once the pool has recovered, or else why it has not within the timeout."""
+    since_s = get_time_s()
     while True:
         on_poll()
         if not (outage := describe_outage(recorder, history, urls, since_s)):
             return None
-        other_outage = describe_outage(recorder, history, urls, since_s, ignores_queue=True)
-        is_serving = is_serving or (allows_backlog and not other_outage)
-        open_requests = [request for request in earlier_requests if request.outcome == "open"]
-        if len(open_requests) < len(earlier_requests) and is_cache_limiting(recorder):
-            release_s = get_time_s()
-        earlier_requests = open_requests
-        if get_time_s() > (release_s if is_serving else since_s) + RECOVERY_TIMEOUT_S:
-            return f"{get_time_s() - since_s:.0f} s after the last fault: {other_outage or outage}"
+        if get_time_s() > since_s + RECOVERY_TIMEOUT_S:
+            return f"{get_time_s() - since_s:.0f} s after the last fault: {outage}"
         time.sleep(0.05)
 
 
-def describe_outage(recorder, history, urls, since_s, ignores_queue=False):
+def describe_outage(recorder, history, urls, since_s):
     """Return why the pool has not recovered since `since_s`, or None."""
     for url in urls:
         time_s, status = recorder.statuses.get(url, (0, None))
@@ -87,8 +64,6 @@ def describe_outage(recorder, history, urls, since_s, ignores_queue=False):
         if first.sent_s > since_s and first.chunks:
             served_urls.add(first.url)
         is_waiting = not last.chunks or last.chunks[-1].time_s < since_s
-        if ignores_queue and not any(exchange.chunks for exchange in request.exchanges):
-            continue
         if request.outcome == "open" and first.sent_s < since_s and is_waiting:
             return f"{request.request_id} has no new token from {last.url}"
     missing_urls = set(urls) - served_urls
@@ -231,7 +206,6 @@ class Driver:
         self.excluded_hosts = {}  # kind -> the hosts that it never selects
         self.prompt_route_timeout_s = 0.0
         self._partitions = []
-        self._allows_backlog = True  # stays so only if the load exceeds the timeout without a fault
 
     @contextlib.contextmanager
     def block_pairs(self, pairs):
@@ -256,10 +230,8 @@ class Driver:
         functions = functions | OPTIONAL_FAULTS if kinds else functions
         if unknown_kinds := set(kinds) - functions.keys():
             raise SystemExit(f"kinds {sorted(unknown_kinds)} are not in {sorted(functions)}")
-        start_s = get_time_s()
         if not self.wait_for_recovery():
             return False
-        self._allows_backlog = get_time_s() - start_s > RECOVERY_TIMEOUT_S
         for host in self.pool.spec.host_names:
             self.pool.snapshot_disk(host)
         queue, deadline_s = [], get_time_s() + duration_s
@@ -305,7 +277,7 @@ class Driver:
                 self.pool.start_host(host)
 
         arguments = self.recorder, self.history, self.pool.urls
-        if message := wait_for_service(*arguments, restart_exited_hosts, self._allows_backlog):
+        if message := wait_for_service(*arguments, restart_exited_hosts):
             self.history.add_violation("recovery", message)
             (self.pool.log_directory / "status.json").write_text(json.dumps(self.recorder.statuses))
             return False

@@ -11,24 +11,21 @@ URL = "http://coordinator"
 
 
 @pytest.mark.parametrize(
-    ("queued_times_s", "running_time_s", "cache_token_count", "allows_backlog", "expected_failure"),
+    ("queued_times_s", "running_time_s", "expected_failure"),
     [
-        ([50, 100, 150], 1, 900, True, None),
-        ([50, 100, 150], 1, 900, False, "60 s after the last fault: queued-1"),
-        ([50, 100, 150], 1, 100, True, "60 s after the last fault: queued-1"),
-        ([70], 1, 900, True, "61 s after the last fault: queued-0"),
-        ([70], 30, 900, True, None),
-        ([50, 120], 1, 900, True, "110 s after the last fault: queued-1"),
-        ([50, 100], 70, 900, True, "60 s after the last fault: running"),
+        ([20, 59], 59, None),
+        ([50, 100, 150], 1, "60 s after the last fault: queued-1"),
+        ([70], 30, "60 s after the last fault: queued-0"),
+        ([50], 70, "60 s after the last fault: running"),
     ],
 )
-def test_only_an_advancing_queue_of_a_full_cache_extends_the_timeout(
-    monkeypatch, queued_times_s, running_time_s, cache_token_count, allows_backlog, expected_failure
+def test_every_request_must_advance_within_the_timeout_although_the_cache_is_full(
+    monkeypatch, queued_times_s, running_time_s, expected_failure
 ):
     """The times are those of each request's next and last token, after a repair at 0 s."""
     clock = SimpleNamespace(now_s=0.0)
     history, recorder, token_times_s = History(), SimpleNamespace(statuses={}), {}
-    load = {"waiting_count": 1, "cache_token_count": cache_token_count}
+    load = {"waiting_count": 1, "cache_token_count": 900}
     status = {"is_ready": True, "coordinators": ["coordinator"], "nodes": []}
     status["pipelines"] = [{"load": load | {"cache_token_capacity": 1000}}]
 
@@ -50,25 +47,5 @@ def test_only_an_advancing_queue_of_a_full_cache_extends_the_timeout(
     add_request("new", 1, 2)
     monkeypatch.setattr(driver, "get_time_s", lambda: clock.now_s)
     monkeypatch.setattr(driver, "time", SimpleNamespace(sleep=lambda _: None))
-    failure = driver.wait_for_service(recorder, history, [URL], advance_clock, allows_backlog)
+    failure = driver.wait_for_service(recorder, history, [URL], advance_clock)
     assert failure == (expected_failure and f"{expected_failure} has no new token from {URL}")
-
-
-@pytest.mark.parametrize(("first_wait_s", "expected_flag"), [(59, False), (61, True)])
-def test_backlog_is_allowed_after_faults_only_if_it_exists_without_them(
-    monkeypatch, first_wait_s, expected_flag
-):
-    clock, flags = SimpleNamespace(now_s=0.0), []
-
-    def wait_for_service(recorder, history, urls, on_poll, allows_backlog):
-        clock.now_s += first_wait_s
-        flags.append(allows_backlog)
-
-    monkeypatch.setattr(driver, "get_time_s", lambda: clock.now_s)
-    monkeypatch.setattr(driver, "wait_for_service", wait_for_service)
-    monkeypatch.setattr(driver, "list_faults", lambda _: ({}, {}))
-    pool = SimpleNamespace(spec=SimpleNamespace(workers=[], host_names=[]), urls=[URL])
-    recorder = SimpleNamespace(statuses={URL: (0, {"nodes": []})})
-    fault_driver = driver.Driver(pool, recorder, History(), 1, False)
-    assert fault_driver.run_faults(0, 0, []) and fault_driver.wait_for_recovery()
-    assert flags == [True, expected_flag]

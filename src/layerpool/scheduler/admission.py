@@ -104,6 +104,16 @@ class AdmissionControl:
         self._blocked_since_s = math.inf
         sequence.first_overtaker_id = 0
 
+    def promote_overdue_streams(self, now_s: float, capacity: int) -> bool:
+        """Apply the order of `WaitingQueue.promote_overdue_streams` while the head lacks memory.
+
+        Returns whether the head has changed.
+        """
+        head = self._waiting.peek_sequence()
+        if head and not self._has_memory_for(head.reserved_token_count, head, capacity):
+            self._waiting.promote_overdue_streams(now_s, capacity)
+        return self._waiting.peek_sequence() is not head
+
     def promote_low_usage_keys(self, now_s: float, capacity: int) -> None:
         """Let other keys pass a dominant key whose replays or cache block the queue.
 
@@ -118,7 +128,8 @@ class AdmissionControl:
                 free_count = excess_count + capacity - self.reserved_token_count
                 self._waiting.promote_low_usage_keys(now_s, shares, free_count)
         elif head.is_replay and (shares := self._count_shares()).dominant_key_ids:
-            self._waiting.promote_low_usage_keys(now_s, shares, math.inf)
+            free_count = capacity - self.reserved_token_count - head.reserved_token_count
+            self._waiting.promote_low_usage_keys(now_s, shares, free_count, uses_credit=True)
 
     def iterate_victims(self) -> Iterator[Sequence]:
         """Yield the admitted sequences in the order in which preemption takes their cache."""

@@ -123,6 +123,8 @@ class Scheduler:
         sequence.request, sequence.prompt_length = request, len(request.prompt_token_ids)
         sequence.output_token_ids += known_token_ids[len(sequence.output_token_ids) :]
         sequence.expiry_s = None
+        if is_unclaimed:
+            sequence.last_progress_s = now_s
         self._queues.dequeue_sequence(sequence)
         if not sequence.sequence_id:
             self.prefixes.match_prefix(sequence)
@@ -488,6 +490,8 @@ class Scheduler:
         while self.timing and self.cache_token_count > self.preemption_capacity:
             self._preempt_sequence(now_s, next(victims))
         self._count_reservations()
+        if admission.promote_overdue_streams(now_s, capacity):
+            self._count_reservations()
         admission.promote_low_usage_keys(now_s, capacity)
         min_growth_count = admission.reserved_token_count - self.cache_token_count
         limits = (self.first_limited_sequence_id, self.max_capacity)
@@ -618,7 +622,7 @@ class Scheduler:
                     self._queues.enqueue_sequence(now_s, sequence)
                 continue
             output.append(token_id)
-            sequence.last_microbatch_id = batch.microbatch_id
+            sequence.last_microbatch_id, sequence.last_progress_s = batch.microbatch_id, now_s
             cached_count = 0 if row.token_index else sequence.prefix_length
             sequence.cached_token_count += cached_count
             runs.append(TokenRun(sequence.request_id, row.token_index, [token_id], cached_count))

@@ -54,6 +54,7 @@ class Sequence:
     # A revoked prompt route may have written past `committed_length`, so it needs a new id.
     is_interrupted: bool = False
     arrival_s: float = 0.0
+    last_progress_s: float = 0.0  # the time of its newest token, or of its first attachment
     first_overtaker_id: int = 0  # the next sequence id when it first lacked memory as queue head
     expiry_s: float | None = None  # set while no client reads it
     # Other sequences' blocks. All lengths above include them. Tentative until it is admitted.

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import bisect
-import math
 from itertools import count
 
 from layerpool.scheduler.key_shares import KeyShares
@@ -14,6 +13,7 @@ REQUEST_OVERHEAD_TOKENS = 200
 OVERDUE_S = 15.0
 OTHER_KEY_DEFICIT_DIVISOR = 4
 PROMOTED_TAG = -1.0
+OVERDUE_TAG_OFFSET_S = 1e12  # above any clock value, so that these tags precede all lengths
 LOW_USAGE_KEY_DELAY_S = 1.0
 MAX_LOW_USAGE_CREDIT_TOKENS = 8192
 
@@ -93,14 +93,33 @@ class WaitingQueue:
             oldest.priority = Priority(service_class, PROMOTED_TAG)
             self.add_sequence(oldest)
 
-    def promote_low_usage_keys(self, now_s: float, shares: KeyShares, free_count: float) -> None:
+    def promote_overdue_streams(self, now_s: float, capacity: int) -> None:
+        """Order the interrupted streams without a token for `OVERDUE_S` by the time of their last.
+
+        They precede the other interrupted streams. Under a full cache, shorter streams are
+        preempted again and again, and would pass a long one without a bound.
+        """
+        for sequence in self.get_sequences():
+            if (
+                sequence.is_replay
+                and sequence.priority.tag >= 0
+                and now_s - sequence.last_progress_s > OVERDUE_S
+                and sequence.cache_token_count <= capacity
+            ):
+                tag = sequence.last_progress_s - OVERDUE_TAG_OFFSET_S
+                sequence.priority = Priority(ServiceClass.REPLAY, tag)
+                self.add_sequence(sequence)
+
+    def promote_low_usage_keys(
+        self, now_s: float, shares: KeyShares, free_count: int, uses_credit: bool = False
+    ) -> None:
         """Put first the interactive sequences of keys that are far below a dominant key.
 
-        Together they reserve at most `free_count` cache entries. If that is infinite, they instead
+        Together they reserve at most `free_count` cache entries. With `uses_credit`, they also
         get at most half of the admitted tokens.
         """
         for sequence in self.get_sequences():
-            if sequence.is_batch or (free_count == math.inf and self._low_usage_credit <= 0):
+            if sequence.is_batch or (uses_credit and self._low_usage_credit <= 0):
                 return
             if sequence.priority.service_class is not ServiceClass.LOW_USAGE_KEY:
                 if (
@@ -109,7 +128,7 @@ class WaitingQueue:
                     or not shares.has_low_usage(sequence)
                 ):
                     continue
-                if free_count == math.inf:
+                if uses_credit:
                     self._low_usage_credit -= sequence.unissued_count + REQUEST_OVERHEAD_TOKENS
                 sequence.priority = Priority(ServiceClass.LOW_USAGE_KEY, sequence.unissued_count)
                 self.add_sequence(sequence)
