@@ -12,7 +12,10 @@ dead connection, and the second stall excluded the receiver.
 
 **Result.** Four runs paused for 1.7 to 1.9 s, without an exclusion.
 
-**Limits.** If the sender's own firewall drops the packets, five runs paused for 2.1 to 6.0 s, against 9.4 s before the fix, and the worker can still be excluded.
-The kernel then sends window probes, whose count the peer's keep-alives probably reset. Only Linux reports retransmissions. Other systems still wait for 6 s and for the connection's timeout.
+**The sender's own firewall.** Five runs still paused for 2.1 to 6.0 s. `ss` showed that the kernel then retransmits nothing. It counts window probes,
+and each packet of the peer resets that count, so most reports missed it. A connection now counts as lost from the first such sighting until a further
+byte is acknowledged. 17 runs paused for 1.7 to 3.3 s. One of them had a second pause of 1.9 s, and excluded a worker.
+
+**Limits.** Only Linux reports these counts. Other systems still wait for 6 s and for the connection's timeout.
 
 **Test.** `test_connection_that_loses_all_packets_is_replaced_at_the_first_revocation` in tests/simulation/test_stalls.py.

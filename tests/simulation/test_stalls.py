@@ -81,15 +81,24 @@ def test_microbatch_that_a_working_connection_delays_is_not_lost(start_pool):
     assert pool.get_status().pipelines[0].epoch == epoch
 
 
-def test_connection_that_loses_all_packets_is_replaced_at_the_first_revocation(start_pool):
-    """New connections work, as after a firewall has lost its state."""
+@pytest.mark.parametrize("firewall_side", ["receiver", "sender"])
+def test_connection_that_loses_all_packets_is_replaced_at_the_first_revocation(
+    start_pool, firewall_side
+):
+    """New connections work, as after a firewall has lost its state.
+
+    Behind its own firewall, Linux counts window probes, and the peer's packets reset that count.
+    """
     pool = start_pool([3.1] * 2, standby_mode="off")
     client, (sender, receiver) = start_stream(pool), list_owners(pool)
     transport = pool.machines[sender].node._port._links[receiver]._connection._transport
     epoch = pool.get_status().pipelines[0].epoch
     transport.pipe.is_broken = True
-    transport.getsockopt = lambda *_: TCP_INFO_PREFIX.pack(MAX_UNANSWERED_SEGMENT_COUNT + 1, 0)
+    count = MAX_UNANSWERED_SEGMENT_COUNT + 1
+    counts = [count, 0] if firewall_side == "receiver" else [0, count]
+    transport.getsockopt = lambda *_: TCP_INFO_PREFIX.pack(*counts, 1000)
     pool.run_for(1)
+    counts[1] = 0
     token_count = client.token_count
     pool.wait_until(lambda: client.token_count > token_count, 3)
     pool.wait_until(lambda: client.is_done, 60)

@@ -118,6 +118,7 @@ class Pipe:
         self.pair = (source.name, destination.name)
         self.is_broken = False
         self.is_paused = False  # by the receiver
+        self.delivered_count = 0  # of segments; stands for the acknowledged bytes
         links = network.links[source.name][0], network.links[destination.name][1]
         self.flow = Flow(network.driver, links, hardware, self._propagate_segment)
         self._network = network
@@ -153,6 +154,7 @@ class Pipe:
             return
         while self._arrived_count and not self.is_broken and not self.is_paused:
             self._arrived_count -= 1
+            self.delivered_count += 1
             callback, arguments = self._segments.popleft()
             callback(*arguments)
 
@@ -190,7 +192,8 @@ class Transport(asyncio.Transport):
         blocked_pairs = self._network.blocked_pairs
         is_blocked = self.pipe.pair in blocked_pairs or self.peer.pipe.pair in blocked_pairs
         is_silent = is_blocked or self.peer.is_closing()
-        return TCP_INFO_PREFIX.pack(is_silent * (MAX_UNANSWERED_SEGMENT_COUNT + 1), 0)
+        retransmission_count = is_silent * (MAX_UNANSWERED_SEGMENT_COUNT + 1)
+        return TCP_INFO_PREFIX.pack(retransmission_count, 0, self.pipe.delivered_count)
 
     def start_protocol(self, protocol: Any) -> None:
         self._protocol = protocol

@@ -8,7 +8,7 @@ import socket
 import struct
 import sys
 from collections.abc import Sequence
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from layerpool.errors import LayerpoolError
 from layerpool.protocol.messages import Message, Refusal
@@ -25,7 +25,8 @@ MAX_SEND_BUFFER_BYTES = 128 * 2**20
 SO_MAX_PACING_RATE = 47  # a Linux socket option that the socket module lacks
 MAX_PACING_BYTES_PER_S = 2**31 - 1
 TCP_INFO = 11  # the socket module has it only on Linux
-TCP_INFO_PREFIX = struct.Struct("2xBB")  # the consecutive retransmissions, and the window probes
+TCP_INFO_PREFIX = struct.Struct("2xBB116xQ")
+"""The consecutive retransmissions, the consecutive window probes, and the acknowledged bytes."""
 MAX_UNANSWERED_SEGMENT_COUNT = 1  # its acknowledgement may be in transit
 
 MessageType = TypeVar("MessageType", bound=Message)
@@ -39,6 +40,11 @@ CONNECTION_ERRORS = (OSError, EOFError, ProtocolError, PeerRefusedError)
 """Everything that ends one connection and nothing else. Includes timeouts and TLS errors."""
 
 
+class _TcpState(NamedTuple):
+    has_unanswered_segments: bool
+    acknowledged_bytes: int
+
+
 class Connection:
     def __init__(
         self, reader: FrameReader, transport: asyncio.Transport, peer: PeerIdentity, link: Link
@@ -49,6 +55,7 @@ class Connection:
         self._reader = reader
         self._transport = transport
         self._has_sent = False
+        self._acknowledged_bytes_at_loss: int | None = None
         self._pacing_rate = MAX_PACING_BYTES_PER_S
         self._silent_interval_count = 0
         self._has_frozen = False  # this process, in the last interval
@@ -69,20 +76,28 @@ class Connection:
     @property
     def is_peer_host_responsive(self) -> bool:
         """Whether the peer's kernel acknowledges what is sent. Only Linux tells; else False."""
-        count = self._count_unanswered_segments()
-        return count is not None and count <= MAX_UNANSWERED_SEGMENT_COUNT
+        state = self._read_tcp_state()
+        return state is not None and not state.has_unanswered_segments
 
     @property
     def is_losing_packets(self) -> bool:
-        """Whether retransmissions get no acknowledgement. Only Linux tells; else False."""
-        return (self._count_unanswered_segments() or 0) > MAX_UNANSWERED_SEGMENT_COUNT
+        """Whether segments got no answer, and no byte was acknowledged since. Only Linux tells.
 
-    def _count_unanswered_segments(self) -> int | None:
+        If this host's firewall drops the packets, the kernel counts window probes instead of
+        retransmissions, and every packet from the peer resets that count.
+        """
+        if (state := self._read_tcp_state()) is None:
+            return False
+        if state.has_unanswered_segments:
+            self._acknowledged_bytes_at_loss = state.acknowledged_bytes
+        return state.acknowledged_bytes == self._acknowledged_bytes_at_loss
+
+    def _read_tcp_state(self) -> _TcpState | None:
         if tcp_socket := self._get_linux_socket():
-            with contextlib.suppress(OSError):
+            with contextlib.suppress(OSError, struct.error):
                 info = tcp_socket.getsockopt(socket.IPPROTO_TCP, TCP_INFO, TCP_INFO_PREFIX.size)
-                unanswered_counts: tuple[int, int] = TCP_INFO_PREFIX.unpack(info)
-                return max(unanswered_counts)
+                *counts, acknowledged_bytes = TCP_INFO_PREFIX.unpack(info)
+                return _TcpState(max(counts) > MAX_UNANSWERED_SEGMENT_COUNT, acknowledged_bytes)
         return None
 
     def restart_timeout(self) -> None:
