@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import queue
+import sys
 import threading
 import tracemalloc
 from unittest import mock
@@ -19,6 +21,7 @@ from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, WorkerLimits
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.link import MAX_CHUNK_BYTES
 from layerpool.transport.tasks import TaskSet
+from layerpool.worker import pages
 from layerpool.worker import runtime as worker_runtime
 from layerpool.worker.cache.cache_set import CacheSet
 from layerpool.worker.cache.paged import PagedCache
@@ -100,9 +103,9 @@ class StandbyWorker:
             cache.get_indexes([sequence_id]), np.array([0]), np.array([token_count])
         )
 
-    def push_entries(self, sequence_id, token_count):
+    def push_entries(self, sequence_id, token_count, layer=0):
         stamp = Stamp(self.endpoint.pool_id, 0, 1, "owner", 2)
-        update = CacheUpdate(stamp, [CacheSegment([0], [sequence_id], [0], [token_count])])
+        update = CacheUpdate(stamp, [CacheSegment([layer], [sequence_id], [0], [token_count])])
         self.node.handle_cache_update(update, bytes(token_count * ENTRY_BYTES))
 
 
@@ -196,3 +199,66 @@ def test_move_between_the_caches_copies_a_long_sequence_in_chunks():
     assert caches.get_lengths(0, [1]) == [token_count]
     slots = caches.replicas.get_slots(caches.replicas.find_indexes([1]), *rows)
     assert (caches.replicas.layers[0].entries[slots] == expected[:, None]).all()
+
+
+@pytest.fixture
+def stalled_release_thread(monkeypatch):
+    """Dropped mappings stay resident, as when overloaded cores delay that thread."""
+    if sys.platform != "linux":
+        pytest.skip("other systems unmap at once")
+    while pages.release_dropped_chunk():  # those of earlier tests
+        pass
+    release_queue = queue.SimpleQueue()
+    monkeypatch.setattr(pages, "_start_release_thread", lambda: release_queue)
+    yield
+    while pages.release_dropped_chunk():
+        pass
+
+
+@pytest.mark.usefixtures("stalled_release_thread")
+@pytest.mark.parametrize("writer", ["push", "job"])
+async def test_writes_stay_within_the_limit_while_a_dropped_layer_is_resident(worker, writer):
+    host, cache = worker.host, worker.node.cache
+    worker.assign_caches(LAYER_COUNT)
+    await wait_until(lambda: worker.runtime.executor.probe_result)  # the probe allocates memory
+    base_bytes = Host().get_resident_bytes() - RUNTIME_ALLOWANCE_BYTES // 2
+    host.get_resident_bytes = lambda: Host().get_resident_bytes() - base_bytes
+    host.get_unreleased_bytes = pages.get_unreleased_bytes
+    pages.map_array(250_000_000)[:] = 1
+
+    def run_job(job):
+        for layer_cache in job.layers:
+            layer_cache.entries[job.layout.token_slots] = 1
+
+    worker.runtime.executor.start_job = run_job
+    for sequence_id in range(15):
+        if writer == "push":
+            for layer in range(LAYER_COUNT):
+                worker.push_entries(sequence_id, 128, layer)
+        else:
+            rows = cache.get_indexes([sequence_id]), np.array([0]), np.array([128])
+            job = mock.Mock(layers=list(cache.layers.values()), layout=cache.create_layout(*rows))
+            worker.runtime.start_job(job)
+        assert host.get_resident_bytes() < LIMIT_BYTES
+    assert cache.used_block_count == 15 * 128 // BLOCK_TOKEN_COUNT
+    assert pages.get_unreleased_bytes() > 50_000_000  # the rest does not block the event loop
+
+
+@pytest.mark.usefixtures("stalled_release_thread")
+@pytest.mark.parametrize(("sequence_count", "token_count"), [(1, 3205), (100, 31)])
+def test_move_between_the_caches_holds_no_layer_twice(sequence_count, token_count):
+    caches = CacheSet(PagedCache(ENTRY_BYTES, 4096, 2**28), lambda sequence_id: True)
+    source, layers, sequence_ids = caches.prompts, {0, 1}, range(sequence_count)
+    caches.assign_layers(set(), layers, layers)
+    rows = (np.zeros(sequence_count, np.int64), np.full(sequence_count, token_count))
+    slots = source.create_layout(source.get_indexes(sequence_ids), *rows).token_slots
+    expected = (np.arange(len(slots)) % 251 + 1).astype(np.uint8)[:, None]
+    for layer in layers:
+        source.layers[layer].entries[slots] = expected
+        source.layers[layer].lengths[:sequence_count] = token_count
+    caches.assign_layers(layers, set(), layers)
+    resident_bytes = Host().get_resident_bytes()
+    caches.move_layers()
+    assert Host().get_resident_bytes() - resident_bytes < 8 * MAX_CHUNK_BYTES
+    slots = caches.replicas.get_slots(caches.replicas.find_indexes(sequence_ids), *rows)
+    assert all((caches.replicas.layers[layer].entries[slots] == expected).all() for layer in layers)

@@ -25,6 +25,7 @@ from layerpool.worker.pages import (
     get_unreleased_bytes,
     map_array,
     populate_pages,
+    release_dropped_chunk,
 )
 
 UNCACHE_STEP_BYTES = 32 * 2**20
@@ -131,6 +132,9 @@ class Host:
 
     def get_unreleased_bytes(self) -> int:
         return get_unreleased_bytes()
+
+    def release_dropped_chunk(self) -> bool:
+        return release_dropped_chunk()
 
     def get_total_memory_bytes(self) -> int:
         return psutil.virtual_memory().total

@@ -53,6 +53,18 @@ class MemoryGuard:
         unreleased_bytes = self._host.get_unreleased_bytes()
         return unreleased_bytes > 0 and unreleased_bytes > self._get_free_bytes()
 
+    def release_pages_for_write(self, size_bytes: int) -> None:
+        """Near the limit, return `size_bytes` of dropped layers' pages on this thread.
+
+        Jobs and pushes do not wait for the release thread, which overloaded cores delay.
+        """
+        if not self._host.get_unreleased_bytes():
+            return
+        max_bytes = max(self._host.get_resident_bytes(), self._get_max_resident_bytes())
+        while self._host.get_resident_bytes() > max_bytes - size_bytes:
+            if not self._host.release_dropped_chunk():
+                return
+
     def has_memory_for_cache(self) -> bool:
         """Whether all counted pages may become resident now."""
         return self._get_excess_bytes() <= MAX_EXCESS_BYTES and not self.is_release_pending()
@@ -62,7 +74,7 @@ class MemoryGuard:
         if self._get_excess_bytes() <= MAX_EXCESS_BYTES:
             return False
         resident_bytes = self._host.get_resident_bytes() - self._host.get_unreleased_bytes()
-        return resident_bytes > max(self.limit_bytes, self._met_limit_bytes) - MIN_HEADROOM_BYTES
+        return resident_bytes > self._get_max_resident_bytes()
 
     def has_memory_for(self, layer: int) -> bool:
         return self._get_missing_bytes(layer) <= self._get_free_bytes()
@@ -160,6 +172,9 @@ class MemoryGuard:
     def _get_spare_bytes(self) -> int:
         """Return the memory that stays free once all holdings are complete."""
         return self._get_free_bytes() - sum(map(self._get_missing_bytes, self._node.holdings))
+
+    def _get_max_resident_bytes(self) -> float:
+        return max(self.limit_bytes, self._met_limit_bytes) - MIN_HEADROOM_BYTES
 
     def _get_excess_bytes(self) -> int:
         """Until the worker has got below a lowered limit, the previous one counts here."""

@@ -30,7 +30,8 @@ MAP_FIXED = 0x10
 MEM_COMMIT, MEM_RESERVE, MEM_DECOMMIT, MEM_RELEASE = 0x1000, 0x2000, 0x4000, 0x8000
 PAGE_READWRITE = 4
 
-_unreleased_sizes: dict[int, int] = {}  # by the id of each mapping in the release queue
+_unreleased_sizes: dict[_LinuxMapping, int] = {}  # of each mapping in the release queue
+_release_lock = threading.Lock()
 
 
 class _LinuxMapping(mmap.mmap):
@@ -44,7 +45,7 @@ class _LinuxMapping(mmap.mmap):
 
     def __del__(self) -> None:
         if self.release_queue and not self.closed:
-            _unreleased_sizes[id(self)] = len(self)
+            _unreleased_sizes[self] = len(self)
             self.release_queue.put(self)
 
     def update_release_queue(self) -> None:
@@ -58,15 +59,30 @@ class _LinuxMapping(mmap.mmap):
                 self.madvise(mmap.MADV_HUGEPAGE if is_enabled else mmap.MADV_NOHUGEPAGE)
 
     def release_pages(self) -> None:
-        address = np.frombuffer(self, np.uint8).ctypes.data
-        for offset in range(0, len(self), RELEASE_CHUNK_BYTES):
-            size_bytes = min(RELEASE_CHUNK_BYTES, len(self) - offset)
-            start_s = time.thread_time()
-            _load_libc().madvise(address + offset, size_bytes, mmap.MADV_DONTNEED)
-            _unreleased_sizes[id(self)] -= size_bytes
+        start_s = time.thread_time()
+        while self.release_chunk():
             time.sleep(IDLE_RATIO * (time.thread_time() - start_s))
-        del _unreleased_sizes[id(self)]
-        self.close()
+            start_s = time.thread_time()
+
+    def release_chunk(self) -> bool:
+        """Return False if no chunk was left. The last one closes the mapping."""
+        with _release_lock:
+            if self.closed:
+                return False
+            remaining_bytes = _unreleased_sizes[self]
+            size_bytes = min(RELEASE_CHUNK_BYTES, remaining_bytes)
+            address = np.frombuffer(self, np.uint8).ctypes.data + len(self) - remaining_bytes
+            _load_libc().madvise(address, size_bytes, mmap.MADV_DONTNEED)
+            _unreleased_sizes[self] -= size_bytes
+            if size_bytes == remaining_bytes:
+                del _unreleased_sizes[self]
+                self.close()
+            return True
+
+
+def release_dropped_chunk() -> bool:
+    """Release a chunk of a dropped mapping on this thread. Return False if none is left."""
+    return any(mapping.release_chunk() for mapping in _unreleased_sizes.copy())
 
 
 def get_unreleased_bytes() -> int:

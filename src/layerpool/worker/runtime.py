@@ -20,6 +20,7 @@ from layerpool.protocol.routes import Route, get_route_stages
 from layerpool.settings import Address, WorkerLimits, WorkerSettings
 from layerpool.transport.connection import Connection
 from layerpool.transport.endpoint import Endpoint
+from layerpool.transport.link import MAX_CHUNK_BYTES
 from layerpool.transport.tasks import TaskSet
 from layerpool.worker.cache.follower import CacheFollower
 from layerpool.worker.cache.page_population import PagePopulator
@@ -214,6 +215,8 @@ class WorkerRuntime:
         self._job_start_s = get_time_s()
         if len(self.node.jobs) == 1:
             self._progress_s = self._job_start_s
+        entry_count = len(job.layers) * int(job.layout.token_counts.sum())
+        self._memory.release_pages_for_write(entry_count * self.node.cache.entry_bytes)
         self.executor.start_job(job)
         self._check_cache_growth()
 
@@ -225,6 +228,7 @@ class WorkerRuntime:
 
     def populate_pages(self) -> None:
         cache = self.node.cache
+        self._memory.release_pages_for_write(MAX_CHUNK_BYTES)  # for the next push
         if not all(map(cache.is_populated, cache.layers.values())):
             self._populator.populate_new_blocks()
         self._check_cache_growth()

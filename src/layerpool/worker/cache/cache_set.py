@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Collection, Iterable, Iterator
 
+from layerpool.models.interface import BLOCK_TOKEN_COUNT
 from layerpool.protocol.messages import CacheSegment, LiveSequences, TrustedCache
 from layerpool.transport.frames import Buffer
 from layerpool.worker.cache.paged import PagedCache
@@ -81,17 +82,28 @@ class CacheSet:
             destination.add_layer(layer)
             memory = destination.layers[layer].memory
             memory.set_huge_pages(False)  # each scattered block would fault one in, on this thread
-            for sequence_id, index in source.indexes.items():
-                length = int(source.layers[layer].lengths[index])
-                if destination is self.prompts:
-                    length = min(length, self.demand.lengths.get(sequence_id, 0))
-                segment = CacheSegment([layer], [sequence_id], [0], [length])
-                for part in split_segment(segment, source.entry_bytes) if length else ():
-                    segments, arrays = read_segments(source, [part])
-                    for array in arrays:  # none if `part` is beyond the sequence's maximum length
-                        apply_segments(destination, segments, array.data.cast("B"), self._is_live)
+            try:
+                self._move_entries(layer, source, destination)
+            finally:
+                del source.layers[layer]
             memory.set_huge_pages(destination.uses_huge_pages)
-            del source.layers[layer]
+
+    def _move_entries(self, layer: int, source: PagedCache, destination: PagedCache) -> None:
+        """Release each part's pages in `source` at once, so that the layer is not held twice."""
+        for sequence_id, index in source.indexes.items():
+            length = int(source.layers[layer].lengths[index])
+            if destination is self.prompts:
+                length = min(length, self.demand.lengths.get(sequence_id, 0))
+            segment = CacheSegment([layer], [sequence_id], [0], [length])
+            for part in split_segment(segment, source.entry_bytes) if length else ():
+                segments, arrays = read_segments(source, [part])
+                for array in arrays:  # none if `part` is beyond the sequence's maximum length
+                    apply_segments(destination, segments, array.data.cast("B"), self._is_live)
+                start = part.start_positions[0]
+                end = start + part.token_counts[0]
+                if end == length:
+                    end += BLOCK_TOKEN_COUNT - 1  # includes its last, partial block
+                source.release_entry_pages(layer, index, start, end)
 
     def apply_update(
         self,

@@ -295,6 +295,15 @@ class PagedCache:
         for start, end in self._get_page_ranges(blocks):
             layer_cache.memory.release_range(start, end)
 
+    def release_entry_pages(self, layer: int, index: int, start: int, end: int) -> None:
+        """Discard a sequence's entries in the blocks from position `start`'s until `end`'s.
+
+        The lengths stay, so `layer` must be removed afterwards.
+        """
+        blocks = self._block_tables[index, start // BLOCK_TOKEN_COUNT : end // BLOCK_TOKEN_COUNT]
+        for byte_range in self._get_page_ranges(np.sort(blocks).astype(np.int64)):
+            self.layers[layer].memory.release_range(*byte_range)
+
     def resize_memory(self) -> None:
         if self.needs_resize and not self.is_in_use():
             self._mapped_block_count = self._get_target_block_count()
