@@ -121,15 +121,21 @@ def test_pipeline_with_a_cut_link_is_not_recreated_at_once(start_pool):
 
 
 def test_needed_worker_keeps_its_cache_over_a_long_sleep(start_pool, monkeypatch):
-    """The layout stays as it is after the return, as if its next update were slow."""
+    """The layout stays as it is for 5 s after the return, as if its next update were slow."""
     pool = start_pool([3.1] * 2)
     client = pool.start_stream(60, 40)
     pool.wait_until(lambda: client.token_count > 10, 20)
     freeze_worker(pool, ABSENCE_TIMEOUT_S + 10)
-    monkeypatch.setattr(LayoutManager, "update_layout", lambda *_: asyncio.sleep(0))
-    pool.run_for(5)
-    assert pool.workers[0].node.owned_layers
+    [leader] = pool.leaders
+    scheduler = leader.controller.scheduler
+    expected_count = scheduler.committed_token_count + 40 - client.token_count
+    with monkeypatch.context() as patch:
+        patch.setattr(LayoutManager, "update_layout", lambda *_: asyncio.sleep(0))
+        pool.run_for(5)
+        owned_layers = pool.workers[0].node.owned_layers
     pool.wait_until(lambda: client.is_done, 30)
+    assert scheduler.committed_token_count == expected_count  # a replay computes tokens again
+    assert owned_layers
 
 
 @pytest.mark.xfail(strict=True, raises=InvariantError, reason="no stream changes pipeline by plan")
