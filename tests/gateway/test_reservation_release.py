@@ -261,6 +261,35 @@ async def test_requests_above_a_lowered_concurrency_limit_wait(
         assert join_text(await read_events(response)) == get_expected_text(1, 5)
 
 
+@pytest.mark.parametrize("limit", [1, 3])
+async def test_lowered_concurrency_limit_applies_to_responses_on_two_gateways(
+    start_gateway, session, admin_session, api_key, limit
+):
+    def list_running_ids():
+        streams = first.backend.streams + second.backend.streams
+        return {stream.request.request_id for stream in streams if not stream.is_closed}
+
+    first, second = await start_gateway(), await start_gateway()
+    key_url = f"{first.url}/admin/keys/{get_key_id(api_key)}"
+    await read_json(admin_session.patch(key_url, json={"max_concurrent_requests": 4}))
+    await wait_until(lambda: second.api_keys.concurrency.is_limited(get_key_id(api_key)))
+    first.backend.token_limit = second.backend.token_limit = 0
+    body = {"input": "abc", "background": True, "max_output_tokens": 20}
+    for _ in range(4):
+        response = await read_json(session.post(f"{first.url}/v1/responses", json=body))
+        await read_json(session.get(f"{second.url}/v1/responses/{response['id']}"))
+    await wait_until(lambda: len(second.backend.streams) == 4)
+    request_ids = list_running_ids()
+    await read_json(admin_session.patch(key_url, json={"max_concurrent_requests": limit}))
+    await wait_until(lambda: len(list_running_ids()) == limit)
+    first.backend.token_limit = second.backend.token_limit = 20
+    for request_id in request_ids:
+        events = await read_events(
+            session.get(f"{second.url}/v1/responses/{request_id}?stream=true")
+        )
+        assert events[-1]["response"]["usage"]["output_tokens"] == 20
+
+
 async def test_stop_frees_the_concurrency_slots(start_gateway, store):
     first, second = await start_gateway(), await start_gateway()
     first.backend.token_limit = 0
@@ -343,6 +372,39 @@ async def test_release_waits_for_the_tokens_that_an_exited_gateway_has_sent(
     asyncio.get_running_loop().call_later(1, finish_takeover)
     answer = await read_json(limited_session.post(url, json=BODY))
     assert answer["usage"]["total_tokens"] == DAILY_LIMIT - 3 - 40
+
+
+@pytest.mark.parametrize("case", ["restart", "resume", "release"])
+async def test_periodic_cleanup_releases_no_uncounted_tokens(
+    start_gateway, limited_session, tmp_path, case
+):
+    """A short request needs none of the reserved tokens, so it does not wait for their count."""
+    first = await start_gateway(data_directory=tmp_path)
+    first.backend.token_limit = 0
+    body = BODY | {"stream": True, "max_tokens": 150}
+    async with limited_session.post(f"{first.url}/v1/completions", json=body) as response:
+        request_id = response.headers["X-Request-Id"]
+        await first.store.expire_leases()
+    await first.stop()
+    second = await start_gateway(data_directory=tmp_path if case == "restart" else None)
+    second.backend.token_limit, url = 0, f"{second.url}/v1/completions"
+    if case == "resume":
+        async with limited_session.get(f"{second.url}/v1/streams/{request_id}"):
+            await wait_until(lambda: second.backend.streams)
+        await wait_until(lambda: second.backend.streams[0].is_closed)
+    elif case == "release":
+        await limited_session.post(f"{second.url}/v1/streams/{request_id}/release")
+    second.backend.token_limit = DAILY_LIMIT
+    await read_json(limited_session.post(url, json=BODY | {"max_tokens": 1}))
+
+    def finish_takeover():
+        second.backend.orphaned_outputs = [TokenRun(request_id, 0, [97] * 40)]
+        del second.backend.is_ready
+
+    second.backend.is_ready = lambda: False
+    asyncio.get_running_loop().call_later(1, finish_takeover)
+    answer = await read_json(limited_session.post(url, json=BODY))
+    assert answer["usage"]["total_tokens"] == DAILY_LIMIT - 3 - 40 - 4
 
 
 async def test_orphaned_output_is_confirmed_only_after_its_save(gateway, store, session, api_key):

@@ -129,10 +129,13 @@ class ConcurrencyCounter:
             remote = {x for other in others for x in other.request_hashes.get(key_id, ())}
             needs_check = key_id in lowered_ids or (has_expired and remote)
             if counts and needs_check and (limit := self._get_limit(key_id)) is not None:
-                local_ids = [
-                    x for x in list_request_ids(key_id) if _hash_request_id(x) not in remote
-                ]
-                excess_ids += local_ids[max(limit - len(remote - self._ended_ids[key_id]), 0) :]
+                # Gateways that run the same request must agree on whether it keeps its slot.
+                remote_order = sorted(remote - self._ended_ids[key_id], key=str)
+                remote_excess = set(remote_order[limit:])
+                hashes = {x: _hash_request_id(x) for x in list_request_ids(key_id)}
+                local_ids = [x for x in hashes if hashes[x] not in remote]
+                excess_ids += local_ids[max(limit - len(remote_order), 0) :]
+                excess_ids += [x for x in hashes if hashes[x] in remote_excess]
         return excess_ids
 
     async def publish_forever(self) -> None:

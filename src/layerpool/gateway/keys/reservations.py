@@ -38,11 +38,8 @@ class Reservation(msgspec.Struct, frozen=True, array_like=True):
         other_ids = tuple(gateway_ids[1:])
         return replace(self, gateway_id=owner_id, is_released=False, other_gateway_ids=other_ids)
 
-    def release_gateways(self, exited_ids: set[str], live_ids: set[str]) -> Reservation:
-        """`live_ids` have a lease. A gateway in neither set may be frozen."""
-        if self.is_resumed:
-            exited_ids = set(self.running_gateway_ids) - live_ids
-        if remaining_ids := [x for x in self.running_gateway_ids if x not in exited_ids]:
+    def release_gateways(self, gateway_ids: set[str]) -> Reservation:
+        if remaining_ids := [x for x in self.running_gateway_ids if x not in gateway_ids]:
             return self.assign_gateways(remaining_ids)
         if self.is_running:
             return replace(self, is_released=True, other_gateway_ids=())

@@ -132,7 +132,7 @@ class TokenBudgets:
         self, api_keys: ApiKeys, wait_for_orphaned_usage: Callable[[str], Awaitable[None]]
     ) -> None:
         self._wait_for_orphaned_usage = wait_for_orphaned_usage  # takes a key id
-        self._counted_gateway_ids: set[str] = set()  # exited, and that wait has ended
+        self._counted_gateway_ids: set[str] = set()  # without a lease, and that wait has ended
         self._store = api_keys.store
         self._usage = api_keys.usage
         self._gateways = api_keys.usage.gateways
@@ -191,6 +191,7 @@ class TokenBudgets:
 
         A request whose tokens have gone to others fails, so that only a resume exceeds the limit.
         """
+        self._counted_gateway_ids -= self._gateways.other_day_indexes.keys()  # these have returned
         await self._gateways.publish_gateway()
         if (expiry_count := self._gateways.lease_expiry_count) == self._checked_expiry_count:
             return
@@ -350,20 +351,27 @@ class TokenBudgets:
             await gateways.read_gateways()
         live_ids = {gateways.local_id, *gateways.other_day_indexes}
         exited_ids = {owner_id for owner_id in owner_ids if await gateways.has_exited(owner_id)}
-        # Their sent tokens must not be granted again.
-        if may_wait and exited_ids - self._counted_gateway_ids:
-            await self._wait_for_orphaned_usage(key_id)
-            self._counted_gateway_ids |= exited_ids
-        exited_ids &= self._counted_gateway_ids
         request_ids = [
             name
             for name, x in stored.items()
             if live_ids.isdisjoint((x.gateway_id, *x.other_gateway_ids))
         ]
-        removed_ids = await find_expired_requests(self._store, request_ids)
-        removed_ids |= await find_ended_requests(self._store, request_ids)
-        return {
-            request_id: x.release_gateways(exited_ids, live_ids)
-            for request_id, x in stored.items()
-            if request_id not in removed_ids
+        expired_ids = await find_expired_requests(self._store, request_ids)
+        ended_ids = await find_ended_requests(self._store, request_ids)
+        # By request id. A frozen process keeps no request that has ended or was resumed elsewhere.
+        lost_ids = {
+            name: set(x.running_gateway_ids)
+            & (running_ids - live_ids if x.is_resumed or name in ended_ids else exited_ids)
+            for name, x in stored.items()
+            if name not in expired_ids
         }
+        # No gateway is released before its sent tokens are counted, or they would be granted again.
+        uncounted_ids = set().union(*lost_ids.values()) - self._counted_gateway_ids
+        if may_wait and uncounted_ids:
+            await self._wait_for_orphaned_usage(key_id)
+            self._counted_gateway_ids |= uncounted_ids
+        released = {
+            name: stored[name].release_gateways(gateway_ids & self._counted_gateway_ids)
+            for name, gateway_ids in lost_ids.items()
+        }
+        return {name: x for name, x in released.items() if x.is_running or name not in ended_ids}
