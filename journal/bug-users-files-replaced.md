@@ -15,6 +15,6 @@ that check. A worker caches in `cached-layers` if `layers` belongs to a model; a
 already enrolled there. Temporary files are matched by their whole pattern. `bench` and the launcher refuse.
 
 **Cost.** A directory in which `model import` of an earlier
-release failed before its first layer is refused. Layer files of an interrupted `up` import of another source stay on the disk.
+release failed before its first layer was refused, until [a later fix](bug-interrupted-import-refused.md). Layer files of an interrupted `up` import of another source stay on the disk.
 
 **Test.** tests/models/test_user_files.py.

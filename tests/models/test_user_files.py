@@ -8,6 +8,8 @@ import pytest
 from layerpool.errors import LayerpoolError
 from layerpool.models.directory import open_model
 from layerpool.models.llama import import_checkpoint
+from layerpool.models.llama.repository import open_repository
+from layerpool.models.llama.tokenizer_files import read_tokenizer_files
 from layerpool.models.synthetic import SyntheticConfig, create_model
 from layerpool.testbed.bench import create_run_directory
 from layerpool.testbed.hosts.pool import LocalPool
@@ -73,6 +75,30 @@ def test_new_model_replaces_no_user_file(tmp_path, checkpoint_path, command, nam
         with pytest.raises(LayerpoolError, match=r"already holds|invalid model manifest"):
             write_model()
     assert read_files(directory) == expected
+
+
+@pytest.mark.parametrize("is_truncated", [False, True])
+def test_import_finishes_one_that_an_earlier_release_began(tmp_path, checkpoint_path, is_truncated):
+    """Release 0.3.0 left only the tokenizer files after Ctrl-C, or a kill during the download."""
+    files = read_tokenizer_files(open_repository(str(checkpoint_path)), applies_config=False)
+    if is_truncated:
+        files = {"tokenizer.json": files["tokenizer.json"][:100]}
+    (directory := tmp_path / "model").mkdir()
+    for name, content in files.items():
+        (directory / name).write_bytes(content)
+    with pytest.raises(LayerpoolError, match="already holds tokenizer"):
+        import_checkpoint(str(checkpoint_path), directory, tokenizer_source=str(directory))
+    import_checkpoint(str(checkpoint_path), directory)
+    import_checkpoint(str(checkpoint_path), tmp_path / "expected")
+    expected_files = read_files(tmp_path / "expected")
+    assert sorted(read_files(directory).values()) == sorted(expected_files.values())
+
+
+def test_import_writes_through_no_link_to_the_checkpoint(tmp_path, checkpoint_path):
+    (tmp_path / "model").mkdir()
+    (tmp_path / "model/tokenizer.json").symlink_to(checkpoint_path / "tokenizer.json")
+    with pytest.raises(LayerpoolError, match="already holds tokenizer"):
+        import_checkpoint(str(checkpoint_path), tmp_path / "model")
 
 
 def test_import_keeps_a_partial_download(tmp_path, checkpoint_path):

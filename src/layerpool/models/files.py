@@ -7,7 +7,7 @@ import contextlib
 import json
 import os
 import uuid
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -71,10 +71,15 @@ def read_manifest(directory: Path) -> ModelManifest:
         raise ModelError(f"invalid model manifest {path}: {error}") from error
 
 
-def check_output_directory(directory: Path, is_managed: bool = False) -> None:
+def check_output_directory(
+    directory: Path,
+    is_managed: bool = False,
+    read_earlier_files: Callable[[], dict[str, bytes]] = dict,
+) -> None:
     """Raise `ModelError` if a new model in `directory` would replace a model or a user's file.
 
     `is_managed` states that layerpool has created `directory` for its own imports.
+    `read_earlier_files` returns the tokenizer files that this import wrote before release 0.4.0.
     """
     if (directory / MANIFEST_FILE_NAME).exists():
         raise ModelError(f"{directory} already holds a model; choose another directory")
@@ -84,8 +89,14 @@ def check_output_directory(directory: Path, is_managed: bool = False) -> None:
     patterns = [f"{LAYERS_DIRECTORY_NAME}/{name}" for name in (PARTIAL_LAYER_GLOB, _LAYER_GLOB)]
     if is_managed or any(any(directory.glob(x)) for x in (PARTIAL_MANIFEST_FILE_NAME, *patterns)):
         return
-    for name in (*_TOKENIZER_FILE_NAMES, *ORIGINAL_FILE_NAMES.values()):
-        if os.path.lexists(directory / name):
+    paths = [directory / name for name in (*_TOKENIZER_FILE_NAMES, *ORIGINAL_FILE_NAMES.values())]
+    paths = list(filter(os.path.lexists, paths))
+    earlier_files = read_earlier_files() if paths else {}
+    for path in paths:
+        name, content = path.name, earlier_files.get(path.name)
+        # An import writes no link. Its last file is a prefix if the write was interrupted.
+        is_own_type = path.is_file() and not path.is_symlink() and path.stat().st_nlink == 1
+        if content is None or not is_own_type or not content.startswith(path.read_bytes()):
             raise ModelError(f"{directory} already holds {name}; choose another directory")
 
 

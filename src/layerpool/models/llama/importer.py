@@ -85,7 +85,9 @@ def import_checkpoint(
     from layerpool.models.parallel import get_core_count  # a worker needs none of these imports
 
     with report_file_errors(f"cannot import {source} into {directory}"):
-        check_output_directory(directory, is_managed)
+        check_output_directory(
+            directory, is_managed, lambda: _read_earlier_files(source, tokenizer_source, directory)
+        )
         kernels = Kernels(min(get_core_count(), MAX_THREAD_COUNT) if quantization else 1)
         checkpoint = open_checkpoint(source, directory)
         config = select_config(checkpoint, input_type, quantization)
@@ -123,6 +125,21 @@ def import_checkpoint(
         manifest = _create_manifest(checkpoint, config, layers, kernels)
         write_manifest(directory, manifest)
     return manifest
+
+
+def _read_earlier_files(
+    source: str, tokenizer_source: str | None, directory: Path
+) -> dict[str, bytes]:
+    """Return the tokenizer files that releases before 0.4.0 copied into `directory` first."""
+    if tokenizer_source is not None:
+        if (path := Path(tokenizer_source).expanduser()).exists() and directory.samefile(path):
+            return {}  # these are the user's originals
+        repository = open_repository(tokenizer_source)
+    elif isinstance(checkpoint := open_checkpoint(source, directory), SafetensorsCheckpoint):
+        repository = checkpoint.repository
+    else:
+        return checkpoint.read_tokenizer_files()
+    return read_tokenizer_files(repository, applies_config=False)
 
 
 def _select_tokenizer_files(
