@@ -9,6 +9,6 @@
 **Fix.** X.509 constraints cannot permit exactly a name and one subdomain, so the parent name is not permitted, and the coordinator
 logs that. Restricting this to names of one label was rejected: `office.example` would still permit `www.office.example`.
 
-**Cost.** A new copy of `authority.pem` does not verify the parent name. Earlier copies still do, and stay too wide until replaced.
+**Cost.** A new copy of `authority.pem` did not verify the parent name, until [a later fix](bug-authority-omits-parent-name.md). Earlier copies stay too wide until replaced.
 
 **Test.** `test_host_name_that_is_a_top_level_domain_permits_no_website` in tests/security/test_https_authority.py.

@@ -25,12 +25,15 @@ def import_authority(database_directory, authority_path):
     database_directory.mkdir(parents=True)
     certutil = ["certutil", "-d", f"sql:{database_directory}"]
     subprocess.run([*certutil, "-N", "--empty-password"], check=True)
-    subprocess.run([*certutil, "-A", "-t", "C,,", "-n", "pool", "-i", authority_path], check=True)
+    for index, pem in enumerate(authority_path.read_text().split("-----BEGIN")[1:]):
+        command = [*certutil, "-A", "-t", "C,,", "-n", f"pool {index}"]
+        subprocess.run([*command, "-a"], input=f"-----BEGIN{pem}", text=True, check=True)
 
 
-@pytest.fixture
-def pool(start_pool):
-    return start_pool(workers=2, coordinator_arguments=("--https-name", POOL_NAME))
+@pytest.fixture(params=["other.example", f"chat.{POOL_NAME}"])
+def pool(request, start_pool):
+    arguments = ("--https-name", POOL_NAME, "--https-name", request.param)
+    return start_pool(workers=2, coordinator_arguments=arguments)
 
 
 @pytest.fixture(params=["chromium", "firefox"])

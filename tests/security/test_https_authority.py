@@ -17,7 +17,7 @@ from layerpool.coordinator.node import open_node
 from layerpool.coordinator.policy import ModelIdentity
 from layerpool.security import certificates
 from layerpool.security.authority import create_pool_authority
-from layerpool.security.https import ServerCertificates
+from layerpool.security.https import ServerCertificates, load_server_context
 from tests.coordinator.cluster import find_free_ports, wait_until
 
 UV = shutil.which("uv", path=Path(sys.executable).parent)
@@ -71,14 +71,43 @@ def test_host_name_that_is_a_top_level_domain_permits_no_website(tmp_path):
         assert is_verified(context, authority.certificate_pem, host) == expected
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-authority-omits-parent-name.md"
-)
 def test_authority_permits_a_name_and_one_of_its_subdomains(tmp_path):
     hosts = ["pool.example", "www.pool.example"]
     authority = create_pool_authority().derive_https_authority(hosts)
     context = create_context(tmp_path, authority, hosts)
     assert all(is_verified(context, authority.certificate_pem, host) for host in hosts)
+
+
+def test_root_of_a_parent_domain_permits_no_other_host(tmp_path):
+    """Each chain is valid under a root that permits its name, so only the constraints refuse it."""
+    hosts = ["ai", "office.ai", "chat.office.ai", "desk"]
+    authority = create_pool_authority().derive_https_authority(hosts)
+    other_hosts = ["www.unrelated.ai", "other.office.ai", "a.chat.office.ai", "198.51.100.1"]
+    for host in (*hosts, "10.0.0.2", *other_hosts):
+        context = create_context(tmp_path, authority, [host])
+        assert is_verified(context, authority.certificate_pem, host) == (host not in other_hosts)
+    for host in other_hosts:  # a forged chain that leads to the root of the parent domain
+        key_pem, public_key_pem = certificates.generate_key()
+        root = authority._derive_name_root("ai")
+        subject, expiry = certificates.create_subject("forged"), certificates.NO_EXPIRY
+        (tmp_path / "forged.pem").write_text(
+            key_pem
+            + certificates.sign_certificate(
+                subject, public_key_pem, root.subject, root.key_pem, expiry, (host,)
+            )
+        )
+        context = load_server_context(tmp_path / "forged.pem", None)
+        assert not is_verified(context, authority.certificate_pem, host)
+
+
+def test_copies_stay_valid_when_a_subdomain_is_added_or_removed(tmp_path):
+    host_lists = [["a.test"], ["www.a.test"], ["a.test", "www.a.test"], ["test", "a.test"]]
+    authorities = list(map(create_pool_authority().derive_https_authority, host_lists))
+    for current in authorities:
+        context = create_context(tmp_path, current, ["test", "a.test", "www.a.test", "10.0.0.2"])
+        for hosts, copy in zip(host_lists, authorities, strict=True):
+            for host in (*hosts, "10.0.0.2", "localhost"):
+                assert is_verified(context, copy.certificate_pem, host)
 
 
 def test_earlier_copies_still_verify_what_they_permit(tmp_path, monkeypatch):
@@ -87,10 +116,10 @@ def test_earlier_copies_still_verify_what_they_permit(tmp_path, monkeypatch):
     current = pool_authority.derive_https_authority(["first", "second"])
     with monkeypatch.context() as patch:  # as release 0.2.0 wrote it
         patch.setattr(certificates, "_NOT_BEFORE", datetime(1969, 12, 30, tzinfo=UTC))
-        patch.setattr("layerpool.security.authority.create_name_constraints", lambda hosts: None)
-        unconstrained = pool_authority.derive_https_authority()
+        patch.setattr("layerpool.security.https_authority.create_name_constraints", lambda _: None)
+        unconstrained_pem = pool_authority.derive_https_authority().certificate_pem
     context = create_context(tmp_path, current, ["first", "second", "10.0.0.2"])
-    copies = [item.certificate_pem for item in (unconstrained, earlier, current)]
+    copies = [unconstrained_pem, earlier.certificate_pem, current.certificate_pem]
     for host, expected in {
         "10.0.0.2": [True, True, True],
         "first": [True, True, True],
@@ -125,8 +154,9 @@ async def test_authority_follows_the_names_of_other_coordinators(tmp_path):
 
 @pytest.mark.skipif(not UV, reason="uv, a rustls client, is not installed")
 @pytest.mark.parametrize("host", ["localhost", "127.0.0.1"])
-async def test_rustls_accepts_the_certificate(tmp_path, host):
-    authority = create_pool_authority().derive_https_authority(["desk", "203.0.113.5"])
+@pytest.mark.parametrize("name", ["other", "www.desk"])
+async def test_rustls_accepts_the_certificate(tmp_path, host, name):
+    authority = create_pool_authority().derive_https_authority(["desk", name, "203.0.113.5"])
     (tmp_path / "authority.pem").write_text(authority.certificate_pem)
     request_lines = []
 

@@ -17,11 +17,7 @@ from layerpool.gateway.https import HttpsSettings, is_loopback
 from layerpool.security.authority import PoolAuthority
 from layerpool.security.files import write_private_file
 from layerpool.security.https import AUTHORITY_FILE_NAME, ServerCertificates, load_server_context
-from layerpool.security.name_constraints import (
-    is_private_address,
-    is_valid_host,
-    list_parent_domains,
-)
+from layerpool.security.name_constraints import is_private_address, is_valid_host
 
 HOST_POLL_INTERVAL_S = 1.0
 DISK_RETRY_DELAY_S = 30.0
@@ -98,16 +94,9 @@ class HttpsPort:
         pool_hosts = set(self._declared_hosts).union(*policy.https_hosts.values() if policy else ())
         if (own_hosts, pool_hosts) == self._issued_hosts:
             return
-        for name in list_parent_domains(pool_hosts):
-            logger.warning(
-                "the pool's authority does not permit the name %s, because one of its subdomains "
-                "is also a name of the pool; use another name, an address or --https-certificate",
-                name,
-            )
         authority = self._authority.derive_https_authority(pool_hosts)
         self._certificates.issue_certificates(authority, own_hosts)
-        if authority.certificate_pem != self.settings.authority_pem:
-            content = authority.certificate_pem.encode()
-            write_private_file(self._data_directory / AUTHORITY_FILE_NAME, content)
-            self.settings.authority_pem = authority.certificate_pem
+        if (authority_pem := authority.certificate_pem) != self.settings.authority_pem:
+            write_private_file(self._data_directory / AUTHORITY_FILE_NAME, authority_pem.encode())
+            self.settings.authority_pem = authority_pem
         self._issued_hosts = own_hosts, pool_hosts

@@ -8,12 +8,11 @@ from collections.abc import Iterable
 from datetime import datetime
 
 import msgspec
-from cryptography import x509
 
 from layerpool.security import certificates
 from layerpool.security.files import Document
+from layerpool.security.https_authority import HttpsAuthority
 from layerpool.security.interface import PeerIdentity, Role
-from layerpool.security.name_constraints import create_name_constraints
 from layerpool.security.tokens import JoinToken, get_pool_id
 from layerpool.settings import Address
 
@@ -69,16 +68,14 @@ class PoolAuthority(Document):
         expiry = certificates.get_node_expiry()
         return self.nodes.issue_certificate(identity, public_key_pem, expiry)
 
-    def derive_https_authority(self, hosts: Iterable[str] = ()) -> CertificateAuthority:
+    def derive_https_authority(self, hosts: Iterable[str] = ()) -> HttpsAuthority:
         """Return the authority that clients trust for `hosts` and private addresses.
 
         Its key and name do not depend on `hosts`, so an earlier certificate of it stays usable.
         It signs no worker's certificate. curl and Python accept a common name as a host name, so
         a worker could otherwise enroll under a coordinator's host name and receive API keys.
         """
-        key_pair = certificates.derive_key(hmac.digest(self.token_key, b"https", "sha512"))
-        constraints = create_name_constraints(hosts)
-        return _create_authority(f"layerpool pool {self.pool_id}", key_pair, constraints)
+        return HttpsAuthority(self.pool_id, self.token_key, frozenset(hosts))
 
     def derive_token_secret(self, role: Role, token_id: str, expiry_s: int | None = None) -> bytes:
         """With `expiry_s`, the secret states and authenticates that Unix time."""
@@ -96,8 +93,8 @@ class PoolAuthority(Document):
 
 def create_pool_authority() -> PoolAuthority:
     return PoolAuthority(
-        nodes=_create_authority("layerpool nodes", certificates.generate_key()),
-        etcd=_create_authority("layerpool etcd", certificates.generate_key()),
+        nodes=_create_authority("layerpool nodes"),
+        etcd=_create_authority("layerpool etcd"),
         token_key=secrets.token_bytes(32),
     )
 
@@ -118,12 +115,10 @@ def get_token_id(identity: PeerIdentity) -> str:
     return identity.certificate_id.partition("-")[0]
 
 
-def _create_authority(
-    common_name: str, key_pair: tuple[str, str], constraints: x509.NameConstraints | None = None
-) -> CertificateAuthority:
-    key_pem, public_key_pem = key_pair
+def _create_authority(common_name: str) -> CertificateAuthority:
+    key_pem, public_key_pem = certificates.generate_key()
     name = certificates.create_subject(common_name)
     certificate_pem = certificates.sign_certificate(
-        name, public_key_pem, name, key_pem, certificates.NO_EXPIRY, constraints=constraints
+        name, public_key_pem, name, key_pem, certificates.NO_EXPIRY
     )
     return CertificateAuthority(certificate_pem, key_pem)

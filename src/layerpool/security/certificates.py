@@ -117,10 +117,12 @@ def sign_certificate(
     expiry: datetime,
     hosts: tuple[str, ...] = (),
     constraints: x509.NameConstraints | None = None,
+    path_length: int = 0,
 ) -> str:
-    """Return an authority's certificate if `subject == issuer`, else one for TLS in both roles.
+    """Return a certificate for TLS in both roles, or one of an authority.
 
-    An authority's certificate is a function of the arguments, so it can be derived again.
+    It is an authority's if `subject == issuer`, or with `constraints`.
+    That one is a function of the arguments, so it can be derived again.
     With `constraints`, it is trusted only for TLS servers with those names.
     """
     public_key = serialization.load_pem_public_key(public_key_pem.encode())
@@ -129,7 +131,7 @@ def sign_certificate(
         issuer_key, ec.EllipticCurvePrivateKey
     ):
         raise ValueError("expected an elliptic curve key")
-    is_authority = subject == issuer
+    is_authority = subject == issuer or constraints is not None
     key_identifier = x509.SubjectKeyIdentifier.from_public_key(public_key)
     serial_number = x509.random_serial_number()
     if is_authority:  # browsers refuse two different certificates with one issuer and serial number
@@ -146,6 +148,7 @@ def sign_certificate(
         encipher_only=False,
         decipher_only=False,
     )
+    basic_constraints = x509.BasicConstraints(is_authority, path_length if is_authority else None)
     builder = (
         x509.CertificateBuilder()
         .subject_name(subject)
@@ -154,7 +157,7 @@ def sign_certificate(
         .serial_number(serial_number)
         .not_valid_before(_NOT_BEFORE)
         .not_valid_after(expiry)
-        .add_extension(x509.BasicConstraints(is_authority, 0 if is_authority else None), True)
+        .add_extension(basic_constraints, True)
         .add_extension(key_usage, True)
         .add_extension(key_identifier, False)
         .add_extension(

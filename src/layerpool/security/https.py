@@ -9,8 +9,8 @@ from pathlib import Path
 
 from layerpool.errors import LayerpoolError
 from layerpool.security import certificates
-from layerpool.security.authority import CertificateAuthority
 from layerpool.security.files import write_private_file
+from layerpool.security.https_authority import HttpsAuthority
 from layerpool.security.name_constraints import parse_address
 
 AUTHORITY_FILE_NAME = "authority.pem"
@@ -55,7 +55,7 @@ class ServerCertificates:
         self._path = data_directory / SERVER_FILE_NAME
         self._contexts: dict[str | None, ssl.SSLContext] = {}  # None: the addresses
 
-    def issue_certificates(self, authority: CertificateAuthority, hosts: Collection[str]) -> None:
+    def issue_certificates(self, authority: HttpsAuthority, hosts: Collection[str]) -> None:
         """Replace all certificates, for new connections. May run in any thread."""
         names = [host for host in hosts if parse_address(host) is None]
         addresses = ["localhost", *sorted(set(hosts).difference(names))]
@@ -64,13 +64,9 @@ class ServerCertificates:
             None: self._issue_context(authority, tuple(addresses)),  # last, so it stays in the file
         }
 
-    def _issue_context(
-        self, authority: CertificateAuthority, hosts: tuple[str, ...]
-    ) -> ssl.SSLContext:
+    def _issue_context(self, authority: HttpsAuthority, hosts: tuple[str, ...]) -> ssl.SSLContext:
         key_pem, public_key_pem = certificates.generate_key()
-        certificate_pem = authority.issue_certificate(
-            ("layerpool API",), public_key_pem, certificates.get_node_expiry(), hosts
-        )
+        certificate_pem = authority.issue_chain(public_key_pem, hosts)
         write_private_file(self._path, (key_pem + certificate_pem).encode())
         return load_server_context(self._path, None)
 

@@ -44,7 +44,7 @@ def is_private_address(host: str) -> bool:
 def list_parent_domains(hosts: Collection[str]) -> list[str]:
     """Return the names in `hosts` that have a subdomain in `hosts`, except `localhost`.
 
-    No constraint permits both without permitting all subdomains, so these are not permitted.
+    No constraint permits both without permitting all subdomains, so each needs its own root.
     """
     names = {host for host in hosts if parse_address(host) is None} - {"localhost"}
     return sorted(name for name in names if any(other.endswith(f".{name}") for other in names))
@@ -55,6 +55,7 @@ def create_name_constraints(hosts: Iterable[str]) -> x509.NameConstraints:
 
     A permitted name includes its subdomains, and a desktop may be named `dev` or `app`. So they are
     excluded. Those of `localhost`, which are no websites, stay if one of them is in `hosts`.
+    The names of `list_parent_domains` are left out.
     """
     public_hosts = {"localhost", *(host for host in hosts if not is_private_address(host))}
     public_hosts.difference_update(list_parent_domains(public_hosts))
