@@ -22,7 +22,8 @@ the data directory, and created a pool if the disk had gone meanwhile. It now ex
 A later independent tester (a model) copied a pool to a new disk and mounted that on the same path. Without the disk, the
 coordinator served the hidden original, with a revoked key: `/etc/fstab` was checked only for a directory without a pool.
 Each start now checks it, and so do `backup`, `restore` and the other commands on a data directory. An obsolete entry in
-`/etc/fstab` above a working pool must be removed. Without an entry, only the systemd unit protects that case.
+`/etc/fstab` above a working pool must be removed. For a disk without an entry, see
+[bug-absent-disk-exposes-older-pool.md](bug-absent-disk-exposes-older-pool.md).
 
 **Cost and limits.** To replace a service's pool, the operator deletes the record or starts once in a
 terminal. A service that has never run this release with its disk has no record. Its files, options and

@@ -138,6 +138,61 @@ def test_pool_under_the_mount_point_of_an_absent_disk_is_not_used(tmp_path, tiny
         check_failed_start(pool, tiny_model_path, "is not mounted")
 
 
+def copy_pool_to_disk(pool, mount_disk, model_path):
+    """Leave a stopped pool on a disk at c0, which hides an earlier copy of that pool."""
+    pool.start_coordinator(0, model_path)
+    pool.wait_for_log("c0", "Serving at")
+    pool.kill_nodes("c0")
+    disk, directory = mount_disk("disk", 100), pool.directory / "c0"
+    shutil.copytree(directory, disk, dirs_exist_ok=True)
+    subprocess.run(["mount", "--bind", disk, directory], check=True)
+    try:
+        pool.start_coordinator(0, model_path)
+        pool.wait_for_log("c0", "Serving at")
+        pool.run_command("backup", pool.directory / "backup", "--data-directory", directory)
+    finally:
+        pool.kill_nodes("c0")
+        subprocess.run(["umount", "--lazy", directory], check=True)
+    return disk, directory
+
+
+def test_older_pool_is_not_used_without_a_disk_that_fstab_lacks(pool, mount_disk, tiny_model_path):
+    _, directory = copy_pool_to_disk(pool, mount_disk, tiny_model_path)
+    arguments = ("backup", pool.directory / "outdated", "--data-directory", directory)
+    assert "is not mounted" in pool.run_command(*arguments, expected_status=1)
+    [record_path] = pool.directory.glob("state/layerpool/*/*")
+    check_failed_start(pool, tiny_model_path, "is not mounted", f"delete {record_path}")
+    record_path.unlink()
+    pool.start_coordinator(0, tiny_model_path)
+    pool.wait_for_log("c0", "Serving at")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-absent-disk-exposes-older-pool.md"
+)
+def test_older_pool_is_not_used_if_its_record_is_absent_too(pool, mount_disk, tiny_model_path):
+    """The state directory was on the same disk, or only release 0.3.0 has run on that disk."""
+    copy_pool_to_disk(pool, mount_disk, tiny_model_path)
+    shutil.rmtree(pool.directory / "state")
+    pool.start_coordinator(0, tiny_model_path)
+    pool.wait_until(lambda: pool.processes["c0"].poll() or "Serving at" in pool.read_log("c0"))
+    assert "Serving at" not in pool.read_log("c0")
+
+
+@pytest.mark.parametrize("source", ["disk", "backup"])
+def test_pool_leaves_its_disk_by_a_copy_or_a_restore(pool, mount_disk, tiny_model_path, source):
+    disk, directory = copy_pool_to_disk(pool, mount_disk, tiny_model_path)
+    shutil.rmtree(directory)
+    if source == "disk":
+        shutil.copytree(disk, directory)
+    else:
+        pool.run_command("restore", pool.directory / "backup", "--data-directory", directory)
+    for _ in range(2):
+        pool.start_coordinator(0, tiny_model_path)
+        pool.wait_for_log("c0", "Serving at")
+        pool.kill_nodes("c0")
+
+
 def test_earlier_service_creates_no_pool_without_a_disk_that_fstab_lacks(pool, tiny_model_path):
     def run_service():
         """Like a unit of release 0.3.0, which has no --require-pool."""

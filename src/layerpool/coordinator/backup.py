@@ -23,6 +23,7 @@ from layerpool.coordinator.control_state import COORDINATOR_PREFIX
 from layerpool.coordinator.etcd.peer_list import MEMBER_FILE_NAME
 from layerpool.coordinator.lease import LAPSE_MARGIN_S, LEASE_TTL_S
 from layerpool.coordinator.migration import copy_entries
+from layerpool.coordinator.mount_record import save_mount_record
 from layerpool.coordinator.policy import POLICY_KEY, PoolPolicy
 from layerpool.coordinator.pool_store import (
     NEW_STORE_FILE_NAME,
@@ -217,6 +218,7 @@ async def restore_backup(backup_path: Path, data_directory: Path) -> PoolPolicy:
                 raise LayerpoolError(f"cannot restore into {data_directory}: {error}") from error
             cause = str(error).removesuffix(f"; {RESTORE_REMEDY}")
             raise LayerpoolError(f"{backup_path} is not a valid backup: {cause}") from error
+        save_mount_record(data_directory)
         commit_staged_store(data_directory, CoordinatorState(authority, "sqlite", is_creator=True))
     return policy
 

@@ -27,6 +27,7 @@ from layerpool.coordinator.model_change import (
     wait_for_model_change,
 )
 from layerpool.coordinator.model_source import open_or_import_model
+from layerpool.coordinator.mount_record import check_mount_record, save_mount_record
 from layerpool.coordinator.node import (
     CoordinatorNode,
     open_node,
@@ -77,10 +78,12 @@ def run_coordinator_process(config: CoordinatorConfig, report_ready: ReadyCallba
     check_mounts(data_directory)
     has_state = os.path.exists(data_directory / STATE_FILE_NAME)
     if has_state:
+        check_mount_record(data_directory)
         save_service_record(data_directory)
     elif config.join is None:
         check_service_record(data_directory)
     with lock_data_directory(data_directory):
+        save_mount_record(data_directory)
         model = open_or_import_model(
             config.model,
             data_directory,
@@ -135,6 +138,7 @@ async def serve_pool(
                 )
         (data_directory / STATE_FILE_NAME).stat()  # without it, `open_node` would create a pool
         check_mounts(data_directory)
+        check_mount_record(data_directory)
 
 
 async def _serve_model(

@@ -4,24 +4,24 @@ A service starts unattended, so it must not take an absent disk for a first star
 terminal ignores the record, since its operator may have deleted the directory.
 """
 
-import hashlib
 import logging
 import os
 import sys
 from pathlib import Path
 
-from platformdirs import user_state_path
-
 from layerpool.coordinator.state import STATE_FILE_NAME
+from layerpool.desktop.directory_records import get_record_path
 from layerpool.desktop.disk import describe_disk_error
 from layerpool.errors import LayerpoolError
 from layerpool.security.files import write_private_file
+
+RECORD_DIRECTORY_NAME = "service-pools.v1"
 
 logger = logging.getLogger(__name__)
 
 
 def save_service_record(data_directory: Path) -> None:
-    path = _get_record_path(data_directory)
+    path = get_record_path(RECORD_DIRECTORY_NAME, data_directory)
     if not _is_service() or os.path.exists(path):
         return
     try:
@@ -36,17 +36,12 @@ def save_service_record(data_directory: Path) -> None:
 
 def check_service_record(data_directory: Path) -> None:
     """Raise `LayerpoolError` if a service must not create a pool in `data_directory`."""
-    if _is_service() and os.path.exists(path := _get_record_path(data_directory)):
+    path = get_record_path(RECORD_DIRECTORY_NAME, data_directory)
+    if _is_service() and os.path.exists(path):
         raise LayerpoolError(
             f"{data_directory} had a pool, but has no accessible {STATE_FILE_NAME}; mount its "
             f"disk, restore a backup, or delete {path} to create a new pool"
         )
-
-
-def _get_record_path(data_directory: Path) -> Path:
-    """Symbolic links stay unresolved, because they can be on the absent disk."""
-    digest = hashlib.sha256(os.fsencode(os.path.abspath(data_directory))).hexdigest()
-    return user_state_path("layerpool", appauthor=False) / "service-pools.v1" / digest[:16]
 
 
 def _is_service() -> bool:

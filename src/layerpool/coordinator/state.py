@@ -7,6 +7,7 @@ from typing import Literal
 
 import msgspec
 
+from layerpool.coordinator.mount_record import check_mount_record
 from layerpool.desktop.mounts import check_mounts
 from layerpool.errors import LayerpoolError
 from layerpool.security.authority import PoolAuthority
@@ -76,4 +77,5 @@ def read_coordinator_state(data_directory: Path) -> CoordinatorState:
             f"{data_directory} is not a coordinator's data directory; run this command on a "
             "coordinator's machine, with its --data-directory or --config"
         )
+    check_mount_record(data_directory)
     return state
