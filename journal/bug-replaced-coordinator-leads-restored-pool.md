@@ -27,8 +27,7 @@ registered with either, and no other worker showed the running pool, so the tria
 asks a worker of another pool again after 2 s, and the worker counts a pool from its `Welcome`, since a model can take longer to start.
 
 **Cost and limits.** One more round trip when a worker connects, and 2 s more at its first connection to a restored pool.
-A trial restore that runs while the pool has no lease, or that a worker reaches over 2 s earlier while no other shows the pool,
-takes the workers, until the pool is backed up and restored. The old coordinator still answers requests that need no worker.
+[A trial restore can still take the workers](bug-trial-restore-takes-workers.md). The old coordinator still answers requests that need no worker.
 
 **Test.** `test_replaced_coordinator_refuses_the_workers_of_a_restore`, `test_restore_takes_no_worker_until_the_running_pool_stops`,
 `test_restore_takes_no_worker_that_starts_while_the_pool_runs`, `test_connected_worker_leaves_a_coordinator_that_a_restore_replaces`,

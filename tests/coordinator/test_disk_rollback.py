@@ -3,9 +3,11 @@
 import contextlib
 import re
 import shutil
+import time
 
 import pytest
 
+from layerpool.coordinator.restore_fence import TRIAL_THRESHOLD_S
 from tests.coordinator.command_pool import TIMEOUT_S, CommandPool
 from tests.coordinator.test_model_change import check_served_model, create_model
 
@@ -220,6 +222,32 @@ def test_restore_takes_no_worker_that_starts_while_the_pool_runs(pool):
     pool.start_worker("w0", "--name", "w0", f"--coordinator=127.0.0.1:{pool.get_port(1)}")
     check_refusal(pool, "c1", "the pool still runs")
     check_served_model(pool, access, model_path)
+
+
+def test_trial_restore_takes_no_worker_while_the_pool_restarts(pool):
+    model_path = create_model(pool, "model", 2)
+    access = start_pool_with_backup(pool, model_path)
+    start_restored_coordinator(pool, 1, model_path)
+    pool.wait_until(lambda: pool.read_log("c1").count("refused 'w0'") >= 2)
+    time.sleep(TRIAL_THRESHOLD_S + 5)
+    pool.kill_nodes("c0")
+    time.sleep(12)  # longer than a restored coordinator needs for a takeover
+    assert "'w0' connected" not in pool.read_log("c1")
+    pool.start_coordinator(0, model_path)
+    check_served_model(pool, access, model_path)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-trial-restore-takes-workers.md"
+)
+def test_trial_restore_that_starts_during_an_outage_takes_no_worker(pool):
+    """The coordinators and the worker observe the same events as in a real restore."""
+    model_path = create_model(pool, "model", 2)
+    start_pool_with_backup(pool, model_path)
+    pool.kill_nodes("c0")
+    start_restored_coordinator(pool, 1, model_path)
+    pool.wait_until(lambda: re.search("refused 'w0'|'w0' connected", pool.read_log("c1")))
+    assert "'w0' connected" not in pool.read_log("c1")
 
 
 def test_connected_worker_leaves_a_coordinator_that_a_restore_replaces(pool):

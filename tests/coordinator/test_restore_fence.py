@@ -19,6 +19,23 @@ def test_starting_worker_is_refused_while_others_report_a_running_pool(monkeypat
     assert fence.replaced_ids == {"running", "first"}
 
 
+@pytest.mark.parametrize(("duration_s", "has_own_worker"), [(20, False), (20, True), (10, False)])
+def test_only_a_trial_keeps_refusing_after_the_pool_stops(monkeypatch, duration_s, has_own_worker):
+    fence = restore_fence.RestoreFence(lambda: ["restored"], print)
+    if has_own_worker:
+        fence.check_worker(["restored"], [], False)
+    for time_s in (100, 100 + duration_s):
+        monkeypatch.setattr(restore_fence, "get_time_s", lambda time_s=time_s: time_s)
+        with pytest.raises(PeerRefusedError):
+            fence.check_worker([], [], True)
+    monkeypatch.setattr(restore_fence, "get_time_s", lambda: 10_000)
+    if duration_s == 20 and not has_own_worker:
+        with pytest.raises(PeerRefusedError, match="restart this one"):
+            fence.check_worker([], [], False)
+    else:
+        assert fence.check_worker([], [], False)
+
+
 def test_replaced_pool_gives_up_its_other_workers_until_it_has_the_restored_policy():
     restore_ids = []
     fence = restore_fence.RestoreFence(lambda: restore_ids, print)

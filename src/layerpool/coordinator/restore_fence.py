@@ -1,7 +1,8 @@
 """Decides which of two pools that a restore separates may lead a worker.
 
 A restored pool takes a worker only if no other pool with a lease has it. From then on, the pools
-that the worker has served refuse it.
+that the worker has served refuse it. A restored coordinator that starts beside a running pool is a
+trial, and takes no worker until its restart, because that pool may only be restarting.
 """
 
 from __future__ import annotations
@@ -14,6 +15,7 @@ from layerpool.transport.connection import PeerRefusedError
 
 OTHER_POOL_TIMEOUT_S = 5.0  # longer than the interval at which a refused worker reconnects
 TAKEOVER_DELAY_S = 2.0  # in which a worker that has just started reaches its own pool
+TRIAL_THRESHOLD_S = 15.0  # longer than workers report the lease of a frozen coordinator
 ORIGINAL_ID = ""  # the restore id of a pool that was never restored
 
 
@@ -26,6 +28,9 @@ class RestoreFence:
         self._log_warning = log_warning
         self._refuted_id: str | None = None  # an own id that a worker has shown to be replaced
         self._other_pool_expiry_s = 0.0
+        self._first_report_s: float | None = None  # of another pool with a lease
+        self._has_accepted_worker = False  # whose list is of this pool
+        self._is_trial = False
 
     def get_status(self, has_lease: bool) -> RestoreStatus:
         own_id = [ORIGINAL_ID, *self._get_restore_ids()][-1]
@@ -50,11 +55,20 @@ class RestoreFence:
                 )
             if has_other_pool:  # a worker that has just started has not reached that pool yet
                 self._other_pool_expiry_s = get_time_s() + OTHER_POOL_TIMEOUT_S
+                self._first_report_s = self._first_report_s or get_time_s()
+                self._is_trial = get_time_s() - self._first_report_s >= TRIAL_THRESHOLD_S
+            if self._is_trial and not self._has_accepted_worker:
+                self._refuse_worker(
+                    "the pool has kept running on other coordinators, so this restored one takes "
+                    "none of its workers; to replace that pool, stop those and restart this one"
+                )
             if get_time_s() < self._other_pool_expiry_s:
                 self._refuse_worker(
                     "the pool still runs on other coordinators, so this restored one takes none "
                     "of its workers; stop those, or this one"
                 )
+        else:
+            self._has_accepted_worker = True
         self.replaced_ids |= {*restore_ids, *replaced_ids}.difference(own_ids)
         return worker_id != own_ids[-1]
 
