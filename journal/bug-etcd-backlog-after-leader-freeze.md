@@ -1,15 +1,21 @@
-# The store stayed down for 50 s after a frozen etcd leader returned (open)
+# The store stayed down for 50 s after a frozen etcd leader returned
 
 **Found.** By an independent tester (a model) of [the fix for a lagging member](bug-etcd-member-never-catches-up.md). Three coordinators ran under the promise
 check's load, with `--concurrency 12 --burst-size 120 --max-waiting-requests 64` and links of 50 MB/s. The one with the etcd leader was frozen for 22 s, and another
-was killed as it returned. In 4 of 9 trials the remaining majority was not ready for 17, 50, 50 and 58 s; the other 5 took 1 to 3 s. With a frozen follower, all 6 trials
-took under 3 s. The store always returned without an operator.
+was killed as it returned. In 4 of 9 trials the remaining majority was not ready for 17, 50, 50 and 58 s. The new etcd leader sent about 2.4 GB meanwhile.
 
-**Cause.** In both outages that were sampled, the new etcd leader sent at the link's full rate throughout, about 2.4 GB in all. It normally sends 1 MB/s. Probably it has
-the returning member in Raft's probing state, and answers each of the heartbeat responses from the freeze with the same large append. That was not captured on the wire,
-but the returning member logged a send queue that was full of heartbeat responses in the second of two runs.
-The quorum needs this member, so it is not replaced.
+**Cause.** The new leader has the returning member in Raft's probing state, and answers each of the heartbeat responses from the freeze with the same append
+of up to 1 MB. A proxy that delivers the heartbeats before the first append reproduces it. The quorum needs this member, so it is not replaced.
 
-**Fix.** None was attempted. Closing the peer connections of a member that was frozen might discard the duplicates.
+**Fix.** After a freeze or a failed read, a coordinator proposes an empty entry to its member. If that fails and the commit index stays constant for 1.5 s, it
+opens the member's append stream at the leader, and closes it. The leader then discards its queue, and the member reconnects. Raft tolerates the loss of messages.
+The timeout doubles after each reset. In 12 trials of the same load, the majority was ready after 1.1 to 3.6 s.
 
-**Test.** None. It is a race that needs a limited link.
+**Failed attempts.** A first version acted only on failed reads. If the first copy holds all committed entries, reads succeed while every write waits.
+A first test only delayed all streams equally, and the member then acknowledged an append before it had answered the heartbeats.
+
+**Cost.** One log entry after each start, freeze or failed read of a follower. The request is part of etcd's peer protocol, not of its public API; it works
+with 3.4.23 and 3.5.16. If a later etcd refuses it, the member waits as before.
+
+**Test.** `test_store_returns_if_a_member_fails_as_the_frozen_leader_resumes` in `tests/coordinator/test_etcd_backlog.py`. On overloaded cores its freeze can
+exceed etcd's 5 s connection timeout, and it then passes without the fix.

@@ -82,6 +82,23 @@ class EtcdClient:
         body = msgspec.json.encode({"revision": revision})
         return await self._send_request("GET", peer_url, "members/hashkv", body, {}, timeout_s)
 
+    async def open_and_close_stream(
+        self, endpoint: str, path: str, headers: dict[str, str], timeout_s: float
+    ) -> None:
+        """Send a GET, and close its connection after the response's headers."""
+        try:
+            async with (
+                asyncio.timeout(timeout_s),
+                self._session.get(
+                    f"{endpoint}/{path}", headers=headers, allow_redirects=False
+                ) as response,
+            ):
+                response.close()
+        except (aiohttp.ClientError, OSError) as error:
+            raise EtcdError(f"{endpoint}: {describe_connection_error(error)}") from error
+        if response.status != 200:
+            raise EtcdError(f"{endpoint}: status {response.status} for {path}")
+
     async def get_quota_bytes(self) -> int | None:
         """Return `--quota-backend-bytes`, or None if no endpoint's metrics state it."""
         for endpoint in self._get_endpoints():

@@ -38,6 +38,10 @@ class EtcdAdmin:
         response = await self._client.post(url, "kv/range", {"key": "AA=="}, REQUEST_TIMEOUT_S)
         return int(response["header"]["revision"])
 
+    async def commit_empty_entry(self, url: str) -> None:
+        """Delete a key that never exists, which adds a log entry but no revision."""
+        await self._client.post(url, "kv/deleterange", {"key": "AA=="}, REQUEST_TIMEOUT_S)
+
     async def compute_hash(self, member: Json, revision: int) -> tuple[int, int]:
         """Return the compacted revision, and a hash of the member's records up to `revision`."""
         await self.read_revision(member["clientURLs"][0])
@@ -82,6 +86,25 @@ class EtcdAdmin:
 
     async def change_member(self, url: str, action: str, request: Json) -> Json:
         return await self._client.post(url, f"cluster/member/{action}", request, REQUEST_TIMEOUT_S)
+
+    async def reset_append_stream(self, url: str, status: Json) -> None:
+        """Make the leader discard its queued appends for the member at `url`, which has `status`.
+
+        It does so when that member's stream is opened again. The member then reconnects.
+        """
+        header = status["header"]
+        peer_urls = {member["ID"]: member["peerURLs"][0] for member in await self.list_members(url)}
+        if status["leader"] not in peer_urls:
+            raise EtcdError(f"{url} does not list its leader {status['leader']}")
+        headers = {
+            "X-Etcd-Cluster-ID": f"{int(header['cluster_id']):x}",
+            "X-Raft-To": f"{int(status['leader']):x}",
+            "X-Server-Version": status["version"],
+        }
+        path = f"raft/stream/msgapp/{int(header['member_id']):x}"
+        await self._client.open_and_close_stream(
+            peer_urls[status["leader"]], path, headers, REQUEST_TIMEOUT_S
+        )
 
     async def transfer_leadership(self, url: str) -> bool:
         """Make another voter the leader of the cluster at `url`. Return False if there is none."""

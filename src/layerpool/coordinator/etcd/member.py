@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from layerpool.coordinator.beacon import Beacon
 from layerpool.coordinator.config import CoordinatorConfig
 from layerpool.coordinator.etcd.admin import EtcdAdmin
+from layerpool.coordinator.etcd.append_stream import reset_stalled_stream_forever
 from layerpool.coordinator.etcd.directory import REQUIRED_FREE_BYTES, EtcdDirectory, Inspection
 from layerpool.coordinator.etcd.integrity import wait_until_damaged
 from layerpool.coordinator.etcd.log_transfer import (
@@ -160,6 +161,9 @@ class EtcdMember:
                         self._monitor_member(),
                         self._monitor_peers(),
                         wait_until_damaged(self._admin, self._local_url, self._get_enrolled_names),
+                        reset_stalled_stream_forever(
+                            self._admin, self._local_url, lambda: self._has_quorum
+                        ),
                         return_when=asyncio.FIRST_COMPLETED,
                     )
                 except (EtcdError, DiskError, CorruptLogError, OSError) as error:
@@ -597,8 +601,8 @@ class EtcdMember:
     async def _is_lagging(self, reports: dict[str, MemberReport]) -> bool:
         """Whether this member, whose reads fail, has a leader and is not needed for the quorum.
 
-        After a freeze, the leader can keep its send queue full of duplicates of one message. Only
-        the member's removal or a snapshot empties that queue.
+        After a freeze, the leader can keep its send queue full of duplicates of one message, also
+        after `reset_stalled_stream_forever` has emptied it.
         """
         names = [name for name, report in reports.items() if report.has_quorum]
         with contextlib.suppress(EtcdError):
