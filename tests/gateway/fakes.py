@@ -177,6 +177,9 @@ class FakeBackend:
     def get_queue_limit(self):
         return self.queue_limit
 
+    def get_max_queue_limit(self):
+        return self.queue_limit
+
     def check_queue(self, api_key_id, unsaved_key_ids=()):
         pass
 

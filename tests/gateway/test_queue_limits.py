@@ -11,6 +11,7 @@ from layerpool.gateway.keys.queue_slots import QUEUE_PREFIX
 from layerpool.gateway.router import Router
 from layerpool.models.interface import SamplingParameters
 from layerpool.protocol.messages import CoordinatorReport, LedPipeline, TokenRun, Tokens
+from layerpool.protocol.plans import PipelineMembers, PoolLayout
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.protocol.status import PipelineLoad
 from tests.gateway.conftest import create_session
@@ -218,3 +219,19 @@ async def test_slots_of_a_failed_gateway_refuse_no_request(start_gateway, sessio
             async with session.post(f"{gateway.url}/v1/responses", json=body) as response:
                 assert response.status == 200
         gateway.store.is_down = True  # its counts stay until its lease expires
+
+
+@pytest.mark.parametrize(
+    ("pipeline_count", "choice_count", "expected_status"),
+    [(1, KEY_LIMIT, 200), (1, KEY_LIMIT + 1, 400), (2, KEY_LIMIT + 1, 429)],
+)
+async def test_choices_that_never_fit_the_queue_get_no_429(
+    gateway, leader, session, pipeline_count, choice_count, expected_status
+):
+    """Only the first pipeline is available."""
+    pipelines = {index: PipelineMembers(()) for index in range(pipeline_count)}
+    leader.router.update_routing(PoolLayout(version=1, pipelines=pipelines))
+    gateway.backend.get_max_queue_limit = leader.router.get_max_queue_limit
+    body = {"prompt": "a", "n": choice_count, "stream": True}
+    async with session.post(f"{gateway.url}/v1/completions", json=body) as response:
+        assert response.status == expected_status

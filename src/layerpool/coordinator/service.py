@@ -212,6 +212,9 @@ class Coordinator:
     def get_queue_limit(self) -> int | None:
         return self._router.get_queue_limit()
 
+    def get_max_queue_limit(self) -> int | None:
+        return self._router.get_max_queue_limit()
+
     def check_queue(self, api_key_id: str, unsaved_key_ids: Sequence[str] = ()) -> None:
         self._router.check_queue(api_key_id, unsaved_key_ids)
 

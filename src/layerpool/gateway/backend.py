@@ -63,6 +63,9 @@ class PoolBackend(Protocol):
     def get_queue_limit(self) -> int | None:
         """Return the queue length of all available pipelines, or None if there is none."""
 
+    def get_max_queue_limit(self) -> int | None:
+        """Return the same for all pipelines, available or not."""
+
     def check_queue(self, api_key_id: str, unsaved_key_ids: Sequence[str] = ()) -> None:
         """Raise the `PoolOverloadedError` that `select_pipeline` would raise."""
 

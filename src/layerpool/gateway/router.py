@@ -182,6 +182,9 @@ class Router:
     def get_queue_limit(self) -> int | None:
         return self._max_waiting_count * len(self._get_available_leaders()) or None
 
+    def get_max_queue_limit(self) -> int | None:
+        return self._max_waiting_count * len(self._layout.pipelines) or None
+
     def check_queue(self, api_key_id: str, unsaved_key_ids: Sequence[str] = ()) -> None:
         """Raise `PoolOverloadedError` if the queue, or the key's half of it, is full.
 

@@ -18,7 +18,7 @@ from layerpool.gateway.http import ApiError
 from layerpool.gateway.keys.api_keys import ApiKey, ApiKeys
 from layerpool.gateway.keys.loop_share import REQUEST_COST, VALUES_PER_COST_UNIT
 from layerpool.gateway.keys.orphaned_usage import wait_for_orphaned_usage
-from layerpool.gateway.keys.queue_slots import QueueSlots
+from layerpool.gateway.keys.queue_slots import QueueSlots, get_key_limit
 from layerpool.gateway.keys.token_budget import TokenBudgets
 from layerpool.gateway.keys.usage import USAGE_COUNTERS
 from layerpool.gateway.metrics import Metrics
@@ -136,6 +136,7 @@ class GenerationRegistry:
             echoed_fields=echoed_fields or {},
         )
         choice_ids = [get_choice_id(admission.request_id, i) for i in range(body.count_choices())]
+        self._check_choice_count(len(choice_ids))
         async with contextlib.AsyncExitStack() as reservations:
             await self.token_budgets.check_limit(key)
             await reservations.enter_async_context(self._api_keys.reserve_request(key, choice_ids))
@@ -420,6 +421,16 @@ class GenerationRegistry:
         """The request may be valid for the next model, which only the next gateway can tell."""
         if self._has_model_changed:
             raise PoolUnavailableError(MODEL_SWITCH_MESSAGE)
+
+    def _check_choice_count(self, choice_count: int) -> None:
+        """No retry could succeed, so this is no 429."""
+        queue_limit = self._backend.get_max_queue_limit()
+        if queue_limit is not None and choice_count > (key_limit := get_key_limit(queue_limit)):
+            message = (
+                f"the request has {choice_count} choices, but one API key may have {key_limit} "
+                "requests in the queue (half of --max-waiting-requests for each pipeline)"
+            )
+            raise ApiError(400, "request_too_large", message, "n")
 
     def _check_memory(self, key: ApiKey) -> None:
         if (
