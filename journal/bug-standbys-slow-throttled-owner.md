@@ -8,7 +8,7 @@ That run's logs were not kept, so the same cause is shown only in simulation.
 **Cause.** The layers that leave the victim evict second copies elsewhere, and leave it with the only free memory. So those copies were made again on the victim,
 while it still decoded four to six layers. The limit of 15% of its link counts only their later pushes. The copies themselves were urgent, and ran at the link's rate.
 
-**Fix.** While streams run, a throttled decode owner gets no new second copy. It keeps those that it has.
+**Fix.** While streams run, a throttled decode owner gets no new second copy. It keeps those that it has. bug-throttled-owner-leaves-copies-in-one-domain.md adds an exception.
 
 `work_ratio` and `work_recovery_s` in the 150 s after the slowdown, with the variants of each seed forked from one warm-up:
 

@@ -1,5 +1,6 @@
 """Copies of each layer's cache in two failure domains."""
 
+from layerpool.protocol.plans import get_owners
 from tests.planner.pools import Pool
 
 LAYER_COUNT = 36
@@ -49,3 +50,15 @@ def test_no_layer_returns_to_one_domain_while_the_plan_changes():
     for _ in range(100):
         assert not get_exposed_layers(pool.run(2))
     assert "joiner-0" in pool.routes.get_layers()
+
+
+def test_throttled_decode_owner_gets_the_copies_that_only_it_can_hold_in_another_domain():
+    nodes = [(1, 160, "room-0"), (0.2, 160, "room-1"), (0.2, 160, "room-1"), (0.2, 160, "room-0")]
+    pool = Pool(nodes, LAYER_COUNT, 30).run(30)
+    pool.throttle_node("node-00", 0.3)
+    pool.run(60, transfer_factor=100)
+    pool.nodes["node-00"].cached &= pool.routes.get_layers()["node-00"]
+    pool.remove_node("node-03")
+    pool.run(150, transfer_factor=100)
+    assert "node-00" in get_owners(pool.routes.decode).values()
+    assert not get_exposed_layers(pool)

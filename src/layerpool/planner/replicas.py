@@ -15,7 +15,7 @@ from layerpool.planner.snapshot import Snapshot
 UNSUITABLE_COST = 10.0  # of a standby in its owner's failure domain, or without room to take over
 NEW_COPY_COST = 2.0  # above that of any suitable copy that exists
 QUEUE_COST_RATIO = 0.15  # of the cost of a copy, for the same time in a queue of other copies
-THROTTLED_OWNER_LINK_SHARE = 0.15  # up to which a throttled prompt owner gets new second copies
+THROTTLED_OWNER_LINK_SHARE = 0.15  # up to which a throttled owner gets new second copies
 LAYERS_PER_STEP = 16
 
 Standbys = list[dict[int, str]]
@@ -128,8 +128,7 @@ class _Placer:
             THROTTLED_OWNER_LINK_SHARE,
             model.parameters.link_share,
         )
-        # The transfer that creates a copy would use the CPU quota that every decode step waits for.
-        self._max_link_shares[model.is_degraded & has_cache.any(axis=1)] = 0.0
+        self._is_throttled_decode_owner = model.is_degraded & has_cache.any(axis=1)
         self._group_sizes = np.zeros((len(model.nodes),) * 2)  # by `[owner, standby]`
         self._read_s = np.zeros_like(self._group_sizes)
         self._read_counts = np.zeros_like(self._group_sizes)
@@ -166,6 +165,7 @@ class _Placer:
             reserved_counts = np.count_nonzero(self._reserved_bytes, axis=1)
             shares = reserved_counts * self._entry_shares * (1 + model.load.prompt_ratio)
             is_allowed &= ~is_new | (incoming_shares + shares <= self._max_link_shares)
+            is_allowed = self._exclude_throttled_decode_owners(layer, is_allowed)
         if not is_allowed.any():
             return None
         costs = self._compute_failover_costs(layer) + self._copy_costs[:, layer]
@@ -196,6 +196,19 @@ class _Placer:
             self._link_shares[0, owner] = decode_share
             self._link_shares[0, prompt_owner] += prompt_shares[node]
         return node
+
+    def _exclude_throttled_decode_owners(self, layer: int, is_allowed: BoolArray) -> BoolArray:
+        """The transfer of a new copy would use the CPU quota that every decode step waits for.
+
+        They stay allowed if the second copy would otherwise be in its owner's failure domain.
+        """
+        domains = self._snapshot.domains
+        is_other_domain = domains != domains[self._owners[layer]]
+        is_excluded = self._is_throttled_decode_owner & self._is_new[:, layer]
+        is_preferred: BoolArray = is_allowed & ~is_excluded
+        if is_preferred.any() and not (is_preferred & is_other_domain).any():
+            is_preferred |= is_allowed & is_other_domain
+        return is_preferred
 
     def _compute_failover_costs(self, layer: int) -> FloatArray:
         snapshot, parameters = self._snapshot, self._snapshot.model.parameters
