@@ -5,13 +5,16 @@ import weakref
 from types import SimpleNamespace
 from unittest import mock
 
+import numpy as np
 import pytest
 
 from layerpool.models.interface import YIELD_INTERVAL_S
 from layerpool.worker import executor as executor_module
 from layerpool.worker.executor import MAX_PREEMPTION_S, Executor
 from layerpool.worker.jobs import Job
+from layerpool.worker.probes import speed as speed_probe
 from layerpool.worker.route_sharing import MIN_PROMPT_SHARE
+from tests.planner.pools import create_manifest
 
 
 class VirtualLayer:
@@ -168,3 +171,26 @@ def test_running_chunk_keeps_no_finished_job_alive(thread):
     finally:
         gc.enable()
     assert live_jobs == [None]
+
+
+@pytest.mark.parametrize("idle_s", [0.0, 0.1])
+def test_long_probe_steps_delay_different_token_gaps(thread, monkeypatch, idle_s):
+    """At 30% speed, each of the probe's two batches of 32 tokens takes 0.75 s, and a job 0.2 s."""
+    token_s, executor, step_times_s = 0.007, thread.executor, []
+
+    def forward(activations, layout, cache):
+        if len(activations) > 1:
+            step_times_s.append(thread.now_s)
+        thread.spend_cpu(0.002 + token_s * len(activations))
+
+    monkeypatch.setattr(speed_probe, "get_time_s", lambda: thread.now_s)
+    monkeypatch.setattr(speed_probe, "get_thread_time_s", lambda: thread.cpu_s)
+    executor._backend = SimpleNamespace(create_probe_layer=lambda: SimpleNamespace(forward=forward))
+    executor._manifest, executor.cpu_fraction = create_manifest(80), 0.3
+    interval_s = 0.2 + idle_s
+    thread.timers += [(i * interval_s, lambda: thread.start_job([0.06])) for i in range(1, 50)]
+    executor.start_probe()
+    thread.run_until_idle()
+    assert np.diff(step_times_s).min() > 3
+    assert executor.probe_result.cost.token_s == pytest.approx(token_s)
+    assert executor.probe_result.sustained_ratio == pytest.approx(0.3, rel=0.15)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import math
 import sys
 from collections import deque
 from collections.abc import Callable
@@ -28,6 +29,8 @@ MAX_PREEMPTION_S = 0.3
 """A preemptible job that has had more than its share may then wait for this long at a time."""
 MAX_PREEMPTION_DEBT_S = 0.6
 """Bounds a negative credit: short jobs cannot repay their waits, and a wait may span a freeze."""
+MAX_PROBE_STEP_S, PROBE_STEP_INTERVAL_S = 0.2, 3.0
+"""After a longer step has delayed a job, the next waits, so that a token gap includes only one."""
 
 
 class _Stopwatch:
@@ -59,6 +62,7 @@ class Executor:
         self._postponed: deque[Job | str] = deque()  # left `_queue` during a preemptible job
         self._preemption_credit_s = MAX_PREEMPTION_S  # jobs preempt another while it is positive
         self._is_preemptible_job_queued = False
+        self._probe_resume_s = -math.inf
         sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
         start_thread(self._run_thread, "compute")
 
@@ -84,11 +88,17 @@ class Executor:
         probe: SpeedProbe | None = None
         probe_count = 0
         while True:
-            if probe and ((self._queue.empty() and not self._postponed) or probe.has_expired):
+            is_probe_paused = get_time_s() < self._probe_resume_s
+            if probe and (self._is_idle() or (probe.has_expired and not is_probe_paused)):
                 stopwatch = _Stopwatch()
-                if result := probe.run_step(probe_count + 1):
+                if is_probe_paused:
+                    probe.run_untimed_step()
+                elif result := probe.run_step(probe_count + 1):
                     self.probe_result, probe, probe_count = result, None, probe_count + 1
                 self._yield_cpu(stopwatch.read_times_s()[1])
+                is_long = stopwatch.read_times_s()[0] > MAX_PROBE_STEP_S
+                if is_long and not (is_probe_paused or self._is_idle()):
+                    self._probe_resume_s = get_time_s() + PROBE_STEP_INTERVAL_S
                 continue
             item = self._postponed.popleft() if self._postponed else self._queue.get()
             if isinstance(item, Job):
@@ -99,6 +109,9 @@ class Executor:
                 probe = probe or SpeedProbe(self._backend, self._manifest)
             else:
                 return
+
+    def _is_idle(self) -> bool:
+        return self._queue.empty() and not self._postponed
 
     def _run_outermost_job(self, job: Job) -> float:
         """A preemptible job's wait in the queue counts as preemption."""

@@ -59,6 +59,10 @@ class SpeedProbe:
         cost = LayerCost(max(single_s - token_s, 1e-6), token_s, context_s)
         return ProbeResult(probe_index, cost, min(max(share, 0.01), 1.0))
 
+    def run_untimed_step(self) -> None:
+        """Run the smallest batch, so that the thread has work while the timed steps are paused."""
+        self._layer.forward(self._activations[:1], self._layouts[0], self._cache)
+
     def _select_durations(self) -> list[float]:
         """CPU time excludes stalls, but Windows counts it in ticks of 15.6 ms."""
         pairs = zip(self._cpu_durations_s, self._elapsed_durations_s, strict=True)
