@@ -15,6 +15,11 @@ It never forces a move. The test's layer counts were 3, 4 six times, and are now
 
 **Cost.** While the peaks recur, the layers stay on the throttled node, and the throughput is that of the slower plan, which is the best one with room for the peaks.
 
+A simulated run measured that cost. Three equal workers served seven short streams, and every 240 s seven long ones, which did not fit unless the throttled worker had four layers instead of two.
+In the 1,200 s after the slowdown, the pool reached 59% of the short streams' ceiling with the floor, and 62% without it. Its layers left and returned twice with the floor, and four times without it.
+No pause was over 2.2 s. The first move took 10 s in both, and the floor began only with the second return, after 366 s.
+So the floor is not what keeps this pool below 80%: that ceiling's plan has no room for the peaks. Without the floor, the layers also stay for minutes after each peak (bug-cache-reserve-blocks-recovery.md).
+
 **Not tried.** Admission could instead hold back the requests that cause a peak. It would have to reserve each stream's expected growth, where it now reserves 48 tokens.
 
 **On real processes,** the tester's script had one return in 410 s with the fix, so it did not reach the floor.

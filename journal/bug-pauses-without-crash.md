@@ -41,4 +41,4 @@ activations have no priority on the wire, and wait at each of the node's stages.
 **Failed attempt.** `PushLimiter` also counted the activations. With a limit of 85% for both, three seeds went from 3.5, 2.9 and 4.1 s to 2.4, 2.9 and 4.1 s.
 With 70%, they gave 2.4, 4.1 and 5.7 s.
 
-**Fix and tests.** See bug-activations-starve-on-full-link.md. Day 116 was not run again after it.
+**Fix and tests.** See bug-activations-starve-on-full-link.md. With 4ed424b, the first 260 s of day 116 had a longest pause of 2.3 s, with the same overlapping slowdowns.

@@ -39,6 +39,10 @@ owner meanwhile causes a replay. The brief promises the throughput, and no stand
 Seed 9 preempted only a cancelled request (bug-move-displaces-streams.md).
 `sweep` with up to seven nodes missed in none of 24 cases at 1.3 copies, and in one of 12 at 2: pool 42 reached 87%, and needed 89% because it had passed its ceiling before.
 
+**Pools 42 and 7101 keep the promise.** With 4ed424b, pool 42 recovers within 30 s for each of its four victims. Pool 7101, with 1.5 copies and the victim desk-02, has four streams, and its prompts
+move the share in generated tokens between 66 and 89% from one 30 s to the next. With the prompts counted by their cost, it has 84% before the slowdown and 82% in the 270 s after it, and recovers in 6 s.
+Pool 7106 is bug-cache-reserve-blocks-recovery.md.
+
 **Seed 18 recovers; its run ended too soon.** The score counts a prompt only once it has a first token. At the end, 150 s after the slowdown,
 eight prompts had none, two of them with 7,000 and 5,999 tokens, so the last 30 s scored 37%. The same run of e419374, continued for 120 s, recovers after 24 s.
 It scores 84% since the slowdown, and 85% from 120 to 240 s after it. The seed takes another course with efdf1f9, and scores 102%. So it has no expected failure.
@@ -93,7 +97,9 @@ No run has yet shown the final fix with eight stages that the planner selected i
 **Earlier real runs** had only four cores of a busy machine. With the fix, pool 4 moved the last layer and reached 73%, with 21% steal time.
 With attempt 2, pool 11 reached 65%, with 7% steal time and six workers on the four cores.
 
-**Open.** Once a move has taken the last free memory, two full nodes cannot exchange layers to gain throughput.
+**Open.** Once a move has taken the last free memory, two full nodes cannot exchange layers to gain throughput. So the pool of six gets further stages, where a shift of
+all boundaries would need none. The cost model predicts 8% more for the shift (`test_layers_shift_through_full_nodes_after_a_slowdown`, an expected failure).
+Three real runs of 4ed424b on an idle machine moved three layers, and reached 76 to 78%, against 73 to 76% before the slowdown. That the further stages explain their whole shortfall is not shown.
 
 **Tests.** `test_throughput_returns_if_the_other_nodes_have_full_memory` in tests/simulation/test_slowdown_limits.py, and tests/planner/test_standby_traffic.py.
 tests/simulation/test_throttled_standby.py is the expected failure.

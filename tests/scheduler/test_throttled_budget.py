@@ -1,5 +1,7 @@
 """Each microbatch costs a throttled node CPU quota, so more of them do not shorten its gap."""
 
+import pytest
+
 from layerpool.planner.interface import Routes
 from layerpool.protocol.measurements import ProbeResult
 from layerpool.protocol.plans import create_stages
@@ -55,3 +57,27 @@ def test_many_streams_keep_several_microbatches_on_that_route():
 
 def test_few_streams_share_one_microbatch_if_only_that_fits_into_the_quota():
     assert count_microbatches(get_throttled_timing(SIX_STAGES), 1.0) == 1
+
+
+def compute_healthy_budget(prefill_token_count):
+    """Two equal nodes own 40 layers each, and 140 streams run."""
+    pool = Pool([(1, 200)] * 2, 80, 140).run(20)
+    [timing] = pool.planner.get_timings(Routes(create_stages(["node-00"] * 40 + ["node-01"] * 40)))
+    demand = Demand(140, 140 * 800, waiting_count=8, prefill_token_count=prefill_token_count)
+    policy = BudgetPolicy()
+    for _ in range(500):
+        budget = policy.compute_budget(timing, demand, Demand(), 0.1, allows_prefill=True)
+    return budget
+
+
+def test_decodes_alone_leave_a_margin_for_a_slowdown():
+    assert compute_healthy_budget(0).predicted_gap_s / 0.3 < 2.5
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-prefill-leaves-no-slowdown-margin.md"
+)
+def test_prefill_leaves_a_margin_for_a_slowdown():
+    budget = compute_healthy_budget(20_000)
+    stage_work_s = 40 * budget.layer_duration_s * budget.microbatch_count
+    assert stage_work_s / 0.3 <= 3

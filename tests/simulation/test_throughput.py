@@ -1,6 +1,7 @@
 """Simulated pools, judged by the ceiling and the transfer times that the scenario gives."""
 
 import contextlib
+import dataclasses
 import math
 
 import pytest
@@ -46,6 +47,14 @@ LOAD = LoadTable(
 )
 
 
+class CutoverLimitError(Exception):
+    pass
+
+
+class PauseLimitError(Exception):
+    pass
+
+
 def create_scenario(memory_ratio=2.5, events=(), speed_noise=0.03, disk_mb_s=500):
     pool = PoolTable(pipeline_count=1, speed_noise=speed_noise, disk_mb_s=disk_mb_s)
     scenario = Scenario(
@@ -55,8 +64,8 @@ def create_scenario(memory_ratio=2.5, events=(), speed_noise=0.03, disk_mb_s=500
 
 
 @contextlib.contextmanager
-def run_until(scenario, end_s):
-    with start_run(scenario, SEPARATE_MACHINES, PoolOptions(), RunOptions()) as run:
+def run_until(scenario, end_s, hardware=SEPARATE_MACHINES):
+    with start_run(scenario, hardware, PoolOptions(), RunOptions()) as run:
         run.advance_to(end_s)
         yield run
         assert not any(stream.message for stream in run.load.iterate_records(0))
@@ -97,6 +106,43 @@ def test_noise_moves_no_layer():
         epoch = get_pipeline(run).epoch
         run.advance_to(120)
         assert get_pipeline(run).epoch == epoch
+
+
+@pytest.mark.xfail(
+    strict=True, raises=CutoverLimitError, reason="journal/bug-steal-bursts-move-layers.md"
+)
+def test_bursts_of_steal_time_do_not_move_layers_back_and_forth():
+    """Every node loses a quarter of its time, in stalls of 0.3 s on average. None is throttled."""
+    hardware = dataclasses.replace(SEPARATE_MACHINES, steal_ratio=1 / 3, steal_duration_s=0.3)
+    with run_until(create_scenario(), 0, hardware) as run:
+        first_epoch = get_pipeline(run).epoch
+        for end_s in range(10, 181, 10):
+            run.advance_to(end_s)
+            if (cutover_count := get_pipeline(run).epoch - first_epoch) > 6:
+                raise CutoverLimitError(f"{cutover_count} cutovers in {end_s} s")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=PauseLimitError, reason="journal/bug-speed-probes-pause-streams.md"
+)
+def test_probes_of_a_throttled_node_with_costly_tokens_pause_no_stream():
+    """A probe's batch takes 0.86 s on the throttled node. Without probes, no gap reaches 3 s."""
+    for start_s in (5, 10, 15):
+        scenario = replace(
+            create_scenario(events=[Event(start_s, "throttle", "a", factor=cases.RENDER_FACTOR)]),
+            nodes=(Node("a", 3, 1.0), Node("b", 3, 1.0)),
+            model=replace(MODEL, layer_count=8, batch_cost_ms=2, token_cost_ms=8),
+            load=LoadTable(
+                prompt_tokens=LengthDistribution(30, 0.3, 400),
+                output_tokens=LengthDistribution(100, 0.3, 400),
+                concurrency=24,
+            ),
+        )
+        with run_until(scenario, start_s + 30) as run:
+            records = list(run.load.iterate_records(run.start_s))
+        pause_s = collect_measurements(records, math.inf).select_gaps(start_s, start_s + 30).max()
+        if pause_s > cases.MAX_RENDER_PAUSE_S:
+            raise PauseLimitError(f"a gap of {pause_s:.2f} s after a slowdown at {start_s} s")
 
 
 @pytest.mark.parametrize("disk_mb_s", [500, 20])
