@@ -13,8 +13,10 @@ dead connection, and the second stall excluded the receiver.
 **Result.** Four runs paused for 1.7 to 1.9 s, without an exclusion.
 
 **The sender's own firewall.** Five runs still paused for 2.1 to 6.0 s. `ss` showed that the kernel then retransmits nothing. It counts window probes,
-and each packet of the peer resets that count, so most reports missed it. A connection now counts as lost from the first such sighting until a further
-byte is acknowledged. 17 runs paused for 1.7 to 3.3 s. One of them had a second pause of 1.9 s, and excluded a worker.
+and each packet of the peer resets that count, so most reports missed it. A connection now counts as lost from the first sighting until a further
+byte is acknowledged. That alone was too slow: of 29 runs, one paused for 4.9 s, and one paused twice and excluded a worker. So the first probe
+that fails with an open window counts too (Linux 5.4 and later). On a real kernel, neither a closed window nor a full interface queue gave that state.
+13 runs then paused for 1.8 to 2.1 s, and one for 3.3 s, without an exclusion.
 
 **Limits.** Only Linux reports these counts. Other systems still wait for 6 s and for the connection's timeout.
 

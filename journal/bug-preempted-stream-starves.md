@@ -18,6 +18,9 @@
 | 6, 0.14 s | 120 s | 120 s | 55 s |
 | 10, 0.14 s | 140 s | 135 s | 77 s |
 
+One run of seed 705's load on real processes, without faults, then had a longest pause of 24 s beside 71 preemptions. Its queue took 128 s;
+the check's timeout was raised for that measurement.
+
 **Cost.** With six other keys and 0.14 s, their requests waited 14 s on average for a first token, against 12 s. Throughput changed by under 3% in the mean of each row.
 
 **Open.** A stream still waits until running ones end, and a queued request until earlier ones do. Either can exceed the 60 s after a repair: seed 705's queue took 261 s.

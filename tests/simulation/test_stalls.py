@@ -8,7 +8,7 @@ from layerpool.environment import sleep
 from layerpool.leader.exclusions import MAX_DIAGNOSIS_DURATION_S
 from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.messages import MAX_COMPUTE_DURATION_S
-from layerpool.transport.connection import MAX_UNANSWERED_SEGMENT_COUNT, TCP_INFO_PREFIX
+from layerpool.transport.connection import MAX_UNANSWERED_SEGMENT_COUNT, TCP_INFO_PREFIX, TcpInfo
 from layerpool.worker import executor
 from tests.simulation import test_planned_moves
 from tests.simulation.test_cut_links import list_owners
@@ -94,11 +94,14 @@ def test_connection_that_loses_all_packets_is_replaced_at_the_first_revocation(
     transport = pool.machines[sender].node._port._links[receiver]._connection._transport
     epoch = pool.get_status().pipelines[0].epoch
     transport.pipe.is_broken = True
-    count = MAX_UNANSWERED_SEGMENT_COUNT + 1
-    counts = [count, 0] if firewall_side == "receiver" else [0, count]
-    transport.getsockopt = lambda *_: TCP_INFO_PREFIX.pack(*counts, 1000)
+    info = TcpInfo(backoff_count=1, acknowledged_bytes=1000, peer_window_bytes=2**16)
+    if firewall_side == "receiver":
+        info = info._replace(retransmission_count=MAX_UNANSWERED_SEGMENT_COUNT + 1)
+    else:
+        info = info._replace(probe_count=1)
+    transport.getsockopt = lambda *_: TCP_INFO_PREFIX.pack(*info)
     pool.run_for(1)
-    counts[1] = 0
+    info = info._replace(probe_count=0, backoff_count=0)
     token_count = client.token_count
     pool.wait_until(lambda: client.token_count > token_count, 3)
     pool.wait_until(lambda: client.is_done, 60)

@@ -128,6 +128,17 @@ async def test_peer_host_is_responsive_only_while_the_connection_is_open(server)
     assert not connection.is_peer_host_responsive
 
 
+async def test_tcp_info_has_the_acknowledged_bytes_and_the_window_of_a_working_connection(server):
+    async with server.client.connect(server.address, "control") as connection:
+        initial_bytes = connection._read_tcp_info().acknowledged_bytes
+        connection.send(LocateWeights(0), [bytes(100_000)])
+        await connection.receive()
+        info = connection._read_tcp_info()
+        assert 100_000 < info.acknowledged_bytes - initial_bytes < 110_000
+        assert info.peer_window_bytes > 0
+        assert not connection.is_losing_packets
+
+
 @pytest.mark.parametrize("kind", ["plain text", "no certificate", "other authority"])
 async def test_peer_without_pool_credentials_is_refused(server, tmp_path, kind):
     context = None if kind == "plain text" else create_tls_context(None)

@@ -15,7 +15,7 @@ from layerpool.simulation.clock import Clock
 from layerpool.simulation.hardware import Hardware
 from layerpool.simulation.links import Flow, Link
 from layerpool.simulation.process import Process
-from layerpool.transport.connection import MAX_UNANSWERED_SEGMENT_COUNT, TCP_INFO_PREFIX
+from layerpool.transport.connection import MAX_UNANSWERED_SEGMENT_COUNT, TCP_INFO_PREFIX, TcpInfo
 from layerpool.transport.frames import Buffer
 
 SO_MAX_PACING_RATE = 47
@@ -193,7 +193,8 @@ class Transport(asyncio.Transport):
         is_blocked = self.pipe.pair in blocked_pairs or self.peer.pipe.pair in blocked_pairs
         is_silent = is_blocked or self.peer.is_closing()
         retransmission_count = is_silent * (MAX_UNANSWERED_SEGMENT_COUNT + 1)
-        return TCP_INFO_PREFIX.pack(retransmission_count, 0, self.pipe.delivered_count)
+        info = TcpInfo(retransmission_count, acknowledged_bytes=self.pipe.delivered_count)
+        return TCP_INFO_PREFIX.pack(*info)
 
     def start_protocol(self, protocol: Any) -> None:
         self._protocol = protocol

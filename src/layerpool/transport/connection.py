@@ -25,8 +25,7 @@ MAX_SEND_BUFFER_BYTES = 128 * 2**20
 SO_MAX_PACING_RATE = 47  # a Linux socket option that the socket module lacks
 MAX_PACING_BYTES_PER_S = 2**31 - 1
 TCP_INFO = 11  # the socket module has it only on Linux
-TCP_INFO_PREFIX = struct.Struct("2xBB116xQ")
-"""The consecutive retransmissions, the consecutive window probes, and the acknowledged bytes."""
+TCP_INFO_PREFIX = struct.Struct("2xBBB19xI92xQ100xI")  # the fields of `TcpInfo`
 MAX_UNANSWERED_SEGMENT_COUNT = 1  # its acknowledgement may be in transit
 
 MessageType = TypeVar("MessageType", bound=Message)
@@ -40,9 +39,28 @@ CONNECTION_ERRORS = (OSError, EOFError, ProtocolError, PeerRefusedError)
 """Everything that ends one connection and nothing else. Includes timeouts and TLS errors."""
 
 
-class _TcpState(NamedTuple):
-    has_unanswered_segments: bool
-    acknowledged_bytes: int
+class TcpInfo(NamedTuple):
+    """Fields of Linux's `tcp_info`. Those that an older kernel lacks are 0."""
+
+    retransmission_count: int = 0  # consecutive
+    probe_count: int = 0  # of consecutive window probes; any packet from the peer resets it
+    backoff_count: int = 0
+    in_flight_segment_count: int = 0
+    acknowledged_bytes: int = 0
+    peer_window_bytes: int = 0
+
+    @property
+    def has_unanswered_segments(self) -> bool:
+        return max(self.retransmission_count, self.probe_count) > MAX_UNANSWERED_SEGMENT_COUNT
+
+    @property
+    def is_dropped_locally(self) -> bool:
+        """Whether this host's firewall refused a probe's data, although the window is open.
+
+        A full queue of the interface causes no backoff.
+        """
+        has_probed = self.probe_count > 0 and self.backoff_count > 0
+        return has_probed and self.peer_window_bytes > 0 and not self.in_flight_segment_count
 
 
 class Connection:
@@ -76,28 +94,23 @@ class Connection:
     @property
     def is_peer_host_responsive(self) -> bool:
         """Whether the peer's kernel acknowledges what is sent. Only Linux tells; else False."""
-        state = self._read_tcp_state()
-        return state is not None and not state.has_unanswered_segments
+        info = self._read_tcp_info()
+        return info is not None and not info.has_unanswered_segments
 
     @property
     def is_losing_packets(self) -> bool:
-        """Whether segments got no answer, and no byte was acknowledged since. Only Linux tells.
-
-        If this host's firewall drops the packets, the kernel counts window probes instead of
-        retransmissions, and every packet from the peer resets that count.
-        """
-        if (state := self._read_tcp_state()) is None:
+        """Whether packets were lost, and no byte was acknowledged since. Only Linux tells."""
+        if (info := self._read_tcp_info()) is None:
             return False
-        if state.has_unanswered_segments:
-            self._acknowledged_bytes_at_loss = state.acknowledged_bytes
-        return state.acknowledged_bytes == self._acknowledged_bytes_at_loss
+        if info.has_unanswered_segments or info.is_dropped_locally:
+            self._acknowledged_bytes_at_loss = info.acknowledged_bytes
+        return info.acknowledged_bytes == self._acknowledged_bytes_at_loss
 
-    def _read_tcp_state(self) -> _TcpState | None:
+    def _read_tcp_info(self) -> TcpInfo | None:
         if tcp_socket := self._get_linux_socket():
-            with contextlib.suppress(OSError, struct.error):
-                info = tcp_socket.getsockopt(socket.IPPROTO_TCP, TCP_INFO, TCP_INFO_PREFIX.size)
-                *counts, acknowledged_bytes = TCP_INFO_PREFIX.unpack(info)
-                return _TcpState(max(counts) > MAX_UNANSWERED_SEGMENT_COUNT, acknowledged_bytes)
+            with contextlib.suppress(OSError):
+                data = tcp_socket.getsockopt(socket.IPPROTO_TCP, TCP_INFO, TCP_INFO_PREFIX.size)
+                return TcpInfo(*TCP_INFO_PREFIX.unpack(data.ljust(TCP_INFO_PREFIX.size, b"\0")))
         return None
 
     def restart_timeout(self) -> None:
