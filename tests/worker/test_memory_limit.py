@@ -2,10 +2,10 @@
 
 import asyncio
 import contextlib
-import queue
 import sys
 import threading
 import tracemalloc
+from types import SimpleNamespace
 from unittest import mock
 
 import numpy as np
@@ -208,9 +208,10 @@ def stalled_release_thread(monkeypatch):
         pytest.skip("other systems unmap at once")
     while pages.release_dropped_chunk():  # those of earlier tests
         pass
-    release_queue = queue.SimpleQueue()
-    monkeypatch.setattr(pages, "_start_release_thread", lambda: release_queue)
+    real_queue, stalled_queue = pages._start_release_thread(), SimpleNamespace(put=lambda _: None)
+    monkeypatch.setattr(pages, "_start_release_thread", lambda: stalled_queue)
     yield
+    stalled_queue.put = real_queue.put  # mappings that are dropped later would block other tests
     while pages.release_dropped_chunk():
         pass
 
