@@ -21,6 +21,7 @@ from layerpool.gateway.requests import registry
 from layerpool.gateway.requests.registry import SUPERVISION_INTERVAL_S
 from layerpool.protocol.messages import TokenRun
 from layerpool.security.key_digests import get_key_id
+from layerpool.store.interface import StoreUnavailableError
 from tests.gateway.conftest import create_session
 from tests.gateway.events import join_text, read_event, read_events, read_json
 from tests.gateway.fakes import FakeModel, get_expected_text, wait_until
@@ -288,6 +289,21 @@ async def test_lowered_concurrency_limit_applies_to_responses_on_two_gateways(
             session.get(f"{second.url}/v1/responses/{request_id}?stream=true")
         )
         assert events[-1]["response"]["usage"]["output_tokens"] == 20
+
+
+async def test_unsaved_end_of_a_request_causes_no_429(gateway, limited_session):
+    async def refuse_commit(*arguments, **options):
+        raise StoreUnavailableError("the disk is full")
+
+    url, backend = f"{gateway.url}/v1/completions", gateway.backend
+    backend.token_limit, backend.script = 0, "short"
+    async with limited_session.post(url, json=BODY | {"stream": True}) as response:
+        gateway.store.commit, backend.token_limit = refuse_commit, DAILY_LIMIT
+        await read_events(response)
+    answer = await read_json(limited_session.post(url, json=BODY), 503)
+    assert answer["error"]["code"] == "store_unavailable"
+    del gateway.store.commit
+    await read_json(limited_session.post(url, json=BODY))
 
 
 async def test_stop_frees_the_concurrency_slots(start_gateway, store):

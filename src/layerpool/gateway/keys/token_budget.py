@@ -301,7 +301,8 @@ class TokenBudgets:
             )
             results, reservations = self._decide_batch(batch, used_count, current)
         granted = [admission for admission in batch if isinstance(results[admission], list)]
-        if reservations != stored:
+        # A refusal from outdated reservations needs a commit too, so a failed store causes a 503.
+        if reservations != stored or self._usage.has_unsaved_stop(key_id):
             puts = {RESERVATION_PREFIX + key_id: msgspec.json.encode(reservations)}
             for name in reservations.keys() - stored.keys():
                 if name.startswith(MERGED_ID_PREFIX):

@@ -234,6 +234,13 @@ class UsageCounters:
             )
         )
 
+    def has_unsaved_stop(self, key_id: str) -> bool:
+        """Whether the store may still show a stopped request of the key as running."""
+        return any(
+            x.change_count and x.update.key_id == key_id and x.update.state != "running"
+            for x in self._requests.values()
+        )
+
     async def read_used_count(self, key_id: str) -> int:
         """Return the key's stored tokens of today."""
         entry = await self._store.get(get_daily_prefix(self.get_pool_day_index()) + key_id)
