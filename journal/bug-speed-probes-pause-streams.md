@@ -18,6 +18,8 @@ The longest pause in the 15 s after the slowdown, at five start times of one see
 | 7 ms, 2 tokens | 3.5 to 4.1 s | 2.8 to 3.9 s | 2.0 to 2.8 s |
 | 8 ms, 30 tokens | 3.9 to 4.5 s | 3.0 to 3.7 s | 2.2 to 2.9 s |
 
+On real processes, the second pool was throttled twice in one run of each version. Streams paused for 3.25 and 3.15 s before the fix, and for 2.80 and 2.20 s with it.
+
 **Cost.** Such a probe's result arrives 3 s later for each long batch.
 
 **Open.** One batch still blocks the thread. A preemptible batch would hold back prompt chunks, which cannot run inside it. A smaller one would measure another cost on a real model than the node's earlier probes.
