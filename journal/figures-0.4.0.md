@@ -25,3 +25,14 @@ shares of 6 to 48% were an artefact of that.
 Pools of 3, 6, 7 and 10 desktops ran side by side at 4ed424b, three times; docs/performance.md has the table. Before the fixes for
 throttled desktops, the first three gave 78, 84 and 73%; 71, 74 and 63%; and 83, 82 and 65%, the last of each with 4.7% steal time.
 A single run of the six desktops had reached 85% after 633fc9f, on a shared machine. The three idle runs did not confirm it.
+
+## Three misses of `sweep` that keep the promise
+
+`sweep` counts generated tokens, so the prompts that a case happens to draw move its share. These cases, at a memory ratio of 1.3, were
+repeated with `simulate` on ccc4c40, and scored with each prompt counted by its cost.
+
+| Case | `sweep`: share, recovery | With prompts: share, recovery |
+| --- | --- | --- |
+| pool-9000+desk-06, of up to 10 nodes | 63%, never | 87%, 44 s |
+| pool-9101+desk-03, of up to 6 | 71%, never | 86%, 34 s |
+| pool-9113+desk-02, of up to 6 | 69%, 121 s | 82%, 112 s |
