@@ -10,7 +10,7 @@ after the early 200 became an answer without text.
 **Fix.** The body with the error object is no longer valid JSON. A stream whose request has the headers of
 LiteLLM's asynchronous calls ends each write inside a two-byte character of a comment, and the next write
 completes it. After a kill, the openai package fails to decode that last line and raises an error. At a clean stop,
-these streams get the error `coordinator_stopped`.
+these streams also got the error `coordinator_stopped`, until `bug-stop-event-prevents-resume.md`.
 
 **Rejected.** HTTP framing cannot help: aiohttp reports a short chunked, sized or compressed body with the one
 exception that LiteLLM suppresses. A pending `data: {` was tried, and is dropped silently. An error event for

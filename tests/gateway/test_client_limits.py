@@ -9,7 +9,6 @@ import pytest
 
 from layerpool.errors import PoolUnavailableError
 from layerpool.gateway.delayed_response import UNKNOWN_TIMEOUT_SILENCE_S
-from layerpool.gateway.event_stream import EventStreams
 from layerpool.gateway.http import PROXY_RETRY_HEADER
 from tests.gateway.fakes import get_expected_text, wait_until
 from tests.gateway.test_answers import post_body
@@ -47,10 +46,9 @@ async def test_litellm_raises_an_error_for_an_error_event(gateway, open_stream, 
 @pytest.mark.parametrize("provider", PROVIDERS)
 @pytest.mark.parametrize("fields", [{}, {"logprobs": True, "top_logprobs": 5}])
 async def test_lagging_litellm_raises_an_error_for_a_cut_stream(
-    gateway, open_stream, monkeypatch, provider, fields
+    gateway, open_stream, provider, fields
 ):
     """The client has taken only its first 16 KiB when the connection closes, as after a kill."""
-    monkeypatch.setattr(EventStreams, "announce_stop", lambda self: asyncio.sleep(0))
     gateway.backend.token_limit = 0
     stream = await open_stream(provider, **fields)
     gateway.backend.token_limit = 30 if fields else 100

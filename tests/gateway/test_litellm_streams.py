@@ -1,10 +1,11 @@
 """The streams that LiteLLM parses itself: `hosted_vllm/` models, and responses."""
 
 import asyncio
+from importlib.metadata import version
 
 import pytest
 
-from layerpool.gateway.event_stream import KEEP_ALIVE_INTERVAL_S, EventStreams
+from layerpool.gateway.event_stream import KEEP_ALIVE_INTERVAL_S
 from tests.gateway.fakes import get_expected_text, get_expected_token, wait_until
 from tests.gateway.test_client_limits import open_stream  # noqa: F401
 from tests.gateway.test_request_ends import litellm  # noqa: F401
@@ -85,12 +86,8 @@ async def test_litellm_reads_a_whole_response(gateway, read_response):
     assert "".join(deltas) == get_expected_text(seed, 50)
 
 
-@pytest.mark.parametrize("fault", ["stop", "kill", "error"])
-async def test_litellm_raises_an_error_for_a_cut_response(
-    gateway, read_response, monkeypatch, fault
-):
-    if fault == "kill":
-        monkeypatch.setattr(EventStreams, "announce_stop", lambda self: asyncio.sleep(0))
+@pytest.mark.parametrize("fault", ["stop", "error"])
+async def test_litellm_raises_an_error_for_a_cut_response(gateway, read_response, fault):
     gateway.backend.token_limit = 5
     deltas = []
     reader = asyncio.create_task(read_response(deltas))
@@ -101,3 +98,27 @@ async def test_litellm_raises_an_error_for_a_cut_response(
         await gateway.stop()
     await asyncio.wait([reader], timeout=10)
     assert reader.exception() is not None
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+async def test_litellm_raises_an_error_for_a_cut_inside_a_large_event(
+    request,
+    litellm,  # noqa: F811
+    gateway,
+    api_key,
+    is_large,
+):
+    """Both opening events repeat the `metadata`, so the first 16 KiB end inside the second."""
+    if is_large and version("litellm") == "1.83.0":  # 1.116 reports every cut
+        request.applymarker(pytest.mark.xfail(strict=True, raises=pytest.fail.Exception))
+    options = {"model": "openai/fake", "api_base": f"{gateway.url}/v1", "api_key": api_key}
+    router = litellm.Router([{"model_name": "fake", "litellm_params": options}], num_retries=0)
+    gateway.backend.token_limit = 0
+    metadata = {str(index): "é" * 350 for index in range(16 if is_large else 1)}
+    stream = await router.aresponses(model="fake", input="a", stream=True, metadata=metadata)
+    await asyncio.sleep(0.5)
+    await anext(stream)
+    await gateway.stop()
+    await asyncio.sleep(0.1)
+    with pytest.raises(Exception, match=r"surrogates|payload"):
+        _ = [event async for event in stream]

@@ -8,11 +8,11 @@ import socket
 import time
 
 import aiohttp
+import openai
 import pytest
 
 from layerpool.errors import PoolUnavailableError
 from layerpool.gateway.delayed_response import UNKNOWN_TIMEOUT_SILENCE_S
-from layerpool.gateway.event_stream import EventStreams
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.openai.text import OutputDecoder
 from layerpool.gateway.requests.recent_tokens import RecentTokens
@@ -247,25 +247,35 @@ async def open_litellm_stream(litellm, url, api_key):
 
 
 @pytest.mark.parametrize("uses_httpx", [True, False])
-@pytest.mark.parametrize("is_clean_stop", [True, False])
 @pytest.mark.parametrize("token_count", [0, 5])
 async def test_litellm_raises_an_error_for_a_cut_stream(
-    gateway, api_key, litellm, monkeypatch, uses_httpx, is_clean_stop, token_count
+    gateway, api_key, litellm, monkeypatch, uses_httpx, token_count
 ):
     monkeypatch.setattr(litellm, "disable_aiohttp_transport", uses_httpx)
-    if not is_clean_stop:  # the connection then closes as after a kill
-        monkeypatch.setattr(EventStreams, "announce_stop", lambda self: asyncio.sleep(0))
     gateway.backend.token_limit = token_count
     stream = await open_litellm_stream(litellm, gateway.url, api_key)
     if token_count:
         await anext(stream)
     stop_task = asyncio.create_task(gateway.stop())
-    message = "the coordinator has stopped" if is_clean_stop else "APIConnectionError"
     try:
-        with pytest.raises(Exception, match=message):
+        with pytest.raises(Exception, match="APIConnectionError"):
             _ = [chunk async for chunk in stream]
     finally:
         await stop_task
+
+
+async def test_stop_cuts_a_raw_stream_of_the_asynchronous_package(gateway, api_key):
+    """It has LiteLLM's headers. A program that resumes after a cut may give up after an error."""
+    gateway.backend.token_limit = 1
+    async with openai.AsyncOpenAI(base_url=f"{gateway.url}/v1", api_key=api_key) as client:
+        response = await client.chat.completions.with_raw_response.create(
+            model="fake", messages=MESSAGES, stream=True, max_tokens=9
+        )
+        stream = response.parse()
+        await anext(stream)
+        await gateway.stop()
+        with pytest.raises(openai.APIConnectionError):
+            await anext(stream)
 
 
 async def test_guarded_stream_has_the_events_of_a_plain_one(gateway, session):

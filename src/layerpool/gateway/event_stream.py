@@ -7,10 +7,8 @@ import contextlib
 from collections.abc import AsyncGenerator, Callable
 
 from aiohttp import web
-from msgspec.json import encode as encode_json
 
 from layerpool.environment import get_time_s
-from layerpool.gateway.http import ApiError
 from layerpool.gateway.stream_guards import StreamGuard
 
 KEEP_ALIVE_INTERVAL_S = 1.0
@@ -97,18 +95,6 @@ class EventStreams:
                     await self._send_keep_alive(connection)
                 if index % CHECK_BATCH_SIZE == 0:
                     await asyncio.sleep(0)
-
-    async def announce_stop(self) -> None:
-        """End each guarded stream with an error event.
-
-        Other clients detect the cut, and those that resume after one would give up after an error.
-        """
-        error = ApiError(503, "coordinator_stopped", "the coordinator has stopped")
-        event = b"data: %b\n\n" % encode_json({"type": "error", "error": error.to_json()})
-        for connection in [item for item in self._connections if item.guard and item.is_idle]:
-            with contextlib.suppress(ConnectionError):
-                await connection.response.write(connection.add_guard(event))
-            connection.transport.close()
 
     async def _send_keep_alive(self, connection: _Connection) -> None:
         now_s = get_time_s()

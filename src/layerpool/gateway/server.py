@@ -156,7 +156,6 @@ async def serve_gateway(
                 tasks.create_task(metrics.sample_forever(backend.is_ready))
                 tasks.create_task(reclaim_memory_forever(runner.server))
     finally:
-        await event_streams.announce_stop()
         await runner.cleanup()
         registry.close()
         usage_file.close()
