@@ -1,11 +1,13 @@
-"""A connection whose setup is cancelled, as at a change of the model, ends its handler."""
+"""A gateway that stops, as at a change of the model, ends its handlers without a traceback."""
 
 import asyncio
 import socket
+import time
 
 import uvloop
 from aiohttp import web
 
+from layerpool.gateway import server as gateway_server
 from layerpool.gateway.listener import Connections
 
 
@@ -35,3 +37,30 @@ def test_cancelled_setup_writes_no_response_to_the_closed_transport(caplog):
         assert not server.connections
 
     uvloop.run(cancel_setup())
+
+
+async def test_handler_that_ends_at_the_shutdown_timeout_logs_no_traceback(
+    start_gateway, session, monkeypatch, caplog
+):
+    loop, started, released = asyncio.get_running_loop(), asyncio.Event(), asyncio.Event()
+
+    async def handle_request(request):
+        started.set()
+        await released.wait()
+        return web.Response(text="answer")
+
+    async def shut_down_handler(handler, timeout, shutdown=web.RequestHandler.shutdown):
+        # The blocked loop runs the release and the timeout in one iteration, in that order.
+        loop.call_soon(time.sleep, 2 * timeout)
+        loop.call_later(timeout / 2, released.set)
+        await shutdown(handler, timeout)
+
+    route = web.get("/v1/models", handle_request)
+    monkeypatch.setattr(gateway_server, "_get_model_routes", lambda manifest: [route])
+    gateway = await start_gateway()
+    monkeypatch.setattr(web.RequestHandler, "shutdown", shut_down_handler)
+    response = asyncio.ensure_future(session.get(f"{gateway.url}/v1/models"))
+    await started.wait()
+    await gateway.stop()
+    assert await (await response).text() == "answer"
+    assert not [record for record in caplog.records if record.exc_info]

@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import logging
 import sys
+import traceback
 from collections.abc import Callable
 from pathlib import Path
 from zlib import crc32
@@ -125,6 +126,7 @@ async def serve_gateway(
         ]
     )
     server_logger.addFilter(_redact_parser_error)
+    server_logger.addFilter(_omit_shutdown_race)
     runner = web.AppRunner(
         application, handler_cancellation=True, access_log=None, shutdown_timeout=SHUTDOWN_TIMEOUT_S
     )
@@ -178,6 +180,14 @@ def _redact_parser_error(record: logging.LogRecord) -> bool:
         record.msg = f"{record.getMessage()}: malformed HTTP request ({type(error).__name__})"
         record.args = record.exc_info = None
     return True
+
+
+def _omit_shutdown_race(record: logging.LogRecord) -> bool:
+    """aiohttp completes a cancelled future if a handler ends at `SHUTDOWN_TIMEOUT_S`."""
+    error = record.exc_info[1] if record.exc_info else None
+    if not isinstance(error, asyncio.InvalidStateError):
+        return True
+    return traceback.extract_tb(error.__traceback__)[-1].name != "_handle_request"
 
 
 def _get_model_routes(manifest: ModelManifest) -> list[web.RouteDef]:
