@@ -12,5 +12,11 @@ first token or its client's disconnect.
 **Open.** A request of another coordinator still counts until the next report. Four clients on three coordinators, with a limit of 8, got 2 false 429s in 151
 requests. A refusal would have to wait for a newer report; that was not attempted.
 
+A second independent tester (a model, of the clients) found a remainder with one coordinator. A report has the counts of the scheduler's last `refresh_budget`,
+which is up to 0.2 ms a sequence old, so it can restore requests that the router had subtracted. Beside 190 streams, eight such clients with a limit of 16 got a 429
+for 3 to 5% of their requests, in three runs, and for none with pauses of 0.6 s. No fix was built. The division of pipelines and the routing use the same
+`waiting_count`, and current counts for the keys alone would charge a key's former excess to the others. A further field of the report, which the router
+subtracts, should work. The expected failure is `test_report_counts_no_request_that_has_its_first_token`.
+
 **Tests.** `test_request_frees_its_slot_before_the_next_report`, and the expected failure `test_outdated_report_of_other_gateways_refuses_no_request`, in
 `tests/gateway/test_queue_limits.py`.

@@ -2,9 +2,11 @@
 
 import asyncio
 from collections import Counter
+from unittest import mock
 
 import pytest
 
+from layerpool.coordinator.leadership import PipelineLeader
 from layerpool.errors import PoolOverloadedError
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.queue_slots import QUEUE_PREFIX
@@ -16,6 +18,8 @@ from layerpool.protocol.requests import GenerationRequest
 from layerpool.protocol.status import PipelineLoad
 from tests.gateway.conftest import create_session
 from tests.gateway.fakes import FakeModel, wait_until
+from tests.leader.test_requests import create_running_controller
+from tests.scheduler.pipeline import Pipeline
 
 POOL_LIMIT = 8
 KEY_LIMIT = POOL_LIMIT // 2
@@ -163,6 +167,26 @@ async def test_outdated_report_of_other_gateways_refuses_no_request(gateway, lea
     body = {"input": "a", "background": True}
     async with session.post(f"{gateway.url}/v1/responses", json=body) as response:
         assert response.status == 200
+
+
+@pytest.mark.parametrize(
+    "is_recounted",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=PoolOverloadedError))],
+)
+def test_report_counts_no_request_that_has_its_first_token(is_recounted):
+    """The scheduler recounts at an interval, so a report can precede its next count."""
+    pipeline, controller = Pipeline(), create_running_controller()
+    controller.scheduler = pipeline.scheduler
+    for index in range(KEY_LIMIT):
+        pipeline.submit_request(str(index), prompt_length=2, max_tokens=1)
+    pipeline.run_step()
+    assert len(pipeline.outputs) == KEY_LIMIT
+    if is_recounted:
+        pipeline.scheduler.refresh_budget(pipeline.now_s)
+    led = PipelineLeader.describe_load(mock.Mock(controller=controller), is_counting_outputs=True)
+    leader = IdleLeader()
+    leader.send_report(led.load.waiting_count, led.key_waiting_counts)
+    assert leader.select_pipeline("key") == 0
 
 
 async def test_failed_save_releases_its_share_of_the_limits(api_key, gateway, leader, session):
