@@ -5,12 +5,17 @@ import asyncio
 import pytest
 
 from layerpool.gateway.keys.api_keys import ApiKeys
-from layerpool.gateway.requests.request_store import Checkpoint, RequestStore, get_write_index_key
+from layerpool.gateway.requests.request_store import (
+    Checkpoint,
+    RequestStore,
+    get_write_index_key,
+)
+from layerpool.models.interface import TokenLogprobs
 from layerpool.store.etcd import EtcdStore
 from tests.coordinator.cluster import Cluster
 from tests.gateway.conftest import create_session
 from tests.gateway.events import read_json
-from tests.gateway.fakes import FakeModel
+from tests.gateway.fakes import FakeModel, wait_until
 
 ETCD_DEFAULTS = {"max-request-bytes": 1536 * 1024, "max-txn-ops": 128}
 
@@ -65,3 +70,24 @@ async def test_sqlite_at_its_size_limit(store, api_key, start_gateway, monkeypat
     assert (await requests.load_checkpoint("cmpl-00")).token_ids == []
     assert await store.get(get_write_index_key("cmpl-00"))
     writer.cancel()
+
+
+@pytest.mark.parametrize("fields", [{}, {"max_output_tokens": 1900}])
+async def test_background_response_ends_where_its_outcome_fits(
+    gateway, session, monkeypatch, fields
+):
+    max_commit_bytes = 200_000
+    monkeypatch.setattr("layerpool.store.validation.MAX_COMMIT_BYTES", max_commit_bytes)
+    monkeypatch.setattr(
+        "layerpool.gateway.requests.request_store.MAX_COMMIT_BYTES", max_commit_bytes
+    )
+    logprobs = TokenLogprobs(-0.1, [255] * 20, [-0.1] * 20)
+    monkeypatch.setattr("tests.gateway.fakes.TokenLogprobs", lambda *_: logprobs)
+    gateway.backend.tokens_per_step = 100
+    body = {"input": "a", "background": True, "top_logprobs": 20} | fields
+    url = f"{gateway.url}/v1/responses"
+    created = await read_json(session.post(url, json=body))
+    await wait_until(lambda: gateway.backend.streams[0].is_finished)
+    response = await read_json(session.get(f"{url}/{created['id']}"))
+    assert response["incomplete_details"] == {"reason": "max_output_tokens"}
+    assert response["usage"]["output_tokens"] == created["max_output_tokens"] > 750

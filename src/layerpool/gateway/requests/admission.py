@@ -20,6 +20,7 @@ from layerpool.gateway.requests.request_store import (
     Api,
     RequestRecord,
     ResponseDetails,
+    compute_max_stored_tokens,
     get_choice_id,
 )
 from layerpool.models.answer_syntax import AnswerSyntax, create_answer_syntax
@@ -56,6 +57,12 @@ def create_records(admission: Admission, model: Model) -> list[RequestRecord]:
 def _create_records(admission: Admission, model: Model) -> list[RequestRecord]:
     body, key, manifest, tokenizer = admission.body, admission.key, model.manifest, model.tokenizer
     max_choice_tokens = _get_max_choice_tokens(body, model)
+    is_background = isinstance(body, ResponseBody) and body.background
+    if is_background:  # it has no final status until its whole output is stored
+        max_choice_tokens = min(
+            max_choice_tokens,
+            compute_max_stored_tokens(manifest.vocabulary_size, body.get_top_logprob_count()),
+        )
     stop_token_ids = body.list_stop_token_ids(model)
     prompts, details = _encode_prompts(admission, model)
     stop_strings = body.get_stop_strings() + ([] if body.ignore_eos else tokenizer.stop_strings)
@@ -102,7 +109,7 @@ def _create_records(admission: Admission, model: Model) -> list[RequestRecord]:
             stop_strings=stop_strings,
             includes_usage=bool(body.stream_options.include_usage),
             returns_token_ids=body.return_token_ids,
-            is_background=isinstance(body, ResponseBody) and body.background,
+            is_background=is_background,
             metadata=body.metadata,
             stop_special_token_ids=special_token_ids,
             answer_syntax=answer_syntax,

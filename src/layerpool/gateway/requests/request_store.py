@@ -17,10 +17,10 @@ from layerpool.gateway.keys.usage_entry import decode_usage
 from layerpool.gateway.requests.batch_writer import BatchWriter, OutputValue, Write, WriteResult
 from layerpool.gateway.requests.recent_tokens import RecentRun, RecentTokens
 from layerpool.models.answer_syntax import AnswerSyntax, convert_call_heads
-from layerpool.models.interface import Model
+from layerpool.models.interface import Model, TokenLogprobs
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.store.interface import Store, StoreUnavailableError
-from layerpool.store.validation import CommitTooLargeError
+from layerpool.store.validation import MAX_COMMIT_BYTES, CommitTooLargeError
 
 FORMAT_VERSION = 1
 RECORD_FORMAT_VERSION = 4  # earlier versions lack fields with defaults
@@ -37,6 +37,7 @@ WRITE_INDEX_PREFIX = "requests/written/"
 MODEL_CHANGE_KEY = "requests/model-changed"  # written by the first change of the pool's model
 CONTENT_PREFIXES = (REQUEST_PREFIX, CHECKPOINT_PREFIX, SENT_TOKENS_PREFIX, OUTCOME_PREFIX)
 MAX_CONCURRENT_OUTCOME_COUNT = 8  # leaves half of the etcd store's concurrent commits to others
+OUTPUT_OVERHEAD_BYTES = 4096  # of a commit with an output: its keys and other fields
 OUTCOME_TIMEOUT_S = 10.0  # includes the wait behind other outcomes
 OPTIONAL_READ_TIMEOUT_S = 1.0  # for a request that can resume from memory
 
@@ -205,6 +206,16 @@ class Outcome(msgspec.Struct, frozen=True, kw_only=True):
 
 class _Versioned(msgspec.Struct):
     format_version: int
+
+
+def compute_max_stored_tokens(vocabulary_size: int, top_logprob_count: int | None) -> int:
+    """Return the number of output tokens that always fit into one `Outcome` or `Checkpoint`."""
+    token_id = vocabulary_size - 1  # has the longest encoding
+    token_bytes = len(msgspec.msgpack.encode(token_id))
+    if top_logprob_count is not None:
+        logprobs = TokenLogprobs(0.0, [token_id] * top_logprob_count, [0.0] * top_logprob_count)
+        token_bytes += len(msgspec.msgpack.encode(logprobs))
+    return (MAX_COMMIT_BYTES - OUTPUT_OVERHEAD_BYTES) // token_bytes
 
 
 def get_choice_id(request_id: str, choice_index: int) -> str:
