@@ -5,6 +5,7 @@ import json
 import shutil
 
 import pytest
+from aiohttp import web
 
 from layerpool.environment import get_time_s
 from layerpool.gateway.keys import (
@@ -557,3 +558,28 @@ async def test_limit_holds_after_a_power_loss_of_the_whole_pool(
     )
     answer = await (await limited_session.post(f"{second.url}/v1/completions", json=BODY)).json()
     assert answer["usage"]["total_tokens"] == DAILY_LIMIT - 3 - 1
+
+
+async def test_release_keeps_the_reservation_of_a_resume_with_full_socket_buffers(
+    gateway, limited_session, monkeypatch
+):
+    backend, url = gateway.backend, f"{gateway.url}/v1"
+    backend.token_limit = 5
+    async with limited_session.post(f"{url}/completions", json=BODY | {"stream": True}) as stream:
+        await read_event(stream)
+        stream_url = f"{url}/streams/{stream.headers['X-Request-Id']}"
+    await wait_until(lambda: backend.streams[0].is_closed)
+    is_writable, write = asyncio.Event(), web.StreamResponse.write
+
+    async def write_when_writable(response, data):
+        await is_writable.wait()
+        await write(response, data)
+
+    monkeypatch.setattr(web.StreamResponse, "write", write_when_writable)
+    async with limited_session.get(stream_url) as resume:
+        assert (await limited_session.post(f"{stream_url}/release")).status == 204
+        async with limited_session.post(f"{url}/completions", json=BODY | {"stream": True}) as new:
+            is_writable.set()
+            assert new.status == 429
+            assert (await new.json())["error"]["code"] == "daily_tokens_reserved"
+        assert (await read_event(resume))["choices"][0]["token_index"] == 0

@@ -334,6 +334,12 @@ class CompletionsApi:
                 problem = f"is {max(cursors)}, but max_tokens is {max_tokens}"
                 raise ParameterError("starting_after", problem)
             self._registry.check_resume(choices, cursors)
+            if key.max_tokens_per_day is not None:
+                # A release ends the reservation of a request that is not running. The reader
+                # would start it only after the client has received all known tokens.
+                for choice in choices:
+                    await choice.find_stop_string()
+                    choice.start_computation()
             return await self._send_stream(request, choices, cursors)
 
     async def _release_stream(self, request: web.Request) -> web.StreamResponse:
