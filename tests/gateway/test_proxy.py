@@ -1,3 +1,4 @@
+import contextlib
 import http.client
 import json
 import ssl
@@ -55,3 +56,32 @@ def test_documented_proxy_cuts_the_stream_of_a_coordinator_without_power(start_p
         with pytest.raises(http.client.IncompleteRead):
             response.read()
         connection.close()
+
+
+@needs_nginx
+def test_documented_proxy_relays_refusals_while_a_coordinator_is_dead(start_pool, tmp_path):
+    pool = start_pool(workers=1, coordinator_count=3)
+    context = ssl.create_default_context(
+        cafile=pool.get_data_directory("coordinator-0") / "authority.pem"
+    )
+    # nginx keeps a body of this size in a file.
+    body = json.dumps({"prompt": "a", "max_tokens": 1}) + " " * 100_000
+
+    def send_request(url):
+        connection = http.client.HTTPSConnection(urlsplit(url).netloc, timeout=40, context=context)
+        with contextlib.closing(connection):
+            headers = {"Authorization": f"Bearer {pool.api_key}"}
+            connection.request("POST", "/v1/completions", body, headers)
+            response = connection.getresponse()
+            return response.status, response.getheader("Retry-After"), response.read()
+
+    with run_proxy(pool, tmp_path) as url:
+        admin = AdminClient(pool.urls, pool.admin_key)
+        leader = admin.get_status().pipelines[0].leader
+        pool.kill_host("desk-0")
+        pool.wait_until(lambda: not admin.get_status().is_admitting, "refusals", 30)
+        pool.kill_host("coordinator-1" if leader == "coordinator-2" else "coordinator-2")
+        for _ in range(9):  # nginx starts with each coordinator in turn
+            status, retry_after, content = send_request(url)
+            assert (status, retry_after) == (503, "2")
+            assert json.loads(content)["error"]["code"] in ("pool_unavailable", "store_unavailable")
