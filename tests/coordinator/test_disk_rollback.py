@@ -1,6 +1,7 @@
 """A first coordinator on a disk image from before the joins never serves its outdated store."""
 
 import contextlib
+import json
 import re
 import shutil
 import time
@@ -248,6 +249,75 @@ def test_trial_restore_that_starts_during_an_outage_takes_no_worker(pool):
     start_restored_coordinator(pool, 1, model_path)
     pool.wait_until(lambda: re.search("refused 'w0'|'w0' connected", pool.read_log("c1")))
     assert "'w0' connected" not in pool.read_log("c1")
+
+
+def start_restore_with_own_worker(pool, model_path):
+    """Start c0 with w0, and the restored c2 with w1, which c0 then refuses.
+
+    w0 knows the address of c1, but not that of c2.
+    """
+    access = start_pool_with_backup(pool, model_path)
+    pool.kill_nodes("w0")
+    pool.start_worker("w0", "--name", "w0", f"--coordinator=127.0.0.1:{pool.get_port(1)}")
+    start_restored_coordinator(pool, 2, model_path)
+    pool.wait_for_log("c2", "Serving at")
+    token, options = pool.read_access("c2")["worker_token"], ("--port", 0, "--memory-gb", 0.5)
+    pool.start_node("worker", "w1", "--name", "w1", "--join", token, *options)
+    pool.wait_until((pool.directory / "w1/signed-peer-list.v1.json").exists)
+    pool.kill_nodes("w1")
+    pool.start_worker("w1", "--name", "w1")
+    pool.wait_for_log("c0", "refused 'w1': a restore has replaced")
+    return access
+
+
+def connect_worker_to_restore(pool):
+    pool.kill_nodes("w0")
+    pool.start_worker("w0", "--name", "w0", f"--coordinator=127.0.0.1:{pool.get_port(2)}")
+
+
+def test_worker_of_an_earlier_trial_lets_no_later_one_take_workers(pool):
+    model_path = create_model(pool, "model", 2)
+    access = start_restore_with_own_worker(pool, model_path)
+    pool.kill_nodes("c2")
+    start_restored_coordinator(pool, 1, model_path)
+    pool.kill_nodes("w1")
+    check_refusal(pool, "c1", "the pool still runs")
+    check_served_model(pool, access, model_path)
+
+
+def test_replaced_coordinator_gives_up_a_worker_that_missed_the_restore(pool):
+    start_restore_with_own_worker(pool, create_model(pool, "model", 2))
+    connect_worker_to_restore(pool)
+    pool.wait_for_log("c0", "refused 'w0': a restore has replaced")
+    pool.wait_for_log("c2", "'w0' connected")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-trial-worker-deactivates-pool.md"
+)
+def test_trial_with_a_worker_of_its_own_takes_no_other(pool):
+    """All nodes observe the same events as in the previous test, where c2 is a real restore."""
+    start_restore_with_own_worker(pool, create_model(pool, "model", 2))
+    connect_worker_to_restore(pool)
+    check_refusal(pool, "c2", "the pool still runs")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-second-upgrade-refuses-workers.md"
+)
+def test_pool_that_an_earlier_release_restored_leads_the_workers_of_a_later_restore(pool):
+    """A restore of 0.3.0 gives the coordinator a new identity, but records no restore id."""
+    model_path = create_model(pool, "model", 2)
+    access = start_pool_with_backup(pool, model_path)
+    pool.kill_nodes("c0")
+    start_restored_coordinator(pool, 1, model_path)
+    pool.wait_for_status(access["admin_key"], index=1)
+    pool.kill_nodes("c1")
+    state = json.loads((path := pool.directory / "c0/coordinator.json").read_text())
+    path.write_text(json.dumps(state | {"identity": None}))
+    pool.start_coordinator(0, model_path)
+    pool.wait_until(lambda: re.search("refused 'w0'|'w0' connected", pool.read_log("c0")))
+    assert "'w0' connected" in pool.read_log("c0")
 
 
 def test_connected_worker_leaves_a_coordinator_that_a_restore_replaces(pool):

@@ -3,6 +3,7 @@
 import pytest
 
 from layerpool.coordinator import restore_fence
+from layerpool.protocol.messages import RestoreStatus
 from layerpool.transport.connection import PeerRefusedError
 
 
@@ -39,9 +40,9 @@ def test_only_a_trial_keeps_refusing_after_the_pool_stops(monkeypatch, duration_
 def test_replaced_pool_gives_up_its_other_workers_until_it_has_the_restored_policy():
     restore_ids = []
     fence = restore_fence.RestoreFence(lambda: restore_ids, print)
-    assert fence.get_status(has_lease=True).is_active
+    assert fence.get_status(has_lease=True) == RestoreStatus("", True, frozenset())
     with pytest.raises(PeerRefusedError, match="has replaced"):
         fence.check_worker(["restored"], [], False)
-    assert not fence.get_status(has_lease=True).is_active
+    assert fence.get_status(has_lease=True) == RestoreStatus("", True, frozenset({"restored"}))
     restore_ids.append("restored")
-    assert fence.get_status(has_lease=True).is_active
+    assert fence.get_status(has_lease=True) == RestoreStatus("restored", True, frozenset())

@@ -26,7 +26,7 @@ class RestoreFence:
         self.replaced_ids: set[str] = set()  # not saved, since each worker's list has them
         self._get_restore_ids = get_restore_ids
         self._log_warning = log_warning
-        self._refuted_id: str | None = None  # an own id that a worker has shown to be replaced
+        self._successor_ids: dict[str, set[str]] = {}  # by own id, as workers have shown them
         self._other_pool_expiry_s = 0.0
         self._first_report_s: float | None = None  # of another pool with a lease
         self._has_accepted_worker = False  # whose list is of this pool
@@ -34,7 +34,7 @@ class RestoreFence:
 
     def get_status(self, has_lease: bool) -> RestoreStatus:
         own_id = [ORIGINAL_ID, *self._get_restore_ids()][-1]
-        return RestoreStatus(own_id, has_lease and own_id != self._refuted_id)
+        return RestoreStatus(own_id, has_lease, frozenset(self._successor_ids.get(own_id, ())))
 
     def check_worker(
         self, restore_ids: list[str], replaced_ids: list[str], has_other_pool: bool
@@ -47,7 +47,7 @@ class RestoreFence:
         *earlier_ids, worker_id = [ORIGINAL_ID, *restore_ids]
         if worker_id != own_ids[-1]:
             if own_ids[-1] in (*earlier_ids, *replaced_ids):
-                self._refuted_id = own_ids[-1]
+                self._successor_ids.setdefault(own_ids[-1], set()).add(worker_id)
                 self._refuse_worker(
                     "a restore has replaced this coordinator's state, so it refuses the restored "
                     "pool's workers; stop it, or, to return to its state, back it up and restore "

@@ -89,7 +89,8 @@ class RestoreStatus(Message, frozen=True):
     """Precedes `Welcome`, which then waits for a `PeerListReport`. Each change is sent too."""
 
     restore_id: str  # of the latest restore that led to the coordinator's state; or empty
-    is_active: bool  # it has a lease, and knows of no restore that has replaced that state
+    is_active: bool  # it has a lease
+    successor_ids: frozenset[str]  # restores that have replaced it, and may take its workers
 
 
 class Welcome(Message, frozen=True):

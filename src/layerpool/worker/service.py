@@ -188,7 +188,7 @@ class Worker:
 
     def _send_peer_list(self, incarnation: int, restore_id: str) -> None:
         has_other_pool = any(
-            status.is_active and status.restore_id != restore_id
+            status.is_active and restore_id not in (status.restore_id, *status.successor_ids)
             for status in self._restore_statuses.values()
         )
         self._connections[incarnation].send(PeerListReport(self._signed_peer_list, has_other_pool))
