@@ -25,6 +25,8 @@ from layerpool.coordinator.commands import call_local_coordinator
 from layerpool.coordinator.control_state import COORDINATOR_PREFIX
 from layerpool.coordinator.etcd import peer_list
 from layerpool.coordinator.lease import Lease
+from layerpool.coordinator.node import open_node
+from layerpool.coordinator.policy import ModelIdentity
 from layerpool.coordinator.state import read_coordinator_state
 from layerpool.errors import LayerpoolError
 from layerpool.security.enrollment import load_or_enroll
@@ -114,6 +116,39 @@ async def etcd_options(cluster):
         "etcd_authority": str(cluster.get_directory(0) / "etcd-ca.pem"),
         "etcd_certificate": str(cluster.get_directory(0) / "etcd.pem"),
     }
+
+
+async def test_pool_with_another_model_stays_on_sqlite(local):
+    """The error's remedy is `change-model`, which needs a running coordinator on etcd."""
+    config = replace(local.config, replicated=True)
+    with pytest.raises(LayerpoolError, match="change-model"):
+        async with open_node(config, ModelIdentity("later", "other")):
+            pass
+    assert read_coordinator_state(local.directory).store_kind == "sqlite"
+    await local.check_entries()
+
+
+@pytest.mark.parametrize("is_converted", [False, True])
+async def test_existing_etcd_is_not_converted_while_an_earlier_release_runs(
+    local, etcd_options, cluster, caplog, is_converted
+):
+    """After the conversion, such a coordinator has a lease only until it exits again."""
+    async with local.open_node(**etcd_options) as node:
+        entry, prefix = await node.store.get(policy.POLICY_KEY), f"{node.store.key_prefix}data/"
+    values = {f"{COORDINATOR_PREFIX}c1": b'["127.0.0.1",1]'}
+    values |= {} if is_converted else {policy.POLICY_KEY: entry.value}
+    keys = [encode_base64((prefix + key).encode()) for key in values]
+    for key, value in zip(keys, values.values(), strict=True):
+        await cluster.client.call("kv/put", {"key": key, "value": encode_base64(value)})
+    task = asyncio.create_task(local.check_entries(**etcd_options))
+    await wait_until(lambda: task.done() or "upgrade coordinator c1" in caplog.text)
+    assert task.done() == is_converted
+    if not is_converted:
+        await asyncio.sleep(2)
+        [item] = (await cluster.client.call("kv/range", {"key": keys[1]}))["kvs"]
+        assert item["value"] == encode_base64(entry.value) and not task.done()
+        await cluster.client.call("kv/deleterange", {"key": keys[0]})
+    await asyncio.wait_for(task, 30)
 
 
 async def test_restore_into_own_etcd_replaces_only_a_stopped_pool(local, etcd_options, tmp_path):

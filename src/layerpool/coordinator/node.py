@@ -23,7 +23,7 @@ from layerpool.coordinator.beacon import open_beacon
 from layerpool.coordinator.bootstrap import resolve_state, select_store_kind
 from layerpool.coordinator.commands import GetDirectoryId, get_directory_id
 from layerpool.coordinator.config import CoordinatorConfig
-from layerpool.coordinator.control_state import CONTROL_PREFIX
+from layerpool.coordinator.control_state import CONTROL_PREFIX, COORDINATOR_PREFIX
 from layerpool.coordinator.etcd.maintenance import EtcdMaintenance
 from layerpool.coordinator.etcd.member import EtcdMember
 from layerpool.coordinator.etcd.peer_list import PeerList
@@ -33,6 +33,7 @@ from layerpool.coordinator.https import list_declared_hosts
 from layerpool.coordinator.migration import copy_to_etcd
 from layerpool.coordinator.name_holder import NameRegistration
 from layerpool.coordinator.policy import (
+    POLICY_KEY,
     ModelIdentity,
     PolicyCache,
     PoolPolicy,
@@ -61,6 +62,7 @@ from layerpool.transport.tasks import run_concurrently, run_in_background
 DISK_CHECK_INTERVAL_S = 2.0
 DISK_ERROR_INTERVAL_S = 30.0
 STORE_WARNING_INTERVAL_S = 60.0
+RELEASE_CHECK_INTERVAL_S = 1.0
 MIN_FREE_BYTES = 20_000_000
 PROBE_KEY = "absent"
 # The other values expire or are rewritten in use, and a request's revision gives its age.
@@ -121,6 +123,8 @@ async def open_node(
         sqlite_store = None
         if state.store_kind == "sqlite" or (data_directory / SQLITE_FILE_NAME).exists():
             store = sqlite_store = await stack.enter_async_context(open_pool_store(data_directory))
+            if store_kind != state.store_kind:  # after the move, `change-model` needs a coordinator
+                (await policies.refresh_policy(store)).check_model(model)
         if store_kind == "replicated":
             member = EtcdMember(config, state.authority, peer_list, beacon)
             if state.store_kind == "sqlite":
@@ -170,7 +174,9 @@ async def open_node(
             await policies.refresh_forever(store)
 
         if registration is not None:
+            assert isinstance(store, EtcdStore)
             with contextlib.suppress(StoreUnavailableError):
+                await _wait_until_earlier_release_stops(store)
                 await registration.wait_until_free()
         # Only the store can refuse a model: the copy of the policy may predate a change.
         if store_kind == "sqlite" or not (
@@ -189,6 +195,22 @@ async def open_node(
             tasks.append(maintenance.maintain_forever())
         async with run_in_background(*tasks):
             yield node
+
+
+async def _wait_until_earlier_release_stops(store: EtcdStore) -> None:
+    """Releases before 0.4.0 exit at a value with a checksum. Once the policy has one, none runs."""
+    previous_keys: list[str] = []
+    while await store.list_keys_without_checksum(POLICY_KEY) and (
+        keys := await store.list_keys_without_checksum(COORDINATOR_PREFIX)
+    ):
+        if keys != previous_keys:
+            logger.warning(
+                "this coordinator waits while a release before layerpool 0.4.0 has a lease; stop "
+                "and upgrade coordinator %s",
+                ", ".join(key.removeprefix(COORDINATOR_PREFIX) for key in keys),
+            )
+        previous_keys = keys
+        await asyncio.sleep(RELEASE_CHECK_INTERVAL_S)
 
 
 async def _upgrade_store(store: EtcdStore) -> None:

@@ -200,6 +200,13 @@ class EtcdStore:
                 }
                 await self._client.call("kv/txn", transaction)
 
+    async def list_keys_without_checksum(self, prefix: str) -> list[str]:
+        """Return the keys under `prefix` whose value a release before 0.4.0 has written."""
+        keys: list[str] = []
+        async for items, _ in self._read_range_pages(prefix, 0):
+            keys += self._decode_entries([item for item in items if not item["has_checksum"]])
+        return keys
+
     async def add_checksums(self, prefix: str) -> None:
         """Rewrite the values of releases before 0.4.0, which gives them new revisions."""
         async for items, _ in self._read_range_pages(prefix, 0):
