@@ -7,7 +7,11 @@ import sys
 
 import pytest
 
+from layerpool.simulation.hardware import ONE_MACHINE
+from layerpool.simulation.run import SimulatedRun, simulate_scenario
 from layerpool.simulation.sweep.random_pools import draw_scenario
+from layerpool.testbed.load.warm_up import RunOptions
+from layerpool.testbed.options import PoolOptions
 from layerpool.testbed.reports.ceiling import Ceiling
 from layerpool.testbed.scenario import format_scenario, read_scenario
 
@@ -126,3 +130,17 @@ def test_slowdown_is_shown_while_rebalancing_is_off(tmp_path):
             assert slow_names == ["a"]
         elif 0 < status["time_s"] < 15 or status["time_s"] > 34:
             assert slow_names == []
+
+
+def test_scenario_that_is_edited_during_its_run_is_kept(tmp_path, monkeypatch):
+    text = POOL.replace("duration_s = 100", "duration_s = 10")
+    (path := tmp_path / "scenario.toml").write_text(text)
+    collect_metadata = SimulatedRun.collect_metadata
+
+    def edit_scenario(run):
+        path.write_text(text + "# edited")
+        return collect_metadata(run)
+
+    monkeypatch.setattr(SimulatedRun, "collect_metadata", edit_scenario)
+    simulate_scenario(path, tmp_path, ONE_MACHINE, PoolOptions(), RunOptions())
+    assert path.read_text() == text + "# edited"

@@ -198,7 +198,8 @@ class Run:
         return self.start_s
 
     def write_records(self, directory: Path, scenario_text: str) -> None:
-        (directory / "scenario.toml").write_text(scenario_text, "utf-8")
+        if not (path := directory / "scenario.toml").exists():  # or else it is the user's file
+            path.write_text(scenario_text, "utf-8")
         start_s = self._get_start_s()
         start_unix_time_s = start_s + self._unix_offset_s
         node_names = {node.name for node in self.scenario.expand_nodes()}
