@@ -11,3 +11,14 @@ it.
 
 **Tests.** `test_files_that_root_creates_belong_to_the_coordinators_account` in
 `tests/coordinator/test_operator_commands.py`.
+
+## After an interruption
+
+**Found by.** An independent tester (a model) of the operator's tools, who closed the terminal of `sudo layerpool restore`, and ran it again.
+
+**How it showed.** The second attempt succeeded, but the service exited with "Permission denied": `worker.lock` was still root's. After an
+interrupted `change-model`, `models/` was.
+
+**Fix.** Both are handed over even if they existed before the command. Root's other files keep their owner.
+
+**Test.** `test_repeated_command_transfers_the_files_of_an_interrupted_one`, in the same file.

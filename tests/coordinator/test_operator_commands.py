@@ -2,6 +2,7 @@ import os
 
 import pytest
 
+from layerpool.coordinator.ownership import inherit_directory_owner
 from tests.coordinator.command_pool import CommandPool
 from tests.coordinator.test_model_change import create_model
 
@@ -54,3 +55,15 @@ def test_files_that_root_creates_belong_to_the_coordinators_account(tmp_path, co
         os.chown(path, ACCOUNT_ID, ACCOUNT_ID)
     pool.run_command(command, argument, "--data-directory", directory)
     assert [path.name for path in directory.rglob("*") if path.stat().st_uid != ACCOUNT_ID] == []
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_repeated_command_transfers_the_files_of_an_interrupted_one(tmp_path):
+    for name in ("worker.lock", "models/import/layers/0.partial", "office.key", "tls/worker.lock"):
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).touch()
+    os.chown(tmp_path, ACCOUNT_ID, ACCOUNT_ID)
+    with inherit_directory_owner(tmp_path):
+        pass
+    root_paths = {path for path in tmp_path.rglob("*") if path.stat().st_uid != ACCOUNT_ID}
+    assert root_paths == {tmp_path / name for name in ("office.key", "tls", "tls/worker.lock")}

@@ -19,6 +19,7 @@ from layerpool.models.files import (
 )
 from layerpool.models.import_refusal import check_refusal
 
+IMPORTS_DIRECTORY_NAME = "models"
 SOURCE_STAMP_FILE_NAME = "source.v1.stamp"
 FILE_STAMP_FILE_NAME = "source-file.v1.stamp"  # of a GGUF file, without its siblings
 _CHECKPOINT_SUFFIXES = (".json", ".jinja", ".safetensors", ".gguf")
@@ -107,7 +108,7 @@ def _find_model_directory(
 
 def _get_import_directory(source: str, data_directory: Path) -> Path:
     key = sha256(source.encode(errors="surrogateescape")).hexdigest()[:16]
-    return data_directory / "models" / key
+    return data_directory / IMPORTS_DIRECTORY_NAME / key
 
 
 def find_current_import(

@@ -7,10 +7,16 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from layerpool.coordinator.model_source import IMPORTS_DIRECTORY_NAME
+from layerpool.desktop.operating_system import LOCK_FILE_NAME
+
 
 @contextmanager
 def inherit_directory_owner(directory: Path) -> Iterator[None]:
-    """Give the owner of `directory` all that root creates in it during the block."""
+    """Give the owner of `directory` all that root creates in it during the block.
+
+    The lock file and the imports are always included, since a killed command can have left them.
+    """
     if (
         sys.platform == "win32"
         or os.geteuid()
@@ -19,20 +25,25 @@ def inherit_directory_owner(directory: Path) -> Iterator[None]:
         yield
         return
     owner = directory.stat()
-    previous_entries = {(name, inode) for _, name, inode in _iterate_root_entries(directory)}
+    previous_entries = {
+        (path.name, inode)
+        for _, path, inode in _iterate_root_entries(directory)
+        if path.parts[0] not in (LOCK_FILE_NAME, IMPORTS_DIRECTORY_NAME)
+    }
     try:
         yield
     finally:
-        for descriptor, name, inode in _iterate_root_entries(directory):
-            if (name, inode) not in previous_entries:
+        for descriptor, path, inode in _iterate_root_entries(directory):
+            if (name := path.name, inode) not in previous_entries:
                 os.chown(name, owner.st_uid, owner.st_gid, dir_fd=descriptor, follow_symlinks=False)
 
 
-def _iterate_root_entries(directory: Path) -> Iterator[tuple[int, str, int]]:
-    """Yield the parent's descriptor, the name and the inode. No link leads out of `directory`."""
-    for _, directory_names, file_names, descriptor in os.fwalk(directory.resolve()):
+def _iterate_root_entries(directory: Path) -> Iterator[tuple[int, Path, int]]:
+    """Yield the parent's descriptor, the path in `directory` and the inode. It follows no link."""
+    directory = directory.resolve()
+    for parent, directory_names, file_names, descriptor in os.fwalk(directory):
         for name in directory_names + file_names:
             with suppress(FileNotFoundError):  # a running coordinator has deleted it
                 status = os.stat(name, dir_fd=descriptor, follow_symlinks=False)
                 if status.st_uid == 0 and (stat.S_ISDIR(status.st_mode) or status.st_nlink == 1):
-                    yield descriptor, name, status.st_ino
+                    yield descriptor, Path(parent, name).relative_to(directory), status.st_ino

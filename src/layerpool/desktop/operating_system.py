@@ -19,6 +19,7 @@ from layerpool.errors import LayerpoolError
 
 logger = logging.getLogger(__name__)
 
+LOCK_FILE_NAME = "worker.lock"
 _PR_SET_PDEATHSIG = 1
 _ES_CONTINUOUS = 0x80000000
 _ES_SYSTEM_REQUIRED = 0x00000001
@@ -73,7 +74,7 @@ def lock_data_directory(data_directory: Path) -> Iterator[None]:
 
     A disk error that ends the block, also in a task group, becomes a `DiskError`.
     """
-    lock = FileLock(data_directory / "worker.lock", mode=0o600)
+    lock = FileLock(data_directory / LOCK_FILE_NAME, mode=0o600)
     try:
         data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         lock.acquire(timeout=2.0)  # a killed predecessor may still be releasing its memory
