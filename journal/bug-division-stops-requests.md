@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | After a desktop joined, a request of 12 tokens waited 78 s. | A split began although the staying nodes could not hold the streams. The leader deferred it, but admitted only within their memory. | A pipeline gives up a node only if the others hold its streams' cache and growth. |
 | A drain caused an outage of 95 s. | It dissolved the only serving pipeline, since another one had the memory, though not yet the weights. | A serving pipeline dissolves only while another one serves. |
-| After a freeze of 5 s, streams waited for a download. | The router moved them to a loading pipeline, and never back. | A stream with tokens leaves an existing pipeline only for a serving one. |
+| After a freeze of 5 s, streams waited for a download. | The router moved them to a loading pipeline, and never back. | A stream with tokens leaves its pipeline only for a serving one; see also `bug-removed-pipeline-strands-streams.md`. |
 | One cut link gave 47 layouts in 80 s, and a stall every 6 s. | The cut was known only to the leader of the removed pipeline, and the next split chose the same pair. | No split for 120 s after such a removal, doubling up to an hour. |
 | A needed desktop that slept for 130 s lost its cache: a pause of 29 s instead of 0.9 s. | The layout dropped it after 120 s, and it was released before it was added again. | A pipeline that cannot run keeps its absent members. |
 

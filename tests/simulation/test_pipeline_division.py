@@ -5,11 +5,12 @@ import asyncio
 import pytest
 
 from layerpool.coordinator.division import LayoutManager
-from layerpool.planner.division.layout import ABSENCE_TIMEOUT_S
+from layerpool.planner.division.layout import ABSENCE_TIMEOUT_S, RESTART_TIMEOUT_S
 from layerpool.protocol.measurements import LayerCost
 from layerpool.simulation.clock import InvariantError
 from layerpool.worker.weights.download import WeightClient
 from tests.simulation import test_planned_moves
+from tests.simulation.clients import Client
 from tests.simulation.test_cut_links import complete_request, cut_links
 from tests.simulation.test_planned_moves import start_two_streams
 
@@ -51,6 +52,25 @@ def test_split_without_room_for_the_streams_blocks_no_request(start_pool):
     assert not any(client.is_done for client in clients)
 
 
+def test_coordinator_restart_keeps_a_dissolving_pipeline_for_its_streams(start_pool, monkeypatch):
+    pool = start_pool([3.1] * 4, pipeline_count=2, standby_mode="off")
+    client = pool.start_stream(4, 100)
+    pool.wait_until(lambda: client.token_count, 10)
+    pipeline = next(item for item in pool.get_status().pipelines if item.load.running_count)
+    name = pipeline.stages[0].node
+    pool.drain_worker(name)
+    pool.wait_until(lambda: get_layout(pool).pipelines[pipeline.pipeline_id].is_dissolving, 5)
+    with monkeypatch.context() as patches:  # the client resumes 10 s after the restart
+        patches.setattr(Client, "_read_stream", lambda *_: asyncio.sleep(0))
+        pool.coordinators[0].process.kill(resets_connections=True)
+        pool.checker.record_fault()
+        pool.coordinators[0].start_process()
+        pool.run_for(10)
+    assert not client.is_done
+    assert pipeline.pipeline_id in get_layout(pool).pipelines
+    pool.wait_until(lambda: client.is_done and pool.get_node(name).state == "drained", 60)
+
+
 def test_drain_does_not_dissolve_the_only_serving_pipeline(start_pool, monkeypatch):
     pool = start_pool([3.1] * 2, pipeline_count=2, standby_mode="off")
     add_loading_pipeline(pool, monkeypatch)
@@ -61,12 +81,14 @@ def test_drain_does_not_dissolve_the_only_serving_pipeline(start_pool, monkeypat
     complete_request(pool, 5)
 
 
-def test_freeze_moves_no_stream_to_a_loading_pipeline(start_pool, monkeypatch):
+@pytest.mark.parametrize("duration_s", [7, RESTART_TIMEOUT_S + 7])
+def test_freeze_moves_no_stream_to_a_loading_pipeline(start_pool, monkeypatch, duration_s):
+    """The longer freeze removes the stream's pipeline, whose workers then form a new one."""
     pool = start_pool([3.1] * 2, pipeline_count=2, standby_mode="off")
     add_loading_pipeline(pool, monkeypatch)
     client = pool.start_stream(10, 20)
     pool.wait_until(lambda: client.token_count, 10)
-    freeze_worker(pool, 7)
+    freeze_worker(pool, duration_s)
     pool.wait_until(lambda: client.is_done, 20)
 
 

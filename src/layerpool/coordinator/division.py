@@ -143,6 +143,7 @@ class LayoutManager:
             key
             for key, leader in self._router.leaders.items()
             if leader.load.running_count + leader.load.waiting_count == 0
+            if not leader.load.has_detached_streams
         )
         new_layout = await asyncio.to_thread(
             plan_pool,

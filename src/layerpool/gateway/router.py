@@ -423,7 +423,7 @@ class Router:
         pipeline_id = streams[0].pipeline_id
         leader = None if pipeline_id is None else self.leaders.get(pipeline_id)
         leaders = [] if leader and self._can_continue(leader) else self._get_available_leaders()
-        if leader and streams[0].token_ids:  # it may recover before another one has loaded
+        if streams[0].token_ids:  # it is never relocated, and any pipeline may serve first
             leaders = [other for other in leaders if other.load.state == "serving"]
         if leaders:
             token_count = len(streams[0].request.prompt_token_ids) + len(streams[0].token_ids)

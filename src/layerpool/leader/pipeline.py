@@ -140,6 +140,7 @@ class PipelineController:
             growth_token_count=scheduler.growth_token_count,
             has_unreliable_owner=self.members.has_unreliable_owner(),
             is_cache_full=scheduler.is_cache_full,
+            has_detached_streams=scheduler.has_detached_sequences,
         )
 
     def get_status(self) -> PipelineStatus:

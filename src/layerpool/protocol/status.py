@@ -132,6 +132,8 @@ class PipelineLoad(msgspec.Struct, frozen=True, kw_only=True):
     growth_token_count: int = 0  # that a move leaves free for the admitted requests' next tokens
     has_unreliable_owner: bool = False  # a worker that keeps failing still runs layers
     is_cache_full: bool = False  # requests have been waiting for memory for seconds
+    # Cache is kept for streams that may resume. Also set until a new leader has counted them.
+    has_detached_streams: bool = False
 
 
 class PipelineStatus(msgspec.Struct, kw_only=True):

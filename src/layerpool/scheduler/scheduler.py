@@ -80,6 +80,7 @@ class Scheduler:
         self.is_cache_full = False  # requests have waited for memory for `FULL_CACHE_DELAY_S`
         self._blocked_since_s = math.inf
         self.demand = Demand()  # of both routes
+        self.has_detached_sequences = True  # which `demand` omits; assumed until the first count
         self.key_waiting_counts: Counter[str] = Counter()  # `demand.waiting_count` by API key id
         self.budget = Budget()
         self.cache_token_count = 0  # without retained blocks
@@ -421,8 +422,10 @@ class Scheduler:
         demand, queued_count, max_waiting_count = Demand(), 0, 0
         key_counts = self.key_waiting_counts = Counter()
         blocked_since_s, self._blocked_since_s = min(self._blocked_since_s, now_s), math.inf
+        self.has_detached_sequences = False
         for sequence in self.sequences.values():
             if sequence.expiry_s is not None:
+                self.has_detached_sequences = True
                 continue
             if (
                 sequence.sequence_id
