@@ -19,3 +19,8 @@ with 3.4.23 and 3.5.16. If a later etcd refuses it, the member waits as before.
 
 **Test.** `test_store_returns_if_a_member_fails_as_the_frozen_leader_resumes` in `tests/coordinator/test_etcd_backlog.py`. On overloaded cores its freeze can
 exceed etcd's 5 s connection timeout, and it then passes without the fix.
+
+**Slower links.** An independent tester (a model) killed one of three coordinators, limited the link to the needed follower to 2 or 6 Mbit/s, and sent
+a request of 0.8 MB. In most runs with a freeze of 1.6 s, and in some at 2 Mbit/s without one, the store accepted no write for over 90 s, despite four or five
+resets. Such outages also occurred before the fix. Halving the reset's timeout after progress did not prevent them, and their cause is untraced. At 20 Mbit/s, three outages
+took 3 to 4 s. In 30 similar faults under load that ended with a repair of the link, every coordinator served within 20 s, and no write was lost.

@@ -129,6 +129,19 @@ def test_earlier_copies_still_verify_what_they_permit(tmp_path, monkeypatch):
     assert len({certificates.load_certificate(copy).serial_number for copy in copies}) == 3
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bug-earlier-authority-rejects-private-addresses.md",
+)
+def test_earlier_copy_verifies_a_private_address_after_a_public_one_is_added(tmp_path):
+    pool_authority = create_pool_authority()
+    earlier_pem = pool_authority.derive_https_authority().certificate_pem
+    current = pool_authority.derive_https_authority(["203.0.113.5"])
+    context = create_context(tmp_path, current, ["10.0.0.2", "203.0.113.5"])
+    assert is_verified(context, earlier_pem, "10.0.0.2")
+
+
 def test_malformed_host_name_is_left_out(monkeypatch):
     for host_name in ("Ana's PC", "-desk", "1234"):
         monkeypatch.setattr(socket, "gethostname", lambda name=host_name: name)
