@@ -7,11 +7,12 @@ with revoked keys and without the later requests. `backup` copied it too.
 
 **Cause.** The original is a valid data directory, and nothing outside it named the disk.
 
-**Fix.** Each start and each restore writes the directory's mount point and a random id into the account's state directory, and into the data directory.
-A directory is refused if that mount point is not mounted and its id differs. A copy that was made after the last start has the id, so a move off the disk
+**Fix.** Each start and each restore writes the directory's mount point and the time into the account's state directory, and into the data directory.
+A directory is refused if that mount point is not mounted and its time is earlier. A copy that was made after the last start has that time, so a move off the disk
 needs no further step.
 
-**Rejected.** Refusing every directory with another id: a coordinator must start from an older image of its own disk.
+**Rejected.** Refusing every older directory: a coordinator must start from an older image of its own disk.
+A random id in place of the time caused [bug-restored-pool-refused-as-older-copy.md](bug-restored-pool-refused-as-older-copy.md).
 
 **Limits.** No record helps if the account's state directory is absent with the same disk, or if this release has never started on that disk. Every
 reachable file then equals that of an older disk image. A copy that was taken while the coordinator last ran counts as current.

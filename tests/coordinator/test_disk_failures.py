@@ -1,14 +1,19 @@
 """A coordinator whose files or disk fail names the cause and the remedy, with no stack trace."""
 
 import contextlib
+import itertools
 import json
+import os
 import shutil
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
 
+from layerpool.coordinator import mount_record
 from layerpool.coordinator.etcd.process import parse_error_line
+from layerpool.desktop.disk import DiskError
 from layerpool.security.authority import create_identity, create_pool_authority
 from layerpool.security.credentials import issue_credentials
 from tests.coordinator.command_pool import COMMAND, CommandPool
@@ -191,6 +196,46 @@ def test_pool_leaves_its_disk_by_a_copy_or_a_restore(pool, mount_disk, tiny_mode
         pool.start_coordinator(0, tiny_model_path)
         pool.wait_for_log("c0", "Serving at")
         pool.kill_nodes("c0")
+
+
+def test_pool_that_another_account_restored_starts_without_the_disk(
+    pool, mount_disk, tiny_model_path, monkeypatch
+):
+    _, directory = copy_pool_to_disk(pool, mount_disk, tiny_model_path)
+    shutil.rmtree(directory)
+    with monkeypatch.context() as patch:
+        patch.setenv("XDG_STATE_HOME", str(pool.directory / "other-state"))
+        pool.run_command("restore", pool.directory / "backup", "--data-directory", directory)
+    pool.start_coordinator(0, tiny_model_path)
+    pool.wait_for_log("c0", "Serving at")
+
+
+@pytest.mark.parametrize("clock_step_ns", [10**9, -(10**17)])
+def test_only_a_copy_from_before_the_last_start_is_refused(
+    pool, mount_disk, monkeypatch, clock_step_ns
+):
+    """The first copy is a restore, and another account makes the last start."""
+    clock = SimpleNamespace(time_ns=itertools.count(10**18, clock_step_ns).__next__)
+    monkeypatch.setattr(mount_record, "time", clock)
+    directory, restored, current = (pool.directory / x for x in ("c0", "restored", "current"))
+    restored.mkdir()
+    mount_record.save_mount_record(restored, is_restore=True)
+    directory.symlink_to(disk := mount_disk("disk", 1))
+    shutil.copytree(restored, disk, dirs_exist_ok=True)
+    mount_record.save_mount_record(directory)
+    with monkeypatch.context() as patch:
+        patch.setenv("XDG_STATE_HOME", str(pool.directory / "other-state"))
+        mount_record.save_mount_record(directory)
+    shutil.copytree(disk, current)
+
+    monkeypatch.setattr(os.path, "ismount", lambda path: False)
+    directory.unlink()
+    directory.symlink_to(restored)
+    with pytest.raises(DiskError, match="this copy is older"):
+        mount_record.check_mount_record(directory)
+    directory.unlink()
+    directory.symlink_to(current)
+    mount_record.check_mount_record(directory)
 
 
 def test_earlier_service_creates_no_pool_without_a_disk_that_fstab_lacks(pool, tiny_model_path):

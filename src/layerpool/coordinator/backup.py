@@ -218,7 +218,7 @@ async def restore_backup(backup_path: Path, data_directory: Path) -> PoolPolicy:
                 raise LayerpoolError(f"cannot restore into {data_directory}: {error}") from error
             cause = str(error).removesuffix(f"; {RESTORE_REMEDY}")
             raise LayerpoolError(f"{backup_path} is not a valid backup: {cause}") from error
-        save_mount_record(data_directory)
+        save_mount_record(data_directory, is_restore=True)
         commit_staged_store(data_directory, CoordinatorState(authority, "sqlite", is_creator=True))
     return policy
 
