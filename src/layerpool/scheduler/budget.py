@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -126,12 +126,17 @@ class BudgetPolicy:
             batch_position = batch_demand.prefill_position
             if batch_demand.running_count:
                 batch_position = batch_demand.running_token_count / batch_demand.running_count
+            # `hop_overhead_s` has allowances that a stream alone does not incur. With it, batch
+            # requests would get a multiple of a gap that is longer than the actual one.
+            compute_timing = replace(timing, hop_overhead_s=0.0)
+            overhead_s = self._gap_ratio * timing.hop_overhead_s
             decode_gap_s = self._predict_gap_s(
-                timing, max(running_count, 1), demand.running_token_count
+                compute_timing, max(running_count, 1), demand.running_token_count
             )
+            limit_s = self._get_gap_limit_s(decode_gap_s + overhead_s) - overhead_s
             gap_s = max(
-                min((1 + BATCH_GAP_RATIO) * decode_gap_s, self._get_gap_limit_s(decode_gap_s)),
-                self._predict_gap_s(timing, token_count, attended_count)
+                min((1 + BATCH_GAP_RATIO) * decode_gap_s, limit_s),
+                self._predict_gap_s(compute_timing, token_count, attended_count)
                 + MIN_BATCH_GAP_RATIO * decode_gap_s,
             )
             # A token at a later position counts as several at `batch_position`.
@@ -139,7 +144,7 @@ class BudgetPolicy:
             token_s = max(cost.token_s + cost.context_s * batch_position, 1e-12)
             prefill_token_s = cost.token_s + cost.context_s * batch_demand.prefill_position
             equivalent_count = self._find_token_count(
-                timing,
+                compute_timing,
                 token_count,
                 attended_count,
                 math.ceil(max_count * max(prefill_token_s / token_s, 1.0)),
