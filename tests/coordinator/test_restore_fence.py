@@ -37,6 +37,19 @@ def test_only_a_trial_keeps_refusing_after_the_pool_stops(monkeypatch, duration_
         assert fence.check_worker([], [], False)
 
 
+def test_trial_with_a_worker_keeps_refusing_only_those_of_the_running_pool(monkeypatch):
+    fence = restore_fence.RestoreFence(lambda: ["trial"], print)
+    fence.check_worker(["trial"], [], False)
+    for time_s in range(100, 120, 2):
+        monkeypatch.setattr(restore_fence, "get_time_s", lambda time_s=time_s: time_s)
+        with pytest.raises(PeerRefusedError):
+            fence.check_worker(["running"], [], True)
+    monkeypatch.setattr(restore_fence, "get_time_s", lambda: 10_000)
+    with pytest.raises(PeerRefusedError, match="restart this one"):
+        fence.check_worker(["running"], [], False)
+    assert fence.check_worker([], [], False)  # a new worker
+
+
 def test_replaced_pool_gives_up_its_other_workers_until_it_has_the_restored_policy():
     restore_ids = []
     fence = restore_fence.RestoreFence(lambda: restore_ids, print)

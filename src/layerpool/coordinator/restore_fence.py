@@ -30,7 +30,7 @@ class RestoreFence:
         self._other_pool_expiry_s = 0.0
         self._first_report_s: float | None = None  # of another pool with a lease
         self._has_accepted_worker = False  # whose list is of this pool
-        self._is_trial = False
+        self._running_ids: set[str] = set()  # of pools that ran for TRIAL_THRESHOLD_S beside it
 
     def get_status(self, has_lease: bool) -> RestoreStatus:
         own_id = [ORIGINAL_ID, *self._get_restore_ids()][-1]
@@ -54,10 +54,9 @@ class RestoreFence:
                     "that"
                 )
             if has_other_pool:  # a worker that has just started has not reached that pool yet
-                self._other_pool_expiry_s = get_time_s() + OTHER_POOL_TIMEOUT_S
-                self._first_report_s = self._first_report_s or get_time_s()
-                self._is_trial = get_time_s() - self._first_report_s >= TRIAL_THRESHOLD_S
-            if self._is_trial and not self._has_accepted_worker:
+                self._record_running_pool(worker_id)
+            is_trial = self._running_ids and not self._has_accepted_worker
+            if is_trial or worker_id in self._running_ids:
                 self._refuse_worker(
                     "the pool has kept running on other coordinators, so this restored one takes "
                     "none of its workers; to replace that pool, stop those and restart this one"
@@ -71,6 +70,16 @@ class RestoreFence:
             self._has_accepted_worker = True
         self.replaced_ids |= {*restore_ids, *replaced_ids}.difference(own_ids)
         return worker_id != own_ids[-1]
+
+    def _record_running_pool(self, restore_id: str) -> None:
+        """With workers of its own, this pool counts only reports without an interruption."""
+        time_s = get_time_s()
+        is_interrupted = self._has_accepted_worker and time_s >= self._other_pool_expiry_s
+        if self._first_report_s is None or is_interrupted:
+            self._first_report_s = time_s
+        self._other_pool_expiry_s = time_s + OTHER_POOL_TIMEOUT_S
+        if time_s - self._first_report_s >= TRIAL_THRESHOLD_S:
+            self._running_ids.add(restore_id)
 
     def _refuse_worker(self, message: str) -> None:
         self._log_warning(message)
