@@ -137,6 +137,19 @@ async def test_log_has_the_last_counts_after_it_wraps(directory, monkeypatch):
     assert (directory / USAGE_LOG_NAME).stat().st_size == 2000
 
 
+async def test_wrap_keeps_the_counts_that_no_snapshot_has(directory, monkeypatch):
+    monkeypatch.setattr(usage_log, "DISK_TIMEOUT_S", 30)
+    monkeypatch.setattr(usage_log, "LOG_BYTES", 2000)
+    usage, file, _ = restore_counts(directory)
+    await log_tokens(usage, "ended", 7)
+    for token_count in range(1, 60):
+        await log_tokens(usage, "running", token_count)
+        _, reader, counts = restore_counts(directory)
+        reader.close()
+        assert counts == {"ended": 7, "running": token_count}
+    file.close()
+
+
 async def test_damaged_lines_and_those_before_the_snapshot_are_ignored(directory, monkeypatch):
     monkeypatch.setattr(usage_log, "DISK_TIMEOUT_S", 30)
     usage, file, _ = restore_counts(directory)

@@ -30,7 +30,9 @@ class UsageFile:
 
     def __init__(self, directory: Path | None, usage: UsageCounters) -> None:
         self._path = directory / USAGE_FILE_NAME if directory else None
-        self._log = usage.log = UsageLog(directory / USAGE_LOG_NAME) if directory else None
+        self._log = usage.log = (
+            UsageLog(directory / USAGE_LOG_NAME, usage.list_unsaved_updates) if directory else None
+        )
         self._usage = usage
         self._written_content = msgspec.json.encode(_Snapshot())
         self._has_write_failed = False

@@ -2,6 +2,7 @@
 
 The file is a ring of lines `CRC32 JSON`. It is allocated at the start and then overwritten in
 place, which needs no block of a full disk. `UsageFile` has what precedes its `log_offset`.
+A full disk prevents its writes, so the line after each wrap repeats all unsaved updates.
 """
 
 from __future__ import annotations
@@ -66,9 +67,10 @@ class _DiskThread:
 
 
 class UsageLog:
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, list_unsaved_updates: Callable[[], list[UsageUpdate]]) -> None:
         self.offset = 0  # of the next line
         self._path = path
+        self._list_unsaved_updates = list_unsaved_updates
         self._file: FileIO | None = None
         self._is_closed = False
         self._pending: dict[str, UsageUpdate] = {}  # by request id
@@ -108,9 +110,9 @@ class UsageLog:
         if self._is_closed or self._write_thread.is_overdue:
             return
         data = _encode_line(_Line(self.offset, updates))
-        if self.offset % LOG_BYTES + len(data) > LOG_BYTES:
+        if self.offset % LOG_BYTES + len(data) >= LOG_BYTES:
             self.offset += -self.offset % LOG_BYTES
-            data = _encode_line(_Line(self.offset, updates))
+            data = _encode_line(_Line(self.offset, self._list_unsaved_updates()))
         position, self.offset = self.offset % LOG_BYTES, self.offset + len(data)
         await self._write_thread.run_call(partial(self._write_data, position, data))
 
