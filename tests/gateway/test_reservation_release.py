@@ -16,6 +16,7 @@ from layerpool.gateway.keys import (
     usage_file,
 )
 from layerpool.gateway.keys.api_keys import ApiKeys
+from layerpool.gateway.keys.concurrency import ConcurrencyCounter
 from layerpool.gateway.keys.reservations import RESERVATION_PREFIX
 from layerpool.gateway.keys.usage import SAVE_TIMEOUT_S, UsageCounters
 from layerpool.gateway.requests import registry
@@ -290,6 +291,24 @@ async def test_lowered_concurrency_limit_applies_to_responses_on_two_gateways(
             session.get(f"{second.url}/v1/responses/{request_id}?stream=true")
         )
         assert events[-1]["response"]["usage"]["output_tokens"] == 20
+
+
+async def test_waiting_resume_joins_a_request_that_gets_its_slot_on_another_gateway(store):
+    first, second = (ConcurrencyCounter(store, lambda key_id: 1) for _ in range(2))
+    assert await first.try_add_new_requests("key", ["running"])
+    resumes = []
+    for request_id in "earlier", "shared":
+        resumes.append(asyncio.create_task(second.add_resumed_request("key", request_id)))
+        await asyncio.sleep(0.1)
+    first.remove_requests("key", ["running"])
+    first.add_requests("key", ["shared"])
+    await first.publish_requests()
+    await asyncio.wait(resumes, timeout=10, return_when=asyncio.FIRST_COMPLETED)
+    assert [resume.done() for resume in resumes] == [False, True]
+    for counter in first, second:
+        counter.remove_requests("key", ["shared"])
+        await counter.publish_requests()
+    await resumes[0]
 
 
 async def test_unsaved_end_of_a_request_causes_no_429(gateway, limited_session):

@@ -65,8 +65,9 @@ class ConcurrencyCounter:
         self._ended_reads: dict[str, SharedCall] = {}  # by key id
         self._checked_expiry_count = 0
         self._lowered_key_ids: set[str] = set()  # their running requests are not checked yet
-        self._waiting_counts: Counter[str] = Counter()  # of resumes, by key id
-        self._resume_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        # By key id: each waiting resume's event, oldest first. The first one is set.
+        self._resume_queues: defaultdict[str, list[asyncio.Event]] = defaultdict(list)
+        self._remote_hashes: defaultdict[str, set[int | str]] = defaultdict(set)  # as last read
         self._has_changed = asyncio.Event()
 
     def is_limited(self, key_id: str) -> bool:
@@ -87,7 +88,7 @@ class ConcurrencyCounter:
 
     async def try_add_new_requests(self, key_id: str, request_ids: Sequence[str]) -> bool:
         """Count the requests, unless they exceed the key's limit or one of its resumes waits."""
-        if self._waiting_counts[key_id]:
+        if self._resume_queues[key_id]:
             return False
         if await self._try_add_requests(key_id, request_ids, is_new=True):
             return True
@@ -97,17 +98,34 @@ class ConcurrencyCounter:
         return await self._try_add_requests(key_id, request_ids, is_new=True)
 
     async def add_resumed_request(self, key_id: str, request_id: str) -> None:
-        """Wait until the key is below its limit, and count the request."""
+        """Wait until the key is below its limit, and count the request.
+
+        Only the key's oldest resume polls the store, and those that another gateway lists: they
+        need no further slot.
+        """
         if await self._try_add_resumed_request(key_id, request_id):
             return
-        self._waiting_counts[key_id] += 1
+        queue, is_first = self._resume_queues[key_id], asyncio.Event()
+        queue.append(is_first)
+        queue[0].set()
         self._schedule_publication(key_id)
+        request_hash = _hash_request_id(request_id)
         try:
-            async with self._resume_locks[key_id]:  # one resume of each key polls the store
-                while not await self._try_add_resumed_request(key_id, request_id):
-                    await asyncio.sleep(get_random().uniform(*RESUME_RETRY_DELAY_RANGE_S))
+            while True:
+                may_try = is_first.is_set() or request_hash in self._remote_hashes[key_id]
+                if may_try and await self._try_add_resumed_request(key_id, request_id):
+                    return
+                delay_s = get_random().uniform(*RESUME_RETRY_DELAY_RANGE_S)
+                if is_first.is_set():
+                    await asyncio.sleep(delay_s)
+                else:
+                    with contextlib.suppress(TimeoutError):
+                        async with asyncio.timeout(delay_s):
+                            await is_first.wait()
         finally:
-            self._waiting_counts[key_id] -= 1
+            queue.remove(is_first)
+            if queue:
+                queue[0].set()
             self._has_changed.set()
 
     async def find_excess_requests(self, list_request_ids: Callable[[str], list[str]]) -> list[str]:
@@ -205,7 +223,10 @@ class ConcurrencyCounter:
         try:
             await self._document.publish_document()
             others = (await self._document.read_other_documents()).values()
-            hashes.update(*(other.request_hashes.get(key_id, ()) for other in others))
+            self._remote_hashes[key_id] = {
+                x for other in others for x in other.request_hashes.get(key_id, ())
+            }
+            hashes |= self._remote_hashes[key_id]
             must_yield = is_new and any(key_id in other.waiting_key_ids for other in others)
             hashes -= self._ended_ids[key_id]
             if len(hashes) > limit:
@@ -223,5 +244,5 @@ class ConcurrencyCounter:
                 for key_id, counts in self._reference_counts.items()
                 if counts and self.is_limited(key_id)
             },
-            waiting_key_ids=list(+self._waiting_counts),
+            waiting_key_ids=[key_id for key_id, queue in self._resume_queues.items() if queue],
         )
