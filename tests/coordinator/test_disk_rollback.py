@@ -303,6 +303,21 @@ def test_trial_with_a_worker_of_its_own_takes_no_other(pool):
 
 
 @pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-replaced-pool-blocks-restored-pool.md"
+)
+def test_replaced_coordinator_gives_up_its_worker_to_a_second_restore(pool):
+    """c0 keeps running, and c1 restores a backup of c2, which has replaced c0."""
+    model_path = create_model(pool, "model", 2)
+    start_restore_with_own_worker(pool, model_path)
+    pool.kill_nodes("c2", "w1")
+    (backup_path := pool.directory / "backup").unlink()
+    pool.run_command("backup", backup_path, "--data-directory", pool.directory / "c2")
+    start_restored_coordinator(pool, 1, model_path)
+    pool.wait_until(lambda: re.search("refused 'w0'|'w0' connected", pool.read_log("c1")))
+    assert "'w0' connected" in pool.read_log("c1")
+
+
+@pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-second-upgrade-refuses-workers.md"
 )
 def test_pool_that_an_earlier_release_restored_leads_the_workers_of_a_later_restore(pool):

@@ -1,5 +1,7 @@
 """Which of two pools that a restore separates may lead a worker."""
 
+import contextlib
+
 import pytest
 
 from layerpool.coordinator import restore_fence
@@ -48,6 +50,21 @@ def test_trial_with_a_worker_keeps_refusing_only_those_of_the_running_pool(monke
     with pytest.raises(PeerRefusedError, match="restart this one"):
         fence.check_worker(["running"], [], False)
     assert fence.check_worker([], [], False)  # a new worker
+
+
+@pytest.mark.xfail(
+    strict=True, raises=PeerRefusedError, reason="journal/bug-replaced-pool-blocks-restored-pool.md"
+)
+def test_new_worker_joins_after_a_replaced_pool_has_stopped_again(monkeypatch):
+    """Neither a new worker nor one of a pool that was never restored has a restore id."""
+    fence = restore_fence.RestoreFence(lambda: ["restored"], print)
+    fence.check_worker(["restored"], [], False)
+    for time_s in range(100, 120, 2):
+        monkeypatch.setattr(restore_fence, "get_time_s", lambda time_s=time_s: time_s)
+        with contextlib.suppress(PeerRefusedError):
+            fence.check_worker([], [], True)
+    monkeypatch.setattr(restore_fence, "get_time_s", lambda: 10_000)
+    assert fence.check_worker([], [], False)
 
 
 def test_replaced_pool_gives_up_its_other_workers_until_it_has_the_restored_policy():
