@@ -50,6 +50,28 @@ def test_preempted_stream_is_not_passed_without_a_bound(monkeypatch, other_key_c
     assert measure_max_pause_s(other_key_count, seed) < RECOVERY_TIMEOUT_S
 
 
+def test_overdue_streams_replay_shortest_first_once_memory_has_returned():
+    """The long streams lose their cache first, and then the cache holds only a few for 20 s."""
+    pipeline = Pipeline()
+    sequences = [
+        pipeline.submit_request(str(index), prompt_length=prompt_length, max_tokens=2000)
+        for index, prompt_length in enumerate([400] * 16 + [2000] * 5)
+    ]
+    pipeline.run_until(lambda: all(sequence.output_token_ids for sequence in sequences))
+    for capacity, duration_s in [(8000, 0.5), (0, 0.5), (2500, 20)]:
+        pipeline.set_capacity(capacity)
+        for _ in range(round(duration_s / pipeline_module.STEP_S)):
+            pipeline.run_step()
+    token_counts = {s: len(s.output_token_ids) for s in sequences if not s.sequence_id}
+    assert {sequence.prompt_length for sequence in token_counts} == {400, 2000}
+
+    pipeline.set_capacity(10**6)
+    short_counts = {s: count for s, count in token_counts.items() if s.prompt_length == 400}
+    pipeline.run_until(lambda: all(len(s.output_token_ids) > n for s, n in short_counts.items()))
+    resumed = [s for s, count in token_counts.items() if len(s.output_token_ids) > count]
+    assert resumed == list(short_counts), f"short streams resumed at {pipeline.now_s} s"
+
+
 def check_recovery(pipeline, sequences):
     """Remove a quarter of the cache for 30 s. Then each of `sequences` must get a token."""
     capacity, repair_s = pipeline.scheduler.max_capacity, pipeline.now_s + 30

@@ -107,11 +107,13 @@ class AdmissionControl:
     def promote_overdue_streams(self, now_s: float, capacity: int) -> bool:
         """Apply the order of `WaitingQueue.promote_overdue_streams` while the head lacks memory.
 
-        Returns whether the head has changed.
+        It ends once all interrupted streams fit together. Returns whether the head has changed.
         """
         head = self._waiting.peek_sequence()
         if head and not self._has_memory_for(head.reserved_token_count, head, capacity):
             self._waiting.promote_overdue_streams(now_s, capacity)
+        elif head and head.is_replay:
+            self._waiting.restore_replay_order(capacity - self.reserved_token_count)
         return self._waiting.peek_sequence() is not head
 
     def promote_low_usage_keys(self, now_s: float, capacity: int) -> None:

@@ -110,6 +110,15 @@ class WaitingQueue:
                 sequence.priority = Priority(ServiceClass.REPLAY, tag)
                 self.add_sequence(sequence)
 
+    def restore_replay_order(self, free_count: int) -> None:
+        """Undo `promote_overdue_streams` if all interrupted streams fit in `free_count` entries."""
+        replays = [sequence for sequence in self.get_sequences() if sequence.is_replay]
+        promoted = [sequence for sequence in replays if sequence.priority.tag < 0]
+        if promoted and sum(sequence.reserved_token_count for sequence in replays) <= free_count:
+            for sequence in promoted:
+                sequence.mark_replay()
+                self.add_sequence(sequence)
+
     def promote_low_usage_keys(
         self, now_s: float, shares: KeyShares, free_count: int, uses_credit: bool = False
     ) -> None:
