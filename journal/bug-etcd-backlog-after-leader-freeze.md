@@ -22,5 +22,5 @@ exceed etcd's 5 s connection timeout, and it then passes without the fix.
 
 **Slower links.** An independent tester (a model) killed one of three coordinators, limited the link to the needed follower to 2 or 6 Mbit/s, and sent
 a request of 0.8 MB. In most runs with a freeze of 1.6 s, and in some at 2 Mbit/s without one, the store accepted no write for over 90 s, despite four or five
-resets. Such outages also occurred before the fix. Halving the reset's timeout after progress did not prevent them, and their cause is untraced. At 20 Mbit/s, three outages
+resets. Such outages also occurred before the fix. Halving the reset's timeout after progress did not prevent them, and [they have several causes](bug-large-write-stops-store-on-slow-link.md). At 20 Mbit/s, three outages
 took 3 to 4 s. In 30 similar faults under load that ended with a repair of the link, every coordinator served within 20 s, and no write was lost.

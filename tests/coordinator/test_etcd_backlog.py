@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import math
 import time
 
 import pytest
@@ -16,6 +17,8 @@ LINK_BYTES_PER_S = 5_000_000
 HEARTBEAT_COUNT = 250  # each causes an append of 0.9 MB, which together need 45 s on that link
 FREEZE_S = 2.0  # after 5 s, etcd may close the connections itself
 MAX_OUTAGE_S = 25
+SLOW_LINK_BYTES_PER_S = 250_000  # a value of 0.8 MB needs 3.2 s
+SLOW_LINK_TIMEOUT_S = 10
 
 
 class LinkProxy:
@@ -76,6 +79,28 @@ class LinkProxy:
             self.client_writers[port].write(responses.pop(port))
 
 
+class SlowLinkProxy(LinkProxy):
+    """All bulk data from and to the nodes shares one link. Heartbeats are not delayed."""
+
+    def __init__(self):
+        super().__init__()
+        self.link_lock = asyncio.Lock()
+        self.bytes_per_s = math.inf
+
+    async def copy_stream(self, client_port, reader, writer):
+        with contextlib.suppress(OSError), contextlib.closing(writer):
+            while content := await reader.read(2**14):
+                if len(content) > 4096:
+                    async with self.link_lock:
+                        await asyncio.sleep(len(content) / self.bytes_per_s)
+                writer.write(content)
+                await writer.drain()
+
+
+class StoreOutageError(Exception):
+    pass
+
+
 async def commit_until_acknowledged(store, puts, timeout_s):
     deadline_s = time.monotonic() + timeout_s
     while time.monotonic() < deadline_s:
@@ -115,3 +140,27 @@ async def test_store_returns_if_a_member_fails_as_the_frozen_leader_resumes(clus
         assert await commit_until_acknowledged(store, {"later": b""}, MAX_OUTAGE_S)
         print(f"outage: {time.monotonic() - start_s:.1f} s")
         assert (await store.get("key")).value == bytes(900_000)
+
+
+@pytest.mark.xfail(
+    strict=False,  # the number of copies depends on when the etcd leader steps down
+    raises=StoreOutageError,
+    reason="journal/bug-large-write-stops-store-on-slow-link.md",
+)
+async def test_store_accepts_writes_after_a_large_one_on_a_slow_link(cluster):
+    cluster.start_node = functools.partial(cluster.start_node, advertise_host=PROXY_HOST)
+    proxy = SlowLinkProxy()
+    async with proxy.forward_ports(range(cluster.get_port(0), cluster.get_port(3))):
+        await cluster.create_pool(3)
+        leader_index = await cluster.find_leader()
+        follower_index, dead_index = {0, 1, 2} - {leader_index}
+        cluster.kill_nodes(dead_index)
+        client = cluster.create_client([leader_index, follower_index])
+        store = EtcdStore(client, cluster.authority.pool_id)
+        assert await commit_until_acknowledged(store, {"earlier": b""}, 60)
+
+        proxy.bytes_per_s = SLOW_LINK_BYTES_PER_S
+        with contextlib.suppress(StoreUnavailableError):
+            await store.commit({"key": bytes(800_000)})
+        if not await commit_until_acknowledged(store, {"later": b""}, SLOW_LINK_TIMEOUT_S):
+            raise StoreOutageError(f"no write was acknowledged for {SLOW_LINK_TIMEOUT_S} s")

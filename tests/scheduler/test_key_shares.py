@@ -64,6 +64,17 @@ def test_few_streams_are_not_interrupted_for_another_key():
     assert pipeline.scheduler.preemption_count == 0
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-few-large-streams-fill-the-cache.md"
+)
+def test_small_request_starts_while_few_streams_of_another_key_fill_the_cache():
+    pipeline = Pipeline()
+    start_streams(pipeline, 2, prompt_length=4000, max_tokens=1000)
+    pipeline.set_capacity(pipeline.scheduler.cache_token_count + 400)
+    delay_s = measure_start_delay_s(pipeline, prompt_length=400)
+    assert delay_s <= admission.DISPLACEMENT_TIMEOUT_S + MAX_START_DELAY_S
+
+
 @pytest.mark.parametrize("reader_count", [1, 2])
 def test_reused_prefixes_count_for_the_key_of_their_readers(reader_count):
     pipeline = Pipeline()
