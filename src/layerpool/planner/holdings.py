@@ -148,7 +148,7 @@ def fit_claims(snapshot: Snapshot, claims: Iterable[Claim]) -> Holdings:
     holdings: list[dict[int, Holding]] = [{} for _ in snapshot.nodes]
     free_bytes = snapshot.memory_bytes.tolist()
     used_count = snapshot.view.cache_token_count * (1 + snapshot.model.parameters.cache_headroom)
-    used_count = max(used_count, snapshot.view.imminent_token_count)
+    used_count = max(used_count, snapshot.view.imminent_token_count, manifest.min_context_tokens)
     headroom_bytes = max(token_count - used_count, 0) * manifest.cache_bytes_per_token
     held_masks = np.zeros((3, *snapshot.is_loaded.shape), np.bool_)  # weights, cache, urgency
     for claim in claims:
