@@ -69,7 +69,7 @@ class Scheduler:
         self.is_prompt_route_revoked = False  # until the plan that replaces it is live
         self.prefix_pull_token_s = math.inf  # 0 if the prompt route's owners have all of the cache
         self.admission_capacity = 0  # cache entries per layer
-        self.preemption_capacity = 0
+        self.preemption_capacity: float = math.inf  # until the leader has counted it
         self.max_capacity = 0  # of the plan with the most room, without standbys
         self.admission_limit: int | None = None  # a lower capacity for new requests, during a move
         self.first_limited_sequence_id: float = math.inf  # the first one admitted under that limit
@@ -490,7 +490,7 @@ class Scheduler:
         self.cache_token_count = sum(s.cache_token_count for s in self.admitted.values())
         self.cache_token_count += self.prefixes.pinned_token_count
         victims = admission.iterate_victims()
-        while self.timing and self.cache_token_count > self.preemption_capacity:
+        while self.cache_token_count > self.preemption_capacity:
             self._preempt_sequence(now_s, next(victims))
         self._count_reservations()
         if admission.promote_overdue_streams(now_s, capacity):
