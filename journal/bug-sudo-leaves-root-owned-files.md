@@ -22,3 +22,16 @@ interrupted `change-model`, `models/` was.
 **Fix.** Both are handed over even if they existed before the command. Root's other files keep their owner.
 
 **Test.** `test_repeated_command_transfers_the_files_of_an_interrupted_one`, in the same file.
+
+## The operator's own models
+
+**Found by.** An independent tester (a model) of the previous fix.
+
+**How it showed.** `sudo layerpool change-model` gave the service's account a model that root had put into `models/` of the data directory. On a
+read-only mount it ended with a traceback, and changed no model.
+
+**Cause.** The previous fix took everything in `models/` for an import.
+
+**Fix.** Only directories with an import's name are handed over, and `models/` itself only if it has one.
+
+**Test.** `test_operators_model_in_the_data_directory_keeps_its_owner`, in the same file.

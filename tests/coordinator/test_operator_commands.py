@@ -59,7 +59,8 @@ def test_files_that_root_creates_belong_to_the_coordinators_account(tmp_path, co
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 def test_repeated_command_transfers_the_files_of_an_interrupted_one(tmp_path):
-    for name in ("worker.lock", "models/import/layers/0.partial", "office.key", "tls/worker.lock"):
+    imports = [f"models/0123456789abcdef{suffix}/layers/0.partial" for suffix in ("", "-v2")]
+    for name in ("worker.lock", *imports, "office.key", "tls/worker.lock"):
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).touch()
     os.chown(tmp_path, ACCOUNT_ID, ACCOUNT_ID)
@@ -67,3 +68,14 @@ def test_repeated_command_transfers_the_files_of_an_interrupted_one(tmp_path):
         pass
     root_paths = {path for path in tmp_path.rglob("*") if path.stat().st_uid != ACCOUNT_ID}
     assert root_paths == {tmp_path / name for name in ("office.key", "tls", "tls/worker.lock")}
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_operators_model_in_the_data_directory_keeps_its_owner(tmp_path):
+    """It can be on a read-only mount, where `chown` fails."""
+    (tmp_path / "models/office").mkdir(parents=True)
+    (tmp_path / "models/office/manifest.json").touch()
+    os.chown(tmp_path, ACCOUNT_ID, ACCOUNT_ID)
+    with inherit_directory_owner(tmp_path):
+        pass
+    assert {path.stat().st_uid for path in tmp_path.rglob("*")} == {0}

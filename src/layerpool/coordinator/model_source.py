@@ -111,6 +111,12 @@ def _get_import_directory(source: str, data_directory: Path) -> Path:
     return data_directory / IMPORTS_DIRECTORY_NAME / key
 
 
+def list_import_directories(data_directory: Path) -> list[Path]:
+    """Omit the models that an operator keeps next to them."""
+    patterns = [f"{IMPORTS_DIRECTORY_NAME}/{'[0-9a-f]' * 16}{suffix}" for suffix in ("", "-v*")]
+    return [path for pattern in patterns for path in data_directory.glob(pattern)]
+
+
 def find_current_import(
     source: str, first_directory: Path, applies_config: bool = False, allows_original: bool = False
 ) -> Path:

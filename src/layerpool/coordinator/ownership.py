@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from layerpool.coordinator.model_source import IMPORTS_DIRECTORY_NAME
+from layerpool.coordinator.model_source import list_import_directories
 from layerpool.desktop.operating_system import LOCK_FILE_NAME
 
 
@@ -25,10 +25,12 @@ def inherit_directory_owner(directory: Path) -> Iterator[None]:
         yield
         return
     owner = directory.stat()
+    own_paths = [path.relative_to(directory) for path in list_import_directories(directory)]
+    own_paths.append(Path(LOCK_FILE_NAME))
     previous_entries = {
         (path.name, inode)
         for _, path, inode in _iterate_root_entries(directory)
-        if path.parts[0] not in (LOCK_FILE_NAME, IMPORTS_DIRECTORY_NAME)
+        if not any(path.is_relative_to(own) or own.is_relative_to(path) for own in own_paths)
     }
     try:
         yield
