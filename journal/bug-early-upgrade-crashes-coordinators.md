@@ -10,6 +10,9 @@ lost. With managed etcd, the upgraded one stays out and the others serve.
 **Fix.** At its start, a coordinator waits while the policy and a coordinator's lease entry both lack a checksum. The condition on the policy
 keeps a forgotten coordinator of 0.3.0, which restarts without end, from blocking a converted pool.
 
+A second tester crashed 0.3.0 again in two ways: an outage of etcd ended the wait, and `layerpool token create` wrote through the waiting
+coordinator. Once it has seen such a lease, the coordinator now also waits for etcd, and its port opens only after the wait.
+
 **Cost.** One more read at each start. After a kill of 0.3.0, the start waits for that lease, at most about 4 s. A coordinator that starts while
 etcd is unreachable skips the check, because it must answer 503 meanwhile.
 

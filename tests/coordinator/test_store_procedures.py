@@ -8,6 +8,7 @@ import os
 import shutil
 import threading
 import time
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -31,7 +32,10 @@ from layerpool.coordinator.state import read_coordinator_state
 from layerpool.errors import LayerpoolError
 from layerpool.security.enrollment import load_or_enroll
 from layerpool.security.files import write_document
+from layerpool.security.rpc import CoordinatorUnavailableError
+from layerpool.store.etcd import EtcdStore
 from layerpool.store.etcd_client import encode_base64
+from layerpool.store.interface import StoreUnavailableError
 from layerpool.store.validation import get_prefix_end
 from layerpool.transport.tasks import run_in_background
 from tests.coordinator.cluster import wait_until
@@ -130,7 +134,7 @@ async def test_pool_with_another_model_stays_on_sqlite(local):
 
 @pytest.mark.parametrize("is_converted", [False, True])
 async def test_existing_etcd_is_not_converted_while_an_earlier_release_runs(
-    local, etcd_options, cluster, caplog, is_converted
+    local, etcd_options, cluster, caplog, monkeypatch, is_converted
 ):
     """After the conversion, such a coordinator has a lease only until it exits again."""
     async with local.open_node(**etcd_options) as node:
@@ -144,6 +148,12 @@ async def test_existing_etcd_is_not_converted_while_an_earlier_release_runs(
     await wait_until(lambda: task.done() or "upgrade coordinator c1" in caplog.text)
     assert task.done() == is_converted
     if not is_converted:
+        with pytest.raises(CoordinatorUnavailableError):  # a command would write the policy
+            await call_local_coordinator(local.directory, ListAccess(), AccessListing)
+        failing_read = AsyncMock(side_effect=StoreUnavailableError("etcd restarts"))
+        with monkeypatch.context() as patch:
+            patch.setattr(EtcdStore, "list_keys_without_checksum", failing_read)
+            await wait_until(lambda: failing_read.called)
         await asyncio.sleep(2)
         [item] = (await cluster.client.call("kv/range", {"key": keys[1]}))["kvs"]
         assert item["value"] == encode_base64(entry.value) and not task.done()

@@ -158,6 +158,12 @@ async def open_node(
             await stack.enter_async_context(run_in_background(member.run()))
         if isinstance(store, EtcdStore) and sqlite_store is not None:
             await _move_to_etcd(node, sqlite_store, store, store_kind, data_directory)
+        has_reached_etcd = False
+        if registration is not None:  # before the listener, whose handlers write to the store
+            assert isinstance(store, EtcdStore)
+            with contextlib.suppress(StoreUnavailableError):
+                await _wait_until_earlier_release_stops(store)
+                has_reached_etcd = True
         _register_local_handlers(server, node, data_directory)
         access = AccessService(state, credentials, store, policies, lambda: peer_list.file.peers)
         access.register_handlers(server)
@@ -173,10 +179,8 @@ async def open_node(
                 await run_concurrently(_upgrade_store(store), policies.refresh_forever(store))
             await policies.refresh_forever(store)
 
-        if registration is not None:
-            assert isinstance(store, EtcdStore)
+        if registration is not None and has_reached_etcd:
             with contextlib.suppress(StoreUnavailableError):
-                await _wait_until_earlier_release_stops(store)
                 await registration.wait_until_free()
         # Only the store can refuse a model: the copy of the policy may predate a change.
         if store_kind == "sqlite" or not (
@@ -199,10 +203,15 @@ async def open_node(
 
 async def _wait_until_earlier_release_stops(store: EtcdStore) -> None:
     """Releases before 0.4.0 exit at a value with a checksum. Once the policy has one, none runs."""
+
+    async def list_lease_keys() -> list[str]:
+        if not await store.list_keys_without_checksum(POLICY_KEY):
+            return []
+        return await store.list_keys_without_checksum(COORDINATOR_PREFIX)
+
     previous_keys: list[str] = []
-    while await store.list_keys_without_checksum(POLICY_KEY) and (
-        keys := await store.list_keys_without_checksum(COORDINATOR_PREFIX)
-    ):
+    keys = await list_lease_keys()
+    while keys:
         if keys != previous_keys:
             logger.warning(
                 "this coordinator waits while a release before layerpool 0.4.0 has a lease; stop "
@@ -211,6 +220,7 @@ async def _wait_until_earlier_release_stops(store: EtcdStore) -> None:
             )
         previous_keys = keys
         await asyncio.sleep(RELEASE_CHECK_INTERVAL_S)
+        keys = await retry_until_available(list_lease_keys)
 
 
 async def _upgrade_store(store: EtcdStore) -> None:
