@@ -144,3 +144,18 @@ def test_scenario_that_is_edited_during_its_run_is_kept(tmp_path, monkeypatch):
     monkeypatch.setattr(SimulatedRun, "collect_metadata", edit_scenario)
     simulate_scenario(path, tmp_path, ONE_MACHINE, PoolOptions(), RunOptions())
     assert path.read_text() == text + "# edited"
+
+
+def test_report_describes_the_scenario_that_ran(tmp_path, monkeypatch):
+    (path := tmp_path / "scenario.toml").write_text(
+        POOL.replace("duration_s = 100", "duration_s = 10")
+    )
+    collect_metadata = SimulatedRun.collect_metadata
+
+    def edit_scenario(run):
+        path.write_text(POOL)
+        return collect_metadata(run)
+
+    monkeypatch.setattr(SimulatedRun, "collect_metadata", edit_scenario)
+    report = simulate_scenario(path, tmp_path, ONE_MACHINE, PoolOptions(), RunOptions())
+    assert report["phases"][-1]["end_s"] == 10

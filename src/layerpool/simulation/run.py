@@ -132,4 +132,4 @@ def simulate_scenario(
             run.write_records(output_directory, scenario_text)
     metadata |= dataclasses.asdict(run.pool.spec.options)
     metadata |= {"version": __version__, "network": "simulated", "seed": scenario.seed}
-    return write_report(output_directory, metadata | {"model_path": None})
+    return write_report(output_directory, scenario, metadata | {"model_path": None})

@@ -82,7 +82,7 @@ def run_bench(
             run.write_records(output_directory, scenario_text)
     metadata["warnings"] += warnings
     with show_progress("Writing the report"):
-        return write_report(output_directory, metadata)
+        return write_report(output_directory, scenario, metadata)
 
 
 def create_run_directory(directory: Path, scenario_path: Path) -> str:

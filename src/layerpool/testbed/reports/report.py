@@ -58,8 +58,7 @@ def _save_report(directory: Path, report: Report) -> None:
     (directory / "report.json").write_text(json.dumps(report, indent=2) + "\n")
 
 
-def write_report(directory: Path, metadata: Report) -> Report:
-    scenario = read_scenario(directory / "scenario.toml")
+def write_report(directory: Path, scenario: Scenario, metadata: Report) -> Report:
     duration_s = scenario.duration_s
     streams = read_lines(directory / "streams.jsonl", StreamRecord)
     events = read_lines(directory / "events.jsonl", EventRecord)
@@ -192,4 +191,4 @@ def merge_event_files(directory: Path, event_paths: list[Path]) -> Report:
     records = [record for path in paths for record in read_lines(path, EventRecord)]
     node_names = {node.name for node in scenario.expand_nodes()}
     write_lines(paths[0], merge_events(records, node_names, report["start_unix_time_s"]))
-    return write_report(directory, report)
+    return write_report(directory, scenario, report)
