@@ -238,6 +238,26 @@ def test_only_a_copy_from_before_the_last_start_is_refused(
     mount_record.check_mount_record(directory)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bug-older-restore-has-later-time.md",
+)
+def test_older_pool_that_was_restored_with_a_clock_ahead_is_refused(pool, mount_disk, monkeypatch):
+    directory, older = pool.directory / "c0", pool.directory / "older"
+    older.mkdir()
+    for target, time_ns in [(older, 2 * 10**18), (mount_disk("disk", 1), 10**18)]:
+        monkeypatch.setattr(mount_record, "time", SimpleNamespace(time_ns=lambda t=time_ns: t))
+        directory.symlink_to(target)
+        mount_record.save_mount_record(directory, is_restore=True)
+        directory.unlink()
+
+    monkeypatch.setattr(os.path, "ismount", lambda path: False)
+    directory.symlink_to(older)
+    with pytest.raises(DiskError, match="this copy is older"):
+        mount_record.check_mount_record(directory)
+
+
 def test_earlier_service_creates_no_pool_without_a_disk_that_fstab_lacks(pool, tiny_model_path):
     def run_service():
         """Like a unit of release 0.3.0, which has no --require-pool."""
