@@ -8,7 +8,7 @@ Its key used 59,767 tokens of 16,000.
 **Cause.** A resume started its computation only after it had sent the known tokens. While full socket buffers blocked that, the request
 counted as interrupted, so the release ended its reservation although the resume had already been accepted.
 
-**Fix.** For a key with a daily limit, a resume starts its computation before the response, as a new request does. A release leaves the
+**Fix.** For a key with a daily limit, a resume starts its computation before its first chunk, as a new request does. A release leaves the
 reservation of a running request. A deleted response was not affected, since the deletion fails its readers.
 
 **Cost.** Such a resume generates tokens while its client does not read. A release and a new request that both commit between a resume's

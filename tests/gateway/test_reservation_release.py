@@ -20,6 +20,7 @@ from layerpool.gateway.keys.concurrency import ConcurrencyCounter
 from layerpool.gateway.keys.reservations import RESERVATION_PREFIX
 from layerpool.gateway.keys.usage import SAVE_TIMEOUT_S, UsageCounters
 from layerpool.gateway.requests import registry
+from layerpool.gateway.requests.generation import Generation
 from layerpool.gateway.requests.registry import SUPERVISION_INTERVAL_S
 from layerpool.protocol.messages import TokenRun
 from layerpool.security.key_digests import get_key_id
@@ -601,4 +602,20 @@ async def test_release_keeps_the_reservation_of_a_resume_with_full_socket_buffer
             is_writable.set()
             assert new.status == 429
             assert (await new.json())["error"]["code"] == "daily_tokens_reserved"
+        assert (await read_event(resume))["choices"][0]["token_index"] == 0
+
+
+async def test_status_of_a_resume_precedes_the_search_for_stop_strings(
+    gateway, limited_session, monkeypatch
+):
+    url = f"{gateway.url}/v1"
+    gateway.backend.token_limit = 5
+    async with limited_session.post(f"{url}/completions", json=BODY | {"stream": True}) as stream:
+        await read_event(stream)
+        stream_url = f"{url}/streams/{stream.headers['X-Request-Id']}"
+    is_search_complete = asyncio.Event()
+    monkeypatch.setattr(Generation, "find_stop_string", lambda self: is_search_complete.wait())
+    async with asyncio.timeout(10), limited_session.get(stream_url) as resume:
+        assert await resume.content.readline() == b": keep-alive\n"
+        is_search_complete.set()
         assert (await read_event(resume))["choices"][0]["token_index"] == 0

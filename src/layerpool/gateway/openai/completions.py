@@ -198,7 +198,13 @@ async def _read_choices(choices: list[Generation]) -> AsyncGenerator[tuple[int, 
             task.cancel()
 
 
-async def generate_chunks(choices: list[Generation], cursors: list[int]) -> AsyncGenerator[bytes]:
+async def generate_chunks(
+    choices: list[Generation], cursors: list[int], starts_computation: bool = False
+) -> AsyncGenerator[bytes]:
+    if starts_computation:  # after the status, because the search can take seconds
+        for choice in choices:
+            await choice.find_stop_string()
+            choice.start_computation()
     record = choices[0].record
     envelope = _create_envelope(record, is_chunk=True)
     if record.includes_usage:
@@ -334,22 +340,23 @@ class CompletionsApi:
                 problem = f"is {max(cursors)}, but max_tokens is {max_tokens}"
                 raise ParameterError("starting_after", problem)
             self._registry.check_resume(choices, cursors)
-            if key.max_tokens_per_day is not None:
-                # A release ends the reservation of a request that is not running. The reader
-                # would start it only after the client has received all known tokens.
-                for choice in choices:
-                    await choice.find_stop_string()
-                    choice.start_computation()
-            return await self._send_stream(request, choices, cursors)
+            # A release ends the reservation of a request that is not running. The reader
+            # would start it only after the client has received all known tokens.
+            starts_computation = key.max_tokens_per_day is not None
+            return await self._send_stream(request, choices, cursors, starts_computation)
 
     async def _release_stream(self, request: web.Request) -> web.StreamResponse:
         await self._registry.release_stream(request.match_info["id"], request[API_KEY])
         return web.Response(status=204)
 
     async def _send_stream(
-        self, request: web.Request, choices: list[Generation], cursors: list[int]
+        self,
+        request: web.Request,
+        choices: list[Generation],
+        cursors: list[int],
+        starts_computation: bool = False,
     ) -> web.StreamResponse:
-        events = generate_chunks(choices, cursors)
+        events = generate_chunks(choices, cursors, starts_computation)
         return await self._event_streams.send(
             request, choices[0].request_id, events, select_guard(request, choices[0].record)
         )
