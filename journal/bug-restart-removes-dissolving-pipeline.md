@@ -15,7 +15,7 @@ not idle. The stream now waits 0.2 s.
 
 **Cost.** Such a drain ends up to 5 s later after a cancelled stream, and 20 s later after a coordinator's failure.
 
-**Wrong guess.** A new leader also reports no cache at first, so a split might take workers that its streams need. Three real runs and a
-simulated one did not show that, and nothing was changed for it.
+**Related.** A new leader also reports no cache at first, so a split might take workers that its streams need. Three real runs and a
+simulated one did not show that, but later runs did: see bug-failover-starts-blocking-split.md.
 
 **Test.** `test_coordinator_restart_keeps_a_dissolving_pipeline_for_its_streams`.

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from layerpool.coordinator.division import LayoutManager
+from layerpool.leader.takeover import Takeover
 from layerpool.planner.division.layout import ABSENCE_TIMEOUT_S, RESTART_TIMEOUT_S
 from layerpool.protocol.measurements import LayerCost
 from layerpool.simulation.clock import InvariantError
@@ -50,6 +51,24 @@ def test_split_without_room_for_the_streams_blocks_no_request(start_pool):
     pool.run_for(8)
     complete_request(pool, 5)
     assert not any(client.is_done for client in clients)
+
+
+def test_leader_that_has_not_counted_its_streams_gives_up_no_worker(start_pool, monkeypatch):
+    pool = start_pool([3.1] * 3, pipeline_count=2, standby_mode="off")
+    clients = start_two_streams(pool, 20)
+    pool.add_worker(3.1).start_process()
+    pool.run_for(4)
+    with monkeypatch.context() as patches:  # the layout is updated before the takeover ends
+        patches.setattr(Takeover, "request_log", lambda *_: True)
+        pool.coordinators[0].process.kill(resets_connections=True)
+        pool.checker.record_fault()
+        pool.coordinators[0].start_process()
+        pool.run_for(8)
+    assert not any(members.leaving_nodes for members in get_layout(pool).pipelines.values())
+    pool.run_for(5)
+    complete_request(pool, 5)
+    assert not any(client.is_done for client in clients)
+    pool.wait_until(lambda: len(get_layout(pool).pipelines) == 2, 120)
 
 
 def test_coordinator_restart_keeps_a_dissolving_pipeline_for_its_streams(start_pool, monkeypatch):

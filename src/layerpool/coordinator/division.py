@@ -157,10 +157,7 @@ class LayoutManager:
             self._may_split(now_s, len(nodes)),
             {name: r.owned_layers for name, r in reports.items() if name in state.drained_nodes},
             unready_ids,
-            {
-                key: leader.load.cache_token_count + leader.load.growth_token_count
-                for key, leader in self._router.leaders.items()
-            },
+            {key: self._get_required_token_count(key) for key in layout.pipelines},
             now_s >= self._split_backoff.end_s,
         )
         # After a restore of the store, workers may know later versions, and would refuse this one.
@@ -189,6 +186,15 @@ class LayoutManager:
         ):
             sizes = {key: len(members.nodes) for key, members in new_layout.pipelines.items()}
             logger.info("layout %d: node counts by pipeline %s", version, sizes)
+
+    def _get_required_token_count(self, pipeline_id: int) -> int | None:
+        """Return the cache of its streams with their growth, or None until a leader counts it."""
+        leader = self._router.leaders.get(pipeline_id)
+        if leader is None or (
+            leader.load.has_detached_streams and not leader.load.cache_token_count
+        ):
+            return None
+        return leader.load.cache_token_count + leader.load.growth_token_count
 
     def _may_split(self, now_s: float, node_count: int) -> bool:
         """The nodes of a new pipeline serve nothing until all have vacated and loaded layers."""

@@ -38,7 +38,7 @@ class _Pipeline:
     leaving_nodes: list[str] = field(default_factory=list)
     is_dissolving: bool = False
     is_ready: bool = True  # its leader serves
-    required_token_count: int = 0  # the cache of its admitted streams, with their growth
+    required_token_count: int | None = 0  # the cache of its admitted streams, with their growth
 
     @property
     def staying_nodes(self) -> list[str]:
@@ -54,7 +54,7 @@ class _PoolPlanner:
         drained_layers: Mapping[str, Collection[int]],
         manifest: ModelManifest,
         unready_ids: Collection[int],
-        required_token_counts: Mapping[int, int],
+        required_token_counts: Mapping[int, int | None],
     ) -> None:
         self.nodes, self.draining_names, self.manifest = nodes, draining_names, manifest
         self.drained_layers = drained_layers
@@ -89,8 +89,10 @@ class _PoolPlanner:
             self.manifest, memory_bytes, self.drained_layers, token_count
         )
 
-    def can_serve_full_context(self, members: Iterable[str], token_count: int = 0) -> bool:
+    def can_serve_full_context(self, members: Iterable[str], token_count: int | None = 0) -> bool:
         """The condition for dividing nodes: room for the longest request, and for `token_count`."""
+        if token_count is None:  # the pipeline's leader has not counted its streams
+            return False
         names = (n for n in members if n in self.nodes and n not in self.draining_names)
         memory_bytes = (self.nodes[name].memory_bytes for name in names)
         token_count = max(token_count, self.manifest.max_context_tokens)
@@ -365,7 +367,7 @@ def plan_pool(
     may_split: bool = True,
     drained_layers: Mapping[str, Collection[int]] | None = None,
     unready_ids: Collection[int] = (),
-    required_token_counts: Mapping[int, int] | None = None,
+    required_token_counts: Mapping[int, int | None] | None = None,
     may_add_pipelines: bool = True,
 ) -> PoolLayout:
     """Return `layout` itself if nothing should change, and otherwise its next version.
@@ -375,7 +377,7 @@ def plan_pool(
     capacity. `may_split` says that the pool can spare the nodes of a new pipeline for a minute.
     The memory of each node in `drained_layers` counts only for those layers. A pipeline that serves
     is dissolved only while one that is not in `unready_ids` remains, and gives up nodes only if the
-    others hold its `required_token_counts`.
+    others hold its entry of `required_token_counts`, which is None while it is unknown.
     """
     planner = _PoolPlanner(
         layout,
