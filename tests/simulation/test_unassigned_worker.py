@@ -1,16 +1,11 @@
 """A paused worker that a restored store assigns to no pipeline has no leader."""
 
-import pytest
-
 from layerpool.coordinator.service import RELEASE_DELAY_S
 from tests.simulation import test_planned_moves
 
 start_pool = test_planned_moves.start_pool
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-paused-worker-ignores-release.md"
-)
 def test_paused_worker_with_a_later_layout_version_is_released_after_a_restore(start_pool):
     pool = start_pool([16] * 2, min_worker_count=1)
     pool.add_worker(16).start_process()

@@ -167,6 +167,9 @@ class LayoutManager:
             if report.stamp and report.stamp.pipeline_id != pipeline_ids.get(name, -1)
             if name in pipeline_ids
         ]
+        # A worker in no pipeline would ignore its `Release`.
+        unassigned_names = reports.keys() - pipeline_ids.keys() - set(new_layout.get_pipeline_ids())
+        worker_versions += [reports[name].layout_version for name in unassigned_names]
         version = max([new_layout.version, *worker_versions])
         if version == layout.version:
             return
