@@ -15,3 +15,5 @@ refused programs that ask for a large limit and get short answers. Other request
 `--max-request-bytes` of an existing etcd, and does not change a response that an earlier release admitted.
 
 **Test.** `test_background_response_ends_where_its_outcome_fits` in `tests/gateway/test_store_limits.py`.
+The lower limit has the expected failure `test_background_response_is_readable_if_the_store_has_a_lower_limit`. No fix was tried: etcd's API
+does not report that limit, and an outcome in several commits would be a new format.

@@ -19,7 +19,8 @@ about 3 s at each retry.
 **Changed test.** `test_layout_converges_and_assigns_every_node` required that absent members are always dropped, which was the last
 bug. It still does if the live nodes hold the model.
 
-**Open.** The drain of a dissolved pipeline's worker waits for that pipeline's longest stream, and its SIGTERM replays those streams.
+**Open.** The drain of a dissolved pipeline's worker waits for that pipeline's longest stream, and its SIGTERM replays those streams
+(`test_drain_does_not_wait_for_the_streams_of_a_dissolved_pipeline`).
 Cache moves only within a pipeline, so the alternative is a replay, which a planned move must not cause. No fix was built.
 
 **Tests.** `tests/simulation/test_pipeline_division.py`.

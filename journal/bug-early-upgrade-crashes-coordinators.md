@@ -17,3 +17,4 @@ coordinator. Once it has seen such a lease, the coordinator now also waits for e
 etcd is unreachable skips the check, because it must answer 503 meanwhile.
 
 **Test.** `test_existing_etcd_is_not_converted_while_an_earlier_release_runs` in tests/coordinator/test_store_procedures.py.
+The start during an outage has the expected failure `test_start_during_an_etcd_outage_converts_nothing_beside_an_earlier_release`.

@@ -30,4 +30,5 @@ that only a full queue causes a 429.
 
 **The check.** Its recovery rule had exempted such queued requests. It no longer does, so seed 705 fails it.
 
-**Tests.** `tests/scheduler/test_overload.py`, with an expected failure for each open case.
+**Tests.** `tests/scheduler/test_overload.py`, with the expected failures `test_queued_requests_start_after_a_repair_while_the_cache_is_full`
+and `test_preempted_stream_advances_after_a_repair_while_the_cache_is_full`.

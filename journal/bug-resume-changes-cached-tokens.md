@@ -33,4 +33,4 @@ or report 0 for tokens that were cached. Each breaks a promise in every store ou
 **Tests.** `test_cached_tokens_survive_a_crash_while_the_store_refuses_writes` in `tests/gateway/test_usage_log.py`,
 `test_repeated_run_has_the_cached_token_count` in `tests/leader/test_logprobs.py`,
 `test_successor_repeats_the_cached_token_count` in `tests/simulation/test_orphaned_outputs.py`, and
-`tests/gateway/test_several_gateways.py`, which has the expected failure.
+`tests/gateway/test_several_gateways.py`, which has the expected failure `test_cached_tokens_survive_the_failure_of_gateway_and_leader`.

@@ -102,4 +102,4 @@ all boundaries would need none. The cost model predicts 8% more for the shift (`
 Three real runs of 4ed424b on an idle machine moved three layers, and reached 76 to 78%, against 73 to 76% before the slowdown. That the further stages explain their whole shortfall is not shown.
 
 **Tests.** `test_throughput_returns_if_the_other_nodes_have_full_memory` in tests/simulation/test_slowdown_limits.py, and tests/planner/test_standby_traffic.py.
-tests/simulation/test_throttled_standby.py is the expected failure.
+`test_throughput_of_three_full_nodes_returns_after_a_slowdown` is the expected failure.

@@ -10,6 +10,17 @@ The two commits alternated. All compared tokens equalled the reference.
 
 The difference is within the spread of the runs. Two later changes of the planner and the worker, 2fdc971 and 9a21166, are not in it.
 
+The same comparison followed near the end of the fixes, without comparing tokens.
+
+| Commit | Share before the render | Share after | Recovery | Longest pause | Steal time | CPU time of a run |
+| --- | --- | --- | --- | --- | --- | --- |
+| eefbf26 | 103, 90, 104% | 97, 85, 102% | 9, 16, 1 s | 2.3, 2.9, 2.0 s | 1.2, 7.0, 0.4% | 8,012, 6,921, 7,112 s |
+| d72a58d | 101, 102, 97% | 98, 88, 94% | 7, 28, 18 s | 1.7, 1.8, 2.4 s | 0.4, 0.7, 0.5% | 7,608, 7,611, 7,505 s |
+
+Every run kept the promise. The median share is 3 points lower and within the release's range, but that range includes a run with 7% steal time;
+against the other two runs, the mean is 6 points lower. The median recovery is 9 s later. Three runs cannot separate that from noise.
+Five later changes of the scheduler, the planner and the division (1371b1d, 8e64f25, b13ad5f, 72bfd67 and 0af76d2) are not in it.
+
 ## one-copy on real processes
 
 One run each at `--scale 16`, on the same idle machine. A run takes over 500 s. Three earlier runs were cut at 400 s, and their

@@ -161,6 +161,45 @@ async def test_existing_etcd_is_not_converted_while_an_earlier_release_runs(
     await asyncio.wait_for(task, 30)
 
 
+class EarlyConversionError(Exception):
+    pass
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=EarlyConversionError,
+    reason="journal/bug-early-upgrade-crashes-coordinators.md",
+)
+async def test_start_during_an_etcd_outage_converts_nothing_beside_an_earlier_release(
+    local, etcd_options, cluster, caplog, monkeypatch
+):
+    async with local.open_node(**etcd_options) as node:
+        entry, prefix = await node.store.get(policy.POLICY_KEY), f"{node.store.key_prefix}data/"
+    values = {f"{COORDINATOR_PREFIX}c1": b'["127.0.0.1",1]', policy.POLICY_KEY: entry.value}
+    keys = [encode_base64((prefix + key).encode()) for key in values]
+    for key, value in zip(keys, values.values(), strict=True):
+        await cluster.client.call("kv/put", {"key": key, "value": encode_base64(value)})
+
+    async def fail_first_read(store, prefix):
+        monkeypatch.setattr(EtcdStore, "list_keys_without_checksum", list_keys)
+        raise StoreUnavailableError("etcd restarts")
+
+    async def run_node():
+        async with local.open_node(**etcd_options):
+            await asyncio.Event().wait()
+
+    list_keys = EtcdStore.list_keys_without_checksum
+    monkeypatch.setattr(EtcdStore, "list_keys_without_checksum", fail_first_read)
+    async with run_in_background(run_node()), asyncio.timeout(60):
+        while "upgrade coordinator c1" not in caplog.text:
+            [item] = (await cluster.client.call("kv/range", {"key": keys[1]}))["kvs"]
+            if item["value"] != encode_base64(entry.value):
+                break
+            await asyncio.sleep(0.1)
+    if "upgrade coordinator c1" not in caplog.text:
+        raise EarlyConversionError
+
+
 async def test_restore_into_own_etcd_replaces_only_a_stopped_pool(local, etcd_options, tmp_path):
     restored = LocalNode(tmp_path / "restored")
     async with local.open_node(**etcd_options) as node:

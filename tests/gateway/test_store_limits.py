@@ -91,3 +91,30 @@ async def test_background_response_ends_where_its_outcome_fits(
     response = await read_json(session.get(f"{url}/{created['id']}"))
     assert response["incomplete_details"] == {"reason": "max_output_tokens"}
     assert response["usage"]["output_tokens"] == created["max_output_tokens"] > 750
+
+
+class UnreadableResponseError(Exception):
+    pass
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=UnreadableResponseError,
+    reason="journal/bug-background-output-exceeds-the-store.md",
+)
+async def test_background_response_is_readable_if_the_store_has_a_lower_limit(
+    gateway, session, monkeypatch
+):
+    """Admission does not know the limit, as with an existing etcd's `--max-request-bytes`."""
+    monkeypatch.setattr("layerpool.store.validation.MAX_COMMIT_BYTES", 200_000)
+    logprobs = TokenLogprobs(-0.1, [255] * 20, [-0.1] * 20)
+    monkeypatch.setattr("tests.gateway.fakes.TokenLogprobs", lambda *_: logprobs)
+    gateway.backend.tokens_per_step = 100
+    body = {"input": "a", "background": True, "top_logprobs": 20, "max_output_tokens": 1900}
+    url = f"{gateway.url}/v1/responses"
+    created = await read_json(session.post(url, json=body))
+    await wait_until(lambda: gateway.backend.streams[0].is_finished)
+    async with session.get(f"{url}/{created['id']}") as response:
+        if response.status == 400 and "request_too_large" in await response.text():
+            raise UnreadableResponseError
+        assert response.status == 200
