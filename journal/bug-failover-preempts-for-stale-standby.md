@@ -8,4 +8,7 @@ With costly tokens, that stream paused for 10.6 s, against 4.7 s without the fre
 **Cause.** By the code, the leader's first sample of the capacity includes that worker's stale copies. Preemption waits 6 s for a lower capacity
 to last, which needs an earlier, higher sample (`leader/transitions.py`, `leader/placement.py`).
 
-**Open.** No fix was tried, and it has no test.
+**Open.** No fix was tried.
+
+**Test.** `test_brief_lack_of_memory_at_a_takeover_preempts_no_stream`, whose case with a new leader is an expected failure. It supplies the
+samples of the capacity, and runs no frozen worker.
