@@ -1,0 +1,110 @@
+"""The store keys that the ledger writes, and the encodings of their values."""
+
+from __future__ import annotations
+
+from datetime import UTC, datetime
+
+import msgspec
+
+from layerpool.protocol.ledger import STARTED_PHASES, Chunk, RequestPhase, RequestState, Usage
+
+STATE_FORMAT_VERSION = 1
+RECORD_PART_BYTES = 2**16
+DAY_S = 86400
+
+HEAD_KEY = "ledger/head"
+ACTIVE_PREFIX = "ledger/active/"  # the states that a new ledger loads
+INACTIVE_PREFIX = "ledger/inactive/"
+CONTENT_PREFIX = "ledger/content/"
+EXPIRY_PREFIX = "ledger/expiry/"  # an index without values, in the order of `activity_s`
+TOTAL_USAGE_PREFIX = "usage/"
+DAILY_USAGE_PREFIX = "daily-usage/"  # followed by the day, so that the oldest entries sort first
+
+_STATE_DECODER = msgspec.msgpack.Decoder(RequestState)
+_CHUNK_DECODER = msgspec.msgpack.Decoder(Chunk)
+
+
+class Head(msgspec.Struct, frozen=True, kw_only=True):
+    """Each commit replaces this value, on condition of its revision. That orders all commits."""
+
+    format_version: int = 1
+    commit_id: str = ""
+    model_id: str = ""  # empty if unknown
+    uptime_s: float = 0.0  # in which a ledger has run
+    serving_s: float = 0.0  # in which the pool could also generate tokens
+
+
+class _StoredUsage(msgspec.Struct, kw_only=True):
+    format_version: int = 1
+    counters: dict[str, int] = {}
+
+
+def is_active(state: RequestState) -> bool:
+    """Return whether the request holds a slot or tokens, or has keys that must be deleted."""
+    return state.phase in (*STARTED_PHASES, RequestPhase.INTERRUPTED, RequestPhase.DELETED)
+
+
+def get_state_key(request_id: str, state: RequestState) -> str:
+    return (ACTIVE_PREFIX if is_active(state) else INACTIVE_PREFIX) + request_id
+
+
+def get_expiry_prefix(is_background: bool) -> str:
+    return EXPIRY_PREFIX + ("background/" if is_background else "interactive/")
+
+
+def list_expiry_keys(request_id: str, state: RequestState) -> list[str]:
+    """Return the request's key in the expiry index, or no key while it cannot expire."""
+    if state.phase in (*STARTED_PHASES, RequestPhase.DELETED):
+        return []
+    return [f"{get_expiry_prefix(state.is_background)}{int(state.activity_s):012d}/{request_id}"]
+
+
+def parse_expiry_key(store_key: str) -> tuple[int, str]:
+    """Return the time of the last activity and the request id."""
+    activity_s, request_id = store_key.split("/")[-2:]
+    return int(activity_s), request_id
+
+
+def get_record_key(request_id: str, part_index: int) -> str:
+    return f"{CONTENT_PREFIX}{request_id}/record/{part_index}"
+
+
+def get_chunk_key(request_id: str, chunk_index: int) -> str:
+    return f"{CONTENT_PREFIX}{request_id}/output/{chunk_index}"
+
+
+def list_content_keys(request_id: str, state: RequestState) -> list[str]:
+    record_keys = [get_record_key(request_id, i) for i in range(state.record_part_count)]
+    return record_keys + [get_chunk_key(request_id, i) for i in range(state.chunk_count)]
+
+
+def split_record(request_id: str, record: bytes) -> dict[str, bytes]:
+    """Return the parts of an encoded record by store key."""
+    return {
+        get_record_key(request_id, index): record[start : start + RECORD_PART_BYTES]
+        for index, start in enumerate(range(0, len(record), RECORD_PART_BYTES))
+    }
+
+
+def decode_state(value: bytes) -> RequestState:
+    return _STATE_DECODER.decode(value)
+
+
+def decode_chunk(value: bytes) -> Chunk:
+    return _CHUNK_DECODER.decode(value)
+
+
+def format_day(day_index: int) -> str:
+    return datetime.fromtimestamp(day_index * DAY_S, UTC).date().isoformat()
+
+
+def get_daily_usage_prefix(day_index: int) -> str:
+    return f"{DAILY_USAGE_PREFIX}{format_day(day_index)}/"
+
+
+def encode_usage(usage: Usage) -> bytes:
+    return msgspec.json.encode(_StoredUsage(counters=msgspec.structs.asdict(usage)))
+
+
+def decode_usage(value: bytes) -> Usage:
+    return Usage(**msgspec.json.decode(value, type=_StoredUsage).counters)
