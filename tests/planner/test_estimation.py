@@ -306,4 +306,4 @@ def test_a_throttled_node_is_probed_rarely_while_its_samples_show_the_quota(monk
     feed.quota_nodes = set()
     feed.run(8)
     assert not feed.estimator.nodes["b"].is_degraded
-    assert feed.estimator.last_event == "b recovered its speed"
+    assert feed.estimator.last_event == "b is no longer estimated to be slow"

@@ -25,3 +25,11 @@ def test_the_cache_that_new_streams_fill_does_not_lower_the_prompt_ratio():
         counts = {"generated_token_count": 500 * time_s, "computed_token_count": 925 * time_s}
         estimator.record_view(time_s, replace(view, **counts))
         assert estimator.get_load(1).prompt_ratio == pytest.approx(0.85)
+
+
+@pytest.mark.parametrize(("peak_count", "text"), [(1, "about 1 request "), (6, "about 6 requests")])
+def test_load_change_is_described_as_an_estimate_of_the_peak(peak_count, text):
+    estimator = LoadEstimator(PlannerParameters())
+    for time_s, running_count in enumerate([peak_count] * 9 + [1]):
+        estimator.record_view(time_s, PipelineView({}, (), False, {}, 9, 9, running_count, True))
+    assert f"The load estimate changed: a recent peak of {text}" in estimator.pop_change()

@@ -273,7 +273,7 @@ class PipelinePlanner:
             events.append(self._estimator.last_event)
         for node, (memory_bytes, is_leaving) in members.items():
             if node not in previous or (previous[node][1] and not is_leaving):
-                events.append(f"{node} joined")
+                events.append(f"{node} became available to the planner")
             elif is_leaving and not previous[node][1]:
                 events.append(f"{node} is leaving")
             elif abs(memory_bytes - previous[node][0]) > 0.05 * memory_bytes:
@@ -411,12 +411,12 @@ class PipelinePlanner:
                 snapshot.get_owner_masks(snapshot.plan).any(axis=(0, 2)) & ~snapshot.is_usable
             )
             names = [snapshot.model.nodes[index] for index in np.flatnonzero(is_leaving)]
-            return f"{names[0]} is leaving" if names else "The cache needs more memory"
+            return f"{names[0]} is leaving" if names else "The cache may need more memory"
         if self._replay_end_layer:
             return "Spreading the replay over more desktops"
         if now_s - self._event_at_s < self._parameters.settling_s:
             return self._cause
-        return "The measured speeds changed"
+        return "The planner found a plan that it predicts to be better"
 
     def _get_min_gain(self, now_s: float, view: PipelineView) -> float:
         if not view.running_count:  # the load is assumed, and only probes measure the speeds

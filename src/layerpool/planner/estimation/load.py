@@ -119,7 +119,9 @@ class LoadEstimator:
             if all(1 / CHANGE_RATIO < r < CHANGE_RATIO for r in (stream_ratio, token_ratio)):
                 return ""
         self._reported_load = load
+        peak_count = round(load.stream_count)
         return (
-            f"The load changed to {load.stream_count:.0f} streams, with "
-            f"{load.prompt_ratio:.1f} prompt tokens for each generated one"
+            f"The load estimate changed: a recent peak of about {peak_count} "
+            f"request{'' if peak_count == 1 else 's'} at once, and about {load.prompt_ratio:.1f} "
+            "prompt tokens for each generated one"
         )

@@ -159,7 +159,7 @@ class Estimator:
             estimate.is_suspect = not was_suspect and 1 / PROBE_TOLERANCE < change < PROBE_TOLERANCE
             if not estimate.is_suspect:
                 self._adopt_probe(estimate, cost)
-                self._record_event(f"{node} measured a new speed")
+                self._record_event(f"{node} has a new speed estimate")
 
     def record_samples(self, now_s: float, node: str, samples: list[StageSample]) -> None:
         estimate = self.nodes.get(node)
@@ -380,7 +380,9 @@ class Estimator:
         estimate.degraded_probes.clear()
         estimate.reset_excursion()
         estimate.discard_block()
-        self._record_event(f"{node} slowed to {1 / estimate.slowdown:.0%} of its speed")
+        self._record_event(
+            f"{node} slowed to an estimated {1 / estimate.slowdown:.0%} of its speed"
+        )
 
     def _record_degraded_probe(self, now_s: float, node: str, cost: LayerCost) -> None:
         """Only probes raise the estimate: a throttled node runs short bursts at full speed."""
@@ -388,7 +390,7 @@ class Estimator:
         full_share_s = now_s - max(estimate.throttled_at_s, estimate.degraded_at_s)
         if full_share_s > MAX_PROBE_INTERVAL_S + estimate.hold_down_s:
             # It has a whole core and does not stall, so the core itself has become slower.
-            self._restore_node(now_s, node, "measured a new speed")
+            self._restore_node(now_s, node, "has a new speed estimate")
             self._adopt_probe(estimate, cost)
         elif estimate.probe_slowdown > max(SPEED_TOLERANCE, 1 + 2 * math.sqrt(estimate.variance)):
             estimate.healthy_since_s, estimate.is_confirmed = None, True
@@ -403,7 +405,7 @@ class Estimator:
         elif estimate.healthy_since_s is None:
             estimate.healthy_since_s = now_s
         elif now_s - estimate.healthy_since_s >= estimate.hold_down_s:
-            self._restore_node(now_s, node, "recovered its speed")
+            self._restore_node(now_s, node, "is no longer estimated to be slow")
 
     def _restore_node(self, now_s: float, node: str, description: str) -> None:
         estimate = self.nodes[node]
