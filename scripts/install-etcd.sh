@@ -3,12 +3,12 @@
 # With a Debian suite as its argument, puts that suite's etcd into .tools/bin/etcd-SUITE instead.
 set -eu
 
-MIN_VERSION=3.4.17 # equals MIN_VERSION in src/layerpool/coordinator/etcd/process.py
 tools_directory="$(cd "$(dirname "$0")/.." && pwd)/.tools"
 
+# The pattern equals MIN_PATCH_VERSIONS in src/layerpool/coordinator/etcd/process.py.
 is_supported() {
-    version="$("$1" --version 2>/dev/null | sed -n 's/^etcd Version: //p')"
-    [ -n "$version" ] && printf '%s\n' "$MIN_VERSION" "$version" | sort -V -C
+    "$1" --version 2>/dev/null |
+        grep -Eq '^etcd Version: 3\.(4\.(1[7-9]|[2-9][0-9])|5\.([3-9]|[1-9][0-9]))([^0-9]|$)'
 }
 
 # Arguments: the target file, and optionally a suite other than the system's.
@@ -51,6 +51,6 @@ fi
 echo "Installing etcd into $tools_directory"
 mkdir -p "$tools_directory/bin"
 install_from_debian "$tools_directory/bin/etcd" || {
-    echo "error: the tests need etcd $MIN_VERSION or later on PATH; apt-get gave none" >&2
+    echo "error: the tests need etcd 3.4 (from 3.4.17) or 3.5 (from 3.5.3) on PATH; apt-get gave none" >&2
     exit 1
 }

@@ -7,15 +7,14 @@ from pathlib import Path
 
 import pytest
 
-from layerpool.coordinator.etcd.process import MIN_VERSION, EtcdProcess
+from layerpool.coordinator.etcd.process import EtcdProcess, format_version
 from layerpool.errors import LayerpoolError
 from layerpool.security.authority import create_pool_authority
 from layerpool.settings import Address
-from tests.coordinator.cluster import wait_until
 
 INSTALLER_PATH = Path(__file__).parents[2] / "scripts" / "install-etcd.sh"
-OLD_FLAG = "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION=true"
-NEW_FLAG = "ETCD_PEER_SKIP_CLIENT_SAN_VERIFICATION=true"
+SUPPORTED_VERSIONS = ["3.4.17", "3.4.23", "3.5.3", "3.5.16", "3.5.21-rc.0"]
+REFUSED_VERSIONS = ["3.3.25", "3.4.9", "3.4.16", "3.5.0", "3.5.2", "3.6.4", "3.10.20", "4.5.20"]
 
 
 def write_script(path, body):
@@ -25,12 +24,7 @@ def write_script(path, body):
 
 
 def write_etcd_stub(path, version):
-    """Without arguments, the stub writes its environment to the file `path`.environment."""
-    write_script(
-        path,
-        f'if [ "$1" = --version ]; then echo "etcd Version: {version}"; echo "Go Version: go1.19"\n'
-        'else env > "$0.environment"; fi',
-    )
+    write_script(path, f'echo "etcd Version: {version}"; echo "Go Version: go1.19"')
 
 
 @pytest.fixture
@@ -44,39 +38,30 @@ def create_process(tmp_path, monkeypatch):
     return create_process
 
 
-@pytest.mark.parametrize(
-    ("version", "expected_flag"),
-    [("3.4.17", OLD_FLAG), ("3.5.16", OLD_FLAG), ("3.6.0-rc.1", NEW_FLAG), ("3.10.0", NEW_FLAG)],
-)
-async def test_version_selects_one_flag_name(tmp_path, create_process, version, expected_flag):
-    process = create_process(version)
-    await process.start_process({})
-    await wait_until(lambda: process.pid is None)
-    await process.stop_process()
-    variables = (tmp_path / "etcd-stub.environment").read_text().splitlines()
-    assert [variable for variable in variables if "SAN_VERIFICATION" in variable] == [expected_flag]
+@pytest.mark.parametrize("version", SUPPORTED_VERSIONS)
+def test_supported_version_is_accepted(create_process, version):
+    assert format_version(create_process(version).version) == version.partition("-")[0]
 
 
-@pytest.mark.parametrize(
-    ("version", "message"),
-    [
-        ("3.4.16", r"needs etcd 3\.4\.17 or later, but .* is 3\.4\.16"),
-        ("3.4.9", r"is 3\.4\.9"),
-        ("unknown", "printed no etcd version"),
-    ],
-)
-def test_unsupported_version_is_refused(create_process, version, message):
+@pytest.mark.parametrize("version", REFUSED_VERSIONS)
+def test_unsupported_version_is_refused(create_process, version):
+    message = rf"needs etcd 3.4 \(from 3.4.17\) or 3.5 \(from 3.5.3\), but .* is {version};"
     with pytest.raises(LayerpoolError, match=message):
         create_process(version)
+
+
+def test_binary_without_a_version_is_refused(create_process):
+    with pytest.raises(LayerpoolError, match="printed no etcd version"):
+        create_process("unknown")
 
 
 @pytest.mark.parametrize(
     ("path_version", "tools_version", "package_version", "is_successful", "is_in_tools"),
     [
-        (".".join(map(str, MIN_VERSION)), None, "3.4.23", True, False),
+        *[(version, None, "3.4.23", True, False) for version in SUPPORTED_VERSIONS],
         ("3.4.23", "3.4.16", "3.4.23", True, False),
         ("3.4.16", "3.5.16", "3.3.25", True, True),
-        ("3.4.9", None, "3.4.23", True, True),
+        *[(version, None, "3.4.23", True, True) for version in REFUSED_VERSIONS],
         ("3.4.16", None, "3.3.25", False, False),
     ],
 )
@@ -95,4 +80,4 @@ def test_installer_accepts_only_supported_versions(
     environment = os.environ | {"PATH": f"{stub_directory}:{os.environ['PATH']}"}
     result = subprocess.run(installer_path, env=environment, capture_output=True, text=True)
     assert (result.returncode == 0, installed_path.exists()) == (is_successful, is_in_tools)
-    assert ("need etcd 3.4.17 or later" in result.stderr) != is_successful
+    assert ("need etcd 3.4 (from 3.4.17)" in result.stderr) != is_successful

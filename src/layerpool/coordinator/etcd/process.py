@@ -7,6 +7,7 @@ import contextlib
 import errno
 import json
 import logging
+import math
 import os
 import re
 import shutil
@@ -28,7 +29,7 @@ from layerpool.security.credentials import create_tls_context
 from layerpool.security.files import write_private_file
 from layerpool.settings import Address
 from layerpool.store.etcd_client import EtcdError
-from layerpool.store.validation import MAX_COMMIT_BYTES, MAX_OPERATION_COUNT
+from layerpool.store.validation import MAX_COMMIT_BYTES
 
 CLIENT_PORT_OFFSET = 2
 PEER_PORT_OFFSET = 3
@@ -37,7 +38,15 @@ STOP_TIMEOUT_S = 2.0
 VERSION_TIMEOUT_S = 30.0
 
 EtcdVersion = tuple[int, ...]
-MIN_VERSION = (3, 4, 17)  # the JSON gateway of earlier releases fails on a response above 4 MiB
+# By minor version. A recovery rewrites etcd's files, so it must be tested with a further one first.
+MIN_PATCH_VERSIONS: dict[EtcdVersion, int] = {
+    (3, 4): 17,  # the JSON gateway of earlier releases fails on a response above 4 MiB
+    (3, 5): 3,  # earlier releases can skip a committed entry after a crash
+}
+SUPPORTED_VERSIONS = " or ".join(
+    f"{major}.{minor} (from {major}.{minor}.{patch})"
+    for (major, minor), patch in MIN_PATCH_VERSIONS.items()
+)
 
 BINARY_VARIABLE = "LAYERPOOL_ETCD"
 
@@ -59,6 +68,8 @@ _OPTIONS = {
     "strict-reconfig-check": "false",
     "client-cert-auth": "true",
     "peer-client-cert-auth": "true",
+    # A machine with several interfaces may connect from an address it does not advertise.
+    "experimental-peer-skip-client-san-verification": "true",
     "auto-compaction-mode": "periodic",
     "auto-compaction-retention": "2m",
     "quota-backend-bytes": 8 * 2**30,
@@ -66,7 +77,6 @@ _OPTIONS = {
     "snapshot-count": 1_000,
     "max-snapshots": 2,
     "max-wals": 2,
-    "max-txn-ops": 2 * MAX_OPERATION_COUNT,
     "max-request-bytes": MAX_COMMIT_BYTES + 2**20,
     "logger": "zap",
     "log-outputs": "stderr",
@@ -89,7 +99,7 @@ def find_etcd_binary() -> str:
     path = shutil.which(name)
     if path is None:
         raise LayerpoolError(
-            f"a replicated pool needs etcd {format_version(MIN_VERSION)} or later, but {name!r} "
+            f"a replicated pool needs etcd {SUPPORTED_VERSIONS}, but {name!r} "
             "is not an executable on PATH; install it (Debian: etcd-server) or set LAYERPOOL_ETCD "
             "to its path"
         )
@@ -97,7 +107,7 @@ def find_etcd_binary() -> str:
 
 
 def read_supported_version(binary: str) -> EtcdVersion:
-    """Return the version of `binary`. Raise `LayerpoolError` if it is below `MIN_VERSION`."""
+    """Return the version of `binary`. Raise `LayerpoolError` if it is not supported."""
     try:
         output = subprocess.run(
             [binary, "--version"],
@@ -113,10 +123,11 @@ def read_supported_version(binary: str) -> EtcdVersion:
     if match is None:
         raise LayerpoolError(f"`{binary} --version` printed no etcd version: {output[:200]!r}")
     version = tuple(map(int, match.groups()))
-    if version < MIN_VERSION:
+    if version[2] < MIN_PATCH_VERSIONS.get(version[:2], math.inf):
         raise LayerpoolError(
-            f"a replicated pool needs etcd {format_version(MIN_VERSION)} or later, but {binary} "
-            f"is {format_version(version)}; upgrade it or set LAYERPOOL_ETCD to another binary"
+            f"a replicated pool needs etcd {SUPPORTED_VERSIONS}, but {binary} "
+            f"is {format_version(version)}; install a supported one, or set LAYERPOOL_ETCD to its "
+            "path"
         )
     return version
 
@@ -133,8 +144,6 @@ class EtcdProcess:
         self.directory = data_directory / "etcd"
         self._binary = find_etcd_binary()
         self.version = read_supported_version(self._binary)
-        # etcd 3.4 and 3.5 know only the prefixed name, 3.7 only the other; 3.6 exits on both.
-        flag_prefix = "experimental-" if self.version < (3, 6) else ""
         self._process: asyncio.subprocess.Process | None = None
         self._output_task: asyncio.Task[None] | None = None
         self._last_error = ""
@@ -160,8 +169,6 @@ class EtcdProcess:
         files = {"cert-file": key_path, "key-file": key_path, "trusted-ca-file": authority_path}
         self._options = {
             **_OPTIONS,
-            # A machine with several interfaces may connect from an address it does not advertise.
-            f"{flag_prefix}peer-skip-client-san-verification": "true",
             **files,
             **{f"peer-{option}": path for option, path in files.items()},
             "name": name,
