@@ -24,6 +24,7 @@ from layerpool.protocol.status import (
 )
 from layerpool.settings import Address
 from layerpool.store.interface import StoreUnavailableError
+from layerpool.store.watch import Watch
 
 END_TOKEN_ID = 256
 MARKUP_NODE_NAME = "<img src=x onerror=alert(1)>[bold]"
@@ -302,6 +303,10 @@ class FaultyStore:
         self._check()
         self.read_count += 1
         return await self._store.get_prefix(prefix, limit)
+
+    def watch_prefix(self, prefix):
+        """Without notifications, and with a new read for each call."""
+        return Watch(prefix, self.get_prefix, max_age_s=-1)
 
     async def commit(self, *arguments, **options):
         await self.commits_allowed.wait()

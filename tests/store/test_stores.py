@@ -12,32 +12,7 @@ from layerpool.store.etcd_client import EtcdClient, EtcdError, create_external_c
 from layerpool.store.etcd_log import CorruptLogError, commit_whole_log, read_log_position
 from layerpool.store.interface import Entry
 from layerpool.store.sqlite import SqliteStore
-from layerpool.store.validation import MAX_COMMIT_BYTES, CommitTooLargeError
-from tests.coordinator.cluster import Cluster
-
-
-@pytest.fixture
-async def cluster(tmp_path):
-    cluster = Cluster(tmp_path)
-    try:
-        await cluster.create_pool(1)
-        yield cluster
-    finally:
-        await cluster.close()
-
-
-@pytest.fixture(params=["sqlite", "etcd"])
-async def store(request, tmp_path):
-    if request.param == "sqlite":
-        async with SqliteStore(tmp_path / "store.sqlite") as store:
-            yield store
-        return
-    cluster = Cluster(tmp_path)
-    try:
-        await cluster.create_pool(1)
-        yield EtcdStore(cluster.client, "test")
-    finally:
-        await cluster.close()
+from layerpool.store.validation import MAX_COMMIT_BYTES, MAX_OPERATION_COUNT, CommitTooLargeError
 
 
 async def test_commits_are_atomic_and_conditional(store):
@@ -56,16 +31,17 @@ async def test_commits_are_atomic_and_conditional(store):
     [(index, revision)] = [item for item in enumerate(await asyncio.gather(*commits)) if item[1]]
     assert await store.get("once") == (b"%d" % index, revision)
 
-    puts = {f"large/{index:03}": bytes(50_000) for index in range(128)}
+    puts = {f"large/{index:03}": bytes(50_000) for index in range(MAX_OPERATION_COUNT)}
     assert await store.commit(puts, expected_revisions=dict.fromkeys(puts, 0))
     assert await store.commit({f"{key}+": b"" for key in puts})
+    assert await store.commit({f"last/{index}": b"" for index in range(9)})
     pages = [page async for page in store.read_pages()]
     assert len(pages) > 1
     assert len(await store.get_prefix("", 258)) == 258
     entries = await store.get_prefix("")
     expected_keys = sorted(entries, key=lambda key: entries[key].revision)
     assert [key for page in pages for key in page] == expected_keys
-    with pytest.raises(ValueError, match="129 operations"):
+    with pytest.raises(ValueError, match="127 operations"):
         await store.commit(puts, ["b"])
 
 

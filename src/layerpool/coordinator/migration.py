@@ -18,9 +18,7 @@ from layerpool.store.interface import Page, Store
 from layerpool.store.sqlite import SqliteStore
 from layerpool.store.validation import MAX_OPERATION_COUNT
 
-# Both fit etcd's defaults: 128 operations, of which the store's marker takes 2, and 1.5 MiB.
-MAX_BATCH_OPERATION_COUNT = MAX_OPERATION_COUNT - 2
-MAX_BATCH_BYTES = 2**19
+MAX_BATCH_BYTES = 2**19  # fits etcd's default of 1.5 MiB
 
 
 async def copy_entries(pages: AsyncIterator[Page], target: Store) -> None:
@@ -36,7 +34,7 @@ async def copy_entries(pages: AsyncIterator[Page], target: Store) -> None:
     async for page in pages:
         for key, value in page.items():
             size_bytes += len(value or b"")
-            is_full = len(batch) == MAX_BATCH_OPERATION_COUNT or size_bytes > MAX_BATCH_BYTES
+            is_full = len(batch) == MAX_OPERATION_COUNT or size_bytes > MAX_BATCH_BYTES
             # A request's age is the number of expiry marks that have a higher revision.
             if batch and (is_full or key.startswith(MARK_PREFIX)):
                 await commit_batch(batch)

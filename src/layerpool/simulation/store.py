@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import itertools
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from types import MappingProxyType
 from typing import TypeVar
 
@@ -12,6 +12,8 @@ from layerpool.simulation.clock import Clock
 from layerpool.simulation.network import Network
 from layerpool.simulation.process import Process
 from layerpool.store.interface import Entry, StoreUnavailableError
+from layerpool.store.validation import validate_commit
+from layerpool.store.watch import Watch, WatchSet
 
 STORE_HOST = "store"
 TIMEOUT_S = 1.0
@@ -25,6 +27,7 @@ class StoreServer:
         self.outage_count = 0
         self.lost_answer_probability = 0.0
         self.on_put: Callable[[str, bytes], None] | None = None
+        self.watching_clients: dict[str, StoreClient] = {}  # by process name
         self._clock = clock
         self._entries: dict[str, Entry] = {}
         self._revision = 0
@@ -72,6 +75,7 @@ class StoreServer:
                 self._key_leases[key] = lease_id
             if self.on_put:
                 self.on_put(key, value)
+        self._notify_clients([*deletes, *puts])
         return self._revision
 
     def grant_lease(self, ttl_s: int) -> int:
@@ -99,8 +103,14 @@ class StoreServer:
     def revoke_lease(self, lease_id: int) -> None:
         if self._leases.pop(lease_id, None):
             self._revision += 1
-            for key in [key for key, other_id in self._key_leases.items() if other_id == lease_id]:
+            keys = [key for key, other_id in self._key_leases.items() if other_id == lease_id]
+            for key in keys:
                 del self._entries[key], self._key_leases[key]
+            self._notify_clients(keys)
+
+    def _notify_clients(self, keys: Collection[str]) -> None:
+        for client in self.watching_clients.values():
+            client.send_notification(keys)
 
     def _expire_leases(self) -> None:
         for lease_id, (expiry_s, _) in list(self._leases.items()):
@@ -109,13 +119,28 @@ class StoreServer:
 
 
 class StoreClient:
-    """Implements `Store` for one process."""
+    """Implements `Store` for one process.
+
+    A watch's periodic verification is a whole read here, which gives the same bound on its delay.
+    """
 
     def __init__(self, server: StoreServer, network: Network, process: Process) -> None:
         self._server = server
         self._network = network
         self._process = process
         self._generator = network.get_generator((process.name, STORE_HOST))
+        self._watches = WatchSet()
+
+    def watch_prefix(self, prefix: str) -> Watch:
+        self._server.watching_clients[self._process.name] = self
+        return self._watches.add_watch(Watch(prefix, self.get_prefix))
+
+    def send_notification(self, keys: Collection[str]) -> None:
+        """Invalidate the watches of `keys` after the network's delay, unless the link is cut."""
+        is_reachable = (STORE_HOST, self._process.name) not in self._network.blocked_pairs
+        if is_reachable and self._process.is_alive:
+            delay_s = self._network.hardware.store_delay_s
+            self._process.call_later(delay_s, self._watches.invalidate_keys, keys)
 
     async def get(self, key: str) -> Entry | None:
         return await self._call_server(lambda: self._server.get(key))
@@ -130,9 +155,13 @@ class StoreClient:
         expected_revisions: Mapping[str, int] = MappingProxyType({}),
         lease_id: int = 0,
     ) -> int | None:
-        return await self._call_server(
-            lambda: self._server.commit(puts, deletes, expected_revisions, lease_id)
-        )
+        validate_commit(puts, deletes, expected_revisions)
+        try:
+            return await self._call_server(
+                lambda: self._server.commit(puts, deletes, expected_revisions, lease_id)
+            )
+        finally:
+            self._watches.invalidate_keys([*puts, *deletes, *expected_revisions])
 
     def reserve_space(self, size_bytes: int) -> None:
         """The simulated store has no size limit."""
@@ -145,6 +174,7 @@ class StoreClient:
 
     async def revoke_lease(self, lease_id: int) -> None:
         await self._call_server(lambda: self._server.revoke_lease(lease_id))
+        self._watches.invalidate_watches()
 
     async def close(self) -> None:
         pass

@@ -20,16 +20,18 @@ from layerpool.store.etcd_client import (
     EtcdClient,
     EtcdError,
     Json,
+    create_prefix_range,
     encode_base64,
 )
 from layerpool.store.etcd_value import decode_value, encode_value, has_checksum
+from layerpool.store.etcd_watch import EtcdWatcher
 from layerpool.store.interface import Entry, Page, StoreUnavailableError
 from layerpool.store.validation import (
     EMPTY_MAPPING,
     CommitTooLargeError,
-    get_prefix_end,
     validate_commit,
 )
+from layerpool.store.watch import Watch, WatchSet
 
 MAX_CONCURRENT_COMMITS = 16  # each needs a connection, and a burst of handshakes delays renewals
 PAGE_ENTRY_COUNT = 256
@@ -76,6 +78,8 @@ class EtcdStore:
         self._read_tasks: set[asyncio.Task[None]] = set()
         self._size_estimates: dict[str, int] = {}  # of one value, by `_get_parent_key`
         self._capacity = StoreCapacity("compact an existing etcd cluster or raise its quota")
+        self._watches = WatchSet()
+        self._watcher_task: asyncio.Task[None] | None = None
         client_id = secrets.token_hex(8)
         for index in range(MAX_CONCURRENT_COMMITS):
             marker = f"{self._marker_prefix}{client_id}/{index}"
@@ -100,6 +104,12 @@ class EtcdStore:
         async for items, _ in self._read_range_pages(prefix, limit):
             entries.update(self._decode_entries(items))
         return entries
+
+    def watch_prefix(self, prefix: str) -> Watch:
+        if self._watcher_task is None:
+            watcher = EtcdWatcher(self._client, self._data_prefix, self._watches)
+            self._watcher_task = asyncio.create_task(watcher.follow_changes_forever())
+        return self._watches.add_watch(Watch(prefix, self.get_prefix))
 
     async def read_pages(self) -> AsyncIterator[Page]:
         """Yield all values without a lease, as of one revision, in the order of their writes.
@@ -148,6 +158,7 @@ class EtcdStore:
             return await self._commit_once(marker, conditions, operations)
         finally:
             self._free_markers.put_nowait(marker)
+            self._watches.invalidate_keys([*puts, *deletes, *expected_revisions])
 
     def reserve_space(self, size_bytes: int) -> None:
         self._capacity.reserve_space(size_bytes)
@@ -185,10 +196,11 @@ class EtcdStore:
 
     async def revoke_lease(self, lease_id: int) -> None:
         await self._call_accepting("lease/revoke", {"ID": lease_id}, _LEASE_NOT_FOUND)
+        self._watches.invalidate_watches()
 
     async def remove_stale_markers(self) -> None:
         """Delete the markers that earlier processes left. Call it once per process."""
-        request = {**_create_prefix_range(self._marker_prefix), "keys_only": True}
+        request = {**create_prefix_range(self._marker_prefix), "keys_only": True}
         response = await self._client.call("kv/range", request)
         min_revision = int(response["header"]["revision"]) - STALE_MARKER_AGE
         for item in response.get("kvs", []):
@@ -217,6 +229,8 @@ class EtcdStore:
     async def close(self) -> None:
         for task in self._read_tasks:
             task.cancel()
+        if self._watcher_task is not None:
+            self._watcher_task.cancel()
         await self._client.close()
 
     async def _read_queued_keys(self) -> None:
@@ -309,7 +323,7 @@ class EtcdStore:
         self, prefix: str, limit: int, is_keys_only: bool = False
     ) -> AsyncIterator[tuple[list[Json], int]]:
         """Yield pages and their common revision. A hedged attempt repeats only one page."""
-        request = {**_create_prefix_range(self._data_prefix + prefix), "keys_only": is_keys_only}
+        request = {**create_prefix_range(self._data_prefix + prefix), "keys_only": is_keys_only}
         remaining_count = limit or sys.maxsize
         entry_count = MIN_KEY_PAGE_ENTRY_COUNT if is_keys_only else PAGE_ENTRY_COUNT
         listed_keys: set[str] = set()
@@ -426,13 +440,6 @@ def decode_items(endpoint: str, items: list[Json]) -> None:
 
 def _get_parent_key(key: str) -> str:
     return key.rpartition("/")[0]
-
-
-def _create_prefix_range(prefix: str) -> Json:
-    return {
-        "key": encode_base64(prefix.encode()),
-        "range_end": encode_base64(get_prefix_end(prefix)),
-    }
 
 
 def _create_put(encoded_key: str, value: bytes, lease_id: int = 0) -> Json:

@@ -19,6 +19,7 @@ import msgspec
 from layerpool.errors import LayerpoolError
 from layerpool.security.https import describe_connection_error
 from layerpool.store.interface import StoreUnavailableError
+from layerpool.store.validation import get_prefix_end
 
 CALL_TIMEOUT_S = 5.0
 RETRY_DELAY_S = 0.05
@@ -48,6 +49,13 @@ def encode_base64(value: bytes) -> str:
     return base64.b64encode(value).decode()
 
 
+def create_prefix_range(prefix: str) -> Json:
+    return {
+        "key": encode_base64(prefix.encode()),
+        "range_end": encode_base64(get_prefix_end(prefix)),
+    }
+
+
 class EtcdClient:
     def __init__(
         self, get_endpoints: Callable[[], Sequence[str]], context: ssl.SSLContext | None
@@ -73,6 +81,24 @@ class EtcdClient:
         headers = _HEADERS if requires_leader else {}
         content = msgspec.json.encode(body)
         return await self._send_request("POST", endpoint, f"v3/{path}", content, headers, timeout_s)
+
+    async def read_stream(
+        self, endpoint: str, path: str, body: Json, handle_data: Callable[[], None]
+    ) -> None:
+        """Call `handle_data` whenever a streaming call's response grows, until it ends."""
+        try:
+            async with self._session.post(
+                f"{endpoint}/v3/{path}",
+                data=msgspec.json.encode(body),
+                headers=_HEADERS,
+                allow_redirects=False,
+                timeout=aiohttp.ClientTimeout(connect=CALL_TIMEOUT_S),
+            ) as response:
+                response.raise_for_status()
+                async for _ in response.content.iter_any():
+                    handle_data()
+        except (aiohttp.ClientError, OSError) as error:
+            raise EtcdError(f"{endpoint}: {describe_connection_error(error)}") from error
 
     async def get_versions(self, endpoint: str, timeout_s: float) -> Json:
         return await self._send_request("GET", endpoint, "version", None, {}, timeout_s)

@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple, Protocol
 
 from layerpool.errors import LayerpoolError
+from layerpool.store.watch import Watch
 
 Page = dict[str, bytes | None]
 """A part of a copy of a store. It overrides the earlier pages, and None deletes a key."""
@@ -28,6 +29,9 @@ class Store(Protocol):
     async def get_prefix(self, prefix: str, limit: int = 0) -> dict[str, Entry]:
         """Return entries in key order; `limit` 0 returns all."""
 
+    def watch_prefix(self, prefix: str) -> Watch:
+        """Follow a prefix with little data. Each change costs a `get_prefix`."""
+
     async def commit(
         self,
         puts: Mapping[str, bytes] = ...,
@@ -35,8 +39,9 @@ class Store(Protocol):
         expected_revisions: Mapping[str, int] = ...,
         lease_id: int = 0,
     ) -> int | None:
-        """Apply at most 128 operations atomically and durably, and return the new revision.
+        """Apply `puts` and `deletes` atomically and durably, and return the new revision.
 
+        Together they have at most `MAX_OPERATION_COUNT` keys, and so has `expected_revisions`.
         Returns None if a key's revision differs from `expected_revisions` (0 means absent).
         With `lease_id`, the keys in `puts` are deleted when that lease ends.
         """

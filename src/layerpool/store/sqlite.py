@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import math
 import os
 import shutil
 import sqlite3
@@ -26,6 +27,7 @@ from layerpool.store.validation import (
     get_prefix_end,
     validate_commit,
 )
+from layerpool.store.watch import Watch, WatchSet
 
 SCHEMA_VERSION = 2
 MAX_COPY_ATTEMPT_COUNT = 5
@@ -104,6 +106,7 @@ class SqliteStore:
         self._ended_lease_ids: set[int] = set()  # their keys are not yet deleted
         self._lease_ids = itertools.count(time.time_ns())
         self._is_closed = False
+        self._watches = WatchSet()
         self._capacity = StoreCapacity("free space on the coordinator's disk")
         self._next_measurement_s = 0.0
         self._wal_truncation_s = time.monotonic()
@@ -120,6 +123,9 @@ class SqliteStore:
 
     async def get_prefix(self, prefix: str, limit: int = 0) -> dict[str, Entry]:
         return await self._read_range(prefix.encode(), get_prefix_end(prefix), limit)
+
+    def watch_prefix(self, prefix: str) -> Watch:
+        return self._watches.add_watch(Watch(prefix, self.get_prefix, max_age_s=math.inf))
 
     async def read_pages(self) -> AsyncIterator[Page]:
         """Yield all values in the order of their writes. There must be no concurrent commits."""
@@ -200,6 +206,8 @@ class SqliteStore:
             self._connection.executemany("DELETE FROM entries WHERE key = ?", encoded_deletes)
             return revision
 
+        # Reads run after the writes that were submitted before them, so they include this one.
+        self._watches.invalidate_keys([*puts, *deletes])
         return await self._submit_operation(apply_commit, is_write=True)
 
     def reserve_space(self, size_bytes: int) -> None:
@@ -208,6 +216,7 @@ class SqliteStore:
     async def grant_lease(self, ttl_s: int) -> int:
         lease_id = next(self._lease_ids)
         self._leases[lease_id] = _Lease(ttl_s, time.monotonic() + ttl_s)
+        self._check_lease_expiry(lease_id)
         return lease_id
 
     async def renew_lease(self, lease_id: int) -> bool:
@@ -218,8 +227,8 @@ class SqliteStore:
         return lease is not None
 
     async def revoke_lease(self, lease_id: int) -> None:
-        if self._leases.pop(lease_id, None) is not None:
-            self._ended_lease_ids.add(lease_id)
+        if lease_id in self._leases:
+            self._end_lease(lease_id)
         await self._submit_operation(lambda: None, is_write=True)
 
     async def close(self) -> None:
@@ -276,8 +285,20 @@ class SqliteStore:
     def _expire_leases(self) -> None:
         now_s = time.monotonic()
         for lease_id in [key for key, lease in self._leases.items() if lease.deadline_s <= now_s]:
-            del self._leases[lease_id]
-            self._ended_lease_ids.add(lease_id)
+            self._end_lease(lease_id)
+
+    def _end_lease(self, lease_id: int) -> None:
+        """The next operation deletes its keys."""
+        del self._leases[lease_id]
+        self._ended_lease_ids.add(lease_id)
+        self._watches.invalidate_watches()
+
+    def _check_lease_expiry(self, lease_id: int) -> None:
+        """Repeat this check at the lease's deadline, so that watches see the end of an idle one."""
+        self._expire_leases()
+        if lease := self._leases.get(lease_id):
+            delay_s = lease.deadline_s - time.monotonic()
+            asyncio.get_running_loop().call_later(delay_s, self._check_lease_expiry, lease_id)
 
     async def _flush_pending(self) -> None:
         while self._pending:
@@ -286,8 +307,9 @@ class SqliteStore:
             self._expire_leases()
             ended_lease_ids = set(self._ended_lease_ids)
             job = self._executor.submit(self._execute_batch, batch, ended_lease_ids)
-            if await asyncio.wrap_future(job):
+            if await asyncio.wrap_future(job) and ended_lease_ids:
                 self._ended_lease_ids -= ended_lease_ids
+                self._watches.invalidate_watches()  # an earlier deletion may have failed
             for operation in batch:
                 if operation.future.done():
                     continue

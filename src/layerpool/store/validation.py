@@ -8,7 +8,8 @@ from typing import Any
 
 from layerpool.errors import LayerpoolError
 
-MAX_OPERATION_COUNT = 128
+# etcd's default `--max-txn-ops` is 128. `EtcdStore` needs one for its marker, and one for nesting.
+MAX_OPERATION_COUNT = 126
 # etcd 3.4 acknowledges a log entry of 10 MiB, but then cannot start from that log.
 MAX_COMMIT_BYTES = 8 * 2**20
 EMPTY_MAPPING: Mapping[str, Any] = MappingProxyType({})

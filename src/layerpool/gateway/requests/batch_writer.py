@@ -15,8 +15,7 @@ from layerpool.store.validation import MAX_OPERATION_COUNT, CommitTooLargeError
 
 logger = logging.getLogger(__name__)
 
-# Both fit etcd's defaults: 128 operations, of which the store's marker takes 2, and 1.5 MiB.
-MAX_COMMIT_OPERATIONS = MAX_OPERATION_COUNT - 2
+MAX_COMMIT_OPERATIONS = MAX_OPERATION_COUNT
 MAX_BATCH_BYTES = 500_000  # one larger request is committed alone
 MAX_CONCURRENT_COMMIT_COUNT = 16
 
