@@ -103,16 +103,16 @@ class PipelineLeader:
             self.controller.handle_sampler_results(get_time_s(), results)
         )
         self._search_account = SearchAccount(search_budget)
-        self.controller.placement.planner.try_run_step = self._search_account.try_run_step
+        self.controller.set_step_runner(self._search_account.try_run_step)
         if entry := stored_entries.get(self._planner_key):
             try:
-                self.controller.placement.planner.import_state(get_time_s(), entry.value)
+                self.controller.import_planner_state(get_time_s(), entry.value)
             except LayerpoolError as error:
                 logger.warning("measuring the nodes anew: %s", error)
         if entry := stored_entries.get(get_history_key(self.pipeline_id)):
             try:
                 history = msgspec.json.decode(entry.value, type=StoredHistory)
-                self.controller.epochs.cutovers.extend(history.cutovers)
+                self.controller.import_cutovers(history.cutovers)
             except msgspec.DecodeError as error:
                 logger.warning("starting the history of moves anew: %s", error)
         self._tasks = [
@@ -127,7 +127,7 @@ class PipelineLeader:
 
     def close(self) -> None:
         del self._samplers.result_handlers[self.pipeline_id]
-        self._samplers.submit_commands(self.controller.parameters.remove_all_requests())
+        self._samplers.submit_commands(self.controller.release_samplers())
         self._search_account.close()
         for task in self._tasks:
             task.cancel()
@@ -137,11 +137,8 @@ class PipelineLeader:
         controller, now_s = self.controller, get_time_s()
         controller.set_members(now_s, state.layout.version, set(members.nodes if members else ()))
         if members:
-            controller.members.drained_names = state.drained_nodes
-            controller.placement.leaving_nodes = state.drained_nodes.union(
-                members.leaving_nodes, controller.members.get_unreliable_names()
-            )
-            controller.placement.is_rebalancing_enabled = state.is_rebalancing_enabled
+            controller.set_leaving_members(state.drained_nodes, members.leaving_nodes)
+            controller.set_rebalancing(state.is_rebalancing_enabled)
 
     def describe_load(self, is_counting_outputs: bool) -> LedPipeline:
         """`is_counting_outputs`: the local gateway has not saved all outputs that it has popped."""
@@ -223,7 +220,7 @@ class PipelineLeader:
         while True:
             self._search_account.add_credit(
                 get_time_s() - due_s,
-                controller.placement.planner.is_searching(),
+                controller.is_searching(),
                 controller.phase is Phase.RECOVERING,
             )
             controller.handle_tick(get_time_s())
@@ -261,7 +258,7 @@ class PipelineLeader:
         while True:
             await self._has_new_plan.wait()
             self._has_new_plan.clear()
-            value = msgspec.json.encode(StoredHistory(list(self.controller.epochs.cutovers)))
+            value = msgspec.json.encode(StoredHistory(self.controller.list_cutovers()))
             if not await self._commit_as_leader(get_history_key(self.pipeline_id), value):
                 self._has_new_plan.set()
                 await asyncio.sleep(HISTORY_RETRY_DELAY_S)
@@ -270,6 +267,6 @@ class PipelineLeader:
         saved_state = b""
         while True:
             await asyncio.sleep(PLANNER_STATE_INTERVAL_S)
-            state = self.controller.placement.planner.export_state()
+            state = self.controller.export_planner_state()
             if state != saved_state and await self._commit_as_leader(self._planner_key, state):
                 saved_state = state

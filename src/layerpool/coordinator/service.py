@@ -325,7 +325,7 @@ class Coordinator:
             has_origin = any(s.registration.is_origin and s.is_responsive for s in sessions)
             missing_layers = frozenset() if has_origin else self._layer_files.missing_layers
             for leader in self._leaders.values():
-                leader.controller.placement.missing_layers = missing_layers
+                leader.controller.set_missing_layers(missing_layers)
             self._monitor.log_outage(None if self.is_ready() else self._describe_pool({})[1])
             with contextlib.suppress(StoreUnavailableError):
                 await self._directory.synchronize_records(self._workers, self._pipeline_ids)
@@ -418,15 +418,12 @@ class Coordinator:
             [leader.describe_load(self._is_counting_outputs) for leader in leaders],
             self._workers.count_responsive_sessions(),
             frozenset(
-                name
-                for leader in leaders
-                for name in leader.controller.members.connected
-                if leader.controller.placement.planner.is_degraded(name)
+                name for leader in leaders for name in leader.controller.list_degraded_names()
             ),
             {
-                name: leader.controller.members.describe_health(get_time_s(), member)
+                name: health
                 for leader in leaders
-                for name, member in leader.controller.members.connected.items()
+                for name, health in leader.controller.describe_health(get_time_s()).items()
             },
             self._layer_files.missing_layers,
             reaches_leader=self._router.reaches_leader,
@@ -435,10 +432,8 @@ class Coordinator:
     def _create_status_reply(self) -> StatusReply:
         reply = StatusReply([], {})
         for leader in self._leaders.values():
-            controller = leader.controller
-            reply.pipelines.append(controller.get_status())
-            members = controller.members.connected.values()
-            reply.members.update(controller.placement.describe_members(members))
+            reply.pipelines.append(leader.controller.get_status())
+            reply.members.update(leader.controller.describe_members())
         return reply
 
     def _broadcast_report(self) -> None:
@@ -502,7 +497,7 @@ class Coordinator:
                 self._close_leader(pipeline_id)
             else:
                 leader.apply_control_state(state)
-                leader.controller.scheduler.expire_revoked_keys(self.is_key_revoked)
+                leader.controller.expire_revoked_keys(self.is_key_revoked)
 
     def _limit_report_rate(self, state: ControlState) -> None:
         """Keep current the reports of the pipelines that this coordinator leads, or soon may."""
@@ -537,7 +532,7 @@ class Coordinator:
 
     def _close_leader(self, pipeline_id: int) -> None:
         if leader := self._leaders.pop(pipeline_id, None):
-            self._max_epochs[pipeline_id] = leader.controller.epochs.max_epoch
+            self._max_epochs[pipeline_id] = leader.controller.max_epoch
             leader.close()
 
     async def _start_leader(self, pipeline_id: int, lease_id: int, revision: int) -> None:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 
 from layerpool.leader.assignments import AssignmentSender
 from layerpool.leader.context_limit import ContextLimit
@@ -22,10 +22,13 @@ from layerpool.leader.takeover import Takeover
 from layerpool.leader.term import Phase, PipelinePort, Term
 from layerpool.leader.transitions import PlanTransitions
 from layerpool.models.interface import ModelManifest
+from layerpool.planner.replanning import StepRunner
 from layerpool.protocol import epochs
 from layerpool.protocol.epochs import Stamp, Verdict
 from layerpool.protocol.messages import (
     FenceReport,
+    MemberHealth,
+    MemberStatus,
     MicrobatchResult,
     PeerTestResult,
     PrefixReport,
@@ -36,8 +39,8 @@ from layerpool.protocol.messages import (
 from layerpool.protocol.plans import Plan
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.protocol.routes import Route
-from layerpool.protocol.sampler_jobs import SamplerResult
-from layerpool.protocol.status import PipelineLoad, PipelineState, PipelineStatus
+from layerpool.protocol.sampler_jobs import SamplerCommand, SamplerResult
+from layerpool.protocol.status import Cutover, PipelineLoad, PipelineState, PipelineStatus
 from layerpool.scheduler.scheduler import Scheduler
 from layerpool.settings import Address, PoolSettings
 
@@ -48,6 +51,8 @@ WorkerMessage = MicrobatchResult | PrefixReport | FenceReport | SequenceLog
 
 
 class PipelineController:
+    """The coordinator uses only its methods and properties, and none of its parts."""
+
     def __init__(
         self,
         identity: Stamp,
@@ -97,7 +102,45 @@ class PipelineController:
     def phase(self) -> Phase:
         return self.term.phase
 
-    # Configuration and status.
+    @property
+    def max_epoch(self) -> int:
+        return self.epochs.max_epoch
+
+    # State that outlives a term.
+
+    def import_planner_state(self, now_s: float, data: bytes) -> None:
+        """Raise LayerpoolError if `data` is no result of `export_planner_state`."""
+        self.placement.planner.import_state(now_s, data)
+
+    def export_planner_state(self) -> bytes:
+        return self.placement.planner.export_state()
+
+    def import_cutovers(self, cutovers: Iterable[Cutover]) -> None:
+        self.epochs.cutovers.extend(cutovers)
+
+    def list_cutovers(self) -> list[Cutover]:
+        return list(self.epochs.cutovers)
+
+    # Configuration.
+
+    def set_step_runner(self, try_run_step: StepRunner) -> None:
+        """Limit the CPU time of the planner's searches."""
+        self.placement.planner.try_run_step = try_run_step
+
+    def set_rebalancing(self, is_enabled: bool) -> None:
+        self.placement.is_rebalancing_enabled = is_enabled
+
+    def set_missing_layers(self, layers: frozenset[int]) -> None:
+        """No coordinator or origin has the files of `layers`."""
+        self.placement.missing_layers = layers
+
+    def set_leaving_members(
+        self, drained_names: set[str], reassigned_names: Collection[str]
+    ) -> None:
+        """`reassigned_names` go to another pipeline. Owners that keep failing leave too."""
+        self.members.drained_names = drained_names
+        unreliable_names = self.members.get_unreliable_names()
+        self.placement.leaving_nodes = drained_names.union(reassigned_names, unreliable_names)
 
     def set_members(self, now_s: float, layout_version: int, names: Collection[str]) -> None:
         # A former member gets the previous version, which cannot outrank its new pipeline's.
@@ -111,6 +154,21 @@ class PipelineController:
             if layout_version != self._assignments.layout_version and not member.is_following:
                 member.sent_revocation_epoch = 0  # it may have refused the fence for its version
         self._assignments.layout_version, self._member_names = layout_version, names
+
+    # Status.
+
+    def is_searching(self) -> bool:
+        return self.placement.planner.is_searching()
+
+    def list_degraded_names(self) -> list[str]:
+        return list(filter(self.placement.planner.is_degraded, self.members.connected))
+
+    def describe_health(self, now_s: float) -> dict[str, MemberHealth]:
+        members = self.members
+        return {name: members.describe_health(now_s, m) for name, m in members.connected.items()}
+
+    def describe_members(self) -> dict[str, MemberStatus]:
+        return self.placement.describe_members(self.members.connected.values())
 
     def count_waiting_by_key(self) -> Counter[str]:
         """Return the `waiting_count` of `get_load` by API key id."""
@@ -200,6 +258,13 @@ class PipelineController:
     def send_log_updates(self, now_s: float) -> None:
         """Call this before tokens go to a gateway: if both fail, the log has their usage."""
         self._sequence_state.send_log_updates(now_s)
+
+    def expire_revoked_keys(self, is_key_revoked: Callable[[str], bool]) -> None:
+        self.scheduler.expire_revoked_keys(is_key_revoked)
+
+    def release_samplers(self) -> list[SamplerCommand]:
+        """Return the commands that end a term."""
+        return self.parameters.remove_all_requests()
 
     def handle_sampler_results(self, now_s: float, results: list[SamplerResult]) -> None:
         for failure in self.parameters.record_results(now_s, results):
