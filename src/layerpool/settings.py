@@ -60,6 +60,7 @@ class WorkerSettings:
     thread_count: int = 1
     origin_directory: Path | None = None  # only serve this model's weights; hold no layers
     failure_domain: str = ""  # shared by the workers that can fail together; empty: none
+    switch: str = ""  # shared by the workers behind one uplink; empty: unknown
 
 
 @dataclass(frozen=True)

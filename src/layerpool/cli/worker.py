@@ -89,6 +89,9 @@ def run_worker(
     failure_domain: Annotated[
         str | None, typer.Option(help="A name shared by desktops that can fail together.")
     ] = None,
+    switch: Annotated[
+        str | None, typer.Option(help="The name of the network switch of this desktop.")
+    ] = None,
     origin: Annotated[
         Path | None, typer.Option(help="Only serve the weights in this model directory.")
     ] = None,

@@ -73,6 +73,7 @@ async def _serve_worker(config: WorkerConfig) -> None:
         thread_count=config.threads,
         origin_directory=None if config.origin is None else Path(config.origin),
         failure_domain=config.failure_domain,
+        switch=config.switch,
     )
     logger.info(
         "worker %s of pool %s uses %s", settings.name, credentials.pool_id, config.data_directory

@@ -27,6 +27,7 @@ class NodeRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     pause_reason: PauseReason | None = None
     incompatibility: str = ""  # why its last registration was refused
     is_in_service: bool = False
+    switch: str = ""
 
 
 def is_in_service(session: WorkerSession, drained_nodes: Collection[str]) -> bool:
@@ -68,6 +69,7 @@ class NodeDirectory:
             is_origin=session.registration.is_origin,
             pause_reason=report.pause_reason if report and report.is_paused else None,
             is_in_service=is_in_service(session, self.drained_nodes),
+            switch=session.registration.switch,
         )
 
     def record_incompatibility(self, name: str, reason: str) -> None:

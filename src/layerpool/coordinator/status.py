@@ -73,6 +73,7 @@ def _describe_absent_node(name: str, record: NodeRecord, pipeline_id: int | None
         failure_domain=record.failure_domain,
         is_origin=record.is_origin,
         was_in_service=record.is_in_service,
+        switch=record.switch,
     )
 
 
@@ -84,6 +85,7 @@ def _apply_session(node: NodeStatus, session: WorkerSession, member: MemberStatu
     node.standby_layers, node.assigned_layers = member.standby_layers, member.assigned_layers
     node.survives_loss = member.survives_loss
     node.is_origin = session.registration.is_origin
+    node.switch = session.registration.switch
     if node.is_origin:
         node.statistics = {"weight_bytes_sent": session.origin_sent_bytes}
     if report := session.report:

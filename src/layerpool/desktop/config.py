@@ -74,11 +74,13 @@ class WorkerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     drain_lead_s: Annotated[float, msgspec.Meta(ge=0, le=86400)] = 300.0
     origin: str | None = None
     failure_domain: Annotated[str, msgspec.Meta(max_length=128)] = ""
+    switch: Annotated[str, msgspec.Meta(max_length=128)] = ""
     schedule: tuple[ScheduleWindow, ...] = ()
 
     def __post_init__(self) -> None:
         check_host_names(host=self.host, advertise_host=self.advertise_host)
         check_utf8_text(self.failure_domain)
+        check_utf8_text(self.switch)
 
 
 def load_worker_config(config_path: Path | None, options: dict[str, object]) -> WorkerConfig:

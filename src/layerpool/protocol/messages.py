@@ -267,6 +267,7 @@ class Registration(Message, frozen=True):
     known_answer: str
     error: str = ""  # why it cannot run the model; it then exits
     signed_peer_list: bytes = b""  # shows a coordinator that its disk was rolled back
+    switch: str = ""  # the administrator's label; empty: unknown
 
 
 class PeerTestResult(Message, frozen=True):

@@ -118,6 +118,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     has_cut_link: bool = False  # `explanation` names a link that the plans avoid
     is_origin: bool = False  # also while it is unreachable
     was_in_service: bool = False  # it became unreachable with layers, or without a drain reason
+    switch: str = ""  # the worker's `--switch` label; empty: unknown
 
 
 class PipelineLoad(msgspec.Struct, frozen=True, kw_only=True):

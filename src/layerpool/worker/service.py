@@ -247,6 +247,7 @@ class Worker:
                     self._model_digest,
                     self._known_answer,
                     signed_peer_list=self._signed_peer_list,
+                    switch=self._settings.switch,
                 )
             )
             self._registered_incarnations[connection.peer_incarnation] = FollowerSchedule()
