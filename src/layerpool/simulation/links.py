@@ -67,7 +67,7 @@ class Link:
 
 
 class Flow:
-    """Transmits segments in order, through the sender's link and the receiver's.
+    """Transmits segments in order, through `links`, of which the first is the sender's.
 
     `on_transmitted` gets a segment's size, its content and the time that it will spend in queues.
     """
@@ -75,7 +75,7 @@ class Flow:
     def __init__(
         self,
         driver: Process,
-        links: tuple[Link, Link],
+        links: tuple[Link, ...],
         hardware: Hardware,
         on_transmitted: Callable[[int, Any, float], None],
     ) -> None:
@@ -113,20 +113,17 @@ class Flow:
                     self._preceding_bytes = max(self._preceding_bytes, link.queued_bytes)
                     link.queued_bytes = 0.0
         self._segments.append((size_bytes, content))
-        self.links[0].flows[self] = self.links[1].flows[self] = None
+        for link in self.links:
+            link.flows[self] = None
         self._update_links()
 
     def _queue_burst(self, size_bytes: int, content: Any) -> bool:
-        (uplink, downlink), now_s = self.links, self._clock.now_s
-        delay_s = max(
-            (uplink.drain_queue(now_s) + size_bytes) / uplink.bytes_per_s,
-            (downlink.drain_queue(now_s) + size_bytes) / downlink.bytes_per_s,
-            size_bytes / uplink.flow_bytes_per_s,
-        )
+        now_s, delay_s = self._clock.now_s, size_bytes / self.links[0].flow_bytes_per_s
+        for link in self.links:
+            delay_s = max(delay_s, (link.drain_queue(now_s) + size_bytes) / link.bytes_per_s)
         if size_bytes > PACKET_BYTES and (
             delay_s > self._hardware.window_s
-            or (uplink.queued_bytes and not uplink.free_bytes_per_s)
-            or (downlink.queued_bytes and not downlink.free_bytes_per_s)
+            or any(link.queued_bytes and not link.free_bytes_per_s for link in self.links)
         ):
             return False
         for link in self.links:
@@ -160,8 +157,7 @@ class Flow:
             self._leave_links()
 
     def update_rate(self) -> None:
-        uplink, downlink = self.links
-        rate = min(self.limit_bytes_per_s, uplink.share_bytes_per_s, downlink.share_bytes_per_s)
+        rate = min(self.limit_bytes_per_s, *[link.share_bytes_per_s for link in self.links])
         if self._timer is None:
             remaining_bytes = self._segments[0][0] + self._preceding_bytes
             self._preceding_bytes = 0.0
@@ -188,7 +184,8 @@ class Flow:
             self.update_rate()
 
     def _leave_links(self) -> None:
-        del self.links[0].flows[self], self.links[1].flows[self]
+        for link in self.links:
+            del link.flows[self]
         self._update_links()
 
     def _finish_segment(self) -> None:

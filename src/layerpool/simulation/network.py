@@ -43,6 +43,8 @@ class Network:
         self.blocked_pairs: Counter[HostPair] = Counter()
         self.blocked_pipes: dict[Pipe, None] = {}
         self.links: dict[str, tuple[Link, Link]] = {}  # by host: outgoing and incoming
+        self.uplinks: dict[str, tuple[Link, Link]] = {}  # by switch: to and from the core
+        self.switches_by_host: dict[str, str] = {}  # any other host is on the core
         self.driver = Process(clock, "driver", random.Random(f"{seed} driver"), self)
         self._seed = seed
         self._listeners: dict[str, tuple[Process, Callable[[], Any]]] = {}
@@ -55,11 +57,26 @@ class Network:
         return self._generators[pair]
 
     def set_link_rate(self, host: str, bytes_per_s: float) -> None:
+        self._set_rate(self.links, host, bytes_per_s)
+
+    def set_uplink_rate(self, switch: str, bytes_per_s: float) -> None:
+        self._set_rate(self.uplinks, switch, bytes_per_s)
+
+    def _set_rate(self, links: dict[str, tuple[Link, Link]], name: str, bytes_per_s: float) -> None:
         bytes_per_s *= self.hardware.payload_ratio
-        if host not in self.links:
-            self.links[host] = Link(bytes_per_s, self.hardware), Link(bytes_per_s, self.hardware)
-        for link in self.links[host]:
+        if name not in links:
+            links[name] = Link(bytes_per_s, self.hardware), Link(bytes_per_s, self.hardware)
+        for link in links[name]:
             link.set_rate(self.clock.now_s, bytes_per_s)
+
+    def get_path(self, pair: HostPair) -> tuple[Link, ...]:
+        """Return the links from the source to the destination, in order."""
+        source_switch, destination_switch = map(self.switches_by_host.get, pair)
+        path = [self.links[pair[0]][0]]
+        if source_switch != destination_switch:
+            path += [self.uplinks[source_switch][0]] if source_switch else []
+            path += [self.uplinks[destination_switch][1]] if destination_switch else []
+        return (*path, self.links[pair[1]][1])
 
     def block_pairs(self, pairs: Iterable[HostPair]) -> None:
         self.blocked_pairs.update(pairs)
@@ -119,8 +136,9 @@ class Pipe:
         self.is_broken = False
         self.is_paused = False  # by the receiver
         self.delivered_count = 0  # of segments; stands for the acknowledged bytes
-        links = network.links[source.name][0], network.links[destination.name][1]
-        self.flow = Flow(network.driver, links, hardware, self._propagate_segment)
+        self.flow = Flow(
+            network.driver, network.get_path(self.pair), hardware, self._propagate_segment
+        )
         self._network = network
         self._destination = destination
         self._on_sent = on_sent

@@ -14,6 +14,7 @@ from layerpool.errors import LayerpoolError
 from layerpool.protocol.status import PoolStatus
 from layerpool.settings import PoolSettings, WorkerLimits
 from layerpool.simulation.disk import Disk, FileContent
+from layerpool.simulation.links import Link
 from layerpool.simulation.machines import (
     CoordinatorMachine,
     Machine,
@@ -42,6 +43,7 @@ class SimulatedPool(Pool):
         self.spec = spec
         self.local_hosts = spec.host_names
         self.admin = _SimulatedAdminClient(self)
+        world.network.switches_by_host = spec.switches_by_host
         self.model: SizeOnlyModel = SizeOnlyModel(table, spec.options.scale, has_weights=True)
         model = SizeOnlyModel(table, spec.options.scale, has_weights=False)
         self.coordinators = [
@@ -67,6 +69,7 @@ class SimulatedPool(Pool):
         settings = dataclasses.replace(
             create_worker_settings(name, self.coordinators),
             failure_domain=worker.failure_domain or "",
+            switch=spec.get_switch_label(worker),
             origin_directory=Path(ORIGIN) if name == ORIGIN else None,
         )
         return WorkerMachine(
@@ -95,10 +98,10 @@ class SimulatedPool(Pool):
         return True
 
     def read_link_bytes(self) -> dict[str, tuple[int, int]]:
-        return {
-            host: (outgoing.transmitted_bytes, incoming.transmitted_bytes)
-            for host, (outgoing, incoming) in self.world.network.links.items()
-        }
+        return _read_transmitted_bytes(self.world.network.links)
+
+    def read_uplink_bytes(self) -> dict[str, tuple[int, int]]:
+        return _read_transmitted_bytes(self.world.network.uplinks)
 
     def set_cost_scale(self, cost_scale: float) -> None:
         for processor in self.processors.values():
@@ -108,6 +111,8 @@ class SimulatedPool(Pool):
         for host in self.machines:
             self.limit_link(host, None if is_limited else UNLIMITED_BYTES_PER_S)
         network, hardware = self.world.network, self.world.hardware
+        for switch, bytes_per_s in self.spec.uplink_bytes_per_s.items():
+            network.set_uplink_rate(switch, bytes_per_s if is_limited else UNLIMITED_BYTES_PER_S)
         network.delay_factor = 1.0 if is_limited else hardware.unlimited_delay_factor
         for outgoing, _ in network.links.values():
             outgoing.flow_bytes_per_s = hardware.flow_bytes_per_s if is_limited else math.inf
@@ -125,6 +130,10 @@ class SimulatedPool(Pool):
         worker = next(worker for worker in self.spec.workers if worker.name == host)
         memory_bytes = memory_bytes or worker.memory_bytes or 0
         machine.set_limits(dataclasses.replace(machine.limits, memory_bytes=memory_bytes))
+
+    def reclaim_host(self, host: str, is_reclaimed: bool = True) -> None:
+        machine = self.workers[host]
+        machine.set_limits(dataclasses.replace(machine.limits, is_paused=is_reclaimed))
 
     def set_blocked_pairs(self, pairs: set[tuple[str, str]]) -> None:
         self._requested_pairs = pairs
@@ -219,6 +228,13 @@ class _SimulatedAdminClient(AdminClient):
                     return task.result()
                 task.cancel()
         raise AdminError("no coordinator answered")
+
+
+def _read_transmitted_bytes(links: dict[str, tuple[Link, Link]]) -> dict[str, tuple[int, int]]:
+    return {
+        name: (outgoing.transmitted_bytes, incoming.transmitted_bytes)
+        for name, (outgoing, incoming) in links.items()
+    }
 
 
 def _create_settings(spec: PoolSpec) -> PoolSettings:

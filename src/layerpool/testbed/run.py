@@ -61,6 +61,7 @@ class Run:
             scenario, pool, self._record_event, self._count_connections
         )
         self._first_link_bytes: dict[str, tuple[int, int]] = {}
+        self._first_uplink_bytes: dict[str, tuple[int, int]] = {}
         self._warnings: list[str] = []
         self._unix_offset_s = get_unix_time_s() - get_time_s()
         self._warm_up = WarmUp(
@@ -122,6 +123,7 @@ class Run:
         if self._pool:
             await asyncio.to_thread(self._pool.set_prefetch_enabled, True)
             self._first_link_bytes = await asyncio.to_thread(self._pool.read_link_bytes)
+            self._first_uplink_bytes = await asyncio.to_thread(self._pool.read_uplink_bytes)
 
     def _poll_progress(self) -> str:
         """Return the text for the progress bar."""
@@ -186,7 +188,23 @@ class Run:
             "other_hosts": {
                 name: value for name, value in workers.items() if name not in node_names
             },
+            "uplinks": self._describe_uplinks(self._pool) if self._pool else {},
         }
+
+    def _describe_uplinks(self, pool: Pool) -> dict[str, dict[str, float]]:
+        """Return each switch's traffic with the core in the measured time."""
+        uplinks = {}
+        for switch, (sent_bytes, received_bytes) in pool.read_uplink_bytes().items():
+            first_sent_bytes, first_received_bytes = self._first_uplink_bytes.get(switch, (0, 0))
+            sent_bytes -= first_sent_bytes
+            received_bytes -= first_received_bytes
+            capacity_bytes = pool.spec.uplink_bytes_per_s[switch] * self.scenario.duration_s
+            uplinks[switch] = {
+                "sent_bytes": sent_bytes,
+                "received_bytes": received_bytes,
+                "utilization": max(sent_bytes, received_bytes) / capacity_bytes,
+            }
+        return uplinks
 
     def _read_peak_memory(self, host: str) -> int:
         """Return the high-water mark of the resident set, which sampling can miss; 0 if unknown."""

@@ -34,6 +34,7 @@ Positive = Annotated[float, Meta(gt=0, le=1e9)]
 NonNegative = Annotated[float, Meta(ge=0, le=1e9)]
 Fraction = Annotated[float, Meta(ge=0, le=1)]
 Factor = Annotated[float, Meta(gt=0, le=1)]
+Label = Annotated[str, Meta(min_length=1, max_length=64)]
 Selectors = str | Annotated[tuple[str, ...], Meta(min_length=1)]
 Action = Literal[
     "throttle",
@@ -43,6 +44,7 @@ Action = Literal[
     "limit_link",
     "limit_memory",
     "drain",
+    "reclaim",
     "start",
     "burst",
 ]
@@ -56,6 +58,7 @@ _EVENT_KEYS: dict[str, tuple[set[str], set[str]]] = {
     "limit_link": ({"target", "link_mbit_s"}, {"duration_s"}),
     "limit_memory": ({"target", "memory_gb"}, {"duration_s"}),
     "drain": ({"target"}, {"duration_s"}),
+    "reclaim": ({"target"}, {"duration_s"}),
     "start": ({"target"}, set()),
     "burst": ({"request_count"}, {"prompt_tokens", "output_tokens"}),
 }
@@ -83,8 +86,20 @@ class ModelTable(Table, frozen=True):
             )
 
 
+class Switch(Table, frozen=True):
+    name: Label
+    uplink_mbit_s: Positive
+
+
 class NetworkTable(Table, frozen=True):
     link_mbit_s: Positive
+    switches: Annotated[tuple[Switch, ...], Meta(max_length=MAX_NODE_COUNT)] = ()
+    label_switches: bool = False
+
+    def __post_init__(self) -> None:
+        for name, count in Counter(switch.name for switch in self.switches).items():
+            if count > 1:
+                raise ValueError(f"`switches` uses the name {name!r} {count} times")
 
 
 class PoolTable(Table, frozen=True):
@@ -102,7 +117,8 @@ class Node(Table, frozen=True):
     count: Annotated[int, Meta(ge=1, le=MAX_NODE_COUNT)] = 1
     link_mbit_s: Positive | None = None
     online: bool = True
-    failure_domain: Annotated[str, Meta(min_length=1, max_length=64)] | None = None
+    failure_domain: Label | None = None
+    switch: Label | None = None  # None: the core
 
 
 class LengthDistribution(Table, frozen=True):
@@ -207,6 +223,12 @@ class Scenario(Table, frozen=True):
                 raise ValueError(f"`nodes` uses the name {name!r} {count} times")
             if name in SELECTORS | {ORIGIN, LOAD_GENERATOR} or name.startswith("coordinator-"):
                 raise ValueError(f"`nodes` uses the reserved name {name!r}")
+        switch_names = {switch.name for switch in self.network.switches}
+        for index, node in enumerate(self.nodes):
+            if node.switch and node.switch not in switch_names:
+                raise ValueError(
+                    f"`nodes[{index}].switch`: {node.switch!r} is not in `network.switches`"
+                )
         online_count = sum(node.online for node in nodes)
         if not online_count:
             raise ValueError("`nodes` has no node with online = true")
@@ -232,7 +254,7 @@ class Scenario(Table, frozen=True):
         other_hosts = (hosts - {node.name for node in nodes}) | COORDINATOR_SELECTORS
         offline_names = {node.name for node in nodes if not node.online}
         for selector in event.targets:
-            if event.action in ("drain", "limit_memory") and selector in other_hosts:
+            if event.action in ("drain", "reclaim", "limit_memory") and selector in other_hosts:
                 raise ValueError(f"`{key}.target`: {event.action} needs a node, not {selector!r}")
             if event.action == "start" and selector not in offline_names:
                 raise ValueError(f"`{key}.target`: {selector!r} is no node with online = false")

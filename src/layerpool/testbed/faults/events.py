@@ -205,3 +205,5 @@ class EventRunner:
                 pool.limit_memory(host, min(limits, default=None))
             case "drain":
                 pool.drain_host(host, bool(active))
+            case "reclaim":
+                pool.reclaim_host(host, bool(active))

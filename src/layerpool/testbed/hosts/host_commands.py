@@ -60,6 +60,8 @@ class HostCommands:
             arguments += ["--memory-gb", str(worker.memory_bytes / 1e9)]
         if worker.failure_domain:
             arguments += [f"--failure-domain={worker.failure_domain}"]
+        if switch := self._spec.get_switch_label(worker):
+            arguments += [f"--switch={switch}"]
         if self._spec.disk_bytes:
             arguments += ["--disk-gb", str(self._spec.disk_bytes / 1e9)]
         return [*arguments, "--threads", str(self._spec.options.thread_count)]

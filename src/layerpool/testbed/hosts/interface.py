@@ -44,12 +44,16 @@ class Pool(ABC):
         """Return each host's sent and received bytes."""
 
     @abstractmethod
+    def read_uplink_bytes(self) -> dict[str, tuple[int, int]]:
+        """Return the bytes that each switch has sent to the core, and received from it."""
+
+    @abstractmethod
     def set_cost_scale(self, cost_scale: float) -> None:
         """Multiply the CPU cost of a synthetic model on every local worker."""
 
     @abstractmethod
     def set_links_limited(self, is_limited: bool) -> None:
-        """Apply or lift the link rates of the spec; no effect without `has_link_control`."""
+        """Apply or lift the spec's link and uplink rates; no effect without `has_link_control`."""
 
     @abstractmethod
     def set_prefetch_enabled(self, is_enabled: bool) -> None:
@@ -62,6 +66,10 @@ class Pool(ABC):
     @abstractmethod
     def limit_memory(self, host: str, memory_bytes: int | None) -> None:
         """None restores the limit of the spec."""
+
+    @abstractmethod
+    def reclaim_host(self, host: str, is_reclaimed: bool = True) -> None:
+        """Act as `layerpool pause` on `host`, or as `layerpool resume`."""
 
     @abstractmethod
     def set_blocked_pairs(self, pairs: set[tuple[str, str]]) -> None: ...

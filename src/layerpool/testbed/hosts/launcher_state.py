@@ -44,7 +44,13 @@ def create_network(spec: PoolSpec, state: LauncherState, cleanup: CleanupProcess
             host: spec.get_link_rate(host) or DEFAULT_LINK_BYTES_PER_S for host in spec.host_names
         }
         try:
-            return NamespaceNetwork(rates, state.endpoints, cleanup)
+            return NamespaceNetwork(
+                rates,
+                state.endpoints,
+                cleanup,
+                list(spec.uplink_bytes_per_s),
+                spec.switches_by_host,
+            )
         except NamespacesUnavailableError as error:
             if state.network_kind:
                 raise

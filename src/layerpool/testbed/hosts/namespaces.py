@@ -1,4 +1,4 @@
-"""A switched LAN on one machine: a network namespace per host, joined by a bridge."""
+"""A switched LAN on one machine: a network namespace per host, and a bridge per switch."""
 
 from __future__ import annotations
 
@@ -10,6 +10,7 @@ import subprocess
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
 
 import msgspec
 import psutil
@@ -22,6 +23,7 @@ from layerpool.testbed.scenario import LOAD_GENERATOR
 
 # 198.18.0.0/15 is reserved for benchmarks (RFC 2544).
 SUBNETS = list(ipaddress.IPv4Network("198.19.0.0/16").subnets(new_prefix=23))
+CORE_BRIDGE = "core"
 BRIDGE_MAC = "02:6c:70:00:00:01"
 BURST_S = 0.002
 MIN_BURST_BYTES = 6_000
@@ -32,6 +34,14 @@ UNLIMITED_BYTES_PER_S = 4e9
 
 class NamespacesUnavailableError(LayerpoolError):
     """This user or this machine cannot create network namespaces."""
+
+
+class _AccessSwitch(NamedTuple):
+    """Device names. The uplink is a veth pair between the switch's bridge and the core's."""
+
+    bridge: str
+    uplink_port: str
+    core_port: str
 
 
 def _run_batch(program: str, namespace: str | None, commands: Iterable[str]) -> None:
@@ -52,6 +62,19 @@ def _compute_burst_bytes(bytes_per_s: float) -> int:
     return max(MIN_BURST_BYTES, round(bytes_per_s * BURST_S))
 
 
+def _format_token_bucket(device: str, bytes_per_s: float | None) -> str:
+    """Return a `tc` command that still lacks the size of the queue. None lifts the limit."""
+    rate = min(bytes_per_s or UNLIMITED_BYTES_PER_S, UNLIMITED_BYTES_PER_S)
+    return (
+        f"qdisc replace dev {device} root tbf"
+        f" rate {round(rate * 8)}bit burst {_compute_burst_bytes(rate)}"
+    )
+
+
+def _format_port_limit(port: str, bytes_per_s: float | None) -> str:
+    return f"{_format_token_bucket(port, bytes_per_s)} latency {SWITCH_QUEUE_MS}ms"
+
+
 class NamespaceNetwork(Network):
     """The launcher's own namespace is attached too, as the host `load-generator`."""
 
@@ -63,8 +86,13 @@ class NamespaceNetwork(Network):
         bytes_per_s: Mapping[str, float],
         saved: Mapping[str, Endpoint],
         cleanup: CleanupProcess,
+        switch_names: Sequence[str] = (),
+        switches_by_host: Mapping[str, str] | None = None,
     ) -> None:
-        """Create the hosts named in `bytes_per_s`, with their link limits lifted."""
+        """Create the hosts named in `bytes_per_s` and the switches, with all limits lifted.
+
+        A host that `switches_by_host` omits is attached to the core.
+        """
         if os.geteuid() != 0 or not (shutil.which("ip") and shutil.which("tc")):
             raise NamespacesUnavailableError("network namespaces need root, `ip` and `tc`")
         subnet_index = self._reserve_subnet(saved)
@@ -73,6 +101,11 @@ class NamespaceNetwork(Network):
         self._client_device = f"layerpool{subnet_index}"
         self._namespaces = {host: f"{self._switch}-{host}" for host in bytes_per_s}
         self._ports = {host: f"port{index}" for index, host in enumerate(bytes_per_s)}
+        self._access_switches = {
+            name: _AccessSwitch(f"access{index}", f"uplink{index}", f"downlink{index}")
+            for index, name in enumerate(switch_names)
+        }
+        self._switches_by_host = switches_by_host or {}
         self._blocked_pairs: set[tuple[str, str]] = set()
         removals = [f"netns del {name}" for name in (*self._namespaces.values(), self._switch)]
         cleanup.register_resource(
@@ -118,11 +151,7 @@ class NamespaceNetwork(Network):
                 f" peer name {self._ports[host]} netns {self._switch}",
             ]
         _run_batch("ip", None, creations)
-        commands: dict[str | None, list[str]] = {
-            self._switch: [f"link add name switch address {BRIDGE_MAC} up type bridge"]
-        }
-        for port in ("client", *self._ports.values()):
-            commands[self._switch].append(f"link set dev {port} master switch up")
+        commands: dict[str | None, list[str]] = {self._switch: self._list_bridge_commands()}
         for host, address in self._addresses.items():
             device = self._get_device(host)
             commands[self._namespaces.get(host)] = [
@@ -138,6 +167,21 @@ class NamespaceNetwork(Network):
             ]
         _run_batches("ip", commands)
 
+    def _list_bridge_commands(self) -> list[str]:
+        commands = [f"link add name {CORE_BRIDGE} address {BRIDGE_MAC} up type bridge"]
+        bridges_by_port = dict.fromkeys(["client", *self._ports.values()], CORE_BRIDGE)
+        for switch in self._access_switches.values():
+            commands += [
+                f"link add name {switch.bridge} up type bridge",
+                f"link add name {switch.uplink_port} type veth peer name {switch.core_port}",
+            ]
+            bridges_by_port |= {switch.uplink_port: switch.bridge, switch.core_port: CORE_BRIDGE}
+        for host, name in self._switches_by_host.items():
+            bridges_by_port[self._ports[host]] = self._access_switches[name].bridge
+        return commands + [
+            f"link set dev {port} master {bridge} up" for port, bridge in bridges_by_port.items()
+        ]
+
     def _get_device(self, host: str) -> str:
         return self._client_device if host == LOAD_GENERATOR else "eth0"
 
@@ -147,19 +191,26 @@ class NamespaceNetwork(Network):
     def set_link_rates(self, bytes_per_s: Mapping[str, float | None]) -> None:
         commands: dict[str | None, list[str]] = defaultdict(list)
         for host, limit in bytes_per_s.items():
-            rate = min(limit or UNLIMITED_BYTES_PER_S, UNLIMITED_BYTES_PER_S)
-            bucket = f"root tbf rate {round(rate * 8)}bit burst {_compute_burst_bytes(rate)}"
             queue_bytes = SENDER_QUEUE_BYTES if limit else 100 * SENDER_QUEUE_BYTES
             commands[self._namespaces[host]].append(
-                f"qdisc replace dev eth0 {bucket} limit {queue_bytes}"
+                f"{_format_token_bucket('eth0', limit)} limit {queue_bytes}"
             )
-            commands[self._switch].append(
-                f"qdisc replace dev {self._ports[host]} {bucket} latency {SWITCH_QUEUE_MS}ms"
-            )
+            commands[self._switch].append(_format_port_limit(self._ports[host], limit))
         _run_batches("tc", commands)
 
+    def set_uplink_rates(self, bytes_per_s: Mapping[str, float | None]) -> None:
+        commands = [
+            _format_port_limit(port, limit)
+            for name, limit in bytes_per_s.items()
+            for port in (
+                self._access_switches[name].uplink_port,
+                self._access_switches[name].core_port,
+            )
+        ]
+        _run_batch("tc", self._switch, commands)
+
     def set_blocked_pairs(self, pairs: Iterable[tuple[str, str]]) -> None:
-        """Resolve each blocked destination to the bridge's own MAC address, which has no IP.
+        """Resolve each blocked destination to the core bridge's own MAC address, which has no IP.
 
         Unlike a blackhole route, this returns no error to the sender.
         """
@@ -176,9 +227,18 @@ class NamespaceNetwork(Network):
         self._blocked_pairs = blocked_pairs
 
     def read_link_bytes(self) -> dict[str, tuple[int, int]]:
+        return self._read_port_bytes(self._ports)
+
+    def read_uplink_bytes(self) -> dict[str, tuple[int, int]]:
+        return self._read_port_bytes(
+            {name: switch.core_port for name, switch in self._access_switches.items()}
+        )
+
+    def _read_port_bytes(self, ports: Mapping[str, str]) -> dict[str, tuple[int, int]]:
+        """Return the (received, transmitted) bytes of each value of `ports`, under its key."""
         output = subprocess.check_output(["ip", "-n", self._switch, "-json", "-stats", "link"])
         counters = {link["ifname"]: link["stats64"] for link in msgspec.json.decode(output)}
         return {
-            host: (counters[port]["rx"]["bytes"], counters[port]["tx"]["bytes"])
-            for host, port in self._ports.items()
+            name: (counters[port]["rx"]["bytes"], counters[port]["tx"]["bytes"])
+            for name, port in ports.items()
         }

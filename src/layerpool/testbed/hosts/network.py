@@ -49,12 +49,20 @@ class Network:
         """Limit each named host's link in both directions; None lifts the limit."""
         raise LayerpoolError("link limits need network namespaces")
 
+    def set_uplink_rates(self, bytes_per_s: Mapping[str, float | None]) -> None:
+        """Limit each named switch's uplink in both directions; None lifts the limit."""
+        raise LayerpoolError("uplink limits need network namespaces")
+
     def set_blocked_pairs(self, pairs: Iterable[tuple[str, str]]) -> None:
         """Silently drop the packets of exactly these (source, destination) host pairs."""
         raise LayerpoolError("partitions need network namespaces")
 
     def read_link_bytes(self) -> dict[str, tuple[int, int]]:
         """Return each host's cumulative (sent, received) bytes, where they are measurable."""
+        return {}
+
+    def read_uplink_bytes(self) -> dict[str, tuple[int, int]]:
+        """Return each switch's cumulative bytes to and from the core, where they are measurable."""
         return {}
 
     def close(self) -> None:

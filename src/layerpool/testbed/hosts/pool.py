@@ -15,7 +15,7 @@ from typing import Literal, Self
 from filelock import FileLock, Timeout
 
 from layerpool.coordinator.state import ACCESS_FILE_NAME
-from layerpool.desktop.overrides import write_overrides
+from layerpool.desktop.overrides import update_overrides
 from layerpool.desktop.state_files import read_state, write_state
 from layerpool.errors import LayerpoolError
 from layerpool.models.directory import ModelDirectory, open_model
@@ -253,6 +253,9 @@ class LocalPool(Pool):
     def read_link_bytes(self) -> dict[str, tuple[int, int]]:
         return self.network.read_link_bytes()
 
+    def read_uplink_bytes(self) -> dict[str, tuple[int, int]]:
+        return self.network.read_uplink_bytes()
+
     def get_cluster(self) -> Cluster:
         return Cluster(
             model=self.model.manifest.name,
@@ -327,6 +330,10 @@ class LocalPool(Pool):
                     for h in self.spec.host_names
                 }
             )
+            uplink_rates = self.spec.uplink_bytes_per_s
+            self.network.set_uplink_rates(
+                uplink_rates if is_limited else dict.fromkeys(uplink_rates)
+            )
 
     def limit_link(self, host: str, bytes_per_s: float | None) -> None:
         self.network.set_link_rates({host: bytes_per_s or self.spec.get_link_rate(host)})
@@ -358,7 +365,11 @@ class LocalPool(Pool):
         _copy_disk(self.get_data_directory(host), snapshot)
 
     def limit_memory(self, host: str, memory_bytes: int | None) -> None:
-        write_overrides(self.get_data_directory(host), memory_bytes=memory_bytes)
+        memory_bytes = None if memory_bytes is None else int(memory_bytes)
+        update_overrides(self.get_data_directory(host), memory_bytes=memory_bytes)
+
+    def reclaim_host(self, host: str, is_reclaimed: bool = True) -> None:
+        update_overrides(self.get_data_directory(host), is_paused=is_reclaimed)
 
 
 def _copy_disk(source: Path, destination: Path) -> None:

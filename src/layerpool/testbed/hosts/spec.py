@@ -20,6 +20,7 @@ class WorkerSpec:
     is_online: bool = True
     environment: Mapping[str, str] = field(default_factory=dict)
     failure_domain: str | None = None
+    switch: str | None = None  # a key of `PoolSpec.uplink_bytes_per_s`; None: the core
 
 
 @dataclass(frozen=True)
@@ -35,6 +36,8 @@ class PoolSpec:
     preferred_http_port: int | None = None  # of the first coordinator on loopback, if it is free
     disk_bytes: int | None = None  # of each worker; None: the worker's default
     disk_bytes_per_s: float | None = None  # the read rate; None: that of the real disk
+    uplink_bytes_per_s: Mapping[str, float] = field(default_factory=dict)  # by switch
+    has_switch_labels: bool = False  # each worker is told its switch
 
     @property
     def coordinator_names(self) -> list[str]:
@@ -43,6 +46,14 @@ class PoolSpec:
     @property
     def host_names(self) -> list[str]:
         return [*self.coordinator_names, ORIGIN, *(worker.name for worker in self.workers)]
+
+    @property
+    def switches_by_host(self) -> dict[str, str]:
+        """Omits the hosts on the core."""
+        return {worker.name: worker.switch for worker in self.workers if worker.switch}
+
+    def get_switch_label(self, worker: WorkerSpec) -> str:
+        return (worker.switch or "") if self.has_switch_labels else ""
 
     def get_link_rate(self, host: str) -> float | None:
         """Return bytes per second, or None for an unlimited link."""
@@ -72,6 +83,7 @@ def create_pool_spec(scenario: Scenario, model_path: Path, options: PoolOptions)
             scale_link_rate(node.link_mbit_s or link_mbit_s, options.scale),
             node.online,
             failure_domain=node.failure_domain,
+            switch=node.switch,
         )
         for node in scenario.expand_nodes()
     )
@@ -85,4 +97,9 @@ def create_pool_spec(scenario: Scenario, model_path: Path, options: PoolOptions)
         options,
         disk_bytes=round(disk_gb * 1e9 / options.scale) if disk_gb else None,
         disk_bytes_per_s=scenario.pool.disk_mb_s * 1e6 / options.scale,
+        uplink_bytes_per_s={
+            switch.name: scale_link_rate(switch.uplink_mbit_s, options.scale)
+            for switch in scenario.network.switches
+        },
+        has_switch_labels=scenario.network.label_switches,
     )

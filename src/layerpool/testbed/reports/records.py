@@ -14,6 +14,7 @@ from layerpool.errors import LayerpoolError
 T = TypeVar("T")
 Outcome = Literal["completed", "cancelled", "refused", "error", "lost"]
 UNDO_PREFIX = "undo_"
+REMOVING_ACTIONS = ("kill", "pause", "partition", "drain", "reclaim")  # the speed factor is 0
 
 
 class StreamRecord(msgspec.Struct, kw_only=True):
@@ -134,7 +135,7 @@ def merge_events(
     for record in merged.values():
         action = record.action.removeprefix(UNDO_PREFIX)
         factor = record.factor
-        if factor is None and action in ("kill", "pause", "partition", "drain", "start"):
+        if factor is None and action in (*REMOVING_ACTIONS, "start"):
             factor = float(action == "start")
         for host in record.hosts:
             fault = (action, record.event_index, host)

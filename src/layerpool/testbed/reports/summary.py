@@ -34,5 +34,9 @@ def format_summary(report: Report) -> str:
         if verification
         else "not compared",
     }
+    if uplinks := report.get("uplinks"):
+        rows["Uplink use"] = ", ".join(
+            f"{switch} {uplink['utilization']:.0%}" for switch, uplink in uplinks.items()
+        )
     lines = [f"{name:<13} {value}" for name, value in rows.items()]
     return "\n".join([*lines, *(f"{'Warning':<13} {text}" for text in report["warnings"])])
