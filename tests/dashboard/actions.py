@@ -28,7 +28,7 @@ async def click_button(page, name):
 
 
 async def read_copied_secret(page):
-    await click_button(page, "Copy")
+    await page.get_by_role("dialog").get_by_role("button", name="Copy").click()
     await expect(page.locator("#secret-copy")).to_have_text("Copied")
     secret = await page.evaluate("navigator.clipboard.readText()")
     await click_button(page, "Close")

@@ -51,3 +51,15 @@ async def test_focus_stays_near_each_action(keys_page):
     await keys_page.locator("#confirm-button").click()
     await expect(keys_page.locator("#keys tr:focus-within")).to_contain_text("revoked")
     await expect(keys_page.locator("#keys strong")).to_have_text(names)
+
+
+async def test_view_starts_at_its_top_and_its_first_button(keys_page):
+    await keys_page.set_viewport_size({"width": 1000, "height": 250})
+    await keys_page.get_by_role("link", name="Pool").click()
+    await keys_page.get_by_text("Terms").scroll_into_view_if_needed()
+    for _ in range(2):  # the second time does not change the URL
+        await keys_page.get_by_role("link", name="Keys").press("Enter")
+        await expect(keys_page.locator("#keys")).to_be_visible()
+        await keys_page.keyboard.press("Tab")
+        await expect(keys_page.locator("#create-key")).to_be_focused()
+        assert await keys_page.evaluate("scrollY") == 0

@@ -128,7 +128,7 @@ async def test_keys_with_limits_and_a_users_chat(local_pool, page):
     await page.get_by_label("Tokens a day").fill("50")
     await click_button(page, "Save")
     secret = await read_copied_secret(page)
-    await expect(page.locator("#secret-text")).to_be_empty()
+    await expect(page.locator("#secret-text")).to_have_count(0)
 
     await click_button(page, "Sign out")
     await submit_key(page, secret)

@@ -34,7 +34,7 @@ async def check_chat_answer(page, pool):
     async with AsyncClient(pool.urls, pool.api_key) as client:
         chunks = [chunk async for chunk in client.stream_chat(body | SAMPLING)]
     expected_text = "".join(chunk["choices"][0]["delta"]["content"] for chunk in chunks)
-    assert await page.locator(".assistant p").text_content() == expected_text
+    assert await page.locator(".assistant .content").text_content() == expected_text
 
 
 async def test_frozen_and_restarted_coordinator(local_pool, page):
@@ -120,3 +120,25 @@ async def test_crashed_desktop_stays_down_when_it_is_taken_out(local_pool, page)
     local_pool.admin.set_drained("desk-2", True)
     await expect(state).to_contain_text("taken out")
     assert (await state.text_content()).startswith("down since")
+
+
+async def test_outage_of_an_idle_pool_stays_in_the_charts(local_pool, page):
+    pool, health = local_pool, page.locator("#health")
+    await sign_in(page, pool.urls[0], pool.admin_key)
+    names = [node.name for node in pool.get_status().nodes if not node.is_origin]
+    for name in names:
+        pool.pause_host(name)
+    await expect(health).to_have_text("No desktops are connected")
+    await page.wait_for_timeout(3000)
+    for name in names:
+        pool.resume_host(name)
+    await expect(health).to_have_text("Ready")
+    await start_reproducible_chat(page)
+    await check_chat_answer(page, pool)
+    await page.get_by_role("link", name="Pool").click()
+    await page.reload()
+    await expect(page.locator("#outages tbody tr").first).to_contain_text("did not serve")
+    duration = await page.locator("#outages [data-label=Duration]").first.text_content()
+    assert int(duration.removesuffix(" s")) >= 3
+    for chart in ("throughput", "gap"):
+        await expect(page.locator(f"#{chart} rect.outage").last).to_be_visible()

@@ -108,6 +108,8 @@ class AdminApi:
             "unix_time_s": get_unix_time_s(),
             "gateway_id": self._metrics.gateway_id,
             "samples": list(self._metrics.history),
+            "start_unix_time_s": self._metrics.outage_log.start_unix_time_s,
+            "outages": self._metrics.outage_log.outages,
             "prefix_query_count": self._metrics.prefix_query_count,
             "prefix_hit_count": self._metrics.prefix_hit_count,
         }

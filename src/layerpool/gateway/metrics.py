@@ -20,6 +20,7 @@ from prometheus_client.core import (
 from prometheus_client.registry import Collector
 
 from layerpool.environment import get_random, get_time_s, get_unix_time_s
+from layerpool.gateway.dashboard.outage_log import OutageLog
 from layerpool.protocol.status import DiagnosisCause, PoolStatus
 
 HISTORY_INTERVAL_S = 1.0
@@ -95,6 +96,7 @@ class Metrics:
         self.history: collections.deque[TrafficSample] = collections.deque(
             maxlen=HISTORY_SAMPLE_COUNT
         )
+        self.outage_log = OutageLog(get_unix_time_s())
         self.prefix_query_count = self.prefix_hit_count = 0
         self._interval_token_count = 0
         self._interval_gaps_s: list[float] = []
@@ -143,6 +145,7 @@ class Metrics:
                 is_ready=is_ready(),
             )
             self.history.append(sample)
+            self.outage_log.record_sample(sample.unix_time_s, sample.is_ready)
             self._interval_token_count, self._interval_gaps_s = 0, []
 
     def render_text(self, status: PoolStatus | None) -> bytes:

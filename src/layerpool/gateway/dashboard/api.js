@@ -39,7 +39,7 @@ export class Api {
       error?.message ? error : { message: `The server answered HTTP ${response.status}.` });
   }
 
-  /** Throws an `AbortError` after `close`. */
+  /** Throws an `AbortError` after `close`. An error has `isOutcomeUnknown` if a write may have applied. */
   async fetchJson(method, path, body) {
     const closeSignal = this.#closeController.signal;
     const signal = AbortSignal.any([closeSignal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]);
@@ -48,6 +48,9 @@ export class Api {
       return await response.json().catch(() => {
         throw createConnectionError();
       });
+    } catch (error) {
+      error.isOutcomeUnknown = method !== "GET" && (error.status === 0 || error.status >= 500);
+      throw error;
     } finally {
       closeSignal.throwIfAborted();
     }

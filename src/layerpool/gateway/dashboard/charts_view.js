@@ -7,7 +7,12 @@ import { MAX_SAMPLE_INTERVAL_S, MAX_WINDOW_S } from "./traffic_history.js";
 const MIN_WINDOW_S = 60;
 const MARGIN = { left: 44, right: 4, top: 8, bottom: 22 };
 const MIN_BAND_LABEL_WIDTH = 76;
+const MIN_BAND_WIDTH = 3;
+const MAX_READOUT_DISTANCE_S = 1;
+const BAND_STYLES = { not_serving: ["outage", "not serving"], no_data: ["missing", "no data"] };
 const AXIS_FACTORS = [1, 2, 3, 4, 6, 8, 10];
+
+const pointerPositions = new WeakMap(); // by chart
 
 function selectAxisMaximum(maximum) {
   const magnitude = 10 ** Math.floor(Math.log10(maximum));
@@ -26,22 +31,19 @@ function formatLine({ samples, field }, getX, getY) {
   }).join("");
 }
 
-/** Returns the periods without samples, and those in which the pool did not serve. */
-function findBands(samples) {
-  const bands = [];
-  for (const [index, sample] of samples.entries()) {
-    const [startS, endS] = [samples[index - 1]?.unix_time_s, sample.unix_time_s];
-    const isMissing = endS - startS > MAX_SAMPLE_INTERVAL_S;
-    if (index === 0 || (sample.is_ready && !isMissing)) continue;
-    const [className, label] = isMissing ? ["missing", "no data"] : ["outage", "not serving"];
-    const last = bands.at(-1);
-    if (last?.className === className && last.endS === startS) last.endS = endS;
-    else bands.push({ className, label, startS, endS });
-  }
-  return bands;
+/** Returns the time and the value of each line at the sample that is nearest to `timeS`. */
+function formatReadout(lines, timeS) {
+  const getDistanceS = (sample) => Math.abs(sample.unix_time_s - timeS);
+  const values = lines.flatMap(({ samples, field, label }) => {
+    const [nearest] = samples.filter((sample) => getDistanceS(sample) <= MAX_READOUT_DISTANCE_S)
+      .sort((a, b) => getDistanceS(a) - getDistanceS(b));
+    return nearest?.[field] == null ? [] : [`${label} ${Number(nearest[field].toPrecision(3))}`];
+  });
+  return `${formatTime(timeS)}: ${values.join(", ") || "no value"}`;
 }
 
-function renderChart(svg, lines, { startS, endS, bands, moveTimesS }) {
+function renderChart(svg, lines, frame) {
+  const { startS, endS, bands, moveTimesS } = frame;
   const [left, right] = [MARGIN.left, svg.clientWidth - MARGIN.right];
   const [top, bottom] = [MARGIN.top, svg.clientHeight - MARGIN.bottom];
   if (right <= left) return; // the chart is hidden
@@ -53,12 +55,25 @@ function renderChart(svg, lines, { startS, endS, bands, moveTimesS }) {
   const describeLabel = (x, y, anchor, text) =>
     describe("text", { x, y, "text-anchor": anchor }, text);
   const describeBand = (band) => {
-    const [x, width] = [getX(band.startS), getX(band.endS) - getX(band.startS)];
+    const [className, label] = BAND_STYLES[band.kind];
+    const x = getX(Math.max(band.startS, startS));
+    const width = Math.max(getX(Math.min(band.endS, endS)) - x, MIN_BAND_WIDTH);
     return [
-      describe("rect", { class: band.className, x, y: top, width, height: bottom - top }),
-      width >= MIN_BAND_LABEL_WIDTH && describeLabel(x + width / 2, top + 16, "middle", band.label),
+      describe("rect", { class: className, x, y: top, width, height: bottom - top }),
+      width >= MIN_BAND_LABEL_WIDTH && describeLabel(x + width / 2, top + 16, "middle", label),
     ];
   };
+  const pointerX = pointerPositions.get(svg);
+  const pointerS = startS + (endS - startS) * (pointerX - left) / (right - left);
+  const hasPointer = left <= pointerX && pointerX <= right;
+  const setPointerPosition = (x) => {
+    pointerPositions.set(svg, x);
+    renderChart(svg, lines, frame);
+  };
+  svg.onpointermove = svg.onpointerdown = (event) =>
+    setPointerPosition(event.clientX - svg.getBoundingClientRect().left);
+  // A touch leaves as soon as it ends, and its finger covers the values until then.
+  svg.onpointerleave = (event) => event.pointerType === "touch" || setPointerPosition(undefined);
   render(svg,
     ["start", "middle", "end"].map((anchor, index) => {
       const [value, timeS] = [axisMaximum * index / 2, startS + (endS - startS) * index / 2];
@@ -70,33 +85,35 @@ function renderChart(svg, lines, { startS, endS, bands, moveTimesS }) {
     }),
     bands.map(describeBand),
     describePath("move", moveTimesS.map((timeS) => `M${getX(timeS)},${top}V${bottom}`).join("")),
-    lines.map((line) => describePath(line.className, formatLine(line, getX, getY))));
+    lines.map((line) => describePath(line.className, formatLine(line, getX, getY))),
+    hasPointer && [
+      describePath("pointer", `M${pointerX},${top}V${bottom}`),
+      describe("text", { class: "readout", x: left + 6, y: bottom - 8 }, formatReadout(lines, pointerS)),
+    ]);
 }
 
-export function renderCharts(history, cutovers) {
+export function renderCharts(history, outages, cutovers) {
   const endS = history.poolSamples.at(-1).unix_time_s;
-  const allSamples = [...history.gatewaySamples.values()].flat()
-    .sort((a, b) => a.unix_time_s - b.unix_time_s);
-  const firstTokenS = allSamples.find((sample) => sample.tokens_per_s)?.unix_time_s ?? endS;
-  const startS = Math.max(Math.min(firstTokenS, endS - MIN_WINDOW_S), endS - MAX_WINDOW_S);
+  const startS = Math.max(Math.min(history.startS, endS - MIN_WINDOW_S), endS - MAX_WINDOW_S);
   const selectVisible = (items) =>
     items.filter((item) => startS <= item.unix_time_s && item.unix_time_s <= endS);
-  const createLine = (className, field, samples) =>
-    ({ className, field, samples: selectVisible(samples) });
-  const createGatewayLines = (className, field) =>
-    [...history.gatewaySamples.values()].map((samples) => createLine(className, field, samples));
+  const createLine = (className, label, field, samples) =>
+    ({ className, label, field, samples: selectVisible(samples) });
+  const createGatewayLines = (...line) =>
+    [...history.gatewaySamples.values()].map((samples) => createLine(...line, samples));
   const frame = {
     startS,
     endS,
-    bands: findBands(selectVisible(allSamples)),
+    bands: [{ kind: "no_data", startS, endS: history.startS }, ...outages]
+      .filter((band) => band.endS > startS && band.startS < endS),
     moveTimesS: selectVisible(cutovers).map((cutover) => cutover.unix_time_s),
   };
   renderChart(getElement("throughput"), [
-    createLine("secondary", "tokens_per_s", history.poolSamples),
-    ...createGatewayLines("primary", "tokens_per_s"),
+    createLine("secondary", "pool", "tokens_per_s", history.poolSamples),
+    ...createGatewayLines("primary", "this coordinator", "tokens_per_s"),
   ], frame);
   renderChart(getElement("gap"), [
-    ...createGatewayLines("secondary", "max_gap_s"),
-    ...createGatewayLines("primary", "mean_gap_s"),
+    ...createGatewayLines("secondary", "longest", "max_gap_s"),
+    ...createGatewayLines("primary", "mean", "mean_gap_s"),
   ], frame);
 }

@@ -1,11 +1,14 @@
 // A conversation with the pool's model. It exists only in this tab.
 
 import { streamChat } from "./chat_stream.js";
+import { copyText } from "./clipboard.js";
 import { Conversations } from "./conversations.js";
 import { describe, getElement, render } from "./dom.js";
+import { formatCount } from "./format.js";
 import { describeMessage, formatError } from "./messages.js";
-import { describeMarkdown } from "./rich_text.js";
-import { ignoreRepeatedClicks } from "./widgets.js";
+import { readLimit } from "./number_input.js";
+import { ignoreRepeatedClicks } from "./operations.js";
+import { describeMarkdown, describeRawText } from "./rich_text.js";
 
 const SCROLL_TOLERANCE_PX = 40;
 const TICK_INTERVAL_MS = 1000;
@@ -14,11 +17,21 @@ const QUOTA_MESSAGE = "The browser has no space left for this text, so a reload 
 
 const showError = (message) => render(getElement("chat-error"), describeMessage(message));
 
+/** The API reports all three causes as `length`. Only the user's own limit can be told apart. */
+function formatTruncation(cursor, tokenLimit) {
+  const tokenCount = cursor.lastIndex + 1;
+  return tokenLimit && tokenCount >= tokenLimit ? "The answer reached the token limit."
+    : `The answer was cut off after ${formatCount(tokenCount, "token")}, ` +
+      "by this key's daily limit or by the maximum length of a conversation.";
+}
+
 export class ChatView {
   #api;
   #conversations = new Conversations();
   #stream = null; // the `answer` that is being streamed, its `stopController` and its state
   #isPoolReady = true;
+  #rawAnswers = new WeakSet();
+  #lastCopy = null; // its `answer` and `text`
   #timer = setInterval(() => this.#stream && this.#render(), TICK_INTERVAL_MS);
   #input = getElement("chat-input");
 
@@ -68,7 +81,6 @@ export class ChatView {
   /** Each of these buttons first stops the answer, and keeps its text. */
   #setButtonAction(id, changeConversation) {
     const handleClick = ignoreRepeatedClicks(() => {
-      if (getElement(id).ariaDisabled === "true") return;
       this.#stopAnswer();
       changeConversation();
       showError("");
@@ -93,11 +105,16 @@ export class ChatView {
   #sendMessage() {
     const question = { role: "user", content: this.#input.value };
     if (this.#stream || !question.content.trim()) return;
-    const body = {
-      messages: [...this.#conversations.listHistory(), question],
-      max_tokens: Number(getElement("chat-limit").value) || null,
-    };
-    const answer = { role: "assistant", content: "", reasoning: "", cursor: {} };
+    let tokenLimit;
+    try {
+      tokenLimit = readLimit(getElement("chat-limit"));
+    } catch (error) {
+      render(getElement("chat-error"), error.message);
+      getElement("chat-limit").focus();
+      return;
+    }
+    const body = { messages: [...this.#conversations.listHistory(), question], max_tokens: tokenLimit };
+    const answer = { role: "assistant", content: "", reasoning: "", cursor: {}, tokenLimit };
     this.#conversations.messages.push(question, answer);
     this.#input.value = "";
     showError("");
@@ -116,9 +133,10 @@ export class ChatView {
     };
     this.#stream = stream;
     this.#render();
+    const { cursor } = answer;
     let note;
     try {
-      const finishReason = await streamChat(this.#api, body, answer.cursor, stopController.signal, {
+      const finishReason = await streamChat(this.#api, body, cursor, stopController.signal, {
         addDelta: ({ content, reasoning_content: reasoning }) => {
           answer.content += content ?? "";
           answer.reasoning += reasoning ?? "";
@@ -126,7 +144,7 @@ export class ChatView {
         },
         setResuming: (isResuming) => updateStream({ isResuming }),
       });
-      note = finishReason === "length" ? "The answer reached the token limit." : "";
+      note = finishReason === "length" ? formatTruncation(cursor, answer.tokenLimit) : "";
       if (stream === this.#stream && !(answer.content + answer.reasoning).trim()) {
         showError(note || "The model's answer was empty.");
       }
@@ -177,11 +195,34 @@ export class ChatView {
       return describe("article", { class: role }, describe("p", { dir: "auto" }, content));
     }
     const note = message === this.#stream?.answer ? this.#formatProgress() : message.note;
+    const isRaw = this.#rawAnswers.has(message);
+    const describeBody = isRaw ? describeRawText : describeMarkdown;
+    const toggleRaw = () => {
+      this.#rawAnswers[isRaw ? "delete" : "add"](message);
+      this.#render();
+    };
     return describe("article", { class: role },
       Boolean(reasoning) && describe("details", { key: "reasoning" },
-        describe("summary", {}, "Reasoning"), describeMarkdown(reasoning)),
-      describeMarkdown(content),
-      Boolean(note) && describe("small", { key: "note", "aria-live": "off" }, note));
+        describe("summary", {}, "Reasoning"), describeBody(reasoning)),
+      describe("div", { key: "content", class: "content" }, describeBody(content)),
+      Boolean(note) && describe("small", { key: "note", "aria-live": "off" }, note),
+      Boolean(content || reasoning) && describe("div", { key: "tools", class: "controls", "aria-live": "off" },
+        describe("button", { "aria-pressed": isRaw, onclick: toggleRaw }, "Raw text"),
+        this.#describeCopyButton(message, "content", "Copy"),
+        this.#describeCopyButton(message, "reasoning", "Copy the reasoning")));
+  }
+
+  /** The button says “Copied” only until more text arrives. */
+  #describeCopyButton(answer, field, label) {
+    const text = answer[field];
+    const isCopied = this.#lastCopy?.answer === answer && this.#lastCopy.text === text;
+    const copyField = () => {
+      this.#lastCopy = copyText(text) ? { answer, text } : null;
+      if (!this.#lastCopy) showError("The browser refused to copy. Select the text, and press Ctrl+C.");
+      this.#render();
+    };
+    return Boolean(text) &&
+      describe("button", { key: field, onclick: copyField }, isCopied ? "Copied" : label);
   }
 
   #render() {

@@ -4,8 +4,8 @@ const STORAGE_NAME = "layerpool-chat-v1";
 
 export class Conversations {
   /**
-   * The current conversation. A message has `role` and `content`. An answer may have `reasoning`, a
-   * `note` about its end, and while it is unfinished a `cursor`, which `streamChat` maintains.
+   * The current conversation. A message has `role` and `content`. An answer may have `reasoning`,
+   * `tokenLimit`, a `note` about its end, and while it is unfinished a `cursor` for `streamChat`.
    */
   messages = [];
   /** Conversations that “New conversation” has replaced, oldest first. */

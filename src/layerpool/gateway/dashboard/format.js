@@ -10,6 +10,13 @@ export const formatPercent = (fraction) => `${Math.round(100 * fraction)}%`;
 export const formatCount = (count, noun) => `${count} ${noun}${count === 1 ? "" : "s"}`;
 export const formatTime = (unixTimeS) => TIME_FORMAT.format(1000 * unixTimeS);
 
+export function formatDuration(durationS) {
+  const roundedS = Math.round(durationS);
+  const minutes = Math.floor(roundedS / 60);
+  if (minutes >= 60) return `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+  return minutes ? `${minutes} min ${roundedS % 60} s` : `${roundedS} s`;
+}
+
 /** Includes the date unless it is today. */
 export function formatMoment(unixTimeS) {
   const date = new Date(1000 * unixTimeS);

@@ -1,12 +1,13 @@
 // The API keys with their limits and usage, and the operations on them.
 
+import { requestConfirmation, showSecret } from "./dialogs.js";
 import { describe, describeText, getElement, render } from "./dom.js";
 import { formatNumber } from "./format.js";
-import { describeMessage, formatError } from "./messages.js";
+import { getKeySubject, openKeyEditor } from "./key_editor.js";
+import { formatError } from "./messages.js";
+import { describeButton, runOperation } from "./operations.js";
 import { keepHoveredRowInPlace } from "./scroll_anchor.js";
-import {
-  describeBar, describeButton, renderTable, requestConfirmation, runOperation, showSecret,
-} from "./widgets.js";
+import { describeBar, renderTable } from "./widgets.js";
 
 const USAGE_DAY_COUNT = 7;
 const USAGE_COLUMNS = {
@@ -19,13 +20,6 @@ const KEY_COLUMNS = [
   "Name", "Access", "Priority", "Cache group", "Concurrent requests", "Tokens today",
   ...Object.keys(USAGE_COLUMNS), "",
 ];
-const SETTING_PARSERS = {
-  name: String,
-  priority: String,
-  cache_group: String,
-  max_concurrent_requests: Number,
-  max_tokens_per_day: Number,
-};
 
 const formatUsage = (row) => Object.values(USAGE_COLUMNS).map((name) => formatNumber(row[name]));
 const getKeyPath = (key) => `admin/keys/${encodeURIComponent(key.id)}`;
@@ -36,39 +30,40 @@ function describeDailyTokens({ today_token_count: count, max_tokens_per_day: lim
   return describeBar(count / limit, label, count >= limit ? "unbroken warning" : "unbroken");
 }
 
-/** An empty field clears its setting. */
-const readSettings = (form) => Object.fromEntries(
-  Object.entries(SETTING_PARSERS).map(([name, parseValue]) => {
-    const text = form.elements[name].value.trim();
-    return [name, text ? parseValue(text) : null];
-  }));
-
-/** Another administrator may have changed the other settings since the form was filled. */
-const selectChanges = (settings, initialSettings) => Object.fromEntries(
-  Object.entries(settings).filter(([name, value]) => value !== initialSettings[name]));
-
 export class KeysView {
   #api;
   #keys = [];
+  #usage = [];
   #currentKeyId = null;
+  #nextSequenceNumber = 0;
+  #shownSequenceNumber = -1; // a response to an earlier request is outdated
 
   constructor(api) {
     this.#api = api;
-    getElement("create-key").onclick = () => this.#openEditor(null);
-    getElement("key-cancel").onclick = () => getElement("key-dialog").close();
+    getElement("create-key").onclick = () => openKeyEditor(null, (body) => this.#createKey(body));
   }
 
   async refreshKeys() {
-    const [{ keys, current_key_id: currentKeyId }, { usage }] = await Promise.all([
+    const sequenceNumber = this.#nextSequenceNumber++;
+    const [result] = await Promise.allSettled([Promise.all([
       this.#api.fetchJson("GET", "admin/keys"),
       this.#api.fetchJson("GET", `admin/usage?days=${USAGE_DAY_COUNT}`),
-    ]);
-    [this.#keys, this.#currentKeyId] = [keys, currentKeyId];
-    const keyRows = keys.map((key) => this.#createKeyRow(key));
+    ])]);
+    if (sequenceNumber < this.#shownSequenceNumber || result.reason?.name === "AbortError") return;
+    this.#shownSequenceNumber = sequenceNumber;
+    render(getElement("keys-error"),
+      result.reason && `The keys and their usage are not current. ${formatError(result.reason)}`);
+    if (result.reason) return;
+    [{ keys: this.#keys, current_key_id: this.#currentKeyId }, { usage: this.#usage }] = result.value;
+    this.#render();
+  }
+
+  #render() {
+    const keyRows = this.#keys.map((key) => this.#createKeyRow(key));
     keepHoveredRowInPlace(
-      () => renderTable(getElement("keys"), KEY_COLUMNS, keyRows, "There are no keys."));
-    const names = new Map(keys.map((key) => [key.id, key.name]));
-    const usageRows = usage.map((row) => ({
+      () => renderTable(getElement("key-table"), KEY_COLUMNS, keyRows, "There are no keys."));
+    const names = new Map(this.#keys.map((key) => [key.id, key.name]));
+    const usageRows = this.#usage.map((row) => ({
       key: `${row.day}/${row.key_id}`,
       cells: [row.day, describe("bdi", {}, names.get(row.key_id) ?? row.key_id), ...formatUsage(row)],
     }));
@@ -78,6 +73,7 @@ export class KeysView {
 
   #createKeyRow(key) {
     const access = key.is_admin ? "admin" : "user";
+    const target = { subject: getKeySubject(key), name: key.name };
     const cells = [
       [
         describe("strong", { dir: "auto" }, key.name),
@@ -91,59 +87,47 @@ export class KeysView {
       describeDailyTokens(key),
       ...formatUsage(key),
       !key.is_revoked && [
-        describeButton("Edit", key.name, () => this.#openEditor(key)),
-        describeButton("Revoke", key.name, () => runOperation(() => this.#revokeKey(key))),
+        describeButton(target, "Edit",
+          () => openKeyEditor(key, (changes) => this.#updateKey(key, changes))),
+        describeButton(target, "Revoke", () => this.#revokeKey(key)),
       ],
     ];
     return { key: key.id, className: key.is_revoked ? "muted" : "", cells };
   }
 
-  /** `key` is null for a new key. */
-  #openEditor(key) {
-    const [dialog, form, errorText] = ["dialog", "form", "error"].map((id) => getElement(`key-${id}`));
-    form.reset();
-    if (key) for (const name in SETTING_PARSERS) form.elements[name].value = key[name] ?? "";
-    getElement("key-title").textContent = key ? `Edit ${key.name}` : "Create a key";
-    getElement("key-access").hidden = Boolean(key);
-    render(errorText);
-    const initialSettings = readSettings(form);
-    form.onsubmit = async (event) => {
-      event.preventDefault();
-      if (form.ariaBusy) return; // disabling the button instead would take its focus
-      form.ariaBusy = "true";
-      try {
-        await (key ? this.#updateKey(key, selectChanges(readSettings(form), initialSettings))
-          : this.#createKey({ ...readSettings(form), is_admin: form.elements.is_admin.checked }));
-        runOperation(() => this.refreshKeys());
-      } catch (error) {
-        if (dialog.open) render(errorText, describeMessage(formatError(error)));
-        form.elements[error.parameter]?.focus();
-      }
-      form.ariaBusy = null;
-    };
-    dialog.showModal();
+  /** Shows the response at once, so that the next edit does not start from the old values. */
+  async #writeKey(key, method, body) {
+    try {
+      const changes = await this.#api.fetchJson(method, getKeyPath(key), body);
+      this.#keys = this.#keys.map((item) => (item.id === key.id ? { ...item, ...changes } : item));
+      this.#shownSequenceNumber = this.#nextSequenceNumber++;
+      this.#render();
+    } finally {
+      this.refreshKeys(); // a failed write may have been applied too
+    }
   }
 
   async #updateKey(key, changes) {
-    await this.#api.fetchJson("PATCH", getKeyPath(key), changes);
-    getElement("key-dialog").close();
+    await this.#writeKey(key, "PATCH", changes);
+    return `The key of ${changes.name ?? key.name} is saved.`;
   }
 
   async #createKey(body) {
     if (this.#keys.some((key) => !key.is_revoked && key.name === body.name)) {
       throw Object.assign(new Error(`another key is named '${body.name}'`), { parameter: "name" });
     }
-    const created = await this.#api.fetchJson("POST", "admin/keys", body);
-    getElement("key-dialog").close(); // first, so that the next dialog returns the focus to the page
+    const created = await this.#api.fetchJson("POST", "admin/keys", body)
+      .finally(() => void this.refreshKeys());
     showSecret(`The key of ${created.name}`, "Copy it now: it is shown only once.", created.key);
   }
 
   async #revokeKey(key) {
     const question = `Revoke the key of ${key.name}? Its streams end, and this cannot be undone.` +
       (key.id === this.#currentKeyId ? " You are signed in with it, and will be signed out." : "");
-    if (!await requestConfirmation(question, "Revoke")) return null;
-    await this.#api.fetchJson("DELETE", getKeyPath(key));
-    if (key.id !== this.#currentKeyId) await this.refreshKeys();
-    return `The key of ${key.name} is revoked.`;
+    if (!await requestConfirmation(question, "Revoke")) return;
+    runOperation(getKeySubject(key), `Revoking the key of ${key.name}`, async () => {
+      await this.#writeKey(key, "DELETE");
+      return `The key of ${key.name} is revoked.`;
+    });
   }
 }

@@ -12,6 +12,7 @@ const MALFORMED_KEY_MESSAGE =
   "A key has only letters, digits and hyphens. Paste it without quotes or spaces.";
 const INVALID_KEY_MESSAGE = "This key is unknown or revoked.";
 
+let signInApi = null;
 let session = null;
 let sessionCredentials = null;
 
@@ -60,15 +61,23 @@ function showSignIn(message) {
   getElement("key").select();
 }
 
+function setSignInRequest(api) {
+  signInApi?.close();
+  signInApi = api;
+  getElement("sign-in-progress").hidden = !api;
+}
+
+/** Aborts an earlier attempt, whose late response would sign in with another key. */
 async function signIn(key) {
+  setSignInRequest(null);
   if (!KEY_PATTERN.test(key)) return showSignIn(MALFORMED_KEY_MESSAGE);
-  try {
-    await new Api(key).fetchJson("GET", "admin/traffic");
-  } catch (error) {
-    if (error.status === 403) return openSession({ key, isAdmin: false });
-    return showSignIn(error.status === 401 ? INVALID_KEY_MESSAGE : formatError(error));
-  }
-  return openSession({ key, isAdmin: true });
+  getElement("sign-in-error").textContent = "";
+  setSignInRequest(new Api(key));
+  const error = await signInApi.fetchJson("GET", "admin/traffic").then(() => null, (cause) => cause);
+  if (error?.name === "AbortError") return;
+  setSignInRequest(null);
+  if (!error || error.status === 403) openSession({ key, isAdmin: !error });
+  else showSignIn(error.status === 401 ? INVALID_KEY_MESSAGE : formatError(error));
 }
 
 getElement("sign-in").onsubmit = (event) => {

@@ -1,5 +1,6 @@
 // The table of desktops, and the operations on them.
 
+import { requestConfirmation, showSecret } from "./dialogs.js";
 import { describe, describeText, getElement, render } from "./dom.js";
 import {
   findRanges, formatByteShare, formatLayers, formatMoment, formatNamedRange, formatPercent,
@@ -9,9 +10,8 @@ import {
   formatDrainReasons, getRouteLayers, interpretState, isDesktop, isDown, isTakenOut,
   needsAttention,
 } from "./node_state.js";
-import {
-  describeBar, describeButton, ignoreRepeatedClicks, requestConfirmation, runOperation, showSecret,
-} from "./widgets.js";
+import { describeButton, ignoreRepeatedClicks, runOperation } from "./operations.js";
+import { describeBar } from "./widgets.js";
 
 const COLUMN_COUNT = 8;
 const MAX_RANGE_COUNT = 4; // in a row's text; its strip and its tooltip have all
@@ -69,10 +69,9 @@ export class NodesView {
     this.#api = api;
     getElement("node-filter").oninput = () => this.render(this.#status);
     getElement("attention-filter").onchange = () => this.render(this.#status);
-    getElement("add-desktop").onclick =
-      ignoreRepeatedClicks(() => runOperation(() => this.#showJoinCommand()));
-    getElement("rebalancing").onclick =
-      ignoreRepeatedClicks(() => runOperation(() => this.#toggleRebalancing()));
+    getElement("add-desktop").onclick = ignoreRepeatedClicks(
+      () => runOperation("join", "Fetching the join command", () => this.#showJoinCommand()));
+    getElement("rebalancing").onclick = ignoreRepeatedClicks(() => this.#toggleRebalancing());
   }
 
   /** Rows are in the order of their names, so that no change of the pool moves one. */
@@ -124,21 +123,22 @@ export class NodesView {
 
   /** The last button is at the right edge, so “Remove” appears without moving it. */
   #describeActions(node) {
-    const describeAction = (label, operation, key) =>
-      describeButton(label, node.name, () => runOperation(operation), key);
+    const target = { subject: `node/${node.name}`, name: node.name };
+    const describeDrainButton = (label, description, operation) => describeButton(
+      target, label, () => runOperation(target.subject, description, operation), "drain");
     return [
       (isDown(node) || node.state === "incompatible") &&
-        describeAction("Remove", () => this.#removeNode(node)),
+        describeButton(target, "Remove", () => this.#removeNode(target)),
       isDesktop(node) && (isTakenOut(node)
-        ? describeAction("Put back", () => this.#putBackNode(node), "drain")
-        : describeAction("Take out", () => this.#takeOutNode(node), "drain")),
+        ? describeDrainButton("Put back", `Putting ${node.name} back`, () => this.#putBackNode(node))
+        : describeDrainButton("Take out", `Taking ${node.name} out`, () => this.#takeOutNode(node))),
     ];
   }
 
   async #takeOutNode({ name, loss_effect: lossEffect }) {
     await this.#api.fetchJson("POST", "admin/drain", { node: name, drained: true });
     return lossEffect === "outage"
-      ? `${name} keeps its layers for now, because the other desktops cannot hold the model.`
+      ? `${name} is expected to keep its layers, because the other desktops cannot hold the model.`
       : `${name} is being taken out. Its row will say when it may be turned off.`;
   }
 
@@ -151,12 +151,14 @@ export class NodesView {
       : `${node.name} may take layers again.`;
   }
 
-  async #removeNode({ name }) {
+  async #removeNode({ subject, name }) {
     const question = `Remove ${name} from the list? It returns if its worker connects again. ` +
       "To refuse a lost or stolen desktop, run `layerpool token revoke-node` on a coordinator.";
-    if (!await requestConfirmation(question, "Remove")) return null;
-    await this.#api.fetchJson("DELETE", `admin/nodes/${encodeURIComponent(name)}`);
-    return `${name} is removed.`;
+    if (!await requestConfirmation(describeMessage(question), "Remove")) return;
+    runOperation(subject, `Removing ${name}`, async () => {
+      await this.#api.fetchJson("DELETE", `admin/nodes/${encodeURIComponent(name)}`);
+      return `${name} is removed.`;
+    });
   }
 
   async #showJoinCommand() {
@@ -166,9 +168,12 @@ export class NodesView {
       "A desktop in the pool can read prompts, so keep the command private.", command);
   }
 
-  async #toggleRebalancing() {
+  #toggleRebalancing() {
+    if (!this.#status) return; // the button has no label yet
     const enabled = !this.#status.is_rebalancing_enabled;
-    await this.#api.fetchJson("POST", "admin/rebalancing", { enabled });
-    return enabled ? "Layers move for speed again." : "Layers now move only when they must.";
+    runOperation("rebalancing", `Turning rebalancing ${enabled ? "on" : "off"}`, async () => {
+      await this.#api.fetchJson("POST", "admin/rebalancing", { enabled });
+      return enabled ? "Layers move for speed again." : "Layers now move only when they must.";
+    });
   }
 }

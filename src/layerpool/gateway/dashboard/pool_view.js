@@ -3,6 +3,7 @@
 import { renderCharts } from "./charts_view.js";
 import { listCutovers, renderMoves, renderTransfers } from "./moves_view.js";
 import { NodesView } from "./nodes_view.js";
+import { renderOutages } from "./outages_view.js";
 import { renderPipelines } from "./pipelines_view.js";
 import { renderSummary } from "./summary_view.js";
 import { TrafficHistory } from "./traffic_history.js";
@@ -17,6 +18,10 @@ export class PoolView {
     this.#nodesView = new NodesView(api);
   }
 
+  get stallDurationS() {
+    return this.#history.stallDurationS;
+  }
+
   addData(status, traffic) {
     this.#status = status;
     this.#history.addSamples(status, traffic);
@@ -28,10 +33,13 @@ export class PoolView {
     const status = this.#status;
     if (!status) return;
     const cutovers = listCutovers(status);
-    renderCharts(this.#history, cutovers); // first: it reads sizes, which is cheap before changes
+    const outages = this.#history.listOutages();
+    // First: it reads sizes, which is cheap before changes.
+    renderCharts(this.#history, outages, cutovers);
     renderSummary(status, this.#history.poolSamples.at(-1).tokens_per_s, this.#prefixHitRate);
     this.#nodesView.render(status);
     renderPipelines(status.pipelines);
+    renderOutages(outages, this.#history.startS);
     renderMoves(cutovers);
     renderTransfers(status.nodes);
   }

@@ -1,14 +1,15 @@
 // The page while a key is signed in: polls the coordinator, and shows the selected view.
 
 import { ChatView } from "./chat_view.js";
+import { discardDialogs } from "./dialogs.js";
 import { getElement, moveFocus, render } from "./dom.js";
 import { formatTime } from "./format.js";
 import { KeysView } from "./keys_view.js";
 import { formatError } from "./messages.js";
+import { discardOperations } from "./operations.js";
 import { PoolView } from "./pool_view.js";
 import { keepHoveredRowInPlace } from "./scroll_anchor.js";
 import { interpretHealth, interpretReadiness } from "./summary_view.js";
-import { runOperation } from "./widgets.js";
 
 const POLL_INTERVAL_MS = 1000;
 const KEYS_POLL_INTERVAL_MS = 10000;
@@ -16,8 +17,7 @@ const STALE_TIMEOUT_MS = 3000; // a request that takes longer continues, but the
 const VIEW_NAMES = ["pool", "keys", "chat"];
 const DATA_ELEMENT_IDS = [
   "model", "summary", "diagnoses", "throughput", "gap", "nodes", "pipelines", "moves",
-  "transfers", "keys", "usage", "notice", "key-title", "key-error", "secret-title",
-  "confirm-question",
+  "transfers", "outages", "history-note", "key-table", "keys-error", "usage",
 ];
 
 export function showHealth({ label, className }) {
@@ -49,7 +49,6 @@ export class Session {
     window.onresize = () => this.#renderPool();
     showHealth({ label: "Connecting…", className: "muted" });
     this.#selectView();
-    if (this.#viewName !== "chat") moveFocus(getElement(`${this.#viewName}-view`));
     this.#pollForever();
   }
 
@@ -60,13 +59,13 @@ export class Session {
     clearInterval(this.#keysTimer);
     this.#api.close();
     this.#chatView.close(mayResume);
-    getElement("key-form").reset();
     getElement("node-filter").value = "";
     getElement("attention-filter").checked = false;
     for (const id of DATA_ELEMENT_IDS) render(getElement(id));
     for (const name of VIEW_NAMES) getElement(`${name}-view`).hidden = true;
-    for (const dialog of document.querySelectorAll("dialog")) dialog.close();
-    getElement("views").hidden = getElement("notice").hidden = true;
+    discardDialogs();
+    discardOperations();
+    getElement("views").hidden = true;
     this.#showConnectionError("");
     showHealth({ label: `Disconnected: signed out${this.#formatLastData()}`, className: "muted" });
   }
@@ -80,14 +79,17 @@ export class Session {
     }
     clearInterval(this.#keysTimer);
     if (this.#viewName === "keys") {
-      const refreshKeys = () => runOperation(() => this.#keysView.refreshKeys());
+      const refreshKeys = () => this.#keysView.refreshKeys();
       refreshKeys();
       this.#keysTimer = setInterval(refreshKeys, KEYS_POLL_INTERVAL_MS);
     }
     if (this.#viewName === "chat") {
       getElement("chat-input").focus();
       this.#chatView.scrollToEnd();
+    } else {
+      moveFocus(getElement(`${this.#viewName}-view`));
     }
+    scrollTo(0, 0);
     this.#renderPool();
   }
 
@@ -117,7 +119,8 @@ export class Session {
       ["admin/status", "admin/traffic"].map((path) => this.#api.fetchJson("GET", path)));
     this.#poolView.addData(status, traffic);
     const model = `${status.model}, ${status.layer_count} layers`;
-    return { model, health: interpretHealth(status), isReady: status.is_ready };
+    const health = interpretHealth(status, this.#poolView.stallDurationS);
+    return { model, health, isReady: status.is_ready };
   }
 
   async #fetchUserData() {

@@ -1,9 +1,11 @@
 // The pool's health, its diagnoses and its headline figures.
 
 import { describe, describeText, getElement, render } from "./dom.js";
-import { formatCount, formatNumber, formatPercent, sum } from "./format.js";
+import { formatCount, formatDuration, formatNumber, formatPercent, sum } from "./format.js";
 import { describeMessage } from "./messages.js";
 import { countRequests, hasFailed, isDesktop, isDown } from "./node_state.js";
+
+const MIN_STALL_DURATION_S = 10;
 
 /** Returns the `label` and the CSS `className` of what any key may know of the pool's health. */
 export function interpretReadiness({ is_ready: isReady, is_admitting: isAdmitting }) {
@@ -12,23 +14,29 @@ export function interpretReadiness({ is_ready: isReady, is_admitting: isAdmittin
     : { label: "Refusing requests", className: "bad" };
 }
 
-function interpretFaults(status) {
+function interpretFaults(status, stallDurationS) {
   const desktops = status.nodes.filter(isDesktop);
   if (desktops.every(isDown)) return { label: "No desktops are connected", className: "bad" };
   if (!status.is_ready) return interpretReadiness(status);
   const failedCount = desktops.filter(hasFailed).length;
   const slowCount = desktops.filter((node) => node.is_degraded).length;
+  const stoppedCount = status.pipelines.filter(({ load }) => load.state !== "serving").length;
   const [fault] = [
+    stoppedCount && `${stoppedCount} of ${formatCount(status.pipelines.length, "pipeline")} not serving`,
     failedCount && `${failedCount} of ${formatCount(desktops.length, "desktop")} down`,
     status.warnings.some(({ cause }) => cause !== "rebalancing_off") && "warnings",
     slowCount && formatCount(slowCount, "slow desktop"),
   ].filter(Boolean);
-  return fault ? { label: `Serving, with ${fault}`, className: "warning" } : interpretReadiness(status);
+  const labels = [
+    fault && `Serving, with ${fault}`,
+    stallDurationS >= MIN_STALL_DURATION_S && `Requests wait: no token for ${formatDuration(stallDurationS)}`,
+  ].filter(Boolean);
+  return labels.length ? { label: labels.join(" · "), className: "warning" } : interpretReadiness(status);
 }
 
 /** Like `interpretReadiness`, for an administrator. */
-export function interpretHealth(status) {
-  const { label, className } = interpretFaults(status);
+export function interpretHealth(status, stallDurationS) {
+  const { label, className } = interpretFaults(status, stallDurationS);
   if (status.is_rebalancing_enabled) return { label, className };
   return { label: `${label} · rebalancing off`, className: className === "bad" ? "bad" : "warning" };
 }
