@@ -23,7 +23,9 @@ def run_chat(
         str | None, typer.Argument(help="Answer this message and exit.", show_default=False)
     ] = None,
     system: Annotated[str | None, typer.Option(help="The system prompt.")] = None,
-    max_tokens: Annotated[int, typer.Option(min=1, help="The limit for each answer.")] = 512,
+    max_tokens: Annotated[
+        int, typer.Option(parser=int, min=1, help="The limit for each answer.")
+    ] = 512,
     temperature: float = 0.7,
     seed: int | None = None,
     urls: UrlOption = None,

@@ -37,6 +37,16 @@ LocalClusterOption = Annotated[
 logger = logging.getLogger(__name__)
 
 
+def _check_single_model(models: list[str] | None) -> list[str] | None:
+    """An option that is not a list would keep only its last value."""
+    if models and len(set(models)) > 1:
+        raise LayerpoolError(
+            f"--model has the values {' and '.join(map(repr, models))}, but a pool serves one "
+            "model; pass one, and create another pool for each further model"
+        )
+    return models
+
+
 def run_coordinator(
     context: typer.Context,
     config_path: ConfigOption = None,
@@ -48,12 +58,17 @@ def run_coordinator(
     ] = None,
     data_directory: DataDirectoryOption = None,
     model: Annotated[
-        str | None,
-        typer.Option(help="Model directory, checkpoint, or Hugging Face NAME[@REVISION]."),
+        list[str] | None,
+        typer.Option(
+            callback=_check_single_model,
+            help="Model directory, checkpoint, or Hugging Face NAME[@REVISION].",
+        ),
     ] = None,
     max_context_tokens: Annotated[
         int | None,
-        typer.Option(help="Limit of a request's prompt plus output.", show_default="the model's"),
+        typer.Option(
+            parser=int, help="Limit of a request's prompt plus output.", show_default="the model's"
+        ),
     ] = None,
     host: Annotated[str | None, typer.Option(help="Listen address.", show_default="all")] = None,
     advertise_host: Annotated[
@@ -132,7 +147,8 @@ def run_coordinator(
         float | None, typer.Option(help="Time without a token after which a stream fails.")
     ] = None,
     max_waiting_requests: Annotated[
-        int | None, typer.Option(help="Queue length per pipeline; beyond it requests get a 429.")
+        int | None,
+        typer.Option(parser=int, help="Queue length per pipeline; beyond it requests get a 429."),
     ] = None,
     require_pool: Annotated[
         bool, typer.Option("--require-pool", help="Exit instead of creating a new pool.")
@@ -141,6 +157,7 @@ def run_coordinator(
     """Create a pool or join one, and serve its API. Options take precedence over the file."""
     options = {key: value for key, value in context.params.items() if key != "config_path"}
     del options["require_pool"]
+    options["model"] = model[0] if model else None
     options["etcd_endpoints"] = [url for urls in etcd_endpoints or () for url in urls.split(",")]
     config = load_coordinator_config(config_path, options)
 
@@ -216,7 +233,10 @@ def create_token(
     ] = False,
     label: Annotated[str, typer.Option(help="Shown by `layerpool token list`.")] = "",
     valid_hours: Annotated[
-        int, typer.Option(min=0, max=1_000_000, help="Time in which it enrolls. 0 for no expiry.")
+        int,
+        typer.Option(
+            parser=int, min=0, max=1_000_000, help="Time in which it enrolls. 0 for no expiry."
+        ),
     ] = 24,
 ) -> None:
     """Print a new join token."""

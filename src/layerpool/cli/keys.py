@@ -39,11 +39,13 @@ PriorityOption = Annotated[
 CacheGroupOption = Annotated[
     str | None, typer.Option(help="Keys of one group share cached prefixes. '' for no group.")
 ]
+# Without `parser=int`, Typer reads 10.000 as 10.
 ConcurrencyOption = Annotated[
-    int | None, typer.Option(min=0, help="Over all coordinators. 0 for no limit.")
+    int | None, typer.Option(parser=int, min=0, help="Over all coordinators. 0 for no limit.")
 ]
 DailyTokensOption = Annotated[
-    int | None, typer.Option(min=0, help="Prompt and output tokens in a UTC day. 0 for no limit.")
+    int | None,
+    typer.Option(parser=int, min=0, help="Prompt and output tokens in a UTC day. 0 for no limit."),
 ]
 
 key_app = typer.Typer(help="Manage API keys.", no_args_is_help=True)

@@ -65,8 +65,8 @@ def print_service_definition(
         )
     for parameter in role_command.params:
         value = parameters.get(parameter.name or "")
-        if parameter.name == "model" and value is not None and Path(value).exists():
-            value = Path(value)  # otherwise it is the name of a checkpoint
+        if parameter.name == "model" and value and Path(value[0]).exists():
+            value = Path(value[0])  # otherwise it is the name of a checkpoint
         if isinstance(value, Path) and not value.is_absolute():
             raise LayerpoolError(
                 f"{parameter.opts[0]} {value}: a service needs an absolute path, "
