@@ -4,6 +4,7 @@ import ipaddress
 import os
 import re
 import tomllib
+import unicodedata
 from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import TypeVar
@@ -21,6 +22,20 @@ class ConfigurationError(LayerpoolError):
     """A setting, or a file of settings, is invalid."""
 
 
+def _explain_syntax_error(text: str, error: tomllib.TOMLDecodeError) -> str:
+    """Name what a paste from a document or a chat has left at the position of `error`."""
+    match = re.search(r"at line (\d+), column (\d+)", str(error))
+    if match is None:
+        return ""
+    rest = text.split("\n")[int(match[1]) - 1][int(match[2]) - 1 :].removesuffix("\r")
+    if rest.startswith(("```", "~~~")):
+        return "; this line is a Markdown code fence: delete it, and the other fence"
+    if rest and not rest[0].isascii():
+        character = f"U+{ord(rest[0]):04X} {unicodedata.name(rest[0], '')}".rstrip()
+        return f"; the character there is {character}: type spaces, quotes and signs in ASCII"
+    return ""
+
+
 def read_toml(path: Path, struct_type: type[T]) -> T:
     """Decode the UTF-8 file at `path`, which may have a BOM and CRLF line endings.
 
@@ -31,14 +46,17 @@ def read_toml(path: Path, struct_type: type[T]) -> T:
             content = file.read(MAX_FILE_BYTES + 1)
         if len(content) > MAX_FILE_BYTES:
             raise ConfigurationError(f"{path}: the file exceeds {MAX_FILE_BYTES} bytes")
-        return msgspec.convert(tomllib.loads(content.decode("utf-8-sig")), struct_type)
+        text = content.decode("utf-8-sig")
+        return msgspec.convert(tomllib.loads(text), struct_type)
     except OSError as error:
         raise ConfigurationError(f"{path}: {error.strerror}") from error
     except UnicodeDecodeError as error:
         raise ConfigurationError(
             f"{path}: invalid UTF-8 at byte {error.start}; save the file as UTF-8"
         ) from error
-    except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
+    except tomllib.TOMLDecodeError as error:
+        raise ConfigurationError(f"{path}: {error}{_explain_syntax_error(text, error)}") from error
+    except msgspec.ValidationError as error:
         raise ConfigurationError(f"{path}: {error}".replace("`$.", "`")) from error
 
 

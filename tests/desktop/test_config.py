@@ -130,3 +130,19 @@ def test_addresses_outlive_the_token_and_follow_the_saved_members(tmp_path):
     assert [address.host for address in addresses] == ["second", "first"]
     path.write_text('[["third", 7400]]')
     assert list(addresses) == [Address("third", 7400)]
+
+
+@pytest.mark.parametrize(
+    ("content", "cause"),
+    [
+        ("memory_gb =\xa024\n", "line 1, .* U\\+00A0 NO-BREAK SPACE"),
+        ("\r\nmemory_gb\xa0= 24\r\n", "line 2, .* U\\+00A0 NO-BREAK SPACE"),
+        ("memory_gb = 24\u200b", "ZERO WIDTH SPACE"),
+        ("name = \u201cdesk\u201d", "LEFT DOUBLE QUOTATION MARK"),
+        (f"```toml\n{SAMPLE}```\n", "line 1, .* Markdown code fence"),
+        (f"{SAMPLE}  ```", "Markdown code fence"),
+    ],
+)
+def test_syntax_error_names_what_was_pasted(tmp_path, content, cause):
+    with pytest.raises(ConfigurationError, match=cause):
+        load_content(tmp_path, content)
