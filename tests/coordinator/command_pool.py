@@ -132,13 +132,14 @@ class CommandPool:
     def wait_for_log(self, name, text):
         self.wait_until(lambda: text in self.read_log(name))
 
-    def open_request(self, path, key, body=None, index=0):
+    def open_request(self, path, key, body=None, index=0, method=None):
         """Return the response, whichever status it has."""
         url = f"http://{self.host}:{self.get_port(index) + 4}{path}"
         headers = {"Authorization": f"Bearer {key}", "Content-Type": "application/json"}
         content = None if body is None else json.dumps(body).encode()
+        request = urllib.request.Request(url, content, headers, method=method)
         try:
-            return _opener.open(urllib.request.Request(url, content, headers), timeout=TIMEOUT_S)
+            return _opener.open(request, timeout=TIMEOUT_S)
         except urllib.error.HTTPError as error:
             return error
 

@@ -8,6 +8,7 @@ and expected.json with what the release answered. Its keys protect nothing.
 
 import itertools
 import json
+import shutil
 import sys
 import tarfile
 import tempfile
@@ -15,12 +16,26 @@ import time
 from pathlib import Path
 
 from layerpool import __version__
-from tests.coordinator.command_pool import CommandPool, read_events, read_token_ids
+from tests.coordinator.command_pool import CommandPool
 from tests.models.llama.checkpoints import DEFAULT_SETTINGS, generate_tensors, write_checkpoint
+from tests.upgrade.request_recorder import STALL_TIMEOUT_S, RequestRecorder
+from tests.upgrade.stored_pool import (
+    FIXTURE_DIRECTORY,
+    WORKER_NAMES,
+    check_responses,
+    check_streams,
+    list_keys,
+    start_stored_coordinators,
+    start_stored_workers,
+)
 
-FIXTURE_DIRECTORY = Path(__file__).with_name("fixtures")
 HOST = "127.0.1.10"  # no test listens here, so the stored addresses reach nothing
-LONG_TOKEN_COUNT = 400
+KEY_OPTIONS = {
+    "user": (),
+    "limited": ("--max-tokens-per-day", 100_000, "--max-concurrent-requests", 8),
+    "night": ("--priority", "batch", "--cache-group", "night"),
+    "revoked": (),
+}
 CHAT_TEMPLATE = "{% for m in messages %}{{ m.role }}: {{ m.content }}</s>{% endfor %}assistant:"
 
 # The only change to the release: certificates last 1,000 years instead of 10.
@@ -30,6 +45,7 @@ from layerpool.security import certificates
 certificates.NODE_VALIDITY *= 100
 main()
 """
+COMMAND = (sys.executable, "-c", MAIN_SCRIPT)
 
 
 def write_llama_checkpoint(directory):
@@ -54,69 +70,68 @@ def write_llama_checkpoint(directory):
     (directory / "tokenizer_config.json").write_text(json.dumps(config))
 
 
-def record_requests(pool, key):
-    """Return the expected streams and responses. Those named `unfinished` are cut off."""
-    streams, responses = {}, {}
-    sampling = {"seed": 7, "temperature": 0.9, "top_p": 0.95, "top_k": 40, "ignore_eos": True}
-    common = sampling | {"stream": True, "return_token_ids": True, "max_tokens": 24}
-    long_completion = common | {"prompt": "Once upon", "max_tokens": LONG_TOKEN_COUNT}
-    chat = common | {"messages": [{"role": "user", "content": "Hi"}]}
-    for name, path, body in [
-        ("sampled", "/v1/completions", long_completion),
-        ("greedy", "/v1/completions", common | {"prompt": [5, 6, 7], "temperature": 0}),
-        ("chat", "/v1/chat/completions", chat | {"top_p": 1, "top_k": 0, "stop": ["never"]}),
-    ]:
-        with pool.open_request(path, key, body) as response:
-            request_id = response.headers["X-Request-Id"]
-            streams[name] = {"id": request_id, "token_ids": read_token_ids(response)}
+def start_coordinators(pool, coordinator_count, *first_options):
+    model_path, options = pool.directory / "model", ("--stall-timeout-s", STALL_TIMEOUT_S)
+    pool.start_coordinator(0, model_path, *options, *first_options)
+    pool.wait_for_log("c0", "Serving at")
+    for index in range(1, coordinator_count):
+        token = pool.read_access()["coordinator_token"]
+        pool.start_coordinator(index, model_path, *options, "--join", token)
+        pool.wait_for_log(f"c{index}", "Serving at")
 
-    background = sampling | {"input": "Hi", "background": True, "metadata": {"job": "1"}}
-    background["max_output_tokens"] = LONG_TOKEN_COUNT
-    with pool.open_request("/v1/responses", key, background | {"stream": True}) as response:
-        responses["finished"] = [*read_events(response)][-1]["response"]
-    request_id = pool.send_request("/v1/responses", key, background)["id"]
-    responses["cancelled"] = pool.send_request(f"/v1/responses/{request_id}/cancel", key, {})
-    assert responses["cancelled"]["status"] == "cancelled"
 
-    request_id = pool.send_request("/v1/responses", key, background)["id"]
-    responses["unfinished"] = responses["finished"] | {"id": request_id}
-    with pool.open_request("/v1/completions", key, long_completion) as response:
-        streams["unfinished"] = streams["sampled"] | {"id": response.headers["X-Request-Id"]}
-        assert len([*itertools.islice(read_events(response), 100)]) == 100
-        pool.kill_nodes("desk-0", "desk-1")
-    time.sleep(15)  # the gateway saves checkpoints and usage periodically
-    assert pool.send_request(f"/v1/responses/{request_id}", key)["status"] == "in_progress"
-    return {"streams": streams, "responses": responses}
+def create_keys(pool):
+    cluster = ("--cluster", pool.directory / "c0")
+    keys = {
+        name: pool.run_command("key", "create", name, *options, *cluster)
+        for name, options in KEY_OPTIONS.items()
+    }
+    pool.run_command("key", "revoke", "revoked", *cluster)
+    return keys
+
+
+def list_keys_after_start(directory, expected, is_restored):
+    """Return what the release reports for a copy of the killed pool, or for its backup.
+
+    The first listing precedes the workers' start, and the second follows the resumes.
+    """
+    with tempfile.TemporaryDirectory() as copy_name:
+        copy_directory = Path(shutil.copytree(directory, Path(copy_name) / "pool"))
+        with CommandPool(copy_directory, COMMAND, HOST) as pool:
+            pool.first_port = expected["ports"][0]
+            start_stored_coordinators(pool, expected, is_restored)
+            time.sleep(20)  # each coordinator saves the usage from its local files
+            first_listing = list_keys(pool, expected)
+            start_stored_workers(pool, expected)
+            check_streams(pool, expected)
+            check_responses(pool, expected)
+            time.sleep(3)
+            return first_listing, list_keys(pool, expected)
 
 
 def record_pool(pool, coordinator_count):
-    directory, model_path = pool.directory, pool.directory / "model"
-    pool.start_coordinator(0, model_path, *(["--replicated"] if coordinator_count > 1 else []))
-    pool.wait_for_log("c0", "Serving at")
+    directory = pool.directory
+    start_coordinators(pool, coordinator_count, *["--replicated"] * (coordinator_count > 1))
     access = pool.read_access()
-    for index in range(1, coordinator_count):
-        pool.start_coordinator(index, model_path, "--join", access["coordinator_token"])
-        pool.wait_for_log(f"c{index}", "Serving at")
-    for name in ("desk-0", "desk-1", "desk-revoked"):
+    for name in (*WORKER_NAMES, "desk-revoked"):
         pool.start_worker(name, "--name", name, "--join", access["worker_token"])
         pool.wait_for_log(name, "connected to coordinator")
     pool.kill_nodes("desk-revoked")
     pool.run_command("token", "revoke-node", "desk-revoked", "--data-directory", directory / "c0")
-    pool.run_command("limit", "--memory-gb", 0.45, "--data-directory", directory / "desk-1")
-    keys = {
-        name: pool.run_command("key", "create", name, "--cluster", directory / "c0")
-        for name in ("user", "revoked")
-    }
-    listing = pool.send_request("/admin/keys", access["admin_key"])["keys"]
-    (key_id,) = (item["id"] for item in listing if item["name"] == "revoked")
-    pool.run_command("key", "revoke", key_id, "--cluster", directory / "c0")
+    keys = create_keys(pool)
     time.sleep(5)
     pool.wait_for_status(access["admin_key"])
-    expected = record_requests(pool, keys["user"])
-    expected["key_listing"] = pool.send_request("/admin/keys", access["admin_key"])
-    pool.run_command("backup", directory / "pool.backup", "--data-directory", directory / "c0")
+    recorder = RequestRecorder(pool, keys, coordinator_count)
+    recorder.record_requests()
+    for name in WORKER_NAMES:
+        pool.run_command("limit", "--reset", "--data-directory", directory / name)
+    pool.run_command("limit", "--memory-gb", 0.45, "--data-directory", directory / "desk-1")
     ports = [pool.get_port(index) for index in range(coordinator_count)]
-    return expected | {"access": access, "keys": keys, "host": HOST, "ports": ports}
+    expected = recorder.expected | {"access": access, "keys": keys, "host": HOST, "ports": ports}
+    expected["backup_key_listing"], _ = list_keys_after_start(directory, expected, is_restored=True)
+    listings = list_keys_after_start(directory, expected, is_restored=False)
+    expected["key_listing"], expected["final_key_listing"] = listings
+    return expected
 
 
 def write_archive(directory, archive_path):
@@ -133,10 +148,9 @@ def write_archive(directory, archive_path):
 
 
 def write_fixture(store_name):
-    command = (sys.executable, "-c", MAIN_SCRIPT)
     with tempfile.TemporaryDirectory() as directory_name:
         directory = Path(directory_name)
-        with CommandPool(directory, command, HOST) as pool:
+        with CommandPool(directory, COMMAND, HOST) as pool:
             if store_name == "sqlite":
                 write_llama_checkpoint(directory / "model")
             else:

@@ -1,0 +1,123 @@
+"""Opens a pool from fixtures/, and compares its answers with those of the release that wrote it."""
+
+import json
+import shutil
+import tarfile
+import time
+from hashlib import sha256
+from pathlib import Path
+
+from tests.coordinator.command_pool import read_events, read_token_ids
+
+FIXTURE_DIRECTORY = Path(__file__).with_name("fixtures")
+LISTING_TIMEOUT_S = 60
+RELEASES = ("0.1.0", "0.2.0", "0.3.0", "0.4.0")
+WORKER_NAMES = ("desk-0", "desk-1")
+
+
+def extract_fixture(pool, name, release):
+    """Adapt what depends on the machine: addresses, and the name of an imported checkpoint."""
+    with tarfile.open(FIXTURE_DIRECTORY / f"{release}-{name}.tar.xz") as archive:
+        archive.extractall(
+            pool.directory, filter="data" if hasattr(tarfile, "data_filter") else None
+        )
+    expected = json.loads((pool.directory / "expected.json").read_text())
+    addresses = [[expected["host"], port] for port in expected["ports"]]
+
+    def replace_addresses(value):
+        if value in addresses:
+            return [pool.host, pool.get_port(addresses.index(value))]
+        if isinstance(value, dict):
+            return {key: replace_addresses(item) for key, item in value.items()}
+        return list(map(replace_addresses, value)) if isinstance(value, list) else value
+
+    for path in [*pool.directory.glob("c?/*.json"), *pool.directory.glob("desk-*/*.json")]:
+        path.write_text(json.dumps(replace_addresses(json.loads(path.read_text()))))
+    for path in [*pool.directory.glob("c0/models/*/")]:
+        source = bytes((pool.directory / "model").resolve())
+        path.rename(path.with_name(sha256(source).hexdigest()[:16]))
+    return expected
+
+
+def summarize_response(response):
+    parts = [part for item in response["output"] for part in item["content"]]
+    content = [(part["text"], part.get("logprobs") or []) for part in parts]
+    token_count = response["usage"] and response["usage"]["total_tokens"]
+    return response["status"], response["metadata"], content, token_count
+
+
+def group_choices(choices):
+    """The order among a request's choices depends on the timing."""
+    return sorted(choices, key=lambda choice: choice["index"])
+
+
+def start_stored_coordinators(pool, expected, is_restored):
+    if is_restored:
+        shutil.rmtree(pool.directory / "c0")
+        backup_path = pool.directory / "pool.backup"
+        pool.run_command("restore", backup_path, "--data-directory", pool.directory / "c0")
+    for index in range(1 if is_restored else len(expected["ports"])):
+        pool.start_coordinator(index, pool.directory / "model")
+    pool.wait_for_status(expected["access"]["admin_key"], lambda status: True)
+
+
+def start_stored_workers(pool, expected):
+    for name in WORKER_NAMES:
+        pool.start_worker(name, "--name", name)
+    pool.wait_for_status(
+        expected["access"]["admin_key"],
+        lambda status: (
+            status["is_ready"] and {node["name"] for node in status["nodes"]} >= {*WORKER_NAMES}
+        ),
+    )
+
+
+def list_keys(pool, expected):
+    return pool.send_request("/admin/keys", expected["access"]["admin_key"])
+
+
+def wait_for_key_listing(pool, expected, listing, ignored_names=()):
+    """Each coordinator adds the usage from its local files after its start."""
+    ignored_names = {"today_token_count", *ignored_names}  # it is 0 after the day of the recording
+    expected_keys = [
+        {name: value for name, value in item.items() if name not in ignored_names}
+        for item in listing["keys"]
+    ]
+    deadline_s = time.monotonic() + LISTING_TIMEOUT_S
+    while True:
+        keys = {item["id"]: item for item in list_keys(pool, expected)["keys"]}
+        actual_keys = [{name: keys[x["id"]][name] for name in x} for x in expected_keys]
+        if actual_keys == expected_keys:
+            return
+        assert time.monotonic() < deadline_s, (actual_keys, expected_keys)
+        time.sleep(0.2)
+
+
+def check_streams(pool, expected):
+    for name, stream in expected["streams"].items():
+        key = expected["keys"][stream.get("key_name", "user")]
+        with pool.open_request(f"/v1/streams/{stream['id']}", key) as response:
+            assert response.status == 200, (name, response.read())
+            if "token_ids" in stream:
+                assert read_token_ids(response) == stream["token_ids"], name
+            else:
+                choices = [item for event in read_events(response) for item in event["choices"]]
+                assert group_choices(choices) == group_choices(stream["choices"]), name
+
+
+def check_responses(pool, expected):
+    key = expected["keys"]["user"]
+    for name, expected_response in expected["responses"].items():
+        path = f"/v1/responses/{expected_response['id']}"
+        if name in ("unfinished", "failed"):  # in 0.4.0, a failure lasts only until the next GET
+            with pool.open_request(f"{path}?stream=true", key) as response:
+                assert [*read_events(response)][-1]["type"] == "response.incomplete"
+        actual_response = pool.send_request(path, key)
+        assert actual_response["id"] == expected_response["id"]
+        assert summarize_response(actual_response) == summarize_response(expected_response), name
+    for item in expected.get("absent_paths", {}).values():
+        item_key = expected["keys"][item.get("key_name", "user")]
+        pool.send_request(item["path"], item_key, expected_status=404)
+    if chained := expected.get("chained_request"):
+        actual_response = pool.send_request("/v1/responses", key, chained["body"])
+        assert summarize_response(actual_response) == summarize_response(chained["response"])
