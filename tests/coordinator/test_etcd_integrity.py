@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from layerpool.migrations.schema import SCHEMA_KEY
 from layerpool.store.etcd import EtcdStore
 from layerpool.store.etcd_client import CorruptValueError, encode_base64
 from layerpool.store.etcd_value import decode_value, encode_value
@@ -79,6 +80,7 @@ async def test_api_key_of_an_earlier_release_gets_a_checksum(cluster):
     await cluster.client.call("kv/put", put)
     legacy_entry = await cluster.store.get("keys/legacy")
     assert legacy_entry.value == b"original"
+    await cluster.store.commit(deletes=[SCHEMA_KEY])
     cluster.kill_nodes(0)
     await cluster.start_voters(0)
     async with asyncio.timeout(30):

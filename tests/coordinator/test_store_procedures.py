@@ -8,7 +8,6 @@ import os
 import shutil
 import threading
 import time
-from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -30,12 +29,12 @@ from layerpool.coordinator.node import open_node
 from layerpool.coordinator.policy import ModelIdentity
 from layerpool.coordinator.state import read_coordinator_state
 from layerpool.errors import LayerpoolError
+from layerpool.migrations.runner import has_current_schema
+from layerpool.migrations.schema import SCHEMA_KEY
 from layerpool.security.enrollment import load_or_enroll
 from layerpool.security.files import write_document
-from layerpool.security.rpc import CoordinatorUnavailableError
 from layerpool.store.etcd import EtcdStore
 from layerpool.store.etcd_client import encode_base64
-from layerpool.store.interface import StoreUnavailableError
 from layerpool.store.validation import get_prefix_end
 from layerpool.transport.tasks import run_in_background
 from tests.coordinator.cluster import wait_until
@@ -132,72 +131,25 @@ async def test_pool_with_another_model_stays_on_sqlite(local):
     await local.check_entries()
 
 
-@pytest.mark.parametrize("is_converted", [False, True])
 async def test_existing_etcd_is_not_converted_while_an_earlier_release_runs(
-    local, etcd_options, cluster, caplog, monkeypatch, is_converted
+    local, etcd_options, cluster, caplog
 ):
-    """After the conversion, such a coordinator has a lease only until it exits again."""
+    """The restarted coordinator does not wait for the store at its start."""
     async with local.open_node(**etcd_options) as node:
-        entry, prefix = await node.store.get(policy.POLICY_KEY), f"{node.store.key_prefix}data/"
-    values = {f"{COORDINATOR_PREFIX}c1": b'["127.0.0.1",1]'}
-    values |= {} if is_converted else {policy.POLICY_KEY: entry.value}
-    keys = [encode_base64((prefix + key).encode()) for key in values]
-    for key, value in zip(keys, values.values(), strict=True):
-        await cluster.client.call("kv/put", {"key": key, "value": encode_base64(value)})
-    task = asyncio.create_task(local.check_entries(**etcd_options))
-    await wait_until(lambda: task.done() or "upgrade coordinator c1" in caplog.text)
-    assert task.done() == is_converted
-    if not is_converted:
-        with pytest.raises(CoordinatorUnavailableError):  # a command would write the policy
-            await call_local_coordinator(local.directory, ListAccess(), AccessListing)
-        failing_read = AsyncMock(side_effect=StoreUnavailableError("etcd restarts"))
-        with monkeypatch.context() as patch:
-            patch.setattr(EtcdStore, "list_keys_without_checksum", failing_read)
-            await wait_until(lambda: failing_read.called)
-        await asyncio.sleep(2)
-        [item] = (await cluster.client.call("kv/range", {"key": keys[1]}))["kvs"]
-        assert item["value"] == encode_base64(entry.value) and not task.done()
-        await cluster.client.call("kv/deleterange", {"key": keys[0]})
-    await asyncio.wait_for(task, 30)
-
-
-class EarlyConversionError(Exception):
-    pass
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=EarlyConversionError,
-    reason="journal/bug-early-upgrade-crashes-coordinators.md",
-)
-async def test_start_during_an_etcd_outage_converts_nothing_beside_an_earlier_release(
-    local, etcd_options, cluster, caplog, monkeypatch
-):
-    async with local.open_node(**etcd_options) as node:
-        entry, prefix = await node.store.get(policy.POLICY_KEY), f"{node.store.key_prefix}data/"
-    values = {f"{COORDINATOR_PREFIX}c1": b'["127.0.0.1",1]', policy.POLICY_KEY: entry.value}
-    keys = [encode_base64((prefix + key).encode()) for key in values]
-    for key, value in zip(keys, values.values(), strict=True):
-        await cluster.client.call("kv/put", {"key": key, "value": encode_base64(value)})
-
-    async def fail_first_read(store, prefix):
-        monkeypatch.setattr(EtcdStore, "list_keys_without_checksum", list_keys)
-        raise StoreUnavailableError("etcd restarts")
-
-    async def run_node():
-        async with local.open_node(**etcd_options):
-            await asyncio.Event().wait()
-
-    list_keys = EtcdStore.list_keys_without_checksum
-    monkeypatch.setattr(EtcdStore, "list_keys_without_checksum", fail_first_read)
-    async with run_in_background(run_node()), asyncio.timeout(60):
-        while "upgrade coordinator c1" not in caplog.text:
-            [item] = (await cluster.client.call("kv/range", {"key": keys[1]}))["kvs"]
-            if item["value"] != encode_base64(entry.value):
-                break
-            await asyncio.sleep(0.1)
-    if "upgrade coordinator c1" not in caplog.text:
-        raise EarlyConversionError
+        store = EtcdStore(cluster.client, node.state.authority.pool_id)
+    lease_key = f"{COORDINATOR_PREFIX}c1"
+    await store.commit({lease_key: b'["127.0.0.1",1]'}, [SCHEMA_KEY])
+    entries = await store.get_prefix("")
+    async with local.open_node(**etcd_options):
+        await wait_until(lambda: "upgrade coordinator c1" in caplog.text)
+        await asyncio.sleep(1)
+        assert await store.get(policy.POLICY_KEY) == entries[policy.POLICY_KEY]
+        assert await store.get(SCHEMA_KEY) is None
+        await store.commit(deletes=[lease_key])
+        async with asyncio.timeout(30):
+            while not await has_current_schema(store):
+                await asyncio.sleep(0.1)
+    await local.check_entries(**etcd_options)
 
 
 async def test_restore_into_own_etcd_replaces_only_a_stopped_pool(local, etcd_options, tmp_path):

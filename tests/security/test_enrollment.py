@@ -22,6 +22,7 @@ from layerpool.coordinator.config import CoordinatorConfig
 from layerpool.coordinator.node import open_node
 from layerpool.coordinator.policy import ModelIdentity
 from layerpool.errors import LayerpoolError
+from layerpool.migrations.schema import SCHEMA_KEY
 from layerpool.security import certificates
 from layerpool.security.authority import create_identity, create_pool_authority
 from layerpool.security.credentials import create_tls_context, issue_credentials
@@ -235,10 +236,12 @@ async def test_tokens_expire_and_enrolled_workers_stay(config, tmp_path, monkeyp
 
 
 async def test_printed_token_of_an_earlier_release_gets_an_expiry(config, tmp_path, monkeypatch):
+    def remove_expiry(policy):
+        policy.format_version, policy.tokens[0].expires_at_s = 1, None
+
     async with open_pool(config) as (node, token):
-        await node.policies.update_policy(
-            node.store, lambda policy: setattr(policy.tokens[0], "expires_at_s", None)
-        )
+        await node.policies.update_policy(node.store, remove_expiry)
+        await node.store.commit(deletes=[SCHEMA_KEY])
     advance_clock(monkeypatch, 1000)
     async with open_pool(config):
         await load_or_enroll(tmp_path / "desk", "desk", token)

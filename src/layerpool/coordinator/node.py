@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import functools
 import logging
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -23,7 +22,6 @@ from layerpool.coordinator.beacon import open_beacon
 from layerpool.coordinator.bootstrap import resolve_state, select_store_kind
 from layerpool.coordinator.commands import GetDirectoryId, get_directory_id
 from layerpool.coordinator.config import CoordinatorConfig
-from layerpool.coordinator.control_state import CONTROL_PREFIX, COORDINATOR_PREFIX
 from layerpool.coordinator.etcd.maintenance import EtcdMaintenance
 from layerpool.coordinator.etcd.member import EtcdMember
 from layerpool.coordinator.etcd.peer_list import PeerList
@@ -33,7 +31,6 @@ from layerpool.coordinator.https import list_declared_hosts
 from layerpool.coordinator.migration import copy_to_etcd
 from layerpool.coordinator.name_holder import NameRegistration
 from layerpool.coordinator.policy import (
-    POLICY_KEY,
     ModelIdentity,
     PolicyCache,
     PoolPolicy,
@@ -49,7 +46,8 @@ from layerpool.coordinator.state import (
 )
 from layerpool.desktop.disk import DiskError, check_directory
 from layerpool.errors import LayerpoolError
-from layerpool.gateway.keys.api_keys import KEY_PREFIX
+from layerpool.migrations.etcd_history import convert_member_files
+from layerpool.migrations.runner import migrate_store
 from layerpool.security.credentials import NodeCredentials, issue_credentials
 from layerpool.security.files import sync_directory, write_document
 from layerpool.settings import Address
@@ -62,11 +60,8 @@ from layerpool.transport.tasks import run_concurrently, run_in_background
 DISK_CHECK_INTERVAL_S = 2.0
 DISK_ERROR_INTERVAL_S = 30.0
 STORE_WARNING_INTERVAL_S = 60.0
-RELEASE_CHECK_INTERVAL_S = 1.0
 MIN_FREE_BYTES = 20_000_000
 PROBE_KEY = "absent"
-# The other values expire or are rewritten in use, and a request's revision gives its age.
-PERMANENT_PREFIXES = (KEY_PREFIX, "security/", "usage/", "daily-usage/", CONTROL_PREFIX)
 
 logger = logging.getLogger(__name__)
 
@@ -111,6 +106,7 @@ async def open_node(
         assert state.identity is not None
         policies = PolicyCache(data_directory / POLICY_FILE_NAME)
         credentials = issue_credentials(data_directory, state.authority, state.identity)
+        convert_member_files(data_directory)
         peer_list = PeerList(config, address, credentials, policies, beacon, seed_addresses)
         server = RpcServer(credentials, peer_list.is_revoked)
         rollback_detector = RollbackDetector(state, peer_list, beacon)
@@ -158,12 +154,6 @@ async def open_node(
             await stack.enter_async_context(run_in_background(member.run()))
         if isinstance(store, EtcdStore) and sqlite_store is not None:
             await _move_to_etcd(node, sqlite_store, store, store_kind, data_directory)
-        has_reached_etcd = False
-        if registration is not None:  # before the listener, whose handlers write to the store
-            assert isinstance(store, EtcdStore)
-            with contextlib.suppress(StoreUnavailableError):
-                await _wait_until_earlier_release_stops(store)
-                has_reached_etcd = True
         _register_local_handlers(server, node, data_directory)
         access = AccessService(state, credentials, store, policies, lambda: peer_list.file.peers)
         access.register_handlers(server)
@@ -175,11 +165,9 @@ async def open_node(
 
         async def maintain_node() -> None:
             await register_node()
-            if isinstance(store, EtcdStore):
-                await run_concurrently(_upgrade_store(store), policies.refresh_forever(store))
-            await policies.refresh_forever(store)
+            await run_concurrently(_clean_up_store(store), policies.refresh_forever(store))
 
-        if registration is not None and has_reached_etcd:
+        if registration is not None:
             with contextlib.suppress(StoreUnavailableError):
                 await registration.wait_until_free()
         # Only the store can refuse a model: the copy of the policy may predate a change.
@@ -201,32 +189,10 @@ async def open_node(
             yield node
 
 
-async def _wait_until_earlier_release_stops(store: EtcdStore) -> None:
-    """Releases before 0.4.0 exit at a value with a checksum. Once the policy has one, none runs."""
-
-    async def list_lease_keys() -> list[str]:
-        if not await store.list_keys_without_checksum(POLICY_KEY):
-            return []
-        return await store.list_keys_without_checksum(COORDINATOR_PREFIX)
-
-    previous_keys: list[str] = []
-    keys = await list_lease_keys()
-    while keys:
-        if keys != previous_keys:
-            logger.warning(
-                "this coordinator waits while a release before layerpool 0.4.0 has a lease; stop "
-                "and upgrade coordinator %s",
-                ", ".join(key.removeprefix(COORDINATOR_PREFIX) for key in keys),
-            )
-        previous_keys = keys
-        await asyncio.sleep(RELEASE_CHECK_INTERVAL_S)
-        keys = await retry_until_available(list_lease_keys)
-
-
-async def _upgrade_store(store: EtcdStore) -> None:
-    await retry_until_available(store.remove_stale_markers)
-    for prefix in PERMANENT_PREFIXES:
-        await retry_until_available(functools.partial(store.add_checksums, prefix))
+async def _clean_up_store(store: SqliteStore | EtcdStore) -> None:
+    """Handle what earlier processes have left."""
+    if isinstance(store, EtcdStore):
+        await retry_until_available(store.remove_stale_markers)
 
 
 def _register_local_handlers(
@@ -258,21 +224,20 @@ async def _monitor_disk(data_directory: Path) -> None:
 async def _register_node(
     node: CoordinatorNode, model: ModelIdentity, https_hosts: list[str]
 ) -> None:
-    """Record this coordinator's address in the policy."""
+    """Migrate the store, and record this coordinator's address in the policy."""
     identity = node.credentials.identity
 
     def add_address(policy: PoolPolicy) -> None:
         policy.check_model(model)
-        if not policy.tokenizer_digest and policy.model_digest == model.digest:
-            policy.set_model(model)
         if policy.is_revoked(identity):
             raise LayerpoolError(f"coordinator {identity.name} is revoked")
         policy.coordinators[identity.name] = node.address
         policy.https_hosts[identity.name] = https_hosts
-        policy.expire_initial_worker_token()
 
     if node.registration is not None:
         await node.registration.wait_until_free()
+    (await node.policies.refresh_policy(node.store)).check_model(model)
+    await migrate_store(node.store, model.tokenizer_digest)
     await node.policies.update_policy(node.store, add_address)
 
 

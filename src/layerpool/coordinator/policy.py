@@ -9,6 +9,7 @@ import secrets
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import ClassVar
 
 import msgspec
 
@@ -43,7 +44,7 @@ class TokenRecord(msgspec.Struct):
 class ModelIdentity(msgspec.Struct, frozen=True):
     name: str
     digest: str
-    tokenizer_digest: str = ""  # includes the chat template; empty in a policy of release 0.1.0
+    tokenizer_digest: str = ""  # includes the chat template; empty if unknown
     revision: str = ""  # of its Hugging Face repository
     max_context_tokens: int = 0  # 0 if unknown
     original_tokenizer_digest: str = ""  # of a starting coordinator, which can switch to it
@@ -55,6 +56,8 @@ class ModelIdentity(msgspec.Struct, frozen=True):
 
 
 class PoolPolicy(Document):
+    max_format_version: ClassVar[int] = 2  # the store's migration sets it
+
     model_name: str
     model_digest: str
     tokens: list[TokenRecord]  # append-only
@@ -126,12 +129,6 @@ class PoolPolicy(Document):
         return next(
             (token for token in tokens if token.role == role and not token.is_revoked), None
         )
-
-    def expire_initial_worker_token(self) -> None:
-        """Releases before 0.3.0 printed it without an expiry, for use on a command line."""
-        first = self.tokens[0]
-        if first.label == INITIAL_TOKEN_LABEL and first.expires_at_s is None:
-            first.expires_at_s = get_rolling_expiry_s()
 
     def get_revoked_certificates(self) -> RevokedCertificates:
         token_ids = tuple(token.token_id for token in self.tokens)

@@ -53,6 +53,7 @@ from layerpool.errors import LayerpoolError
 from layerpool.gateway.https import HttpsSettings
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.server import serve_gateway
+from layerpool.migrations.runner import has_current_schema
 from layerpool.models.directory import ModelDirectory
 from layerpool.models.interface import Model
 from layerpool.security.files import write_document
@@ -193,6 +194,8 @@ async def _serve_model(
 
 
 async def _read_lease_condition(node: CoordinatorNode, model: Model) -> dict[str, int] | None:
+    if not await has_current_schema(node.store):
+        return None
     name_condition = await node.registration.read_lease_condition() if node.registration else {}
     model_condition = await read_lease_condition(node.store, model)
     if name_condition is None or model_condition is None:

@@ -6,7 +6,7 @@ import os
 import sys
 import tempfile
 from pathlib import Path
-from typing import TypeVar
+from typing import ClassVar, TypeVar
 
 import msgspec
 
@@ -18,6 +18,8 @@ FORMAT_VERSION = 1
 
 class Document(msgspec.Struct, kw_only=True):
     """Base class of versioned JSON state."""
+
+    max_format_version: ClassVar[int] = FORMAT_VERSION  # it also reads the earlier versions
 
     format_version: int = FORMAT_VERSION
 
@@ -54,9 +56,9 @@ def decode_document(content: bytes, document_type: type[DocumentT], source: obje
     """`source` names the origin of `content` in error messages."""
     try:
         version = msgspec.json.decode(content, type=Document).format_version
-        if version != FORMAT_VERSION:
+        if not 1 <= version <= (max_version := document_type.max_format_version):
             raise LayerpoolError(
-                f"{source} has format version {version}; this release reads {FORMAT_VERSION}"
+                f"{source} has format version {version}; this release reads {max_version}"
             )
         return msgspec.json.decode(content, type=document_type)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:

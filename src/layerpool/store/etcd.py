@@ -23,7 +23,7 @@ from layerpool.store.etcd_client import (
     create_prefix_range,
     encode_base64,
 )
-from layerpool.store.etcd_value import decode_value, encode_value, has_checksum
+from layerpool.store.etcd_value import decode_value, encode_value
 from layerpool.store.etcd_watch import EtcdWatcher
 from layerpool.store.interface import Entry, Page, StoreUnavailableError
 from layerpool.store.validation import (
@@ -211,20 +211,6 @@ class EtcdStore:
                     "success": [{"request_delete_range": {"key": item["key"]}}],
                 }
                 await self._client.call("kv/txn", transaction)
-
-    async def list_keys_without_checksum(self, prefix: str) -> list[str]:
-        """Return the keys under `prefix` whose value a release before 0.4.0 has written."""
-        keys: list[str] = []
-        async for items, _ in self._read_range_pages(prefix, 0):
-            keys += self._decode_entries([item for item in items if not item["has_checksum"]])
-        return keys
-
-    async def add_checksums(self, prefix: str) -> None:
-        """Rewrite the values of releases before 0.4.0, which gives them new revisions."""
-        async for items, _ in self._read_range_pages(prefix, 0):
-            items = [item for item in items if not item["has_checksum"] and "lease" not in item]
-            for key, entry in self._decode_entries(items).items():
-                await self.commit({key: entry.value}, (), {key: entry.revision})
 
     async def close(self) -> None:
         for task in self._read_tasks:
@@ -426,10 +412,10 @@ class EtcdStore:
 
 
 def decode_items(endpoint: str, items: list[Json]) -> None:
-    """Decode each `value` of a range in place, and add `name` (the key) and `has_checksum`."""
+    """Decode each `value` of a range in place, and add its key as `name`."""
     for item in items:
         key, stored = base64.b64decode(item["key"]), base64.b64decode(item.get("value", ""))
-        item["name"], item["has_checksum"] = key.decode(errors="replace"), has_checksum(stored)
+        item["name"] = key.decode(errors="replace")
         item["value"] = decode_value(key, stored)
         if item["value"] is None:
             raise CorruptValueError(

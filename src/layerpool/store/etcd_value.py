@@ -1,7 +1,7 @@
 """The encoding of a value in etcd, whose database has no checksums on its data.
 
-A stored value is `_HEADER`, the value, and a CRC-32C of the key and the value. Releases before
-0.4.0 stored the value alone. None of their values starts with `_HEADER`.
+A stored value is `_HEADER`, the value, and a CRC-32C of the key and the value. A value without
+either is returned as it is, because a recovery and a backup read a store before its migration.
 """
 
 from __future__ import annotations
@@ -20,13 +20,9 @@ def decode_value(key: bytes, stored: bytes) -> bytes | None:
     """Return None if `key` or `stored` is damaged: only one of header and checksum matches."""
     value = stored[len(_HEADER) : -_CHECKSUM_BYTES]
     is_checksum_valid = stored[-_CHECKSUM_BYTES:] == _compute_checksum(key, value)
-    if has_checksum(stored) != is_checksum_valid:
+    if stored.startswith(_HEADER) != is_checksum_valid:
         return None
     return value if is_checksum_valid else stored
-
-
-def has_checksum(stored: bytes) -> bool:
-    return stored.startswith(_HEADER)
 
 
 def _compute_checksum(key: bytes, value: bytes) -> bytes:

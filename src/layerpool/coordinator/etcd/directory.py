@@ -48,8 +48,8 @@ class EtcdDirectory:
     def get_log_path(self) -> Path:
         return self._previous_path if self._previous_path.exists() else self._path
 
-    def inspect_data(self, default_cluster: ClusterIdentity | None) -> Inspection:
-        """`default_cluster` is for a directory without a history file, as before release 0.4.0."""
+    def inspect_data(self, default_cluster: ClusterIdentity | None = None) -> Inspection:
+        """`default_cluster` is for a downloaded log, which has no history file."""
         history, position = None, None
         try:
             file = read_document(self._path / HISTORY_FILE_NAME, HistoryFile)

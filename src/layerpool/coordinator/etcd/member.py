@@ -324,20 +324,17 @@ class EtcdMember:
             self._stop_id = None
 
     async def _inspect_directory(self) -> None:
-        file = self._peer_list.file
         async with self._replacement_lock:
             self._uncommitted_lost_ids = self._commit_error = None
             await asyncio.to_thread(self._directory.abort_replacement)
         if self._inspection.damage is None:
-            self._inspection = await asyncio.to_thread(self._directory.inspect_data, file.cluster)
+            self._inspection = await asyncio.to_thread(self._directory.inspect_data)
         copy, _, damage = self._inspection
         self._history = copy.history if copy else None
         if damage is not None:
             self._log_warning(
                 f"the etcd data is corrupt, so another copy must replace it: {damage}"
             )
-        elif file.is_new_cluster and file.cluster is not None and copy is not None:
-            file.is_new_cluster = False  # releases before 0.4.0 accepted writes in this state
 
     def _exclude_failing_members(self, reports: dict[str, MemberReport]) -> dict[str, MemberReport]:
         """A coordinator with a failed or hanging disk answers, but cannot take part."""

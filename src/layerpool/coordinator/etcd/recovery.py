@@ -40,7 +40,7 @@ class Ancestor(msgspec.Struct, frozen=True):
 class History(msgspec.Struct, frozen=True):
     cluster: ClusterIdentity
     origin_id: int  # etcd's cluster id before the first recovery that `ancestors` has recorded
-    ancestors: tuple[Ancestor, ...] = ()  # oldest first; releases before 0.4.0 recorded none
+    ancestors: tuple[Ancestor, ...] = ()  # oldest first; a migrated history has none
     creator_id: str = ""  # the certificate id of the coordinator that moved the pool to etcd
 
     def list_clusters(self) -> list[ClusterIdentity]:
@@ -127,7 +127,7 @@ def is_log_contained(name: str, copy: LogCopy, history: History) -> bool:
     for ancestor in history.ancestors:
         if cluster == ancestor.cluster:
             return copy.position <= ancestor.position
-    # Of the oldest known recovery, such as one before release 0.4.0, only participants are known.
+    # Of the oldest known recovery, only participants are known.
     root = history.list_clusters()[0]
     is_earlier = cluster.generation < root.generation and name in root.participants
     has_same_origin = copy.history.origin_id == history.origin_id
@@ -166,7 +166,7 @@ def select_source(reports: Mapping[str, MemberReport]) -> str | None:
         cluster = copy.history.cluster
         if cluster == source.history.cluster:
             return copy.position <= source.position
-        # Before 0.4.0, a member that a recovery had left out could reach a higher generation.
+        # Without ancestors, a member that a recovery has left out can have a higher generation.
         is_left_out = cluster.generation > 0 and source_name not in cluster.participants
         if is_left_out and not source.history.ancestors:
             holder_names = [key for key in copies if copies[key].history == source.history]
