@@ -40,6 +40,8 @@ class PoolSettings:
     failure_timeout_s: float = 0.7  # heartbeat silence after which a worker counts as failed
     stall_timeout_s: float = 600.0  # time without a token after which a stream gets an error
     max_waiting_requests: int = 1024  # per pipeline; beyond it requests get a 429
+    request_retention_s: float = 3600.0  # of an interactive request, after its last activity
+    result_retention_days: float = 7.0  # of a background response, after its end
 
 
 @dataclass(frozen=True)

@@ -1,5 +1,3 @@
-from functools import partial
-
 import aiohttp
 import pytest
 
@@ -42,12 +40,6 @@ async def start_gateway(store):
 @pytest.fixture
 async def gateway(start_gateway):
     return await start_gateway()
-
-
-@pytest.fixture
-def start_only_gateway(start_gateway, tmp_path):
-    """Starts the gateway of a coordinator with SQLite. Each call uses the same data directory."""
-    return partial(start_gateway, is_only_gateway=True, data_directory=tmp_path)
 
 
 def create_session(key):

@@ -5,6 +5,7 @@ import codecs
 import contextlib
 import random
 import socket
+import time
 
 import aiohttp
 
@@ -12,7 +13,10 @@ from layerpool.errors import UnknownNodeError
 from layerpool.gateway.https import HttpsSettings
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.server import serve_gateway
+from layerpool.ledger.client import LedgerClient
+from layerpool.ledger.layout import DAY_S
 from layerpool.models.interface import ModelManifest, TokenLogprobs
+from layerpool.protocol.messages import RequestFailure
 from layerpool.protocol.plans import Stage
 from layerpool.protocol.status import (
     Cutover,
@@ -22,9 +26,10 @@ from layerpool.protocol.status import (
     PoolStatus,
     Transfer,
 )
-from layerpool.settings import Address
+from layerpool.settings import Address, PoolSettings
 from layerpool.store.interface import StoreUnavailableError
 from layerpool.store.watch import Watch
+from tests.gateway.fake_ledger_host import FakeLedgerHost
 
 END_TOKEN_ID = 256
 MARKUP_NODE_NAME = "<img src=x onerror=alert(1)>[bold]"
@@ -92,7 +97,9 @@ def get_expected_text(seed, token_count):
 
 
 class FakeStream:
-    def __init__(self, request, known_token_ids, pipeline_id):
+    def __init__(self, request, known_token_ids, pipeline_id, granted_count, handle_change):
+        self.granted_count = granted_count
+        self.handle_change = handle_change
         self.request = request
         self.known_count = len(known_token_ids)
         self.token_ids = known_token_ids
@@ -101,9 +108,8 @@ class FakeStream:
         self.is_closed = False
         self.cached_token_count = 0
         self.repeated_token_count = 0
-        self.error = None
+        self.failure = None
         self.logprobs = {}
-        self._changed = asyncio.Event()
 
     def append(self, token_id):
         if self.request.has_logprobs:
@@ -112,35 +118,34 @@ class FakeStream:
             self.logprobs[len(self.token_ids)] = logprobs
         self.token_ids.append(token_id)
         self.is_finished = self.request.is_finished(self.token_ids, (END_TOKEN_ID,))
-        self._changed.set()
+        self.handle_change()
 
-    def fail(self, message):
-        self.error, self.is_finished = message, True
-        self._changed.set()
+    def fail(self, message, is_memory_shortage=False):
+        self.failure = RequestFailure(self.request.request_id, message, is_memory_shortage)
+        self.is_finished = True
+        self.handle_change()
 
-    async def wait_for_tokens(self, known_count):
-        while len(self.token_ids) <= known_count and not self.is_finished:
-            self._changed.clear()
-            await self._changed.wait()
+    def set_grant(self, granted_count):
+        self.granted_count = max(self.granted_count, granted_count)
 
     def close(self):
         self.is_closed = self.is_finished = True
-        self._changed.set()
 
 
 class FakeBackend:
     """Generates seeded letters, or `script` (text or token ids) followed by the end token."""
 
-    def __init__(self, is_only_gateway=False):
-        self._is_only_gateway = is_only_gateway
+    def __init__(self):
+        self.ledger = LedgerClient(lambda: self.is_cut_off)
+        self.is_cut_off = False  # from the store and the ledger, as a coordinator would know it
+        self.day_offset = 0
+        self.absent_memory = None
         self.streams = []
         self.script = None
         self.token_limit = 10**9  # streams pause at this length
         self.failure = None  # streams that reach `token_limit` fail with this message
         self.tokens_per_step = 1
         self.cached_token_count = 0
-        self.orphaned_outputs = []
-        self.is_counting_outputs = False
         self.refusal = None
         self.queue_limit = None
         self.drained_nodes = set()
@@ -160,6 +165,8 @@ class FakeBackend:
         if index >= self.token_limit:
             if self.failure:
                 stream.fail(self.failure)
+        elif index >= stream.granted_count:
+            return
         elif self.script is None:
             stream.append(get_expected_token(stream.request.sampling.seed, index))
         else:
@@ -170,7 +177,7 @@ class FakeBackend:
     async def wait_for_silent_workers(self):
         pass
 
-    def select_pipeline(self, api_key_id, unsaved_key_ids=(), prompt_token_count=0):
+    def select_pipeline(self, prompt_token_count=0):
         if self.refusal:
             raise self.refusal
         return 7
@@ -181,30 +188,22 @@ class FakeBackend:
     def get_max_queue_limit(self):
         return self.queue_limit
 
-    def check_queue(self, api_key_id, unsaved_key_ids=()):
-        pass
+    def explain_absent_memory(self):
+        return self.absent_memory
 
-    def open_stream(self, request, known_token_ids, pipeline_id, is_new=True):
-        self.streams.append(FakeStream(request, known_token_ids, pipeline_id))
+    def open_stream(self, request, known_token_ids, pipeline_id, is_new, *arguments):
+        self.streams.append(FakeStream(request, known_token_ids, pipeline_id, *arguments))
         self.streams[-1].cached_token_count = self.cached_token_count
         return self.streams[-1]
 
-    def is_only_gateway(self):
-        return self._is_only_gateway
+    def get_day_index(self):
+        return int(time.time() // DAY_S) + self.day_offset
 
-    def pop_orphaned_outputs(self):
-        outputs, self.orphaned_outputs = self.orphaned_outputs, []
-        self.is_counting_outputs |= bool(outputs)
-        return outputs
-
-    def confirm_orphaned_outputs(self):
-        self.is_counting_outputs = False
-
-    def has_counted_outputs(self, since_s):
-        return self.is_ready() and not (self.orphaned_outputs or self.is_counting_outputs)
+    def is_serving(self):
+        return self.is_ready()
 
     def is_isolated(self):
-        return False
+        return self.is_cut_off
 
     def is_leader_unreachable(self):
         return False
@@ -347,7 +346,10 @@ class Gateway:
     def __init__(
         self, store, model=None, stall_timeout_s=60, https=None, host="127.0.0.1", **options
     ):
-        self.backend = FakeBackend(options.pop("is_only_gateway", False))
+        """`options` are those of `serve_gateway` and the fields of `PoolSettings`."""
+        fields = {x: options.pop(x) for x in PoolSettings.__dataclass_fields__ if x in options}
+        self.settings = PoolSettings(stall_timeout_s=stall_timeout_s, **fields)
+        self.backend = FakeBackend()
         self.store = FaultyStore(store)
         self.api_keys = ApiKeys(self.store)
         self.model = model or FakeModel()
@@ -361,19 +363,27 @@ class Gateway:
             self.api_keys,
             address,
             https or HttpsSettings(),
-            stall_timeout_s,
+            self.settings,
             **options,
         )
         self._tasks = [asyncio.create_task(server), asyncio.create_task(self.backend.run())]
+        self.ledger_host = FakeLedgerHost.for_store(store)
+        self.ledger_host.add_gateway(self)
 
     async def wait_until_listening(self):
         async with aiohttp.ClientSession() as session:
             while not self._tasks[0].done():
                 with contextlib.suppress(aiohttp.ClientConnectionError):
                     async with session.get(f"{self.url}/health"):
-                        return
+                        return await wait_until(lambda: self.backend.ledger.is_connected)
                 await asyncio.sleep(0.01)
         self._tasks[0].result()
+
+    async def kill(self):
+        """Stop without a last report or write, as a crash does."""
+        self.store.is_down = True
+        await self.ledger_host.remove_gateway(self)
+        await self.stop()
 
     async def stop(self):
         tasks, self._tasks = self._tasks, []
@@ -381,3 +391,4 @@ class Gateway:
             task.cancel()
             with contextlib.suppress(asyncio.CancelledError):
                 await task
+        await self.ledger_host.remove_gateway(self)

@@ -9,6 +9,7 @@ import sys
 from pathlib import Path
 
 from layerpool.gateway.requests.expiry import DEFAULT_RETENTION_S
+
 from layerpool.store.sqlite import SqliteStore
 from layerpool.testbed.hosts.pool import LocalPool
 from layerpool.testbed.hosts.processes import ProcessGroup

@@ -3,7 +3,6 @@
 import contextlib
 import json
 import random
-from types import SimpleNamespace
 
 from layerpool.errors import LayerpoolError
 from layerpool.gateway.http import ApiError
@@ -26,9 +25,7 @@ class Client:
         self._pool = pool
         self._random = generator
         key_id = f"key-{generator.randrange(3)}"
-        self._key = SimpleNamespace(
-            id=key_id, cache_scope=key_id, priority="interactive", max_tokens_per_day=None
-        )
+        self._key = pool.api_keys[key_id]
         prompt_length = generator.randint(1, generator.choice([10, 35, MAX_PROMPT_TOKEN_COUNT]))
         prompt = [generator.randrange(VOCABULARY_SIZE) for _ in range(prompt_length)]
         if pool.has_conversations:
@@ -69,13 +66,16 @@ class Client:
         machines = [m for m in self._pool.coordinators if m.service and not m.process.is_frozen]
         if self._task is None and machines:
             machine = self._random.choice(machines)
-            self._task = machine.process.create_task(self._read_stream(machine.registry))
+            self._task = machine.process.create_task(self._read_stream(machine))
         self._pool.world.driver.call_later(POLL_INTERVAL_S, self._poll_connection)
 
-    async def _read_stream(self, registry):
+    async def _read_stream(self, machine):
+        registry = machine.registry
         try:
             if self.request_id is None:
-                generation = await registry.admit_request("completion", self._body, self._key)
+                [generation] = await machine.admissions.admit_request(
+                    "completion", self._body, self._key
+                )
                 self.request_id = generation.request_id
                 self._pool.checker.check_durability(self.request_id)
             else:

@@ -4,8 +4,8 @@ import functools
 
 from layerpool.coordinator.control_state import DRAINED_PREFIX
 from layerpool.coordinator.lease import LEASE_TTL_S
-from layerpool.gateway.requests.request_store import REQUEST_PREFIX
 from layerpool.leader.settlement import SettlementStep
+from layerpool.ledger.layout import get_record_key
 from layerpool.protocol.plans import get_owners
 from layerpool.simulation.store import STORE_HOST
 from tests.simulation.model import FULL_LAYER_BYTES, LAYER_BYTES
@@ -151,7 +151,7 @@ class FaultInjector:
             pool.store.restore_backup((entries, backup[1]))
             pool.checker.record_restoration()
             for client in pool.clients:
-                client.may_be_unknown |= f"{REQUEST_PREFIX}{client.request_id}" not in entries
+                client.may_be_unknown |= get_record_key(client.request_id, 0) not in entries
             start_store()
             for restart in restarts:
                 restart()

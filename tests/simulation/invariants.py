@@ -9,10 +9,10 @@ import msgspec
 from layerpool.coordinator.control_state import LEADER_PREFIX
 from layerpool.coordinator.service import WORKER_RECONNECT_S
 from layerpool.errors import PoolUnavailableError
-from layerpool.gateway.requests.request_store import REQUEST_PREFIX
 from layerpool.gateway.router import LEADERLESS_TIMEOUT_S
 from layerpool.leader.pipeline import PipelineController
 from layerpool.leader.term import Phase
+from layerpool.ledger.layout import get_record_key
 from layerpool.models.interface import BLOCK_TOKEN_COUNT
 from layerpool.protocol.plans import Plan, get_owners
 from layerpool.protocol.routes import Route, get_all_stages, get_route_stages, is_microbatch_void
@@ -141,7 +141,7 @@ class InvariantChecker:
         self._provenance[key].append((machine.name, machine.incarnation, layer))
 
     def check_durability(self, request_id):
-        if not self._pool.store.get(REQUEST_PREFIX + request_id):
+        if not self._pool.store.get(get_record_key(request_id, 0)):
             self._fail("durability", f"{request_id} was admitted before it was stored")
 
     def record_state(self):
@@ -265,7 +265,7 @@ class InvariantChecker:
 
     def _expect_refusal(self, machine):
         with contextlib.suppress(PoolUnavailableError):
-            machine.service.select_pipeline("key")
+            machine.service.select_pipeline()
             self._fail("refusal", f"{machine.name} admits requests, but the model does not fit")
 
     def find_unfinished_drain(self):

@@ -1,13 +1,7 @@
 """The machines of the seeded fault tests: exact layers, and the gateway without HTTP."""
 
-import contextlib
 import dataclasses
-from collections import Counter
-from types import SimpleNamespace
 
-from layerpool.gateway.keys.loop_share import LoopShares
-from layerpool.gateway.requests.registry import GenerationRegistry
-from layerpool.gateway.requests.request_store import RequestStore
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, WorkerLimits
 from layerpool.simulation import machines
 from layerpool.simulation.disk import Disk
@@ -15,32 +9,6 @@ from tests.simulation.model import KNOWN_ANSWER, LAYER_BYTES, Layer
 
 LINK_BYTES_PER_S = 2e6
 DISK_BYTES_PER_S = 1e6
-RETENTION_S = 3600.0
-
-
-class NullRecorder:
-    """Stands in for the gateway's metrics and usage counters."""
-
-    def __getattr__(self, name):
-        return lambda *arguments, **options: None
-
-
-class NullBackground(NullRecorder):
-    def get_local_sent_count(self, request_id):
-        return 0
-
-
-class NullUsage(NullRecorder):
-    gateways = SimpleNamespace(other_day_indexes={})
-
-    def get_unsaved_totals(self, request_id):
-        return Counter()
-
-    async def wait_for_log_write(self, request_id):
-        pass
-
-    async def wait_for_request_save(self, request_id):
-        pass
 
 
 class TimedLayer(Layer):
@@ -143,27 +111,3 @@ class CoordinatorMachine(machines.CoordinatorMachine):
     @property
     def leaders(self):
         return list(self.service._leaders.values()) if self.service else []
-
-    def _start_gateway(self, service, store):
-        recorder, requests = NullRecorder(), RequestStore(store)
-        api_keys = SimpleNamespace(
-            concurrency=recorder,
-            loop_shares=LoopShares(),
-            store=None,  # no key has a daily limit
-            usage=NullUsage(),
-            is_revoked=lambda key_id: False,
-            reserve_request=lambda *_: contextlib.nullcontext(),
-        )
-        stall_timeout_s = self.settings.pool.stall_timeout_s
-        self.registry = GenerationRegistry(
-            service,
-            requests,
-            self.model,
-            api_keys,
-            recorder,
-            NullBackground(),
-            stall_timeout_s,
-            RETENTION_S,
-        )
-        self.start_task(requests.write_forever())
-        self.start_task(self.registry.supervise_forever())

@@ -1,13 +1,12 @@
 """Bugs that the simulation must detect. Each function applies one through `monkeypatch`."""
 
-import asyncio
 import inspect
 import textwrap
 
 from layerpool.coordinator.leadership import PipelineLeader
-from layerpool.gateway.requests.registry import GenerationRegistry
 from layerpool.gateway.router import Router
 from layerpool.leader.epochs import EpochManager
+from layerpool.ledger.committer import Committer
 from layerpool.models.interface import BLOCK_TOKEN_COUNT
 from layerpool.protocol import epochs
 from layerpool.protocol.epochs import Verdict
@@ -60,12 +59,10 @@ def shift_resume_index(monkeypatch):
 
 
 def answer_before_durability(monkeypatch):
-    save_now = GenerationRegistry._save_now
+    async def skip_commit(self):
+        pass
 
-    async def save_later(self, *arguments, **options):
-        asyncio.ensure_future(save_now(self, *arguments, **options))  # noqa: RUF006
-
-    monkeypatch.setattr(GenerationRegistry, "_save_now", save_later)
+    monkeypatch.setattr(Committer, "wait_for_commit", skip_commit)
 
 
 def keep_uncommitted_cache(monkeypatch):

@@ -13,6 +13,7 @@ from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.plans import PoolLayout
 from layerpool.scheduler import prefixes
 from layerpool.settings import PoolSettings
+from layerpool.simulation.clients import create_api_key
 from layerpool.simulation.hardware import Hardware
 from layerpool.simulation.world import World
 from tests.simulation.clients import Client
@@ -63,6 +64,7 @@ class SimulatedPool:
         self.clock, self.network, self.store = world.clock, world.network, world.store
         self.checker = InvariantChecker(self)
         self.store.on_put = self.checker.record_put
+        self.api_keys = {f"key-{i}": create_api_key(self.store, f"key-{i}") for i in range(3)}
         self.coordinators = [
             CoordinatorMachine(self, f"coordinator-{index}")
             for index in range(generator.choice([1, 2, 2, 3]))

@@ -150,6 +150,12 @@ def run_coordinator(
         int | None,
         typer.Option(parser=int, help="Queue length per pipeline; beyond it requests get a 429."),
     ] = None,
+    request_retention_s: Annotated[
+        float | None, typer.Option(help="Time for which an idle request stays resumable.")
+    ] = None,
+    result_retention_days: Annotated[
+        float | None, typer.Option(help="Time for which a background response's result is kept.")
+    ] = None,
     require_pool: Annotated[
         bool, typer.Option("--require-pool", help="Exit instead of creating a new pool.")
     ] = False,

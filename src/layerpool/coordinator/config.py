@@ -68,6 +68,8 @@ class CoordinatorConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
     failure_timeout_s: Seconds | None = None
     stall_timeout_s: Seconds | None = None
     max_waiting_requests: Count | None = None
+    request_retention_s: Annotated[float, msgspec.Meta(ge=60, le=86400)] | None = None
+    result_retention_days: Annotated[float, msgspec.Meta(ge=0.001, le=3650)] | None = None
 
     def __post_init__(self) -> None:
         check_host_names(host=self.host, advertise_host=self.advertise_host)

@@ -16,6 +16,7 @@ LAYOUT_KEY = "control/layout"
 REBALANCING_DISABLED_KEY = "control/rebalancing-disabled"
 COORDINATOR_PREFIX = "control/coordinators/"
 LEADER_PREFIX = "control/leaders/"
+LEDGER_KEY = "control/ledger"
 DRAINED_PREFIX = "control/drained/"
 
 
@@ -52,6 +53,7 @@ class ControlState:
     coordinators: dict[str, Address] = field(default_factory=dict)  # longest-running first
     registration_revisions: dict[str, int] = field(default_factory=dict)  # by coordinator
     leaders: dict[int, tuple[str, int]] = field(default_factory=dict)  # claim and its revision
+    ledger: tuple[str, int] | None = None  # the claim of the request ledger, and its revision
     drained_nodes: set[str] = field(default_factory=set)
 
     def assign_leaders(self, eligible_coordinators: list[str]) -> dict[int, str]:
@@ -72,6 +74,8 @@ async def read_control_state(store: Store) -> ControlState:
         if key == LAYOUT_KEY:
             state.layout = msgspec.json.decode(entry.value, type=PoolLayout)
             state.layout_revision = entry.revision
+        elif key == LEDGER_KEY:
+            state.ledger = entry.value.decode(), entry.revision
         elif key == REBALANCING_DISABLED_KEY:
             state.is_rebalancing_enabled = False
         elif key.startswith(COORDINATOR_PREFIX):

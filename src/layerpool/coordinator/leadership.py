@@ -25,12 +25,12 @@ from layerpool.coordinator.workers import WorkerRegistry
 from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.errors import LayerpoolError
 from layerpool.leader.pipeline import TICK_INTERVAL_S, PipelineController
-from layerpool.leader.recent_outputs import RecentOutputs
 from layerpool.leader.term import Phase
 from layerpool.models.interface import ModelManifest
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.messages import (
     Detach,
+    Grant,
     LedPipeline,
     Message,
     RequestFailure,
@@ -48,7 +48,6 @@ from layerpool.transport.tasks import TaskSet
 STORE_RETRY_DELAY_S = 0.05
 PLANNER_STATE_INTERVAL_S = 10.0
 HISTORY_RETRY_DELAY_S = 0.5
-REPORTED_KEY_COUNT = 4  # at most two keys can hold half of the queue
 
 Gateway = Callable[[Message], None]
 """Delivers a message to the gateway of this or another coordinator."""
@@ -91,7 +90,6 @@ class PipelineLeader:
         self._planner_key = get_planner_key(self.pipeline_id)
         # By request id: its gateways, oldest first, with the token count that each submitted.
         self._subscribers: dict[str, dict[Gateway, int]] = {}
-        self._detached_outputs: defaultdict[Gateway, RecentOutputs] = defaultdict(RecentOutputs)
         self._plans_to_write: asyncio.Queue[Plan] = asyncio.Queue()
         self._has_new_plan = asyncio.Event()
         entry = stored_entries.get(self._plan_key)
@@ -140,26 +138,22 @@ class PipelineLeader:
             controller.set_leaving_members(state.drained_nodes, members.leaving_nodes)
             controller.set_rebalancing(state.is_rebalancing_enabled)
 
-    def describe_load(self, is_counting_outputs: bool) -> LedPipeline:
-        """`is_counting_outputs`: the local gateway has not saved all outputs that it has popped."""
-        counts = self.controller.count_waiting_by_key().most_common(REPORTED_KEY_COUNT)
-        load = self.controller.get_load()
-        has_uncounted = is_counting_outputs or self.controller.may_have_orphaned_outputs()
-        return LedPipeline(self.pipeline_id, self.revision, load, dict(counts), has_uncounted)
+    def describe_load(self) -> LedPipeline:
+        return LedPipeline(self.pipeline_id, self.revision, self.controller.get_load())
 
-    def handle_gateway_message(self, gateway: Gateway, message: Submit | Detach) -> None:
+    def handle_gateway_message(self, gateway: Gateway, message: Submit | Grant | Detach) -> None:
         if isinstance(message, Detach):
-            output = self.controller.get_output(message.request_id, message.token_count)
-            self._detached_outputs[gateway].add_output(get_time_s(), output)
             self._unsubscribe(gateway, message.request_id, is_gateway_lost=False)
-            return
-        gateways = self._subscribers.setdefault(message.request.request_id, {})
-        gateways[gateway] = len(message.known_token_ids)
-        self.controller.attach_request(get_time_s(), message.request, message.known_token_ids)
+        elif isinstance(message, Submit):
+            request, now_s = message.request, get_time_s()
+            gateways = self._subscribers.setdefault(request.request_id, {})
+            gateways[gateway] = len(message.known_token_ids)
+            self.controller.grant_tokens(now_s, request.request_id, message.granted_count)
+            self.controller.attach_request(now_s, request, message.known_token_ids)
+        elif gateway in self._subscribers.get(message.request_id, ()):
+            self.controller.grant_tokens(get_time_s(), message.request_id, message.granted_count)
 
     def remove_gateway(self, gateway: Gateway) -> None:
-        if detached := self._detached_outputs.pop(gateway, None):
-            self.controller.add_orphaned_outputs(detached.outputs)
         for request_id in list(self._subscribers):
             self._unsubscribe(gateway, request_id, is_gateway_lost=True)
 
@@ -224,8 +218,6 @@ class PipelineLeader:
                 controller.phase is Phase.RECOVERING,
             )
             controller.handle_tick(get_time_s())
-            for outputs in self._detached_outputs.values():
-                outputs.expire_outputs(get_time_s())
             due_s = get_time_s() + TICK_INTERVAL_S
             await asyncio.sleep(TICK_INTERVAL_S)
 

@@ -12,7 +12,6 @@ from pathlib import Path
 
 from layerpool.coordinator.policy import POLICY_KEY
 from layerpool.errors import LayerpoolError
-from layerpool.gateway.requests.expiry import MARK_PREFIX
 from layerpool.store.etcd import EtcdStore
 from layerpool.store.interface import Page, Store
 from layerpool.store.sqlite import SqliteStore
@@ -35,8 +34,7 @@ async def copy_entries(pages: AsyncIterator[Page], target: Store) -> None:
         for key, value in page.items():
             size_bytes += len(value or b"")
             is_full = len(batch) == MAX_OPERATION_COUNT or size_bytes > MAX_BATCH_BYTES
-            # A request's age is the number of expiry marks that have a higher revision.
-            if batch and (is_full or key.startswith(MARK_PREFIX)):
+            if batch and is_full:
                 await commit_batch(batch)
                 batch, size_bytes = {}, len(value or b"")
             (policy if key == POLICY_KEY else batch)[key] = value

@@ -29,7 +29,6 @@ from layerpool.coordinator.policy import POLICY_KEY, ModelIdentity, PolicyCache,
 from layerpool.coordinator.pool_store import open_pool_store
 from layerpool.coordinator.state import POLICY_FILE_NAME, read_coordinator_state
 from layerpool.errors import LayerpoolError
-from layerpool.gateway.requests.request_store import INDEX_VALUE, MODEL_CHANGE_KEY
 from layerpool.models.directory import ModelDirectory
 from layerpool.models.interface import Model, ModelManifest
 from layerpool.protocol.plans import PoolLayout
@@ -211,4 +210,4 @@ async def _delete_stale_plans(store: Store) -> None:
         version=state.layout.version + 1, next_pipeline_id=state.layout.next_pipeline_id
     )
     puts = {POLICY_KEY: msgspec.json.encode(policy), LAYOUT_KEY: msgspec.json.encode(layout)}
-    await store.commit(puts | {MODEL_CHANGE_KEY: INDEX_VALUE}, (), condition)
+    await store.commit(puts, (), condition)

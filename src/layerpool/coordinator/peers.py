@@ -4,11 +4,12 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import statistics
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from layerpool.environment import get_time_s
+from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.gateway.router import Router
 from layerpool.protocol.messages import (
     CoordinatorReport,
@@ -73,6 +74,16 @@ class PeerLinks:
 
     def get_reports(self) -> dict[str, CoordinatorReport]:
         return {name: peer.report for name, peer in self._get_live_peers() if peer.report}
+
+    def get_median_unix_time_s(self) -> float:
+        """Return the time of the coordinators' majority, so that one wrong clock has no effect."""
+        now_s = get_time_s()
+        times_s = [
+            peer.report.unix_time_s + now_s - peer.reported_s
+            for _, peer in self._get_live_peers()
+            if peer.report
+        ]
+        return statistics.median_low([get_unix_time_s(), *times_s])
 
     async def collect_statuses(self) -> list[StatusReply]:
         waiters: list[asyncio.Future[StatusReply]] = []

@@ -168,8 +168,7 @@ async def _serve_model(
         lambda: node.policies.current.coordinators.values() if node.policies.current else (),
         node.rollback_detector,
     )
-    api_keys = ApiKeys(node.store)
-    coordinator.is_key_revoked = api_keys.is_revoked
+    api_keys = coordinator.api_keys
     model_changed = asyncio.Event()
     gateway = serve_gateway(
         coordinator,
@@ -178,16 +177,14 @@ async def _serve_model(
         api_keys,
         Address(config.host, config.http_port),
         https,
-        pool_settings.stall_timeout_s,
+        pool_settings,
         model_changed=model_changed,
         has_pool_model=lambda: has_pool_model(config, node.store, node.policies, model),
-        node_name=settings.name,
-        advertised_host=node.address.host,
-        data_directory=Path(config.data_directory),
         get_worker_token=lambda: _format_token(node, "worker"),
     )
     access_file = _maintain_access_file(config, node, api_keys, report_ready)
-    async with run_in_background(coordinator.run(), gateway, access_file):
+    # The gateway stops first, so that the ledger gets its last reports.
+    async with run_in_background(coordinator.run()), run_in_background(gateway, access_file):
         await wait_for_model_change(config, node.policies, model)
         model_changed.set()
         await asyncio.sleep(MODEL_CHANGE_DELAY_S)

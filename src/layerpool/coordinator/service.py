@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 
 from layerpool.coordinator.control_state import (
     COORDINATOR_PREFIX,
@@ -22,6 +22,7 @@ from layerpool.coordinator.division import LayoutManager
 from layerpool.coordinator.layer_files import LayerFileMonitor
 from layerpool.coordinator.leadership import Gateway, PipelineLeader
 from layerpool.coordinator.lease import Lease, LeaseCondition
+from layerpool.coordinator.ledger_host import LedgerHost
 from layerpool.coordinator.monitor import PoolMonitor, get_isolated_names, refine_pipeline_state
 from layerpool.coordinator.node_directory import NodeDirectory
 from layerpool.coordinator.peers import PeerLinks
@@ -30,20 +31,25 @@ from layerpool.coordinator.samplers.pool import SamplerPool
 from layerpool.coordinator.search_budget import SearchBudget
 from layerpool.coordinator.silence import WORKER_RECONNECT_S, SilenceFilter
 from layerpool.coordinator.workers import SignedPeerLists, WorkerRegistry, WorkerSession
-from layerpool.environment import get_time_s
+from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.errors import (
     NodeConnectedError,
     PoolUnavailableError,
     PromptTooLargeError,
     UnknownNodeError,
 )
+from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.router import UNREACHABLE_LEADER_TIMEOUT_S, RoutedStream, Router
 from layerpool.leader.pipeline import WorkerMessage
+from layerpool.ledger.layout import DAY_S
+from layerpool.ledger.retention import Retention
+from layerpool.ledger.service import LedgerService, open_ledger
 from layerpool.models.interface import Model
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.messages import (
     CoordinatorReport,
     Detach,
+    Grant,
     LocateWeights,
     MemberStatus,
     Message,
@@ -55,7 +61,6 @@ from layerpool.protocol.messages import (
     StatusReply,
     StatusRequest,
     Submit,
-    TokenRun,
     Tokens,
     WorkerReport,
 )
@@ -64,7 +69,6 @@ from layerpool.protocol.status import Diagnosis, NodeStatus, PoolStatus
 from layerpool.security.interface import Credentials, PeerIdentity
 from layerpool.settings import Address, CoordinatorSettings
 from layerpool.store.interface import Store, StoreUnavailableError
-from layerpool.store.sqlite import SqliteStore
 from layerpool.transport.connection import Connection, PeerRefusedError
 from layerpool.transport.endpoint import Endpoint, Handler
 from layerpool.transport.tasks import TaskSet
@@ -100,7 +104,7 @@ class Coordinator:
         peer_lists: SignedPeerLists | None = None,
     ) -> None:
         """`is_voting` is for a coordinator that runs a member of the store."""
-        self.is_key_revoked: Callable[[str], bool] = lambda api_key_id: False
+        self.api_keys = ApiKeys(store)
         self._is_voting = is_voting
         self._list_enrolled_addresses = list_enrolled_addresses
         self._settings = settings
@@ -116,6 +120,10 @@ class Coordinator:
         self._state = ControlState()
         self._router = Router(model.manifest, settings.pool.max_waiting_requests)
         self._served_model = ServedModel(model.manifest.digest, model.tokenizer_digest)
+        self._ledger_host = LedgerHost(
+            store, self._lease, self._endpoint, self._served_model, self._tasks, self._open_ledger
+        )
+        self.ledger = self._ledger_host.client
         self._directory = NodeDirectory(store)
         self._workers = WorkerRegistry(
             model.manifest,
@@ -151,7 +159,6 @@ class Coordinator:
         self._max_epochs: dict[int, int] = {}
         self._gateways: set[Gateway] = set()
         self._layer_files = LayerFileMonitor(model)
-        self._is_counting_outputs = False  # until the gateway confirms those that it has popped
         self._has_peers = False  # another coordinator has been in the pool
         self._started_s = self._eligible_s = self._layout_changed_s = get_time_s()
         self._leaders_changed_s = self._refusal_expiry_s = self._started_s
@@ -162,6 +169,7 @@ class Coordinator:
         handlers: dict[str, Handler] = {
             "control": self._workers.serve_worker,
             "peer": self._serve_gateway,
+            "ledger": self._ledger_host.serve_gateway,
             "weights": WeightServer(
                 self._endpoint.link, lambda layer: None, self._model
             ).serve_weights,
@@ -191,23 +199,23 @@ class Coordinator:
     async def wait_for_silent_workers(self) -> None:
         await self._silence.wait_for_silent_workers(lambda: self._router.is_admitting)
 
-    def select_pipeline(
-        self, api_key_id: str, unsaved_key_ids: Sequence[str] = (), prompt_token_count: int = 0
-    ) -> int:
+    def select_pipeline(self, prompt_token_count: int = 0) -> int:
         try:
-            return self._router.select_pipeline(api_key_id, unsaved_key_ids, prompt_token_count)
+            return self._router.select_pipeline(prompt_token_count)
         except PromptTooLargeError as error:
-            nodes, _ = self._describe_pool_for_refusal()
-            for node in nodes:  # a retry may succeed if memory is absent
-                if node.state not in (*USABLE_STATES, "origin"):
-                    cause = f"{node.name} is {node.state}", node.explanation
-                    message = f"{error}; {': '.join(filter(None, cause))}"
-                    raise PoolUnavailableError(message) from None
-                if node.state == "spare" and node.pipeline_id is None:
-                    raise PoolUnavailableError(f"{error}; {node.name} is joining") from None
+            if explanation := self.explain_absent_memory():  # a retry may succeed
+                raise PoolUnavailableError(f"{error}; {explanation}") from None
             raise
         except PoolUnavailableError as error:
             raise PoolUnavailableError(str(self._describe_pool_for_refusal()[1] or error)) from None
+
+    def explain_absent_memory(self) -> str | None:
+        for node in self._describe_pool_for_refusal()[0]:
+            if node.state not in (*USABLE_STATES, "origin"):
+                return ": ".join(filter(None, (f"{node.name} is {node.state}", node.explanation)))
+            if node.state == "spare" and node.pipeline_id is None:
+                return f"{node.name} is joining"
+        return None
 
     def get_queue_limit(self) -> int | None:
         return self._router.get_queue_limit()
@@ -215,17 +223,18 @@ class Coordinator:
     def get_max_queue_limit(self) -> int | None:
         return self._router.get_max_queue_limit()
 
-    def check_queue(self, api_key_id: str, unsaved_key_ids: Sequence[str] = ()) -> None:
-        self._router.check_queue(api_key_id, unsaved_key_ids)
-
     def open_stream(
         self,
         request: GenerationRequest,
         known_token_ids: list[int],
         pipeline_id: int | None,
-        is_new: bool = True,
+        is_new: bool,
+        granted_count: int,
+        handle_change: Callable[[], None],
     ) -> RoutedStream:
-        return self._router.open_stream(request, known_token_ids, pipeline_id, is_new)
+        return self._router.open_stream(
+            request, known_token_ids, pipeline_id, is_new, granted_count, handle_change
+        )
 
     def follow_prefix(self, request: GenerationRequest, pipeline_id: int) -> int:
         return self._router.follow_prefix(request, pipeline_id)
@@ -233,28 +242,21 @@ class Coordinator:
     def is_ready(self) -> bool:
         """A rolling restart waits for this, so the member must vote before the next one stops."""
         is_voting = self._is_voting is None or self._is_voting()
-        return is_voting and self._lease.is_valid(self._lease.lease_id) and self._router.is_ready
+        has_store = self._lease.is_valid(self._lease.lease_id) and self.ledger.is_connected
+        return is_voting and has_store and self._router.is_ready
 
     def is_admitting(self) -> bool:
         return self._lease.is_valid(self._lease.lease_id) and self._router.is_admitting
 
-    def pop_orphaned_outputs(self) -> list[TokenRun]:
-        leaders = self._leaders.values()
-        outputs = [run for leader in leaders for run in leader.controller.pop_orphaned_outputs()]
-        self._is_counting_outputs |= bool(outputs)
-        return outputs
+    def is_serving(self) -> bool:
+        return self._router.is_ready
 
-    def confirm_orphaned_outputs(self) -> None:
-        self._is_counting_outputs = False
-
-    def has_counted_outputs(self, since_s: float) -> bool:
-        return self._router.has_counted_outputs(since_s)
-
-    def is_only_gateway(self) -> bool:
-        return isinstance(self._store, SqliteStore)
+    def get_day_index(self) -> int:
+        return int(self._peers.get_median_unix_time_s() // DAY_S)
 
     def is_isolated(self) -> bool:
-        return self.is_leader_unreachable() or (self._has_peers and self._lease.has_lapsed)
+        is_cut_off = self._lease.has_lapsed or self._ledger_host.is_unreachable
+        return self.is_leader_unreachable() or (self._has_peers and is_cut_off)
 
     def is_leader_unreachable(self) -> bool:
         """During a failover no coordinator reaches that leader, so none is isolated by it."""
@@ -400,7 +402,7 @@ class Coordinator:
                 leader.remove_gateway(connection.send)
 
     def _handle_gateway_message(self, gateway: Gateway, message: Message) -> None:
-        if isinstance(message, Submit | Detach) and message.pipeline_id in self._leaders:
+        if isinstance(message, Submit | Grant | Detach) and message.pipeline_id in self._leaders:
             self._leaders[message.pipeline_id].handle_gateway_message(gateway, message)
 
     def _send_to_local_leader(self, message: Message) -> None:
@@ -415,7 +417,7 @@ class Coordinator:
     def _create_report(self) -> CoordinatorReport:
         leaders = [leader for leader in self._leaders.values() if leader.is_lease_valid()]
         return CoordinatorReport(
-            [leader.describe_load(self._is_counting_outputs) for leader in leaders],
+            [leader.describe_load() for leader in leaders],
             self._workers.count_responsive_sessions(),
             frozenset(
                 name for leader in leaders for name in leader.controller.list_degraded_names()
@@ -427,6 +429,7 @@ class Coordinator:
             },
             self._layer_files.missing_layers,
             reaches_leader=self._router.reaches_leader,
+            unix_time_s=get_unix_time_s(),
         )
 
     def _create_status_reply(self) -> StatusReply:
@@ -473,6 +476,7 @@ class Coordinator:
                 self._state = state
                 self._apply_control_state(state)
                 if self._lease.is_valid(lease_id):
+                    await self._ledger_host.update_claim(state, lease_id)
                     await self._update_leaderships(state, lease_id)
             await asyncio.sleep(CONTROL_POLL_INTERVAL_S)
 
@@ -481,6 +485,7 @@ class Coordinator:
         self._pipeline_ids = state.layout.get_pipeline_ids()
         self._directory.drained_nodes = state.drained_nodes
         self._peers.update_peers(state.coordinators, state.registration_revisions)
+        self._ledger_host.apply_control_state(state)
         self._has_peers |= bool(state.coordinators.keys() - {self._settings.name})
         self._workers.announce_coordinators(
             {*state.coordinators.values(), *self._list_enrolled_addresses()}
@@ -497,7 +502,7 @@ class Coordinator:
                 self._close_leader(pipeline_id)
             else:
                 leader.apply_control_state(state)
-                leader.controller.expire_revoked_keys(self.is_key_revoked)
+                leader.controller.expire_revoked_keys(self.api_keys.is_revoked)
 
     def _limit_report_rate(self, state: ControlState) -> None:
         """Keep current the reports of the pipelines that this coordinator leads, or soon may."""
@@ -529,6 +534,15 @@ class Coordinator:
                 puts = {key: claim.encode()}
                 if new_revision := await self._store.commit(puts, [], {key: 0}, lease_id):
                     await self._start_leader(pipeline_id, lease_id, new_revision)
+
+    async def _open_ledger(
+        self, claim: dict[str, int], is_lease_valid: Callable[[], bool]
+    ) -> LedgerService:
+        model_id = f"{self._served_model.model_digest} {self._served_model.tokenizer_digest}"
+        retention = Retention.from_settings(self._settings.pool)
+        return await open_ledger(
+            self._store, claim, is_lease_valid, self.api_keys, self, model_id, retention
+        )
 
     def _close_leader(self, pipeline_id: int) -> None:
         if leader := self._leaders.pop(pipeline_id, None):

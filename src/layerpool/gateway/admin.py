@@ -17,8 +17,9 @@ from layerpool.gateway.bodies import read_json_object, read_struct, reserve_body
 from layerpool.gateway.http import ApiError, convert_fields, create_json_response
 from layerpool.gateway.keys.api_keys import ApiKeys, KeySettings
 from layerpool.gateway.keys.authentication import API_KEY
-from layerpool.gateway.keys.usage import RETENTION_DAY_COUNT
+from layerpool.gateway.keys.usage import add_key_usage, list_daily_usage, synchronize_ledger
 from layerpool.gateway.metrics import Metrics
+from layerpool.ledger.reading import RETAINED_DAY_COUNT
 from layerpool.security.authority import read_token_expiry
 from layerpool.security.key_digests import get_key_id
 from layerpool.security.tokens import parse_join_token
@@ -40,7 +41,7 @@ class _KeyBody(KeySettings, frozen=True, kw_only=True):
 
 
 class _UsageQuery(msgspec.Struct, forbid_unknown_fields=True):
-    days: Annotated[int, msgspec.Meta(ge=1, le=RETENTION_DAY_COUNT)] = 30
+    days: Annotated[int, msgspec.Meta(ge=1, le=RETAINED_DAY_COUNT)] = 30
 
 
 class _KeysQuery(msgspec.Struct):
@@ -93,7 +94,7 @@ class AdminApi:
     async def _render_metrics(self) -> bytes:
         await asyncio.sleep(self._next_metrics_s - get_time_s())
         self._next_metrics, self._next_metrics_s = None, get_time_s() + MIN_METRICS_INTERVAL_S
-        await self._api_keys.usage.save_before_read()  # some counters advance with its commits
+        await synchronize_ledger(self._backend)  # some counters advance with its updates
         try:
             status = await self._backend.get_status()
         except LayerpoolError:
@@ -147,18 +148,21 @@ class AdminApi:
 
     async def _list_keys(self, request: web.Request) -> web.Response:
         query = convert_fields(dict(request.query), _KeysQuery, is_strict=False)
-        rows = await self._api_keys.list_keys(query.usage)
+        rows = await self._api_keys.list_keys()
+        if query.usage:
+            await add_key_usage(self._backend, self._api_keys.store, rows)
         return create_json_response({"keys": rows, "current_key_id": request[API_KEY].id})
 
     async def _update_key(self, request: web.Request) -> web.Response:
         async with reserve_body(request):
             changes = await read_json_object(request)
             settings = await self._api_keys.update_key(request.match_info["id"], changes)
+        await synchronize_ledger(self._backend)
         return create_json_response(settings)
 
     async def _list_usage(self, request: web.Request) -> web.Response:
         query = convert_fields(dict(request.query), _UsageQuery, is_strict=False)
-        rows = await self._api_keys.usage.list_daily_usage(query.days)
+        rows = await list_daily_usage(self._backend, self._api_keys.store, query.days)
         return create_json_response({"usage": rows})
 
     async def _revoke_key(self, request: web.Request) -> web.Response:

@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Callable
 from typing import Protocol
 
+from layerpool.ledger.client import LedgerClient
 from layerpool.models.interface import TokenLogprobs
-from layerpool.protocol.messages import TokenRun
+from layerpool.protocol.messages import RequestFailure
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.protocol.status import PoolStatus
 
@@ -31,34 +32,31 @@ class TokenStream(Protocol):
         """The length of the prefix that the leader has also sent to another gateway."""
 
     @property
-    def is_finished(self) -> bool: ...
-
-    @property
-    def error(self) -> str | None:
-        """Set, together with `is_finished`, if the request cannot complete."""
+    def failure(self) -> RequestFailure | None:
+        """Set if the request cannot complete."""
 
     @property
     def pipeline_id(self) -> int | None: ...
 
-    async def wait_for_tokens(self, known_count: int) -> None:
-        """Return once `len(token_ids) > known_count` or `is_finished`. Safe to cancel."""
+    def set_grant(self, granted_count: int) -> None:
+        """Let the leader generate up to `granted_count` tokens."""
 
     def close(self) -> None:
-        """Stop the computation and set `is_finished`. The cache is freed after a grace period."""
+        """Stop the computation. The cache is freed after a grace period."""
 
 
 class PoolBackend(Protocol):
+    @property
+    def ledger(self) -> LedgerClient: ...
+
     async def wait_for_silent_workers(self) -> None:
         """Call this before `select_pipeline`, so that a brief freeze causes no refusal."""
 
-    def select_pipeline(
-        self, api_key_id: str, unsaved_key_ids: Sequence[str] = (), prompt_token_count: int = 0
-    ) -> int:
-        """Raise `PoolUnavailableError`, `PoolOverloadedError` or `PromptTooLargeError` to refuse.
+    def select_pipeline(self, prompt_token_count: int = 0) -> int:
+        """Raise `PoolUnavailableError` or `PromptTooLargeError` to refuse."""
 
-        `unsaved_key_ids` has the API key id of each request that was selected, and whose stream
-        opens once it is saved. These requests count for the queue limits.
-        """
+    def explain_absent_memory(self) -> str | None:
+        """Name a worker whose return or arrival would add memory, if there is one."""
 
     def get_queue_limit(self) -> int | None:
         """Return the queue length of all available pipelines, or None if there is none."""
@@ -66,40 +64,31 @@ class PoolBackend(Protocol):
     def get_max_queue_limit(self) -> int | None:
         """Return the same for all pipelines, available or not."""
 
-    def check_queue(self, api_key_id: str, unsaved_key_ids: Sequence[str] = ()) -> None:
-        """Raise the `PoolOverloadedError` that `select_pipeline` would raise."""
-
     def open_stream(
         self,
         request: GenerationRequest,
         known_token_ids: list[int],
         pipeline_id: int | None,
-        is_new: bool = True,
+        is_new: bool,
+        granted_count: int,
+        handle_change: Callable[[], None],
     ) -> TokenStream:
         """Start or resume a durable request, preferably on `pipeline_id`. Never refuses.
 
         Without `is_new`, the leader of `pipeline_id` may have more tokens, and their cache.
+        `handle_change` is called after new tokens, a failure, and the progress of a prefill.
         """
 
     def follow_prefix(self, request: GenerationRequest, pipeline_id: int) -> int:
         """Return the pipeline that may have a prefix of a new prompt, or else `pipeline_id`."""
-
-    def pop_orphaned_outputs(self) -> list[TokenRun]:
-        """Return each output whose gateway or previous leader has failed, once, from index 0."""
-
-    def confirm_orphaned_outputs(self) -> None:
-        """Call this once the store has the usage of all outputs that were popped."""
-
-    def has_counted_outputs(self, since_s: float) -> bool:
-        """Return whether each leader has reported after `since_s` that none is left to count."""
 
     def is_ready(self) -> bool: ...
 
     def is_admitting(self) -> bool:
         """Return whether new requests are accepted. Unless the pool is ready, they wait."""
 
-    def is_only_gateway(self) -> bool:
-        """Return whether no other gateway can use the store while this process runs."""
+    def get_day_index(self) -> int:
+        """Return the whole UTC days since the Unix epoch, by the majority of the coordinators."""
 
     def is_isolated(self) -> bool:
         """Return whether another coordinator may reach a leader or the store, unlike this one."""

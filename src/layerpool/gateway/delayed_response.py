@@ -107,19 +107,9 @@ async def _wait_with_keep_alive(
 
 
 async def send_json_when_ready(
-    request: web.Request,
-    request_id: str,
-    body: Coroutine[Any, Any, object],
-    handle_unsent_id: Callable[[], None] | None = None,
+    request: web.Request, request_id: str, body: Coroutine[Any, Any, object]
 ) -> web.StreamResponse:
-    """Calls `handle_unsent_id` if an error or a disconnection precedes the `request_id`."""
-    try:
-        pieces = split_json(await wait_with_whitespace(request, body, request_id))
-    except BaseException:
-        started = request.get(_STARTED_RESPONSE)
-        if handle_unsent_id and (started is None or _ID_HEADER not in started.headers):
-            handle_unsent_id()
-        raise
+    pieces = split_json(await wait_with_whitespace(request, body, request_id))
     content = pieces[0] if len(pieces) == 1 and isinstance(pieces[0], bytes) else None
     if content is not None and len(content) <= MAX_WRITE_BYTES and _STARTED_RESPONSE not in request:
         headers = {_ID_HEADER: request_id}

@@ -9,7 +9,7 @@ from aiohttp.typedefs import Handler, Middleware
 
 from layerpool.errors import PoolUnavailableError
 from layerpool.gateway.http import ApiError
-from layerpool.gateway.requests.request_store import OutdatedRequestError
+from layerpool.gateway.requests.errors import OutdatedRequestError
 
 MODEL_ERROR_CODES = ("model_not_found", "context_length_exceeded")
 MODEL_SWITCH_MESSAGE = "this coordinator is switching to the pool's new model"

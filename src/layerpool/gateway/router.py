@@ -2,20 +2,19 @@
 
 from __future__ import annotations
 
-import asyncio
 import math
-from collections import Counter, OrderedDict
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from collections import OrderedDict
+from collections.abc import Callable
+from dataclasses import dataclass
 
 from layerpool.environment import get_time_s
-from layerpool.errors import PoolOverloadedError, PoolUnavailableError, PromptTooLargeError
-from layerpool.gateway.keys.queue_slots import describe_excess, get_key_limit
+from layerpool.errors import PoolUnavailableError, PromptTooLargeError
 from layerpool.models.interface import ModelManifest, TokenLogprobs
 from layerpool.protocol.block_hashes import extend_block_hashes
 from layerpool.protocol.messages import (
     CoordinatorReport,
     Detach,
+    Grant,
     Message,
     RequestFailure,
     Submit,
@@ -56,11 +55,7 @@ class LeaderSession:
     load: PipelineLoad
     reported_s: float
     available_s: float  # when its memory last could hold the model
-    counted_s: float = -math.inf  # of its last report without `has_uncounted_outputs`
     selected_count: int = 0  # selections since `load` was reported, for load balancing
-    # By API key id: as reported, plus this gateway's changes since.
-    key_waiting_counts: Counter[str] = field(default_factory=Counter)
-    opened_count: int = 0  # net change of this gateway's streams without a token since `load`
 
     def can_hold_tokens(self, token_count: int) -> bool:
         max_count = self.load.max_prompt_token_count
@@ -76,40 +71,29 @@ class RoutedStream:
         request: GenerationRequest,
         token_ids: list[int],
         pipeline_id: int | None,
+        granted_count: int,
+        handle_change: Callable[[], None],
     ) -> None:
         self.request = request
+        self.granted_count = granted_count
+        self.handle_change = handle_change
         self.token_ids = token_ids
         self.pipeline_id = pipeline_id
         self.cached_token_count = 0
         self.repeated_token_count = 0
         self.has_logprobs = request.has_logprobs
         self.logprobs: dict[int, TokenLogprobs] = {}
-        self.is_finished = False
-        self.error: str | None = None
+        self.failure: RequestFailure | None = None
         self.relocatable_s = -math.inf  # from then on, congestion may move it to another pipeline
         self._router = router
-        self._loop: asyncio.AbstractEventLoop | None = None
-        self._waiters: list[asyncio.Future[None]] = []
 
-    async def wait_for_tokens(self, known_count: int) -> None:
-        while len(self.token_ids) <= known_count and not self.is_finished:
-            self._loop = self._loop or asyncio.get_running_loop()  # which calls getpid
-            waiter = self._loop.create_future()
-            if self._waiters:
-                self._waiters = [other for other in self._waiters if not other.done()]
-            self._waiters.append(waiter)
-            await waiter
-
-    def wake_readers(self) -> None:
-        for waiter in self._waiters:
-            if not waiter.done():
-                waiter.set_result(None)
-        self._waiters.clear()
+    def set_grant(self, granted_count: int) -> None:
+        if granted_count > self.granted_count:
+            self.granted_count = granted_count
+            self._router.send_grant(self)
 
     def close(self) -> None:
-        self.is_finished = True
         self._router.remove_stream(self)
-        self.wake_readers()
 
 
 class Router:
@@ -119,9 +103,8 @@ class Router:
         self._max_waiting_count = max_waiting_count
         self._layout = PoolLayout()
         self._layout_s = 0.0  # when its version arrived
-        self._streams: dict[str, list[RoutedStream]] = {}
+        self._streams: dict[str, RoutedStream] = {}
         self._submitted_leaders: dict[str, LeaderSession] = {}
-        self._waiting_counts: Counter[str] = Counter()  # streams without a token, by API key
         # The pipelines of recent prompts, by the hash of their last whole block.
         self._affinities: OrderedDict[bytes, int] = OrderedDict()
         self._needs_routing = False
@@ -145,10 +128,6 @@ class Router:
     def reaches_leader(self) -> bool:
         return self._has_report_within(OUTDATED_REPORT_S)
 
-    def has_counted_outputs(self, since_s: float) -> bool:
-        leaders = map(self.leaders.get, self._layout.pipelines)
-        return all(leader and leader.counted_s > since_s for leader in leaders)
-
     def get_pipeline_state(self, pipeline_id: int) -> PipelineState | None:
         """Return None unless its leader has reported recently."""
         leader = self.leaders.get(pipeline_id)
@@ -164,9 +143,7 @@ class Router:
             if key not in self.leaders or self.leaders[key].reported_s < oldest_s
         }
 
-    def select_pipeline(
-        self, api_key_id: str, unsaved_key_ids: Sequence[str] = (), prompt_token_count: int = 0
-    ) -> int:
+    def select_pipeline(self, prompt_token_count: int = 0) -> int:
         leaders = self._get_available_leaders()
         if not leaders:
             raise PoolUnavailableError("no pipeline can take a request")
@@ -176,7 +153,6 @@ class Router:
                 f"the prompt has {prompt_token_count} tokens, "
                 f"but the pool's memory holds the cache of {max_count}"
             )
-        self.check_queue(api_key_id, unsaved_key_ids)
         return self._select_leader(leaders, prompt_token_count).pipeline_id
 
     def get_queue_limit(self) -> int | None:
@@ -185,100 +161,61 @@ class Router:
     def get_max_queue_limit(self) -> int | None:
         return self._max_waiting_count * len(self._layout.pipelines) or None
 
-    def check_queue(self, api_key_id: str, unsaved_key_ids: Sequence[str] = ()) -> None:
-        """Raise `PoolOverloadedError` if the queue, or the key's half of it, is full.
-
-        A key can exceed its half through resumes, preemptions, replays, and unsaved requests that
-        still wait for a slot. That excess does not count against the other keys.
-        """
-        if (limit := self.get_queue_limit()) is None:
-            return
-        leaders, key_limit = self._get_available_leaders(), get_key_limit(limit)
-        reported_counts = Counter(unsaved_key_ids)
-        local_counts = reported_counts + self._waiting_counts
-        for leader in leaders:
-            reported_counts.update(leader.key_waiting_counts)
-        reported_count = sum(leader.load.waiting_count + leader.opened_count for leader in leaders)
-        # A report omits the requests that were in transit; `_waiting_counts` omits other gateways.
-        views = (
-            (reported_count + len(unsaved_key_ids), reported_counts),
-            (local_counts.total(), local_counts),
-        )
-        total_count = max(
-            count - sum(n - key_limit for n in key_counts.values() if n > key_limit)
-            for count, key_counts in views
-        )
-        key_count = max(reported_counts[api_key_id], local_counts[api_key_id])
-        if message := describe_excess(limit, total_count + 1, key_count + 1):
-            raise PoolOverloadedError(message)
-
     def open_stream(
         self,
         request: GenerationRequest,
         known_token_ids: list[int],
         pipeline_id: int | None,
-        is_new: bool = True,
+        is_new: bool,
+        granted_count: int,
+        handle_change: Callable[[], None],
     ) -> RoutedStream:
-        siblings = self._streams.get(request.request_id, [])
-        if siblings:
-            known_token_ids = max(siblings[0].token_ids, known_token_ids, key=len)
-            pipeline_id = siblings[0].pipeline_id
-        stream = RoutedStream(self, request, list(known_token_ids), pipeline_id)
+        """A request has one stream at a time. `known_token_ids` must not complete it."""
+        assert request.request_id not in self._streams
+        stream = RoutedStream(
+            self, request, known_token_ids, pipeline_id, granted_count, handle_change
+        )
         if not is_new:
             stream.relocatable_s = get_time_s() + RESUME_RELOCATION_DELAY_S
-        stream.is_finished = request.is_finished(stream.token_ids, self._manifest.end_token_ids)
-        if not stream.is_finished:
-            self._streams[request.request_id] = [*siblings, stream]
-            self._waiting_counts[request.api_key_id] += not stream.token_ids
-            self._route_request(request.request_id)
-            if not stream.token_ids and not siblings and stream.pipeline_id in self.leaders:
-                self.leaders[stream.pipeline_id].opened_count += 1
-                self.leaders[stream.pipeline_id].key_waiting_counts[request.api_key_id] += 1
+        self._streams[request.request_id] = stream
+        self._route_stream(stream)
         return stream
+
+    def send_grant(self, stream: RoutedStream) -> None:
+        request_id = stream.request.request_id
+        if (leader := self._submitted_leaders.get(request_id)) and leader.link:
+            leader.link(Grant(leader.pipeline_id, request_id, stream.granted_count))
 
     def remove_stream(self, stream: RoutedStream) -> None:
         request_id = stream.request.request_id
-        streams = self._streams.get(request_id, [])
-        if stream in streams:
-            streams.remove(stream)
-            self._release_queue_slot(stream)
-            if not streams:
-                del self._streams[request_id]
-                self._detach_request(request_id, len(stream.token_ids))
-
-    def _release_queue_slot(self, stream: RoutedStream) -> None:
-        """Call this when `stream` is removed, and before it gets tokens."""
-        if stream.token_ids:
-            return
-        key_id = stream.request.api_key_id
-        self._waiting_counts[key_id] -= 1
-        if stream.pipeline_id in self.leaders:
-            leader = self.leaders[stream.pipeline_id]
-            leader.opened_count = max(leader.opened_count - 1, -leader.load.waiting_count)
-            leader.key_waiting_counts -= Counter([key_id])
+        if self._streams.get(request_id) is stream:
+            del self._streams[request_id]
+            self._detach_request(request_id)
 
     def handle_leader_message(self, message: Tokens | RequestFailure) -> None:
         if isinstance(message, RequestFailure):
-            for stream in list(self._streams.get(message.request_id, ())):
-                stream.error = message.reason
+            if stream := self._streams.get(message.request_id):
+                stream.failure = message
                 stream.close()
+                stream.handle_change()
             return
         for run in message.runs:
-            for stream in list(self._streams.get(run.request_id, ())):
-                offset = len(stream.token_ids) - run.first_token_index
-                if 0 <= offset < len(run.token_ids) and (run.logprobs or not stream.has_logprobs):
-                    stream.cached_token_count = stream.cached_token_count or run.cached_token_count
-                    stream.repeated_token_count = max(
-                        stream.repeated_token_count, run.repeated_token_count
-                    )
-                    if run.logprobs:
-                        first_index = len(stream.token_ids)
-                        stream.logprobs.update(enumerate(run.logprobs[offset:], first_index))
-                    self._release_queue_slot(stream)
-                    stream.token_ids += run.token_ids[offset:]
-                    if stream.request.is_finished(stream.token_ids, self._manifest.end_token_ids):
-                        stream.close()
-                    stream.wake_readers()
+            if (stream := self._streams.get(run.request_id)) is None:
+                continue
+            offset = len(stream.token_ids) - run.first_token_index
+            if not run.token_ids:  # its prefill has advanced
+                stream.handle_change()
+            elif 0 <= offset < len(run.token_ids) and (run.logprobs or not stream.has_logprobs):
+                stream.cached_token_count = stream.cached_token_count or run.cached_token_count
+                stream.repeated_token_count = max(
+                    stream.repeated_token_count, run.repeated_token_count
+                )
+                if run.logprobs:
+                    stream.logprobs.update(enumerate(run.logprobs[offset:], len(stream.token_ids)))
+                stream.token_ids += run.token_ids[offset:]
+                if stream.request.is_finished(stream.token_ids, self._manifest.end_token_ids):
+                    stream.close()
+                stream.handle_change()
 
     def handle_coordinator_report(self, link: LeaderLink, report: CoordinatorReport) -> None:
         now_s = get_time_s()
@@ -298,10 +235,7 @@ class Router:
                 )
                 self.leaders[led.pipeline_id], self._needs_routing = leader, True
             leader.load, leader.reported_s = led.load, now_s
-            leader.selected_count = leader.opened_count = 0
-            leader.key_waiting_counts = Counter(led.key_waiting_counts)
-            if not led.has_uncounted_outputs:
-                leader.counted_s = now_s
+            leader.selected_count = 0
             if led.load.state != "insufficient_memory":
                 leader.available_s = now_s
         if self._needs_routing:
@@ -319,9 +253,9 @@ class Router:
             self.leaders = {key: r for key, r in self.leaders.items() if key in layout.pipelines}
         self._layout, self._needs_routing = layout, False
         usable_leaders = {leader for leader in self.leaders.values() if self._can_continue(leader)}
-        for request_id in list(self._streams):
+        for request_id, stream in list(self._streams.items()):
             if self._submitted_leaders.get(request_id) not in usable_leaders:
-                self._route_request(request_id)
+                self._route_stream(stream)
         self._relocate_waiting_request()
 
     def _relocate_waiting_request(self) -> None:
@@ -341,14 +275,14 @@ class Router:
             or (leader.load.waiting_count and leader.load.state != "serving")
             or (leader.load.is_cache_full and has_avoided_capacity)
         }
-        for request_id, streams in reversed(self._streams.items()) if congested_leaders else ():
+        for request_id, stream in reversed(self._streams.items()) if congested_leaders else ():
             if (
                 self._submitted_leaders.get(request_id) in congested_leaders
-                and not streams[0].token_ids
-                and streams[0].relocatable_s <= get_time_s()
+                and not stream.token_ids
+                and stream.relocatable_s <= get_time_s()
             ):
-                streams[0].pipeline_id = None
-                self._route_request(request_id)
+                stream.pipeline_id = None
+                self._route_stream(stream)
                 return
 
     def _can_continue(self, leader: LeaderSession) -> bool:
@@ -418,30 +352,28 @@ class Router:
             self._affinities.popitem(last=False)
         return selected.pipeline_id
 
-    def _route_request(self, request_id: str) -> None:
-        streams = self._streams[request_id]
-        pipeline_id = streams[0].pipeline_id
+    def _route_stream(self, stream: RoutedStream) -> None:
+        request_id, pipeline_id = stream.request.request_id, stream.pipeline_id
         leader = None if pipeline_id is None else self.leaders.get(pipeline_id)
         leaders = [] if leader and self._can_continue(leader) else self._get_available_leaders()
-        if streams[0].token_ids:  # it is never relocated, and any pipeline may serve first
+        if stream.token_ids:  # it is never relocated, and any pipeline may serve first
             leaders = [other for other in leaders if other.load.state == "serving"]
         if leaders:
-            token_count = len(streams[0].request.prompt_token_ids) + len(streams[0].token_ids)
+            token_count = len(stream.request.prompt_token_ids) + len(stream.token_ids)
             leader = self._select_leader(leaders, token_count)
-        for stream in streams:
-            stream.pipeline_id = leader.pipeline_id if leader else pipeline_id
+        stream.pipeline_id = leader.pipeline_id if leader else pipeline_id
         if (
             leader is None
             or leader.link is None
             or leader is self._submitted_leaders.get(request_id)
         ):
             return
-        self._detach_request(request_id, len(streams[0].token_ids))
+        self._detach_request(request_id)
         self._submitted_leaders[request_id] = leader
-        known_token_ids = min((stream.token_ids for stream in streams), key=len)
-        leader.link(Submit(leader.pipeline_id, streams[0].request, list(known_token_ids)))
+        token_ids = list(stream.token_ids)
+        leader.link(Submit(leader.pipeline_id, stream.request, token_ids, stream.granted_count))
 
-    def _detach_request(self, request_id: str, token_count: int) -> None:
+    def _detach_request(self, request_id: str) -> None:
         leader = self._submitted_leaders.pop(request_id, None)
         if leader and leader.link:
-            leader.link(Detach(leader.pipeline_id, request_id, token_count))
+            leader.link(Detach(leader.pipeline_id, request_id))

@@ -3,13 +3,10 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import logging
 import sys
 import traceback
 from collections.abc import Callable
-from pathlib import Path
-from zlib import crc32
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
@@ -32,8 +29,6 @@ from layerpool.gateway.https import (
 )
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.authentication import create_authentication
-from layerpool.gateway.keys.orphaned_usage import count_orphaned_outputs_forever
-from layerpool.gateway.keys.usage_file import UsageFile
 from layerpool.gateway.listener import Connections, open_listeners
 from layerpool.gateway.memory import reclaim_memory_forever
 from layerpool.gateway.metrics import Metrics
@@ -42,17 +37,13 @@ from layerpool.gateway.openai.completions import CompletionsApi
 from layerpool.gateway.openai.parameters import MODEL_ALIAS, check_model_name
 from layerpool.gateway.openai.responses import ResponsesApi
 from layerpool.gateway.rejections import create_rejection_counter
-from layerpool.gateway.requests.background import BackgroundResponses
-from layerpool.gateway.requests.expiry import DEFAULT_RETENTION_S, expire_requests_forever
+from layerpool.gateway.requests.admission import Admissions
 from layerpool.gateway.requests.registry import GenerationRegistry
-from layerpool.gateway.requests.request_store import RequestStore
-from layerpool.gateway.requests.sent_counts import SENT_COUNTS_FILE_NAME, SentCountFile
 from layerpool.models.interface import Model, ModelManifest
-from layerpool.settings import Address
+from layerpool.settings import Address, PoolSettings
 from layerpool.store.interface import Store
 
 SHUTDOWN_TIMEOUT_S = 0.1  # open streams are cut, and their clients resume elsewhere
-FINAL_USAGE_TIMEOUT_S = 2.0
 # SQLite's thread takes the GIL once per row. At Python's 5 ms, a busy event loop starves it.
 GIL_SWITCH_INTERVAL_S = 0.0001
 
@@ -64,36 +55,19 @@ async def serve_gateway(
     api_keys: ApiKeys,
     address: Address,
     https: HttpsSettings,
-    stall_timeout_s: float,
+    settings: PoolSettings,
     *,
-    retention_s: float = DEFAULT_RETENTION_S,
     model_changed: asyncio.Event | None = None,
     has_pool_model: ModelCheck | None = None,
-    node_name: str = "",
-    advertised_host: str | None = None,
-    data_directory: Path | None = None,
     get_worker_token: Callable[[], str | None] = lambda: None,
 ) -> None:
     """Serve until cancelled."""
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
     model_name = model.manifest.name
     metrics = Metrics(model_name)
-    requests = RequestStore(store)
-    api_keys.usage.gateways.address = Address(advertised_host or address.host, address.port)
-    api_keys.usage.gateways.node_name = node_name
-    api_keys.usage.model_hash = crc32((model.manifest.digest + model.tokenizer_digest).encode())
-    api_keys.usage.handle_commit = metrics.record_saved_usage
-    usage_file = UsageFile(data_directory, api_keys.usage)
-    usage_file.restore_usage()
-    sent_counts = None
-    if data_directory:
-        sent_counts = SentCountFile(data_directory / SENT_COUNTS_FILE_NAME, requests)
-    background = BackgroundResponses(
-        requests, sent_counts, backend.is_only_gateway(), metrics, stall_timeout_s
-    )
-    registry = GenerationRegistry(
-        backend, requests, model, api_keys, metrics, background, stall_timeout_s, retention_s
-    )
+    stall_timeout_s = settings.stall_timeout_s
+    registry = GenerationRegistry(backend, store, model, api_keys, metrics, settings)
+    admissions = Admissions(registry)
     event_streams = EventStreams(stall_timeout_s, backend.is_isolated)
 
     public_routes = [*get_dashboard_routes(), create_authority_route(https, api_keys)]
@@ -118,8 +92,8 @@ async def serve_gateway(
     application[WRITE_TIMEOUT_S] = stall_timeout_s
     application.add_routes(
         [
-            *CompletionsApi(registry, event_streams, model_name).get_routes(),
-            *ResponsesApi(registry, event_streams, model_name).get_routes(),
+            *CompletionsApi(registry, admissions, event_streams, model_name).get_routes(),
+            *ResponsesApi(registry, admissions, event_streams, model_name).get_routes(),
             *_get_model_routes(model.manifest),
             *AdminApi(backend, api_keys, metrics, get_worker_token).get_routes(),
             *public_routes,
@@ -138,39 +112,17 @@ async def serve_gateway(
             async with asyncio.TaskGroup() as tasks:
                 for listener in listeners:
                     tasks.create_task(connections.accept_forever(listener, runner.server))
-                tasks.create_task(requests.write_forever())
-                if sent_counts:
-                    tasks.create_task(sent_counts.publish_forever())
-                tasks.create_task(expire_requests_forever(store, retention_s))
                 tasks.create_task(registry.supervise_forever())
                 tasks.create_task(registry.follow_model_change(model_changed or asyncio.Event()))
-                tasks.create_task(registry.follow_cancellations_forever())
-                tasks.create_task(registry.queue_slots.publish_forever())
-                tasks.create_task(registry.enforce_key_limits_forever())
-                tasks.create_task(
-                    count_orphaned_outputs_forever(
-                        backend, store, api_keys.usage, registry.count_output
-                    )
-                )
-                tasks.create_task(usage_file.write_forever())
                 tasks.create_task(event_streams.keep_alive_forever())
                 tasks.create_task(api_keys.synchronize_forever())
                 tasks.create_task(metrics.sample_forever(backend.is_ready))
                 tasks.create_task(reclaim_memory_forever(runner.server))
     finally:
+        registry.begin_shutdown()
         await runner.cleanup()
-        registry.close()
-        usage_file.close()
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(FINAL_USAGE_TIMEOUT_S):
-                await asyncio.gather(
-                    usage_file.write_usage(),
-                    api_keys.usage.save_usage(),
-                    registry.queue_slots.publish_counts(),
-                    api_keys.concurrency.publish_requests(),
-                )
-                await usage_file.write_usage()
-        api_keys.usage.cancel_saves()
+        admissions.close()
+        await registry.finish_shutdown()
 
 
 def _redact_parser_error(record: logging.LogRecord) -> bool:

@@ -14,7 +14,7 @@ import re
 
 from aiohttp import web
 
-from layerpool.gateway.requests.request_store import RequestRecord
+from layerpool.gateway.requests.records import RequestRecord
 
 CHUNK_BYTES, VALUE_BYTES = 384, 128  # estimates: a chunk's fields, and a token or log probability
 

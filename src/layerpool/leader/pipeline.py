@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import math
-from collections import Counter
 from collections.abc import Callable, Collection, Iterable
 
 from layerpool.leader.assignments import AssignmentSender
@@ -33,7 +32,6 @@ from layerpool.protocol.messages import (
     PeerTestResult,
     PrefixReport,
     SequenceLog,
-    TokenRun,
     WorkerReport,
 )
 from layerpool.protocol.plans import Plan
@@ -170,11 +168,6 @@ class PipelineController:
     def describe_members(self) -> dict[str, MemberStatus]:
         return self.placement.describe_members(self.members.connected.values())
 
-    def count_waiting_by_key(self) -> Counter[str]:
-        """Return the `waiting_count` of `get_load` by API key id."""
-        early_requests = (entries[0][0] for entries in self._requests.early_requests.values())
-        return self.scheduler.key_waiting_counts + Counter(x.api_key_id for x in early_requests)
-
     def get_load(self) -> PipelineLoad:
         scheduler = self.scheduler
         state: PipelineState = "serving"
@@ -236,27 +229,19 @@ class PipelineController:
             self._requests.attach_request(now_s, request, known_token_ids)
             self._dispatcher.advance_microbatches(now_s)
 
+    def grant_tokens(self, now_s: float, request_id: str, granted_count: int) -> None:
+        """Bound the request's output until it is detached. Call this before `attach_request`."""
+        if self._requests.grant_tokens(now_s, request_id, granted_count):
+            self._dispatcher.advance_microbatches(now_s)
+
     def detach_request(self, now_s: float, request_id: str, is_gateway_lost: bool = False) -> None:
         self._requests.detach_request(now_s, request_id, is_gateway_lost)
 
     def limit_backfill(self, now_s: float, request_id: str, first_index: int) -> None:
         self._requests.limit_backfill(now_s, request_id, first_index)
 
-    def get_output(self, request_id: str, token_count: int) -> TokenRun:
-        return self._requests.get_output(request_id, token_count)
-
-    def add_orphaned_outputs(self, outputs: Iterable[TokenRun]) -> None:
-        self._requests.add_orphaned_outputs(outputs)
-
-    def may_have_orphaned_outputs(self) -> bool:
-        return self.phase is Phase.STARTING or bool(self._requests.orphaned_outputs)
-
-    def pop_orphaned_outputs(self) -> list[TokenRun]:
-        outputs, self._requests.orphaned_outputs = self._requests.orphaned_outputs, {}
-        return list(outputs.values())
-
     def send_log_updates(self, now_s: float) -> None:
-        """Call this before tokens go to a gateway: if both fail, the log has their usage."""
+        """Call this before tokens go to a gateway: if both fail, the next leader has them."""
         self._sequence_state.send_log_updates(now_s)
 
     def expire_revoked_keys(self, is_key_revoked: Callable[[str], bool]) -> None:
@@ -295,8 +280,6 @@ class PipelineController:
         self.members.record_report(now_s, member, report)
         update_member_state(now_s, self.term, member, self._sequence_state.freed_count)
         record_measurements(now_s, self.term, member, report.probe)
-        if self.phase is not Phase.STARTING:
-            self._takeover.request_missed_log(member)
 
     def handle_disconnect(self, now_s: float, name: str) -> None:
         if self.members.remove_member(now_s, name):
@@ -309,7 +292,7 @@ class PipelineController:
     def handle_worker_message(self, now_s: float, message: WorkerMessage) -> None:
         if isinstance(message, SequenceLog):
             if message.stamp.pipeline_id == self.term.identity.pipeline_id:
-                self._requests.adopt_outputs(message)
+                self._requests.adopt_cached_counts(message)
                 if self._takeover.adopt_log(now_s, message):
                     self._finish_start(now_s)
             return

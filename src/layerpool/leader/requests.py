@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterable
+import math
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import chain
 
@@ -15,6 +16,7 @@ from layerpool.protocol.requests import GenerationRequest
 from layerpool.scheduler.scheduler import Scheduler
 
 FINISHED_RETENTION_S = 60.0
+PROGRESS_INTERVAL_S = 1.0
 BACKFILL_SUFFIX = "/backfill"
 """Names the sequence that computes the log probabilities of earlier tokens for another reader."""
 
@@ -28,6 +30,8 @@ class _Delivery:
     cached_token_count: int = 0
     detached_token_count: int | None = 0  # sent before the last gateway left; None with a gateway
     has_backfill: bool = False
+    is_paused: bool = False  # its output has reached its grant, so its sequence is detached
+    prefilled_count: int = 0  # at the last check of its progress
 
 
 class RequestTable:
@@ -42,8 +46,8 @@ class RequestTable:
     ) -> None:
         # Every submission of each request, until the previous leader's sequences are adopted.
         self.early_requests: dict[str, list[tuple[GenerationRequest, list[int]]]] = {}
-        # The outputs whose gateway or previous leader has failed, until their usage is counted.
-        self.orphaned_outputs: dict[str, TokenRun] = {}
+        self._granted_counts: dict[str, int] = {}  # by the id of each request with a gateway
+        self._progress_check_s = -math.inf
         self._scheduler = scheduler
         self._logprobs = logprobs
         self._parameters = parameters
@@ -87,43 +91,36 @@ class RequestTable:
         if not request.is_finished(output, self._end_token_ids):
             output = self._scheduler.attach_request(now_s, request, output).output_token_ids
         delivery.output, delivery.detached_token_count = output, None
+        self._apply_grant(now_s, delivery)
         if runs := self._create_runs(
             now_s, delivery, first_index, max(repeated_count, known_count)
         ):
             self.publish_runs(runs)
 
+    def grant_tokens(self, now_s: float, request_id: str, granted_count: int) -> bool:
+        """Return whether a paused request continues."""
+        granted_count = max(granted_count, self._granted_counts.get(request_id, 0))
+        self._granted_counts[request_id] = granted_count
+        delivery = self._deliveries.get(request_id)
+        if delivery is None or not delivery.is_paused or len(delivery.output) >= granted_count:
+            return False
+        sequence = self._scheduler.attach_request(now_s, delivery.request, delivery.output)
+        delivery.output, delivery.is_paused = sequence.output_token_ids, False
+        return True
+
     def detach_request(self, now_s: float, request_id: str, is_gateway_lost: bool) -> None:
         self.early_requests.pop(request_id, None)
+        self._granted_counts.pop(request_id, None)
         self._parameters.remove_request(request_id)
         self._scheduler.detach_request(now_s, request_id, is_gateway_lost)
         if delivery := self._deliveries.get(request_id):
-            delivery.detached_token_count = len(delivery.output)
+            delivery.detached_token_count, delivery.is_paused = len(delivery.output), False
             self._stop_backfill(now_s, delivery)
-            if is_gateway_lost:
-                self.add_orphaned_outputs([self.get_output(request_id, len(delivery.output))])
 
-    def get_output(self, request_id: str, token_count: int) -> TokenRun:
-        """Return up to `token_count` tokens from index 0; none for an unknown request."""
-        if (delivery := self._deliveries.get(request_id)) is None:
-            return TokenRun(request_id, 0, [])
-        return TokenRun(request_id, 0, delivery.output[:token_count], delivery.cached_token_count)
-
-    def add_orphaned_outputs(self, outputs: Iterable[TokenRun]) -> None:
-        for output in outputs:
-            previous = self.orphaned_outputs.get(output.request_id)
-            if previous is None or len(previous.token_ids) < len(output.token_ids):
-                self.orphaned_outputs[output.request_id] = output
-
-    def adopt_outputs(self, log: SequenceLog) -> None:
-        """The gateway of any request in a previous leader's `log` may have failed with it."""
-        outputs = log.ended_outputs + [
-            TokenRun(entry.request_id, 0, entry.token_ids, entry.cached_token_count)
-            for entry in log.entries
-        ]
-        self.add_orphaned_outputs(outputs)
-        for output in outputs:
-            if output.token_ids:
-                self._adopted_cached_counts.setdefault(output.request_id, output.cached_token_count)
+    def adopt_cached_counts(self, log: SequenceLog) -> None:
+        for entry in log.entries:
+            if entry.token_ids:
+                self._adopted_cached_counts.setdefault(entry.request_id, entry.cached_token_count)
 
     def limit_backfill(self, now_s: float, request_id: str, first_index: int) -> None:
         """Stop a backfill unless a remaining reader, which began at `first_index`, needs it."""
@@ -143,7 +140,8 @@ class RequestTable:
             self._scheduler.discard_request(now_s, name)
             self._parameters.remove_request(name)
         self._remove_delivery(request_id)
-        self._publish_failure(RequestFailure(request_id, failure.reason))
+        self._granted_counts.pop(request_id, None)
+        self._publish_failure(msgspec.structs.replace(failure, request_id=request_id))
 
     def fail_longer_requests(self, now_s: float, max_token_count: int) -> None:
         for sequence in list(self._scheduler.sequences.values()):
@@ -152,22 +150,25 @@ class RequestTable:
                     f"the request has reached {sequence.length} tokens, "
                     f"but the pool's memory holds the cache of {max_token_count}"
                 )
-                self.fail_request(now_s, RequestFailure(sequence.request_id, reason))
+                self.fail_request(now_s, RequestFailure(sequence.request_id, reason, True))
 
     def expire_requests(
         self, now_s: float, is_capacity_settled: bool, explain_exclusion: Callable[[], str | None]
     ) -> None:
         for failure in self._scheduler.expire_sequences(now_s, is_capacity_settled):
-            if explanation := explain_exclusion():
-                failure = RequestFailure(failure.request_id, f"{failure.reason}; {explanation}")
-            self.fail_request(now_s, failure)
+            reason = "; ".join(filter(None, (failure.reason, explain_exclusion())))
+            self.fail_request(now_s, RequestFailure(failure.request_id, reason, True))
+        if now_s - self._progress_check_s >= PROGRESS_INTERVAL_S:
+            self._progress_check_s = now_s
+            self._publish_prefill_progress()
         for request_id, finished_s in list(self._finished_times_s.items()):
             if now_s - finished_s < FINISHED_RETENTION_S:
                 break
             del self._finished_times_s[request_id]
         for request_id in self._deliveries.keys() - self._finished_times_s.keys():
             has_sequence = request_id in self._scheduler.sequences
-            if not (has_sequence or self._deliveries[request_id].has_backfill):
+            delivery = self._deliveries[request_id]
+            if not (has_sequence or delivery.has_backfill or delivery.is_paused):
                 self._remove_delivery(request_id)
 
     def commit_results(self, now_s: float) -> list[TokenRun]:
@@ -180,7 +181,10 @@ class RequestTable:
             if run.request_id.endswith(BACKFILL_SUFFIX):
                 runs += self._advance_backfill(now_s, run)
                 continue
-            if run.first_token_index == 0 and (delivery := self._deliveries.get(run.request_id)):
+            delivery = self._deliveries.get(run.request_id)
+            if delivery and run.first_token_index + 1 >= self._get_granted_count(run.request_id):
+                self._apply_grant(now_s, delivery)
+            if delivery and run.first_token_index == 0:
                 self._set_cached_count(delivery, run.cached_token_count)
                 run = msgspec.structs.replace(run, cached_token_count=delivery.cached_token_count)
             runs.append(run)
@@ -190,6 +194,29 @@ class RequestTable:
         if self._logprobs:
             runs = list(map(self._logprobs.add_logprobs, runs))
         self._publish_tokens(runs)
+
+    def _get_granted_count(self, request_id: str) -> float:
+        return self._granted_counts.get(request_id, math.inf)
+
+    def _apply_grant(self, now_s: float, delivery: _Delivery) -> None:
+        """A paused sequence keeps its cache for as long as that of a lost gateway."""
+        request_id = delivery.request.request_id
+        is_exhausted = len(delivery.output) >= self._get_granted_count(request_id)
+        delivery.is_paused = is_exhausted and request_id in self._scheduler.sequences
+        if delivery.is_paused:
+            self._scheduler.detach_request(now_s, request_id, is_gateway_lost=True)
+
+    def _publish_prefill_progress(self) -> None:
+        """Tell the gateways which requests without a new token are not stalled."""
+        runs = []
+        for request_id, delivery in self._deliveries.items():
+            if sequence := self._scheduler.sequences.get(request_id):
+                length = sequence.committed_length
+                if delivery.prefilled_count < length < sequence.length - 1:
+                    runs.append(TokenRun(request_id, len(delivery.output), []))
+                delivery.prefilled_count = length
+        if runs:
+            self._publish_tokens(runs)
 
     def _set_cached_count(self, delivery: _Delivery, default_count: int) -> None:
         request_id = delivery.request.request_id

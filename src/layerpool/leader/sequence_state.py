@@ -61,7 +61,6 @@ class SequenceStateSender:
             return  # no token is committed before the fence has completed
         holders = self._select_log_holders()
         is_refilled = now_s - term.phase_start_s > NEW_LOG_COPY_DELAY_S
-        self.log_writer.record_ended_outputs(now_s)
         for member, update in self.log_writer.create_updates(
             term.create_stamp(), term.base, holders, term.phase is Phase.RUNNING and is_refilled
         ):

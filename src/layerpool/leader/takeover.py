@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-from layerpool.leader.members import Member
 from layerpool.leader.sequence_state import SequenceStateSender
 from layerpool.leader.term import Phase, Term
 from layerpool.protocol.messages import LogRequest, SequenceLog
@@ -18,9 +17,6 @@ class Takeover:
         self._sequence_state = sequence_state
         self._deadline_s = deadline_s
         self._log_requested_s: float | None = None
-        self._requested_members: set[Member] = set()
-        self._received_version = (0, 0)
-        self._max_previous_epoch = term.epochs.max_epoch
 
     def request_log(self, now_s: float, member_count: int) -> bool:
         """Call this on each tick. Return False once no log is to be expected any more."""
@@ -32,31 +28,19 @@ class Takeover:
         holders = [m for m in healthy.values() if m.has_valid_cache and m.report.log_version[0]]
         if holders:
             newest = max(holders, key=lambda member: member.report.log_version)
-            self._send_request(newest)
+            self._term.port.send_to_worker(newest.name, LogRequest())
             self._log_requested_s = now_s
         return bool(holders)
-
-    def request_missed_log(self, member: Member) -> None:
-        """After `Phase.STARTING`, a newer log of a previous leader still has uncounted usage."""
-        version = member.report.log_version
-        is_missed = version > self._received_version and version[0] <= self._max_previous_epoch
-        if is_missed and member not in self._requested_members:
-            self._send_request(member)
 
     def adopt_log(self, now_s: float, log: SequenceLog) -> bool:
         """Return whether the sequences of `log` were adopted, which needs `Phase.STARTING`."""
         term = self._term
         member = term.members.connected.get(log.stamp.node)
-        self._received_version = max(self._received_version, (log.base.epoch, log.serial))
         if term.phase is not Phase.STARTING or not member:
             return False
         term.scheduler.adopt_sequences(now_s, log.entries)
-        self._sequence_state.log_writer.adopt_copy(now_s, member, log)
+        self._sequence_state.log_writer.adopt_copy(member, log)
         term.base = log.base
         for other in term.members.connected.values():
             other.has_valid_cache &= other.report.revocation_epoch >= log.base.epoch
         return True
-
-    def _send_request(self, member: Member) -> None:
-        self._requested_members.add(member)
-        self._term.port.send_to_worker(member.name, LogRequest())

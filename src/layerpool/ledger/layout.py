@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from datetime import UTC, datetime
 
 import msgspec
@@ -76,6 +77,10 @@ def get_chunk_key(request_id: str, chunk_index: int) -> str:
 def list_content_keys(request_id: str, state: RequestState) -> list[str]:
     record_keys = [get_record_key(request_id, i) for i in range(state.record_part_count)]
     return record_keys + [get_chunk_key(request_id, i) for i in range(state.chunk_count)]
+
+
+def count_record_parts(record: bytes) -> int:
+    return math.ceil(len(record) / RECORD_PART_BYTES)
 
 
 def split_record(request_id: str, record: bytes) -> dict[str, bytes]:

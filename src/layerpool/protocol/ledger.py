@@ -12,6 +12,11 @@ from layerpool.protocol.messages import Message, Record
 MAX_REPORT_VALUE_COUNT = 4096
 """Tokens and log probabilities in one `Report`. It bounds the size of a stored chunk."""
 
+GRANT_TOKEN_COUNT = 256
+"""The most by which a grant exceeds the reported output, and so the largest excess charge."""
+GRANT_STEP_TOKEN_COUNT = 64
+"""A gateway reports its progress, and its grant rises, after this many tokens."""
+
 
 class RequestPhase(StrEnum):
     WAITING = "waiting"  # for a slot of its key's concurrency limit
@@ -118,6 +123,7 @@ class RequestUpdate(Record, frozen=True):
     refusal: Failure | None = None  # why the grant does not rise
     is_stored: bool = True  # False if `state` lacks the report, because the store refuses writes
     has_gap: bool = False  # a report began after `state.token_count`, and was ignored
+    is_watched: bool = False  # a client streams this background request from some gateway
 
 
 class RequestUpdates(Message, frozen=True):

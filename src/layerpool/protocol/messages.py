@@ -32,7 +32,7 @@ MIN_REPORT_INTERVAL_S = 0.5
 LINK_PROBE_LAYER = -1
 """A `WeightRequest` for this layer returns zeros, to measure the link."""
 
-Channel = Literal["control", "peer", "activations", "cache", "weights", "echo"]
+Channel = Literal["control", "peer", "ledger", "activations", "cache", "weights", "echo"]
 
 RetainedLengths = tuple[tuple[int, int], ...]
 """Pairs `(end_layer, length)`, by layer: the cache that survived a failure, run-length encoded."""
@@ -210,10 +210,6 @@ class SequenceLog(Message, frozen=True):
     base: Revocation
     serial: int
     entries: list[LogEntry]
-    # Of sequences that have lost their entries. A copy appends these, and keeps the newest
-    # `ended_output_count` of all that it has received.
-    ended_outputs: list[TokenRun] = []
-    ended_output_count: int = 0
 
 
 class Release(Message, frozen=True):
@@ -506,15 +502,23 @@ class Submit(Message, frozen=True):
     pipeline_id: int
     request: GenerationRequest
     known_token_ids: list[int]
+    granted_count: int  # the leader generates no longer output
+
+
+class Grant(Message, frozen=True):
+    pipeline_id: int
+    request_id: str
+    granted_count: int
 
 
 class Detach(Message, frozen=True):
     pipeline_id: int
     request_id: str
-    token_count: int = 0  # that the gateway has received
 
 
 class TokenRun(Record, frozen=True):
+    """Without `token_ids`, it says that the request's prefill has advanced."""
+
     request_id: str
     first_token_index: int
     token_ids: list[int]
@@ -530,14 +534,13 @@ class Tokens(Message, frozen=True):
 class RequestFailure(Message, frozen=True):
     request_id: str
     reason: str
+    is_memory_shortage: bool = False  # a pool with more memory could complete the request
 
 
 class LedPipeline(Record, frozen=True):
     pipeline_id: int
     leadership_revision: int
     load: PipelineLoad
-    key_waiting_counts: dict[str, int] = {}  # by API key id, for the keys with the most requests
-    has_uncounted_outputs: bool = False  # the store may lack tokens that a failed gateway has sent
 
 
 class MemberHealth(Record, frozen=True):
@@ -558,6 +561,7 @@ class CoordinatorReport(Message, frozen=True):
     healths: dict[str, MemberHealth] = {}
     missing_layers: frozenset[int] = frozenset()  # whose weights it cannot supply to workers
     reaches_leader: bool = False  # its gateway has a current report of some pipeline
+    unix_time_s: float = 0.0
 
 
 class MemberStatus(Record, frozen=True):

@@ -1,4 +1,4 @@
-"""Clients that use a coordinator's router directly, and resume as `AsyncClient` does."""
+"""Clients that call a coordinator's gateway without HTTP, and resume as `AsyncClient` does."""
 
 from __future__ import annotations
 
@@ -7,20 +7,32 @@ import itertools
 from collections.abc import AsyncGenerator, Mapping
 from typing import Any
 
+import msgspec
+
 from layerpool.client import (
     MIN_RETRY_DELAY_S,
     SILENCE_TIMEOUT_S,
     RefusedError,
     StreamError,
+    StreamLostError,
 )
-from layerpool.coordinator.service import Coordinator
 from layerpool.errors import LayerpoolError, PoolOverloadedError
-from layerpool.models.interface import SamplingParameters
-from layerpool.protocol.requests import GenerationRequest
+from layerpool.gateway.http import ApiError
+from layerpool.gateway.keys.api_keys import KEY_PREFIX, ApiKey
+from layerpool.gateway.openai.parameters import CompletionBody
+from layerpool.gateway.requests.generation import Generation
 from layerpool.simulation.machines import CoordinatorMachine
 from layerpool.simulation.pool import SimulatedPool
+from layerpool.simulation.store import StoreServer
 
 CHECK_INTERVAL_S = 0.25
+
+
+def create_api_key(store: StoreServer, key_id: str, **settings: Any) -> ApiKey:
+    """Store a key without a secret. `settings` are fields of `KeySettings`."""
+    key = ApiKey(id=key_id, name=key_id, digest="", is_admin=False, created_unix_s=0, **settings)
+    store.commit({KEY_PREFIX + key_id: msgspec.json.encode(key)})
+    return key
 
 
 class Gateways:
@@ -28,7 +40,6 @@ class Gateways:
 
     def __init__(self, pool: SimulatedPool) -> None:
         self.pool = pool
-        self.request_numbers = itertools.count()
         self.completions: dict[SimulatedCompletion, None] = {}  # those with a connection
         self._answered_s = dict.fromkeys(pool.spec.coordinator_names, 0.0)
         self._check_connections()
@@ -58,40 +69,36 @@ class SimulatedClient:
 
     def __init__(self, gateways: Gateways, key_index: int, cache_group: str | None) -> None:
         self._gateways = gateways
-        self._cache_group = cache_group
+        store = gateways.pool.world.store
+        self._key = create_api_key(store, f"key-{key_index}", cache_group=cache_group)
         self._key_index = key_index
 
     def stream_completion(self, body: Mapping[str, Any]) -> SimulatedCompletion:
-        request = GenerationRequest(
-            request_id=f"request-{next(self._gateways.request_numbers)}",
-            api_key_id=f"key-{self._key_index}",
-            prompt_token_ids=body["prompt"],
-            max_tokens=body["max_tokens"],
-            ignore_eos=body["ignore_eos"],
-            sampling=SamplingParameters(body["seed"], body["temperature"]),
-            cache_group=self._cache_group or f"key-{self._key_index}",
+        return SimulatedCompletion(
+            self._gateways, CompletionBody(**body, stream=True), self._key, self._key_index
         )
-        return SimulatedCompletion(self._gateways, request, self._key_index)
 
 
 class SimulatedCompletion:
     """Implements `Completion`. Its connection is a task in a coordinator's process."""
 
-    def __init__(self, gateways: Gateways, request: GenerationRequest, first_index: int) -> None:
+    def __init__(
+        self, gateways: Gateways, body: CompletionBody, key: ApiKey, first_index: int
+    ) -> None:
         self.current_url: str | None = None
         self.request_id: str | None = None  # set when the request is admitted
         self.resume_count = 0
         self._gateways = gateways
-        self._request = request
+        self._body = body
+        self._key = key
         self._coordinator_indexes = itertools.count(first_index)
-        self._pipeline_id: int | None = None
         self._token_ids: list[int] = []
         self._error: LayerpoolError | None = None
         self._connection: asyncio.Task[None] | None = None
         self._changed = asyncio.Event()
 
     async def __aiter__(self) -> AsyncGenerator[dict[str, Any]]:
-        for index in range(self._request.max_tokens):
+        for index in range(self._body.max_tokens or 0):
             while index == len(self._token_ids):
                 if self._error:
                     raise self._error
@@ -115,38 +122,53 @@ class SimulatedCompletion:
         machines = self._gateways.pool.coordinators
         while True:
             machine = machines[next(self._coordinator_indexes) % len(machines)]
-            if (service := machine.service) and self._gateways.is_usable(machine):
+            if self._gateways.is_usable(machine):
                 break
             await asyncio.sleep(MIN_RETRY_DELAY_S)
         self.resume_count += self.request_id is not None
         self.current_url, self._gateways.completions[self] = machine.name, None
-        self._connection = machine.process.create_task(self._receive_tokens(machine, service))
+        self._connection = machine.process.create_task(self._receive_tokens(machine))
         self._connection.add_done_callback(self._handle_connection_end)
 
     def _handle_connection_end(self, connection: asyncio.Task[None]) -> None:
         if connection is self._connection:
             self.disconnect()
 
-    async def _receive_tokens(self, machine: CoordinatorMachine, service: Coordinator) -> None:
-        if self.request_id is None:
-            try:
-                pipeline_id = service.select_pipeline(self._request.api_key_id)
-            except LayerpoolError as error:
-                status = 429 if isinstance(error, PoolOverloadedError) else 503
-                self._error = RefusedError(status, str(error))
-                return
-            self._pipeline_id = service.follow_prefix(self._request, pipeline_id)
-            self.request_id = self._request.request_id
-        stream = service.open_stream(self._request, list(self._token_ids), self._pipeline_id)
+    async def _open_generation(self, machine: CoordinatorMachine) -> Generation | None:
         try:
-            while not stream.is_finished:
-                await stream.wait_for_tokens(len(self._token_ids))
-                while not self._gateways.pool.is_reachable(machine):
-                    await asyncio.sleep(CHECK_INTERVAL_S)
-                self._token_ids += stream.token_ids[len(self._token_ids) :]
-                self._pipeline_id = stream.pipeline_id
-                self._changed.set()
-            if stream.error:
-                self._error = StreamError(str(stream.error))
-        finally:
-            stream.close()
+            if self.request_id is not None:
+                return await machine.registry.find_generation(
+                    self.request_id, self._key, ("completion",)
+                )
+            [generation] = await machine.admissions.admit_request(
+                "completion", self._body, self._key
+            )
+        except LayerpoolError as error:
+            status = 429 if isinstance(error, PoolOverloadedError) else 503
+            status = error.status if isinstance(error, ApiError) else status
+            if self.request_id is None:
+                self._error = RefusedError(status, str(error))
+            elif status != 503:
+                self._error = StreamLostError(str(error))
+            else:
+                await asyncio.sleep(MIN_RETRY_DELAY_S)
+            return None
+        self.request_id = generation.request_id
+        return generation
+
+    async def _receive_tokens(self, machine: CoordinatorMachine) -> None:
+        if (generation := await self._open_generation(machine)) is None:
+            return
+        with machine.registry.attach_reader(generation):
+            while len(self._token_ids) < generation.record.request.max_tokens:
+                if token_ids := generation.output.token_ids[len(self._token_ids) :]:
+                    while not self._gateways.pool.is_reachable(machine):
+                        await asyncio.sleep(CHECK_INTERVAL_S)
+                    self._token_ids += token_ids
+                    self._changed.set()
+                elif generation.error:
+                    self._error = StreamError(str(generation.error))
+                    return
+                else:
+                    generation.start_computation()
+                    await generation.wait_for_change()

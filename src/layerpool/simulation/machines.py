@@ -10,6 +10,9 @@ from pathlib import Path
 from typing import Any, cast
 
 from layerpool.coordinator.service import Coordinator
+from layerpool.gateway.metrics import Metrics
+from layerpool.gateway.requests.admission import Admissions
+from layerpool.gateway.requests.registry import GenerationRegistry
 from layerpool.models.interface import Model
 from layerpool.protocol.messages import RevokedCertificates
 from layerpool.security.interface import PeerIdentity
@@ -95,6 +98,11 @@ class Machine:
 
 
 class CoordinatorMachine(Machine):
+    """Runs a coordinator, and its gateway without HTTP."""
+
+    registry: GenerationRegistry  # these two exist together with `service`
+    admissions: Admissions
+
     def __init__(
         self, world: World, name: str, link_bytes_per_s: float, settings: PoolSettings, model: Model
     ) -> None:
@@ -112,7 +120,13 @@ class CoordinatorMachine(Machine):
         self._service = None
 
     def _start_gateway(self, service: Coordinator, store: StoreClient) -> None:
-        """A subclass may run the gateway's request handling."""
+        metrics = Metrics(self.model.manifest.name)
+        self.registry = GenerationRegistry(
+            service, store, self.model, service.api_keys, metrics, self.settings.pool
+        )
+        self.admissions = Admissions(self.registry)
+        self.start_task(self.registry.supervise_forever())
+        self.start_task(service.api_keys.synchronize_forever())
 
     async def _run_service(self) -> None:
         store = StoreClient(self.world.store, self.world.network, self.process)

@@ -8,7 +8,7 @@ import mmap
 import random
 import zlib
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 
@@ -79,6 +79,15 @@ class SizeOnlyVerifier(DigestVerifier):
         return True
 
 
+class _TextlessTokenizer:
+    """What the gateway uses for a prompt of token ids whose output is never decoded."""
+
+    def __init__(self) -> None:
+        self.end_token_ids: tuple[int, ...] = ()
+        self.stop_strings: list[str] = []
+        self.special_token_ids: dict[str, int] = {}
+
+
 class SizeOnlyModel:
     """Implements `Model`."""
 
@@ -103,7 +112,7 @@ class SizeOnlyModel:
 
     @property
     def tokenizer(self) -> Tokenizer:
-        raise NotImplementedError("a size-only model takes token ids")
+        return cast("Tokenizer", _TextlessTokenizer())
 
     def list_missing_layers(self) -> list[int]:
         return list(range(self.manifest.layer_count))

@@ -7,7 +7,7 @@ from collections.abc import Callable
 import msgspec
 
 from layerpool.protocol.epochs import Stamp
-from layerpool.protocol.messages import LogEntry, Revocation, SequenceLog, TokenRun
+from layerpool.protocol.messages import LogEntry, Revocation, SequenceLog
 
 
 class SequenceLogReplica:
@@ -15,7 +15,6 @@ class SequenceLogReplica:
         self.version = (0, 0)
         self._base = Revocation(0, 0)
         self._entries: dict[int, LogEntry] = {}
-        self._ended_outputs: list[TokenRun] = []
 
     def apply_update(self, update: SequenceLog) -> None:
         """Entries that a new base epoch does not repeat describe caches that no longer exist."""
@@ -24,8 +23,6 @@ class SequenceLogReplica:
             self._entries = {}
         self.version = (update.base.epoch, update.serial)
         self._base = update.base
-        self._ended_outputs += update.ended_outputs
-        del self._ended_outputs[: max(len(self._ended_outputs) - update.ended_output_count, 0)]
         for entry in update.entries:
             sequence_id = entry.cache.sequence_id
             previous = previous_entries.get(sequence_id)
@@ -41,5 +38,4 @@ class SequenceLogReplica:
         self._entries = {key: entry for key, entry in self._entries.items() if is_live(key)}
 
     def export_log(self, stamp: Stamp) -> SequenceLog:
-        entries, outputs = list(self._entries.values()), list(self._ended_outputs)
-        return SequenceLog(stamp, self._base, self.version[1], entries, outputs, len(outputs))
+        return SequenceLog(stamp, self._base, self.version[1], list(self._entries.values()))

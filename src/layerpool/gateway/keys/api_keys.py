@@ -3,11 +3,10 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import itertools
 import secrets
 import unicodedata
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import Iterable
 from hashlib import sha256
 from typing import Annotated, Any, Literal
 
@@ -15,11 +14,9 @@ import msgspec
 
 from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.gateway.http import ApiError, convert_fields
-from layerpool.gateway.keys.concurrency import ConcurrencyCounter
 from layerpool.gateway.keys.loop_share import LoopShares
-from layerpool.gateway.keys.shared_call import SharedCall
-from layerpool.gateway.keys.usage import UsageCounters, select_counters
-from layerpool.gateway.keys.usage_store import count_tokens
+from layerpool.ledger.accounts import KeyLimits
+from layerpool.ledger.shared_call import SharedCall
 from layerpool.security.key_digests import compute_key_digest, get_key_id
 from layerpool.store.interface import Store, StoreUnavailableError
 
@@ -27,8 +24,6 @@ KEY_PREFIX = "keys/"
 NAME_CLAIM_PREFIX = "key-names/v1/"
 MAX_LABEL_LENGTH = 128
 REFRESH_INTERVAL_S = 2.0
-LIMIT_PROPAGATION_TIME_S = REFRESH_INTERVAL_S + 1.0  # a refresh, and the commit that follows it
-GATEWAY_REFRESH_INTERVAL_S = 1.0
 MIN_REFRESH_INTERVAL_S = 0.1  # bounds the store reads that unknown keys cause
 
 Label = Annotated[
@@ -69,10 +64,6 @@ def _list_names(keys: Iterable[ApiKey]) -> set[str]:
     return {_normalize_name(key.name) for key in keys if not key.is_revoked}
 
 
-def _list_limit_names(key: ApiKey) -> set[str]:
-    return {x for x in ("max_concurrent_requests", "max_tokens_per_day") if getattr(key, x)}
-
-
 def _create_not_found_error(key_id: str) -> ApiError:
     return ApiError(404, "key_not_found", f"no API key has the id {key_id[:100]!r}")
 
@@ -83,9 +74,7 @@ class ApiKeys:
         self._keys: dict[str, ApiKey] = {}
         self._refresh = SharedCall(self._run_refresh)
         self._last_refresh_s = -MIN_REFRESH_INTERVAL_S
-        self.concurrency = ConcurrencyCounter(store, self._get_concurrency_limit)
         self.loop_shares = LoopShares()
-        self.usage = UsageCounters(store, self.get_daily_limit)
 
     async def create_key(self, name: str, is_admin: bool = False, **settings: Any) -> str:
         """Return the new key, which cannot be recovered later. `settings` are `KeySettings`.
@@ -111,10 +100,7 @@ class ApiKeys:
         return secret
 
     async def update_key(self, key_id: str, changes: dict[str, Any]) -> KeySettings:
-        """Validate and apply `changes`, which holds any fields of `KeySettings`.
-
-        After adding a limit, wait for the other gateways to store the key's running requests.
-        """
+        """Validate and apply `changes`, which holds any fields of `KeySettings`."""
         while True:
             keys, revisions = await self._read_keys()
             if (key := keys.pop(key_id, None)) is None:
@@ -127,10 +113,7 @@ class ApiKeys:
                 raise ApiError(409, "key_name_taken", message, "name")
             updated = msgspec.structs.replace(key, **msgspec.structs.asdict(settings))
             if await self._try_write_key(updated, revisions[key_id], is_renamed):
-                await self._refresh_keys()
-                has_new_limit = _list_limit_names(updated) - _list_limit_names(key)
-                if has_new_limit and self.usage.gateways.other_day_indexes:
-                    await asyncio.sleep(LIMIT_PROPAGATION_TIME_S)
+                await self._try_refresh_keys()
                 return settings
 
     async def revoke_key(self, key_id: str) -> None:
@@ -153,10 +136,10 @@ class ApiKeys:
             puts = {KEY_PREFIX + key_id: msgspec.json.encode(revoked)}
             if await self.store.commit(puts, expected_revisions=expected_revisions):
                 self._keys[key_id] = revoked
-                await self._refresh_keys()
+                await self._try_refresh_keys()
                 return
 
-    async def list_keys(self, includes_usage: bool = True) -> list[dict[str, Any]]:
+    async def list_keys(self) -> list[dict[str, Any]]:
         """Return every key, oldest first, without digests."""
         keys, _ = await self._read_keys()
         rows = []
@@ -164,18 +147,11 @@ class ApiKeys:
             row = msgspec.structs.asdict(key)
             del row["digest"], row["format_version"]
             rows.append(row)
-        if includes_usage:
-            await self.usage.save_before_read()
-            totals = await self.usage.read_usage()
-            today = await self.usage.read_usage(self.usage.get_pool_day_index())
-            for row in rows:
-                row.update(select_counters(totals[row["id"]]))
-                row["today_token_count"] = count_tokens(today[row["id"]])
         return rows
 
     async def find_key(self, key_id: str) -> ApiKey | None:
         """Return a key, also a revoked one. A cached key needs no store access."""
-        if key_id not in self._keys and not await self._refresh_keys():
+        if key_id not in self._keys and not await self._try_refresh_keys():
             raise StoreUnavailableError("the API key cannot be verified: the store is unavailable")
         return self._keys.get(key_id)
 
@@ -190,47 +166,20 @@ class ApiKeys:
         key = self._keys.get(key_id)
         return key is not None and key.is_revoked
 
-    @contextlib.asynccontextmanager
-    async def reserve_request(self, key: ApiKey, choice_ids: list[str]) -> AsyncIterator[None]:
-        """Raise a 429 if `key` is at a limit. Otherwise count each choice until the block ends."""
-        limit, choice_count = key.max_concurrent_requests, len(choice_ids)
-        description = f"this API key is limited to {limit} concurrent requests"
-        if limit is not None and choice_count > limit:  # no retry could succeed
-            message = f"the request has {choice_count} choices, but {description}"
-            raise ApiError(400, "request_too_large", message, "n")
-        if not await self.concurrency.try_add_new_requests(key.id, choice_ids):
-            message = f"{description}; retry when one has ended"
-            raise ApiError(429, "concurrency_limit_exceeded", message)
-        try:
-            yield
-        finally:
-            self.concurrency.remove_requests(key.id, choice_ids)
-
-    def get_daily_limit(self, key_id: str) -> int | None:
+    def get_limits(self, key_id: str) -> KeyLimits:
         key = self._keys.get(key_id)
-        return None if key is None else key.max_tokens_per_day
+        return (
+            KeyLimits(key.max_concurrent_requests, key.max_tokens_per_day) if key else KeyLimits()
+        )
+
+    async def refresh_keys(self) -> None:
+        """Wait for a read that starts after this call. Concurrent callers share one read."""
+        await self._refresh.run_function()
 
     async def synchronize_forever(self) -> None:
-        """Exchange keys, usage and request counts with the store."""
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self.usage.save_forever())
-            tasks.create_task(self.usage.expire_days_forever())
-            tasks.create_task(self._refresh_gateways_forever())
-            tasks.create_task(self.concurrency.publish_forever())
-            while True:
-                await self._refresh_keys()
-                await asyncio.sleep(REFRESH_INTERVAL_S)
-
-    async def _refresh_gateways_forever(self) -> None:
         while True:
-            with contextlib.suppress(StoreUnavailableError):
-                await self.usage.gateways.publish_gateway()
-                await self.usage.gateways.read_gateways()
-            await asyncio.sleep(GATEWAY_REFRESH_INTERVAL_S)
-
-    def _get_concurrency_limit(self, key_id: str) -> int | None:
-        key = self._keys.get(key_id)
-        return None if key is None else key.max_concurrent_requests
+            await self._try_refresh_keys()
+            await asyncio.sleep(REFRESH_INTERVAL_S)
 
     async def _try_write_key(self, key: ApiKey, revision: int, has_new_name: bool = True) -> bool:
         """Return False if the key has changed since `revision`, or a new name may be in use."""
@@ -252,10 +201,9 @@ class ApiKeys:
             keys[key.id], revisions[key.id] = key, entry.revision
         return keys, revisions
 
-    async def _refresh_keys(self) -> bool:
-        """Wait for a read that starts after this call. Concurrent callers share one read."""
+    async def _try_refresh_keys(self) -> bool:
         try:
-            await self._refresh.run_function()
+            await self.refresh_keys()
         except StoreUnavailableError:
             return False
         return True
@@ -263,7 +211,4 @@ class ApiKeys:
     async def _run_refresh(self) -> None:
         await asyncio.sleep(self._last_refresh_s + MIN_REFRESH_INTERVAL_S - get_time_s())
         self._last_refresh_s = get_time_s()
-        previous_limits = {key.id: key.max_concurrent_requests for key in self._keys.values()}
         self._keys, _ = await self._read_keys()
-        self.usage.reserve_running_requests()
-        self.concurrency.publish_new_limits(previous_limits)

@@ -27,9 +27,11 @@ from layerpool.gateway.openai.parameters import (
 )
 from layerpool.gateway.openai.text import FinishReason
 from layerpool.gateway.rejections import IS_ADMITTED
-from layerpool.gateway.requests.generation import Generation, OutputToken
+from layerpool.gateway.requests.admission import Admissions
+from layerpool.gateway.requests.generation import Generation
+from layerpool.gateway.requests.readers import OutputToken, read_tokens, wait_for_stored_end
+from layerpool.gateway.requests.records import Api, RequestRecord
 from layerpool.gateway.requests.registry import GenerationRegistry
-from layerpool.gateway.requests.request_store import Api, RequestRecord
 from layerpool.gateway.stream_guards import select_guard
 from layerpool.models.answer_syntax import AnswerSyntax
 from layerpool.models.interface import JsonObject
@@ -147,7 +149,7 @@ class _ChunkEncoder:
         choice["finish_reason"] = finish_reason and _get_finish_reason(finish_reason, self._parser)
         choice["token_index"] = index
         if self._has_logprobs:
-            entry = self._generation.describe_logprobs(index)
+            entry = self._generation.output.describe_logprobs(index)
             choice["logprobs"] = _create_logprobs(self._record.api, lambda f: [f(entry)], [offset])
         if self._record.returns_token_ids:
             choice["token_ids"] = (token_id,)
@@ -172,7 +174,7 @@ class _ChunkEncoder:
 async def _read_choices(choices: list[Generation]) -> AsyncGenerator[tuple[int, list[OutputToken]]]:
     """Yield (choice index, tokens) in the order of arrival."""
     if len(choices) == 1:
-        async for tokens in choices[0].read_tokens():
+        async for tokens in read_tokens(choices[0]):
             yield 0, tokens
         return
 
@@ -182,7 +184,7 @@ async def _read_choices(choices: list[Generation]) -> AsyncGenerator[tuple[int, 
         except ApiError as error:
             return error
 
-    readers = [choice.read_tokens() for choice in choices]
+    readers = [read_tokens(choice) for choice in choices]
     tasks = {index: asyncio.create_task(read_next(item)) for index, item in enumerate(readers)}
     try:
         while tasks:
@@ -198,13 +200,7 @@ async def _read_choices(choices: list[Generation]) -> AsyncGenerator[tuple[int, 
             task.cancel()
 
 
-async def generate_chunks(
-    choices: list[Generation], cursors: list[int], starts_computation: bool = False
-) -> AsyncGenerator[bytes]:
-    if starts_computation:  # after the status, because the search can take seconds
-        for choice in choices:
-            await choice.find_stop_string()
-            choice.start_computation()
+async def generate_chunks(choices: list[Generation], cursors: list[int]) -> AsyncGenerator[bytes]:
     record = choices[0].record
     envelope = _create_envelope(record, is_chunk=True)
     if record.includes_usage:
@@ -215,7 +211,7 @@ async def generate_chunks(
         opening = b"".join(encoder.encode_opening() for encoder in encoders)
     try:
         if len(choices) == 1:  # without the merging generator, which each token would pass
-            async for tokens in choices[0].read_tokens():
+            async for tokens in read_tokens(choices[0]):
                 if data := encoders[0].encode_tokens(tokens):
                     yield opening + data
                     opening = b""
@@ -228,6 +224,7 @@ async def generate_chunks(
         last_index = max(encoder.token_count for encoder in encoders) - 1
         if (cursor := max(cursors)) > last_index:
             raise ParameterError("starting_after", f"is {cursor}; the last index is {last_index}")
+        await wait_for_stored_end(choices, record.includes_usage)
     except ApiError as error:
         yield b"data: %b\n\n" % encode_json({"error": error.to_json()})
         return
@@ -254,9 +251,10 @@ async def _collect_completion(choices: list[Generation]) -> JsonObject:
                 generation = choices[index]
                 choice = _create_choice(generation, texts[index], offsets[index], finish_reason)
                 if generation.record.returns_token_ids:
-                    choice["token_ids"] = generation.token_ids[: len(texts[index])]
+                    choice["token_ids"] = generation.output.token_ids[: len(texts[index])]
                     _add_prompt_token_ids(generation.record, body, choice)
                 body["choices"][index], texts[index] = choice, []
+    await wait_for_stored_end(choices, needs_usage=True)
     return body | {"usage": _create_usage(choices, token_count)}
 
 
@@ -282,15 +280,20 @@ def _create_choice(
     if parts.reasoning:
         choice.get("message", choice)["reasoning_content"] = parts.reasoning
     if record.request.has_logprobs:
-        map_entries = partial(generation.list_logprobs, range(len(texts)))
+        map_entries = partial(generation.output.list_logprobs, range(len(texts)))
         choice["logprobs"] = _create_logprobs(record.api, map_entries, offsets)
     return choice
 
 
 class CompletionsApi:
     def __init__(
-        self, registry: GenerationRegistry, event_streams: EventStreams, model_name: str
+        self,
+        registry: GenerationRegistry,
+        admissions: Admissions,
+        event_streams: EventStreams,
+        model_name: str,
     ) -> None:
+        self._admissions = admissions
         self._registry = registry
         self._event_streams = event_streams
         self._model_name = model_name
@@ -314,18 +317,15 @@ class CompletionsApi:
     ) -> web.StreamResponse:
         async with reserve_body(request):
             body = parse_body(await read_json_object(request), body_type, self._model_name)
-            first_choice = await self._registry.admit_request(api, body, request[API_KEY])
+            choices = await self._admissions.admit_request(api, body, request[API_KEY])
         request[IS_ADMITTED] = True
         is_streamed = body.stream
         del body
-        async with self._registry.attach_choices(first_choice, request[API_KEY]) as choices:
+        async with self._registry.attach_choices(choices, request[API_KEY]):
             if is_streamed:
-                await self._registry.wait_for_prompt_usage(choices)
                 return await self._send_stream(request, choices, [-1] * len(choices))
             completion = _collect_completion(choices)
-            records = [choice.record for choice in choices]
-            release = partial(self._registry.token_budgets.release_tokens, records)
-            return await send_json_when_ready(request, first_choice.request_id, completion, release)
+            return await send_json_when_ready(request, choices[0].request_id, completion)
 
     async def _resume_stream(self, request: web.Request) -> web.StreamResponse:
         first_choice = await self._registry.find_generation(
@@ -333,30 +333,22 @@ class CompletionsApi:
         )
         choice_count = first_choice.record.choice_count
         cursors = parse_cursors(request.query.get("starting_after"), choice_count)
-        key = request[API_KEY]
-        async with self._registry.attach_choices(first_choice, key, is_resume=True) as choices:
+        async with self._registry.attach_choices([first_choice], request[API_KEY]) as choices:
             max_tokens = max(choice.record.request.max_tokens for choice in choices)
             if max(cursors) >= max_tokens:
                 problem = f"is {max(cursors)}, but max_tokens is {max_tokens}"
                 raise ParameterError("starting_after", problem)
             self._registry.check_resume(choices, cursors)
-            # A release ends the reservation of a request that is not running. The reader
-            # would start it only after the client has received all known tokens.
-            starts_computation = key.max_tokens_per_day is not None
-            return await self._send_stream(request, choices, cursors, starts_computation)
+            return await self._send_stream(request, choices, cursors)
 
     async def _release_stream(self, request: web.Request) -> web.StreamResponse:
         await self._registry.release_stream(request.match_info["id"], request[API_KEY])
         return web.Response(status=204)
 
     async def _send_stream(
-        self,
-        request: web.Request,
-        choices: list[Generation],
-        cursors: list[int],
-        starts_computation: bool = False,
+        self, request: web.Request, choices: list[Generation], cursors: list[int]
     ) -> web.StreamResponse:
-        events = generate_chunks(choices, cursors, starts_computation)
+        events = generate_chunks(choices, cursors)
         return await self._event_streams.send(
             request, choices[0].request_id, events, select_guard(request, choices[0].record)
         )

@@ -11,7 +11,8 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from layerpool.gateway.openai.answer_parser import AnswerParser, CallDelta, ToolCall
-from layerpool.gateway.requests.generation import Generation, OutputToken
+from layerpool.gateway.requests.generation import Generation
+from layerpool.gateway.requests.readers import OutputToken
 from layerpool.models.answer_syntax import AnswerSyntax
 from layerpool.models.exact_json import decode_exact_json
 from layerpool.models.interface import JsonObject
@@ -61,7 +62,7 @@ class ResponseBuilder:
         self._syntax = record.answer_syntax or AnswerSyntax()
         self.parser = AnswerParser(generation.request_id, self._syntax, generation.call_classifier)
         self._message = _TextItem(
-            generation.request_id.replace("resp_", "msg_"), generation.list_logprobs
+            generation.request_id.replace("resp_", "msg_"), generation.output.list_logprobs
         )
         self._reasoning = _TextItem(generation.request_id.replace("resp_", "rs_"), None)
         self._items: list[_TextItem | ToolCall] = []  # only the last one is open
@@ -106,7 +107,7 @@ class ResponseBuilder:
                 events += self._open_item(self._message)
         if self._is_open(self._message):
             indexes, self._held_indexes = self._held_indexes, []
-            logprobs = self._generation.list_logprobs(indexes) if indexes else []
+            logprobs = self._generation.output.list_logprobs(indexes) if indexes else []
             self._message.logprob_indexes += indexes
             fields = {"logprobs": logprobs} | position
             events.append(self._add_text(self._message, parts.content, fields))
@@ -134,6 +135,8 @@ class ResponseBuilder:
             for item in (self._items if self.token_ids else ())
         ]
         details = record.response_details
+        state = self._generation.state
+        failure = state.failure if state and status == "failed" else None
         is_incomplete = status == "incomplete"
         return {
             "id": request.request_id,
@@ -142,10 +145,10 @@ class ResponseBuilder:
             "model": record.model_name,
             "status": status,
             "background": record.is_background,
-            "error": None,
+            "error": {"code": "server_error", "message": failure.message} if failure else None,
             "incomplete_details": {"reason": "max_output_tokens"} if is_incomplete else None,
             "output": output,
-            "usage": None if status == "in_progress" else usage,
+            "usage": None if status in ("queued", "in_progress") else usage,
             "max_output_tokens": request.max_tokens,
             "seed": request.sampling.seed,
             "temperature": request.sampling.temperature,
@@ -222,6 +225,7 @@ def _get_item_id(call: ToolCall) -> str:
 
 def _create_item(item: _TextItem | ToolCall, status: str) -> JsonObject:
     status = "incomplete" if status in ("cancelled", "failed") else status
+    status = "in_progress" if status == "queued" else status
     if isinstance(item, _TextItem):
         return item.create_object(status)
     return {

@@ -2,9 +2,7 @@
 
 from __future__ import annotations
 
-import math
 from collections.abc import AsyncGenerator, AsyncIterator
-from functools import partial
 
 from aiohttp import web
 
@@ -22,12 +20,15 @@ from layerpool.gateway.openai.conversation import create_assistant_message
 from layerpool.gateway.openai.parameters import ResponseBody, parse_body, parse_cursors
 from layerpool.gateway.openai.response_events import Event, ResponseBuilder
 from layerpool.gateway.rejections import IS_ADMITTED
+from layerpool.gateway.requests.admission import Admissions
+from layerpool.gateway.requests.errors import RequestNotFoundError
 from layerpool.gateway.requests.generation import Generation
+from layerpool.gateway.requests.readers import read_tokens, wait_for_stored_end
 from layerpool.gateway.requests.registry import GenerationRegistry
-from layerpool.gateway.requests.request_store import RequestNotFoundError
 from layerpool.gateway.stream_guards import select_guard
 from layerpool.models.exact_json import decode_exact_json
 from layerpool.models.interface import JsonObject
+from layerpool.protocol.ledger import RequestPhase
 
 _ECHOED_DEFAULTS: JsonObject = {
     "instructions": None,
@@ -40,29 +41,31 @@ _ECHOED_DEFAULTS: JsonObject = {
 _ECHOED_PARAMETERS = (*_ECHOED_DEFAULTS, "parallel_tool_calls", "tool_choice", "tools")
 
 
-async def _read_output(
-    generation: Generation, is_waiting: bool, max_token_count: float = math.inf
-) -> ResponseBuilder:
+async def _read_output(generation: Generation) -> ResponseBuilder:
+    """Return a background response as it is stored, and wait for the end of any other."""
     builder = ResponseBuilder(generation)
-    async for tokens in generation.read_tokens(is_waiting):
+    end_count = generation.visible_token_count if generation.record.is_background else None
+    async for tokens in read_tokens(generation, end_count):
         for token in tokens:
-            if token[0] < max_token_count:
-                builder.add_token(token)
+            builder.add_token(token)
     return builder
 
 
-async def _collect_response(generation: Generation, is_waiting: bool) -> JsonObject:
-    outcome = generation.outcome  # an outcome that arrives during the read may not match its tokens
-    if outcome or is_waiting:
-        builder = await _read_output(generation, is_waiting)
-        is_cancelled = outcome and outcome.is_cancelled
-        body = builder.create_response("cancelled" if is_cancelled else builder.status)
+async def _collect_response(generation: Generation, is_paused: bool) -> JsonObject:
+    if generation.record.is_background:
+        await generation.load_output()
+    phase = generation.phase  # a later one may not match the tokens that are read
+    builder = await _read_output(generation)
+    if not generation.record.is_background:
+        await wait_for_stored_end([generation], needs_usage=True)
+        status = builder.status
+    elif phase is RequestPhase.COMPLETED:
+        status = builder.status
+    elif phase in (RequestPhase.CANCELLED, RequestPhase.FAILED):
+        status = str(phase)
     else:
-        failure = generation.failure
-        builder = await _read_output(generation, is_waiting, generation.visible_token_count)
-        body = builder.create_response("failed" if failure else "in_progress")
-        if failure:
-            body["error"] = {"code": failure.code, "message": failure.message}
+        status = "queued" if is_paused else "in_progress"
+    body = builder.create_response(status)
     if generation.record.returns_token_ids:
         body["token_ids"] = builder.token_ids
     return body
@@ -74,9 +77,7 @@ def _encode_event(event: Event, number: int) -> list[Piece]:
     return [b"event: %b\ndata: " % name.encode(), *pieces, b"\n\n"]
 
 
-async def _generate_events(
-    registry: GenerationRegistry, generation: Generation, cursor: int
-) -> AsyncGenerator[bytes]:
+async def _generate_events(generation: Generation, cursor: int) -> AsyncGenerator[bytes]:
     builder = ResponseBuilder(generation)
     event_count = 0
 
@@ -89,18 +90,15 @@ async def _generate_events(
     async for data in encode_events(builder.create_opening_events()):
         yield data
     try:
-        async for tokens in generation.read_tokens():
-            if generation.record.is_background:
-                await registry.background.confirm_tokens(generation, tokens[-1][0] + 1)
-                token_count = len(generation.token_ids)  # a cancellation may have lowered it
-                tokens = [token for token in tokens if token[0] < token_count]
+        async for tokens in read_tokens(generation):
             async for data in encode_events([e for t in tokens for e in builder.add_token(t)]):
                 yield data
-        if generation.record.is_background:
-            await registry.background.wait_for_outcome(generation)
-            if generation.error is not None:
-                raise generation.error
+        await wait_for_stored_end([generation], needs_usage=True)
     except ApiError as error:
+        if generation.phase is RequestPhase.FAILED and error is not generation.error:
+            event = "response.failed", {"response": builder.create_response("failed")}
+            async for data in encode_events([event]):
+                yield data
         # The event repeats the last sequence number, so that a resume after it skips no token.
         # The openai SDKs raise an exception only for the nested `error` object.
         details = error.to_json() | {"type": "error", "error": error.to_json()}
@@ -113,8 +111,13 @@ async def _generate_events(
 
 class ResponsesApi:
     def __init__(
-        self, registry: GenerationRegistry, event_streams: EventStreams, model_name: str
+        self,
+        registry: GenerationRegistry,
+        admissions: Admissions,
+        event_streams: EventStreams,
+        model_name: str,
     ) -> None:
+        self._admissions = admissions
         self._registry = registry
         self._event_streams = event_streams
         self._model_name = model_name
@@ -130,13 +133,9 @@ class ResponsesApi:
     async def _start_response(self, request: web.Request) -> web.StreamResponse:
         async with reserve_body(request):
             generation, is_streamed = await self._admit_response(request)
-        is_background = generation.record.is_background
-        with self._registry.attach_reader(generation):
-            if is_streamed or is_background:
-                await self._registry.wait_for_prompt_usage([generation])
-            if is_streamed:
-                return await self._send_stream(request, generation, cursor=-1)
-            return await self._send_object(request, generation, not is_background)
+        if is_streamed:
+            return await self._send_stream(request, generation, cursor=-1)
+        return await self._send_object(request, generation)
 
     async def _admit_response(self, request: web.Request) -> tuple[Generation, bool]:
         fields = await read_json_object(request)
@@ -145,7 +144,7 @@ class ResponsesApi:
         history = []
         if body.previous_response_id is not None:
             history = await self._load_history(request, body.previous_response_id, body.stream)
-        generation = await self._registry.admit_request(
+        [generation] = await self._admissions.admit_request(
             "response", body, request[API_KEY], history, _ECHOED_DEFAULTS | echoed_fields
         )
         request[IS_ADMITTED] = True
@@ -157,25 +156,25 @@ class ResponsesApi:
         """Return the conversation of a response, including its answer."""
         name, code = "previous_response_id", "previous_response_not_found"
         try:
-            generation = await self._registry.find_previous_response(response_id, request[API_KEY])
+            generation = await self._registry.find_generation(
+                response_id, request[API_KEY], ("response",), is_streamed=False
+            )
         except RequestNotFoundError as error:
             raise ParameterError(name, str(error), code) from None
         record = generation.record
         if record.response_details is None or record.response_details.messages is None:
             raise ParameterError(name, f"the conversation of {response_id} was not stored", code)
         with self._registry.attach_reader(generation):
-            await generation.find_stop_string()
-            if record.is_background and not (generation.outcome or generation.is_complete):
-                state = "has failed" if generation.failure else "is still in progress"
-                raise ParameterError(name, f"{response_id} {state}")
-            if record.is_background:  # a later cancellation must not shorten this answer
-                await self._registry.background.decide_outcome(generation)
-            elif not generation.is_complete:  # a refused request must not compute the rest
-                await self._registry.check_admission(request[API_KEY])
-            output = _read_output(generation, is_waiting=not record.is_background)
+            if record.is_background and generation.phase is RequestPhase.FAILED:
+                raise ParameterError(name, f"{response_id} has failed")
+            if record.is_background and not generation.has_ended:
+                raise ParameterError(name, f"{response_id} is still in progress")
+            is_delayed = not (generation.has_ended or generation.output.is_complete)
+            if is_delayed:  # a refused request must not compute the rest
+                await self._admissions.check_admission(request[API_KEY])
+            output = _read_output(generation)
             # The status of a stream confirms that its request is saved, so it cannot come early.
             wait = wait_with_interim_responses if is_streamed else wait_with_whitespace
-            is_delayed = not (generation.is_complete or record.is_background)
             builder = await (wait(request, output) if is_delayed else output)
         messages = decode_exact_json(record.response_details.messages)
         return [
@@ -187,24 +186,22 @@ class ResponsesApi:
         [cursor] = parse_cursors(request.query.get("starting_after"))
         is_streamed = request.query.get("stream", "").lower() == "true"
         generation = await self._find_generation(request, is_streamed)
-        if generation.record.is_background:
-            generation.start_computation()  # the gateway that ran it may have failed
         if is_streamed:
             self._registry.check_resume([generation], [cursor])
             return await self._send_stream(request, generation, cursor)
-        return await self._send_object(request, generation, not generation.record.is_background)
+        return await self._send_object(request, generation)
 
     async def _cancel_response(self, request: web.Request) -> web.StreamResponse:
-        generation = await self._find_generation(request, is_streamed=False)
-        if not generation.record.is_background:
+        state = await self._registry.change_request(
+            "cancel", request.match_info["id"], request[API_KEY], ("response",)
+        )
+        if state is None or not state.is_background:
             raise ApiError(400, "not_background", "only background responses can be cancelled")
-        with self._registry.attach_reader(generation):
-            await self._registry.background.decide_outcome(generation)
-            return await self._send_object(request, generation, is_waiting=False)
+        return await self._send_object(request, await self._find_generation(request, False))
 
     async def _delete_response(self, request: web.Request) -> web.StreamResponse:
         response_id = request.match_info["id"]
-        await self._registry.delete_response(response_id, request[API_KEY])
+        await self._registry.change_request("delete", response_id, request[API_KEY], ("response",))
         return web.json_response({"id": response_id, "object": "response", "deleted": True})
 
     async def _find_generation(self, request: web.Request, is_streamed: bool) -> Generation:
@@ -213,26 +210,16 @@ class ResponsesApi:
         )
 
     async def _send_object(
-        self, request: web.Request, generation: Generation, is_waiting: bool
+        self, request: web.Request, generation: Generation
     ) -> web.StreamResponse:
         with self._registry.attach_reader(generation):
-            await generation.find_stop_string()
-            if generation.record.is_background:
-                await self._registry.background.restore_sent_tokens(generation)
-            if generation.record.is_background and (generation.is_complete or generation.is_ending):
-                await self._registry.background.decide_outcome(generation)
-            elif generation.record.is_background:
-                await self._registry.background.save_tokens(generation, len(generation.token_ids))
-            body = _collect_response(generation, is_waiting)
-            release = None
-            if is_waiting and request.method == "POST":
-                release = partial(self._registry.token_budgets.release_tokens, [generation.record])
-            return await send_json_when_ready(request, generation.request_id, body, release)
+            body = _collect_response(generation, self._registry.is_paused(generation))
+            return await send_json_when_ready(request, generation.request_id, body)
 
     async def _send_stream(
         self, request: web.Request, generation: Generation, cursor: int
     ) -> web.StreamResponse:
-        with self._registry.attach_reader(generation):
-            events = _generate_events(self._registry, generation, cursor)
+        with self._registry.attach_reader(generation, generation.record.is_background):
+            events = _generate_events(generation, cursor)
             guard = select_guard(request, generation.record)
             return await self._event_streams.send(request, generation.request_id, events, guard)

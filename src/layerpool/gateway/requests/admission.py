@@ -1,232 +1,170 @@
-"""Turns a validated body into the records to store: one for each choice."""
+"""Admits new requests: prepares their records, and has the ledger store them."""
 
 from __future__ import annotations
 
-from decimal import Decimal
-from typing import Any
+from functools import partial
 
 import msgspec
 
-from layerpool.gateway.http import ParameterError
+from layerpool.environment import get_random, get_unix_time_s
+from layerpool.errors import PoolOverloadedError
+from layerpool.gateway.http import ApiError, ParameterError
 from layerpool.gateway.keys.api_keys import ApiKey
-from layerpool.gateway.openai.parameters import (
-    BATCH_SERVICE_TIERS,
-    ChatBody,
-    CompletionBody,
-    GenerationBody,
-    ResponseBody,
-)
-from layerpool.gateway.requests.request_store import (
-    Api,
-    RequestRecord,
-    ResponseDetails,
-    compute_max_stored_tokens,
-    get_choice_id,
-)
-from layerpool.models.answer_syntax import AnswerSyntax, create_answer_syntax
-from layerpool.models.exact_json import encode_exact_json
-from layerpool.models.interface import JsonObject, Model, SamplingOptions, SamplingParameters
-from layerpool.models.reasoning import Reasoning
-from layerpool.models.sampling_fields import FieldError, check_token_ids
-from layerpool.protocol.requests import GenerationRequest, count_values_per_token
+from layerpool.gateway.keys.loop_share import REQUEST_COST, VALUES_PER_COST_UNIT
+from layerpool.gateway.openai.parameters import GenerationBody, ResponseBody
+from layerpool.gateway.requests.errors import convert_failure
+from layerpool.gateway.requests.generation import Generation
+from layerpool.gateway.requests.preparation import Admission, create_records
+from layerpool.gateway.requests.records import ID_PREFIXES, Api, RequestRecord
+from layerpool.gateway.requests.registry import GenerationRegistry
+from layerpool.ledger.accounts import get_key_queue_limit
+from layerpool.models.interface import JsonObject, Model
+from layerpool.protocol.ledger import Admit, NewChoice, Usage
+from layerpool.store.interface import StoreUnavailableError
+from layerpool.transport.fair_executor import FairExecutor
 
-MAX_CHARACTERS_PER_CONTEXT_TOKEN = 32  # longer text is refused without tokenizing it
-MAX_CHOICE_PROMPT_TOKENS = 1_000_000  # of a request with several choices; each stores its prompt
-MAX_OUTPUT_VALUE_COUNT = 4 * 2**20  # tokens and log probabilities in all choices of a request
+ADMISSION_THREAD_COUNT, KEY_ADMISSION_THREAD_COUNT = 8, 2
+MAX_KEY_ADMISSION_COUNT = 1024  # requests of one key that wait for their tokenization
+MAX_RECORD_BYTES = 8 * 2**20
+MAX_REQUEST_BYTES = 24 * 2**20  # of the records of all choices, which share one frame
 
 
-class Admission(msgspec.Struct, frozen=True, kw_only=True):
-    api: Api
-    body: GenerationBody
-    key: ApiKey
-    request_id: str
-    default_seed: int
-    created_unix_s: int
-    history: list[JsonObject]  # the conversation of `previous_response_id`
-    echoed_fields: JsonObject  # parameters that a response object repeats as they were sent
-
-
-def create_records(admission: Admission, model: Model) -> list[RequestRecord]:
-    """Return records without a pipeline, or raise `ApiError`. Too slow for the event loop."""
-    try:
-        return _create_records(admission, model)
-    except FieldError as error:
-        raise ParameterError(error.parameter, error.problem, error.code) from None
-
-
-def _create_records(admission: Admission, model: Model) -> list[RequestRecord]:
-    body, key, manifest, tokenizer = admission.body, admission.key, model.manifest, model.tokenizer
-    max_choice_tokens = _get_max_choice_tokens(body, model)
-    is_background = isinstance(body, ResponseBody) and body.background
-    if is_background:  # it has no final status until its whole output is stored
-        max_choice_tokens = min(
-            max_choice_tokens,
-            compute_max_stored_tokens(manifest.vocabulary_size, body.get_top_logprob_count()),
+class Admissions:
+    def __init__(self, registry: GenerationRegistry) -> None:
+        self._registry = registry
+        self._context = registry.context
+        self._backend = registry.context.backend
+        self._threads = FairExecutor(
+            ADMISSION_THREAD_COUNT, "admission", KEY_ADMISSION_THREAD_COUNT
         )
-    stop_token_ids = body.list_stop_token_ids(model)
-    prompts, details = _encode_prompts(admission, model)
-    stop_strings = body.get_stop_strings() + ([] if body.ignore_eos else tokenizer.stop_strings)
-    special_token_ids = {
-        content: token_id
-        for stop in stop_strings
-        for content, token_id in tokenizer.special_token_ids.items()
-        if content in stop
-    }
-    if body.needs_grammar:  # see `AnswerSyntax.text_stop_strings`
-        stop_strings = body.get_stop_strings()
-    is_raw_text = admission.api == "completion" and not body.needs_grammar
-    reasonings = [None if is_raw_text else tokenizer.detect_reasoning(item) for item in prompts]
-    settings = {item: _create_answer_settings(body, model, item) for item in set(reasonings)}
-    choices_per_prompt = body.get_choices_per_prompt()
-    first_seed = admission.default_seed if body.seed is None else body.seed
-    records = []
-    for choice_index in range(len(prompts) * choices_per_prompt):
-        prompt_index, sample_index = divmod(choice_index, choices_per_prompt)
-        seed = (first_seed + sample_index + 2**63) % 2**64 - 2**63
-        options, answer_syntax = settings[reasonings[prompt_index]]
-        request = GenerationRequest(
-            request_id=get_choice_id(admission.request_id, choice_index),
-            api_key_id=key.id,
-            prompt_token_ids=prompts[prompt_index],
-            max_tokens=min(
-                max_choice_tokens, _get_max_tokens(body, model, len(prompts[prompt_index]))
-            ),
-            ignore_eos=body.ignore_eos,
-            sampling=SamplingParameters(seed, body.temperature, body.top_p, max(body.top_k, 0)),
-            sampling_options=options,
-            stop_token_ids=stop_token_ids,
-            cache_group=key.cache_scope,
-            is_batch=key.priority == "batch" or body.service_tier in BATCH_SERVICE_TIERS,
+
+    async def admit_request(
+        self,
+        api: Api,
+        body: GenerationBody,
+        key: ApiKey,
+        history: list[JsonObject] | None = None,
+        echoed_fields: JsonObject | None = None,
+    ) -> list[Generation]:
+        """Return the generation of each choice, once the request is stored."""
+        admission = Admission(
+            api=api,
+            body=body,
+            key=key,
+            request_id=ID_PREFIXES[api] + get_random().randbytes(16).hex(),
+            default_seed=get_random().getrandbits(48),
+            created_unix_s=int(get_unix_time_s()),
+            history=history or [],
+            echoed_fields=echoed_fields or {},
         )
-        record = RequestRecord(
-            api=admission.api,
-            request=request,
-            model_name=manifest.name,
-            model_digest=manifest.digest,
-            tokenizer_digest=model.tokenizer_digest,
-            pipeline_id=0,
-            created_unix_s=admission.created_unix_s,
-            stop_strings=stop_strings,
-            includes_usage=bool(body.stream_options.include_usage),
-            returns_token_ids=body.return_token_ids,
-            is_background=is_background,
-            metadata=body.metadata,
-            stop_special_token_ids=special_token_ids,
-            answer_syntax=answer_syntax,
-            choice_index=choice_index,
-            choice_count=len(prompts) * choices_per_prompt,
-            choices_per_prompt=choices_per_prompt,
-            response_details=details,
+        self._check_choice_count(body.count_choices(), key)
+        encoded_records = await self._create_records(admission)
+        await self._backend.wait_for_silent_workers()
+        self._registry.check_model()
+        self._registry.table.check_memory(key.id)
+        admit = Admit(
+            key.id,
+            self._assign_pipelines(encoded_records),
+            next(self._context.serials),
+            self._backend.get_queue_limit(),
+            is_background=isinstance(body, ResponseBody) and body.background,
+            is_id_sent=body.stream,
         )
-        records.append(record)
-    return records
+        generations = [Generation(record, self._context) for record, _ in encoded_records]
+        await self._store_request(admit, generations)
+        for choice in admit.choices:
+            self._context.metrics.record_prompt(choice.prompt_usage.prompt_token_count)
+        return generations
+
+    async def check_admission(self, key: ApiKey) -> None:
+        """Raise the 429 or 503 with which any new request of `key` would be refused now."""
+        await self._backend.wait_for_silent_workers()
+        self._backend.select_pipeline()
+        admit = Admit(key.id, [], queue_limit=self._backend.get_queue_limit())
+        if refusal := (await self._backend.ledger.call_ledger(admit)).refusal:
+            raise convert_failure(refusal)
+
+    def close(self) -> None:
+        self._threads.close()
+
+    async def _store_request(self, admit: Admit, generations: list[Generation]) -> None:
+        """The generations exist before the call, because the ledger's updates precede its reply."""
+        for generation in generations:
+            generation.begin_admission(admit.serial)
+            self._registry.table.activate_generation(generation)
+        try:
+            refusal = (await self._backend.ledger.call_ledger(admit)).refusal
+            if refusal and refusal.code == "store_unavailable":
+                raise StoreUnavailableError(f"the request cannot be saved: {refusal.message}")
+            self._registry.check_model()
+        except BaseException:  # the ledger may have stored it, but no client will get its id
+            for generation in generations:
+                self._registry.table.activate_generation(generation)
+                generation.set_status("abandoned")
+            raise
+        if refusal:
+            for generation in generations:
+                self._registry.table.remove_generation(generation.request_id)
+            raise convert_failure(refusal)
+
+    def _check_choice_count(self, choice_count: int, key: ApiKey) -> None:
+        """Raise a 400 for more choices than could ever wait or run, since no retry can succeed."""
+        queue_limit, problem = self._backend.get_max_queue_limit(), None
+        if queue_limit is not None and choice_count > (limit := get_key_queue_limit(queue_limit)):
+            problem = (
+                f"one API key may have {limit} requests in the queue "
+                "(half of --max-waiting-requests for each pipeline)"
+            )
+        elif choice_count > (key.max_concurrent_requests or choice_count):
+            problem = (
+                f"this API key is limited to {key.max_concurrent_requests} concurrent requests"
+            )
+        if problem:
+            message = f"the request has {choice_count} choices, but {problem}"
+            raise ApiError(400, "request_too_large", message, "n")
+
+    async def _create_records(self, admission: Admission) -> list[tuple[RequestRecord, bytes]]:
+        """A new schema can take a second, which delays only that key's requests with a schema."""
+        key_id = admission.key.id
+        flow_id = key_id, admission.body.needs_grammar
+        self._registry.table.check_memory(key_id)
+        if self._threads.count_calls(flow_id) >= MAX_KEY_ADMISSION_COUNT:
+            message = f"{MAX_KEY_ADMISSION_COUNT} requests of this API key are being validated"
+            raise PoolOverloadedError(message)
+        call = partial(_encode_records, admission, self._context.model)
+        results = await self._threads.run_call(flow_id, call)
+        cost = sum(REQUEST_COST + x.value_count // VALUES_PER_COST_UNIT for x, _ in results)
+        await self._context.loop_shares.wait_for_time(key_id, cost)
+        return results
+
+    def _assign_pipelines(self, records: list[tuple[RequestRecord, bytes]]) -> list[NewChoice]:
+        """The choices of one prompt share a pipeline, for its cache."""
+        choices: list[NewChoice] = []
+        for record, encoded_record in records:
+            request, prompt_count = record.request, len(record.request.prompt_token_ids)
+            pipeline_id = self._backend.select_pipeline(prompt_count)
+            if record.is_first_of_prompt:
+                pipeline_id = self._backend.follow_prefix(request, pipeline_id)
+            else:
+                pipeline_id, prompt_count = choices[-1].pipeline_id, 0
+            usage = Usage(int(record.choice_index == 0), prompt_count)
+            choices.append(
+                NewChoice(
+                    request.request_id, encoded_record, request.max_tokens, usage, pipeline_id
+                )
+            )
+        return choices
 
 
-def _create_answer_settings(
-    body: GenerationBody, model: Model, reasoning: Reasoning | None
-) -> tuple[SamplingOptions | None, AnswerSyntax | None]:
-    options = body.create_sampling_options(model, reasoning)
-    rules = body.create_answer_rules(reasoning)
-    is_parsed = rules.tools or rules.reasoning
-    return options, create_answer_syntax(model.tokenizer, rules) if is_parsed else None
-
-
-def _encode_prompts(
-    admission: Admission, model: Model
-) -> tuple[list[list[int]], ResponseDetails | None]:
-    body, details = admission.body, None
-    if isinstance(body, CompletionBody):
-        name, prompts = "prompt", [_encode_raw_prompt(item, model) for item in body.list_prompts()]
-    elif isinstance(body, ChatBody):
-        name, prompts = "messages", [_encode_chat("messages", body.list_messages(), body, model)]
-    else:
-        assert isinstance(body, ResponseBody)
-        messages = admission.history + body.list_messages()
-        system = [{"role": "system", "content": body.instructions}] if body.instructions else []
-        name, prompts = "input", [_encode_chat("input", system + messages, body, model)]
-        details = ResponseDetails(
-            echoed_fields=encode_exact_json(admission.echoed_fields),
-            messages=encode_exact_json(messages) if body.store else None,
-        )
-    for token_ids in prompts:
-        _check_token_count(name, len(token_ids), model)
-        check_token_ids(name, token_ids, model.manifest.vocabulary_size)
-    choices_per_prompt = body.get_choices_per_prompt()
-    total_count = choices_per_prompt * sum(map(len, prompts))
-    if len(prompts) * choices_per_prompt > 1 and total_count > MAX_CHOICE_PROMPT_TOKENS:
-        problem = (
-            f"has {total_count} tokens in all choices; the limit is {MAX_CHOICE_PROMPT_TOKENS}"
-        )
-        raise ParameterError(name, problem, "request_too_large")
-    return prompts, details
-
-
-def _encode_raw_prompt(prompt: Any, model: Model) -> list[int]:
-    if isinstance(prompt, str):
-        _check_character_count("prompt", len(prompt), model)
-        token_ids = model.tokenizer.encode(prompt)
-        _check_token_count("prompt", len(token_ids), model)
-        return token_ids
-    if isinstance(prompt, list):
-        _check_token_count("prompt", len(prompt), model)
-    try:
-        return msgspec.convert(prompt, list[int])
-    except msgspec.ValidationError as error:
-        raise ParameterError("prompt", str(error)) from None
-
-
-def _encode_chat(
-    name: str, messages: list[JsonObject], body: ChatBody | ResponseBody, model: Model
-) -> list[int]:
-    functions = [tool.get_function() for tool in body.tools if body.allows_tool_calls]
-    tools = [
-        {"type": "function", "function": function}
-        for function in msgspec.to_builtins(functions, builtin_types=[Decimal])
-    ]
-    others = [*tools, *body.chat_template_kwargs.items()]
-    for field_name in ("tool_calls", "reasoning_content"):
-        others += [message[field_name] for message in messages if field_name in message]
-    character_count = sum(len(message["content"]) for message in messages)
-    character_count += sum(len(msgspec.json.encode(value)) for value in others)
-    _check_character_count(name, character_count, model)
-    return model.tokenizer.encode_chat(messages, tools, body.chat_template_kwargs)
-
-
-def _get_max_choice_tokens(body: GenerationBody, model: Model) -> int:
-    values_per_token = count_values_per_token(body.get_top_logprob_count())
-    max_count = MAX_OUTPUT_VALUE_COUNT // (body.count_choices() * values_per_token)
-    name, max_tokens = body.get_token_limit()
-    if max_tokens is not None and max_count < max_tokens <= model.manifest.max_context_tokens:
-        problem = (
-            f"is {max_tokens}, but the limit is {max_count} for {body.count_choices()} choices "
-            f"with {values_per_token - 1} log probabilities for each token"
-        )
-        raise ParameterError(name, problem, "request_too_large")
-    return max_count
-
-
-def _get_max_tokens(body: GenerationBody, model: Model, prompt_token_count: int) -> int:
-    name, max_tokens = body.get_token_limit()
-    free_count = model.manifest.max_context_tokens - prompt_token_count
-    if max_tokens is not None and max_tokens > free_count:
-        suffix = f" and the prompt has {prompt_token_count}"
-        raise _create_context_error(name, f"is {max_tokens}", model, suffix)
-    return max_tokens or free_count
-
-
-def _check_character_count(name: str, character_count: int, model: Model) -> None:
-    if character_count > MAX_CHARACTERS_PER_CONTEXT_TOKEN * model.manifest.max_context_tokens:
-        raise _create_context_error(name, f"has {character_count} characters", model)
-
-
-def _check_token_count(name: str, token_count: int, model: Model) -> None:
-    if token_count == 0:
-        raise ParameterError(name, "must not be empty")
-    if token_count >= model.manifest.max_context_tokens:
-        suffix = " including the output"
-        raise _create_context_error(name, f"has {token_count} tokens", model, suffix)
-
-
-def _create_context_error(name: str, fact: str, model: Model, suffix: str = "") -> ParameterError:
-    problem = f"{fact}, but the context holds {model.manifest.max_context_tokens} tokens{suffix}"
-    return ParameterError(name, problem, "context_length_exceeded")
+def _encode_records(admission: Admission, model: Model) -> list[tuple[RequestRecord, bytes]]:
+    results, total_bytes = [], 0
+    for record in create_records(admission, model):
+        results.append((record, value := msgspec.msgpack.encode(record)))
+        total_bytes += len(value)
+        if len(value) > MAX_RECORD_BYTES or total_bytes > MAX_REQUEST_BYTES:
+            problem = (
+                f"too large for the state store: the limits are {MAX_RECORD_BYTES} bytes for a "
+                f"choice and {MAX_REQUEST_BYTES} for all"
+            )
+            raise ParameterError("body", problem, "request_too_large")
+    return results

@@ -13,6 +13,7 @@ RECORD_FORMAT_VERSION = 5
 BYTES_PER_VALUE = 16  # the memory of one token id or log probability, roughly
 
 Api = Literal["completion", "chat", "response"]
+ID_PREFIXES: dict[Api, str] = {"completion": "cmpl-", "chat": "chatcmpl-", "response": "resp_"}
 
 
 class ResponseDetails(msgspec.Struct, frozen=True, kw_only=True):

@@ -1,0 +1,145 @@
+"""The usage and the limits of each API key. No I/O."""
+
+from __future__ import annotations
+
+import math
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from msgspec.structs import astuple
+
+from layerpool.ledger.layout import (
+    TOTAL_USAGE_PREFIX,
+    encode_usage,
+    get_daily_usage_prefix,
+    is_active,
+)
+from layerpool.ledger.requests import Request
+from layerpool.protocol.ledger import Failure, NewChoice, RequestPhase, Usage
+from layerpool.store.interface import Page
+
+
+class KeyLimits(NamedTuple):
+    max_concurrent_requests: int | None = None
+    max_tokens_per_day: int | None = None  # prompt and output tokens in a UTC day
+
+
+@dataclass(eq=False)
+class Account:
+    """The requests of one key. Each dictionary is an ordered set, oldest first."""
+
+    active: dict[Request, None] = field(default_factory=dict)
+    running: dict[Request, None] = field(default_factory=dict)
+    waiting: dict[Request, None] = field(default_factory=dict)
+    queued: dict[Request, None] = field(default_factory=dict)
+
+
+def get_key_queue_limit(queue_limit: int) -> int:
+    return max(queue_limit // 2, 1)
+
+
+def count_limited_tokens(usage: Usage) -> int:
+    """Return the tokens that count for `max_tokens_per_day`."""
+    return usage.prompt_token_count + usage.completion_token_count
+
+
+def _add_usage(usage: Usage, increments: list[int]) -> Usage:
+    return Usage(*(max(x + y, 0) for x, y in zip(astuple(usage), increments, strict=True)))
+
+
+class Accounts:
+    """Keeps `used + reserved <= limit` for each key: only `count_free_tokens` can be reserved."""
+
+    def __init__(self, get_limits: Callable[[str], KeyLimits], totals: dict[str, Usage]) -> None:
+        self.get_limits = get_limits
+        self.day_index = 0  # `days` must have it
+        self.days: dict[int, dict[str, Usage]] = {}  # by day index and key id
+        self.by_key: defaultdict[str, Account] = defaultdict(Account)
+        self._totals = totals
+
+    def index_request(self, request: Request) -> None:
+        """Call this after a change of the request's phase, and after its first token."""
+        state, account = request.state, self.by_key[request.state.key_id]
+        for requests, is_member in (
+            (account.active, is_active(state) and request.state.reserved_count > 0),
+            (account.running, state.phase is RequestPhase.RUNNING),
+            (account.waiting, state.phase is RequestPhase.WAITING),
+            (account.queued, request.is_queued),
+        ):
+            if is_member:
+                requests[request] = None
+            else:
+                requests.pop(request, None)
+
+    def count_used_tokens(self, key_id: str) -> int:
+        return count_limited_tokens(self.days[self.day_index].get(key_id, Usage()))
+
+    def count_free_tokens(self, key_id: str) -> float:
+        if (limit := self.get_limits(key_id).max_tokens_per_day) is None:
+            return math.inf
+        reserved_count = sum(request.uncharged_count for request in self.by_key[key_id].active)
+        return max(limit - self.count_used_tokens(key_id) - reserved_count, 0)
+
+    def charge_request(self, request: Request) -> Page:
+        """Bring the key's usage up to date with `request`. Commit the result with its state."""
+        state, usage = request.state, request.compute_usage()
+        pairs = zip(astuple(usage), astuple(state.charged_usage), strict=True)
+        changes = [new - old for new, old in pairs]
+        if state.charged_day_index not in self.days:  # an older day's excess charge stays
+            changes = [max(change, 0) for change in changes]
+        if not any(changes):
+            return {}
+        increases, refunds = [max(x, 0) for x in changes], [min(x, 0) for x in changes]
+        key_id, writes = state.key_id, Page()
+        for day_index, amounts in (self.day_index, increases), (state.charged_day_index, refunds):
+            if any(amounts):
+                day = self.days[day_index]
+                day[key_id] = _add_usage(day.get(key_id, Usage()), amounts)
+                writes[get_daily_usage_prefix(day_index) + key_id] = encode_usage(day[key_id])
+        self._totals[key_id] = _add_usage(self._totals.get(key_id, Usage()), changes)
+        writes[TOTAL_USAGE_PREFIX + key_id] = encode_usage(self._totals[key_id])
+        request.update_state(
+            charged_usage=_add_usage(state.charged_usage, changes),
+            charged_day_index=self.day_index if any(increases) else state.charged_day_index,
+        )
+        return writes
+
+    def check_admission(
+        self, key_id: str, choices: list[NewChoice], queue_limit: int | None
+    ) -> Failure | None:
+        """Return why `choices` cannot be admitted. No `choices` stand for the smallest request."""
+        choice_count = max(len(choices), 1)
+        prompt_count = sum(choice.prompt_usage.prompt_token_count for choice in choices)
+        if self.count_free_tokens(key_id) < prompt_count + choice_count:
+            return self.explain_token_shortage(key_id, prompt_count, choice_count)
+        account, limit = self.by_key[key_id], self.get_limits(key_id).max_concurrent_requests
+        if limit is not None and len(account.running) + len(account.waiting) + choice_count > limit:
+            message = f"this API key is limited to {limit} concurrent requests"
+            return Failure("concurrency_limit_exceeded", f"{message}; retry when one has ended")
+        if queue_limit is None:
+            return None
+        key_limit = get_key_queue_limit(queue_limit)
+        if len(account.queued) + choice_count > key_limit:
+            message = f"{key_limit} requests of this API key are already waiting"
+            return Failure("pool_overloaded", message)
+        # Resumes can take a key past its half. That excess does not count against other keys.
+        queued_count = sum(min(len(other.queued), key_limit) for other in self.by_key.values())
+        if queued_count + choice_count > queue_limit:
+            return Failure("pool_overloaded", f"{queue_limit} requests are already waiting")
+        return None
+
+    def explain_token_shortage(self, key_id: str, prompt_count: int, output_count: int) -> Failure:
+        limit = self.get_limits(key_id).max_tokens_per_day or 0
+        used_count = self.count_used_tokens(key_id)
+        usage = f"this API key has used {used_count} of its {limit} tokens a day"
+        if used_count + prompt_count + output_count <= limit:
+            message = (
+                f"{usage}, and its running or interrupted requests have reserved the rest; retry "
+                "when one has ended or was released, or send requests with a lower max_tokens"
+            )
+            return Failure("daily_tokens_reserved", message)
+        if prompt_count and used_count < limit:
+            usage += f", and the prompt has {prompt_count}"
+        return Failure("daily_token_limit_exceeded", f"{usage}; the count restarts at 00:00 UTC")

@@ -1,0 +1,117 @@
+"""A gateway's connection to the current ledger. Calls wait through a failover."""
+
+from __future__ import annotations
+
+import asyncio
+import itertools
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Protocol
+
+from layerpool.environment import get_random, get_time_s
+from layerpool.protocol.ledger import (
+    Command,
+    FlushReply,
+    FlushRequest,
+    LedgerCall,
+    LedgerReply,
+    RequestUpdates,
+)
+from layerpool.protocol.messages import Message
+from layerpool.store.interface import StoreUnavailableError
+
+CALL_TIMEOUT_S = 20.0
+"""Exceeds a failover in which etcd elects a leader, and the previous ledger's lease then ends."""
+STORE_CHECK_INTERVAL_S = 0.25
+
+
+class Reporter(Protocol):
+    """The gateway's side of its requests."""
+
+    def handle_updates(self, updates: RequestUpdates) -> None: ...
+
+    def repeat_reports(self) -> None:
+        """Report every request again, because a new connection may have a new ledger."""
+
+    def send_reports(self, includes_tokens: bool = False) -> None: ...
+
+
+@dataclass(eq=False)
+class _Call:
+    command: Command
+    reply: asyncio.Future[LedgerReply]
+    is_sent: bool = False
+
+
+class LedgerClient:
+    def __init__(self, is_cut_off: Callable[[], bool]) -> None:
+        """`is_cut_off` tells whether a wait for the next ledger would be in vain."""
+        self.gateway_id = get_random().randbytes(6).hex()
+        self.disconnected_s: float | None = get_time_s()  # None while it is connected
+        self._is_cut_off = is_cut_off
+        self._reporter: Reporter | None = None
+        self._send: Callable[[Message], None] | None = None
+        self._calls: dict[int, _Call] = {}
+        self._call_ids = itertools.count()
+        self._has_reporter = asyncio.Event()
+
+    @property
+    def is_connected(self) -> bool:
+        return self._send is not None
+
+    def set_reporter(self, reporter: Reporter) -> None:
+        self._reporter = reporter
+        self._has_reporter.set()
+
+    async def wait_for_reporter(self) -> None:
+        """Call this before `open_connection`."""
+        await self._has_reporter.wait()
+
+    def open_connection(self, send: Callable[[Message], None]) -> None:
+        assert self._reporter is not None
+        self._send, self.disconnected_s = send, None
+        self._reporter.repeat_reports()
+        for call_id in list(self._calls):
+            self._send_call(call_id)
+
+    def close_connection(self) -> None:
+        if self._send is not None:
+            self._send, self.disconnected_s = None, get_time_s()
+
+    def send_message(self, message: Message) -> None:
+        if self._send is not None:
+            self._send(message)
+
+    def handle_message(self, message: Message) -> None:
+        assert self._reporter is not None
+        if isinstance(message, RequestUpdates):
+            self._reporter.handle_updates(message)
+        elif isinstance(message, FlushRequest):
+            self._reporter.send_reports(message.includes_tokens)
+            self.send_message(FlushReply(message.flush_id))
+        elif isinstance(message, LedgerReply) and (call := self._calls.pop(message.call_id, None)):
+            call.reply.set_result(message)
+
+    async def call_ledger(self, command: Command, timeout_s: float = CALL_TIMEOUT_S) -> LedgerReply:
+        """Raises `StoreUnavailableError`; the ledger may then have applied `command`."""
+        call_id, deadline_s = next(self._call_ids), get_time_s() + timeout_s
+        call = self._calls[call_id] = _Call(command, asyncio.get_running_loop().create_future())
+        try:
+            self._send_call(call_id)
+            while not (await asyncio.wait([call.reply], timeout=STORE_CHECK_INTERVAL_S))[0]:
+                if self._is_cut_off():
+                    message = "this coordinator does not reach the store or the request ledger"
+                    raise StoreUnavailableError(message)
+                if get_time_s() > deadline_s:
+                    message = f"the request ledger has not answered within {timeout_s:g} s"
+                    raise StoreUnavailableError(message)
+            return call.reply.result()
+        finally:
+            self._calls.pop(call_id, None)
+
+    def _send_call(self, call_id: int) -> None:
+        if self._send is not None and self._reporter is not None:
+            call = self._calls[call_id]
+            self._reporter.send_reports()  # a call must see what this gateway's clients have seen
+            self._send(LedgerCall(call_id, call.command, is_retry=call.is_sent))
+            call.is_sent = True

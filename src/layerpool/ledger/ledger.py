@@ -1,0 +1,398 @@
+"""Decides every change of a request: admission, slots, grants, and its end. No I/O.
+
+Invariants (journal/ledger.md):
+- A gateway sends no token beyond its grant, which is within the request's reservation.
+- A key's used and reserved tokens stay within its daily limit.
+- A request is charged its reported tokens, or the grant of a gateway that has not reported.
+- A final phase is set once, together with the output's length and its cached token count.
+"""
+
+from __future__ import annotations
+
+from collections import Counter
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from layerpool.ledger import layout
+from layerpool.ledger.accounts import Accounts
+from layerpool.ledger.persistence import RequestWriter
+from layerpool.ledger.requests import Request
+from layerpool.ledger.retention import RetentionClock
+from layerpool.protocol.ledger import (
+    FINAL_PHASES,
+    GRANT_STEP_TOKEN_COUNT,
+    GRANT_TOKEN_COUNT,
+    STARTED_PHASES,
+    STOPPED_PHASES,
+    Admit,
+    Failure,
+    Report,
+    RequestPhase,
+    RequestState,
+    RequestUpdate,
+    Usage,
+)
+from layerpool.store.interface import Page
+
+GATEWAY_TIMEOUT_S = 8.0
+"""A gateway that stays disconnected for this long loses its slots, and is charged its grants."""
+REASSIGNMENT_DELAY_S = 1.0  # in which the gateways connect to a new ledger
+MAINTENANCE_INTERVAL_S = 0.5
+MIN_IDLE_TIME_S = 5.0  # for which an inactive request stays in memory
+
+
+@dataclass
+class _Gateway:
+    disconnected_s: float | None  # None while it is connected
+    reaches_leaders: bool = True
+
+
+class RequestLedger:
+    """Callers must first `add_request` each stored request that a call names."""
+
+    def __init__(self, accounts: Accounts, clock: RetentionClock) -> None:
+        self.requests: dict[str, Request] = {}  # all active ones, and recently used others
+        self.accounts = accounts
+        self.clock = clock
+        self.writer = RequestWriter(accounts, clock)
+        self._gateways: dict[str, _Gateway] = {}
+        self._idle: dict[Request, None] = {}  # inactive requests, in the order of their last use
+        self._assignment_s: float | None = clock.uptime_s + REASSIGNMENT_DELAY_S
+        self._maintenance_s = clock.uptime_s
+
+    def add_request(self, request_id: str, state: RequestState) -> None:
+        """Adopt a stored request. Its gateways have `GATEWAY_TIMEOUT_S` to report it."""
+        request = Request(request_id, state, state, state, used_s=self.clock.uptime_s)
+        self.requests[request_id] = request
+        for gateway_id in state.grants:
+            self._gateways.setdefault(gateway_id, _Gateway(self.clock.uptime_s))
+        self._index_request(request)
+        if state.phase is RequestPhase.DELETED:
+            self._save_request(request)
+
+    def find_request(self, request_id: str, key_id: str) -> Request | None:
+        request = self.requests.get(request_id)
+        is_visible = request and request.state.phase is not RequestPhase.DELETED
+        return request if request and is_visible and request.state.key_id == key_id else None
+
+    # Gateways.
+
+    def connect_gateway(self, gateway_id: str) -> None:
+        self._gateways[gateway_id] = _Gateway(None)
+        self._schedule_assignment()
+
+    def disconnect_gateway(self, gateway_id: str) -> None:
+        self._gateways[gateway_id] = _Gateway(self.clock.uptime_s)
+        for request in self.requests.values():
+            request.serials.pop(gateway_id, None)
+            request.watcher_ids.discard(gateway_id)
+        self._schedule_assignment()
+
+    def set_leader_contact(self, gateway_id: str, reaches_leaders: bool) -> None:
+        if self._gateways[gateway_id].reaches_leaders != reaches_leaders:
+            self._gateways[gateway_id].reaches_leaders = reaches_leaders
+            self._schedule_assignment()
+
+    # Commands.
+
+    def check_admission(self, admit: Admit) -> Failure | None:
+        """A repeated admission needs room only for the choices that are not stored."""
+        choices = [x for x in admit.choices if not self.find_request(x.request_id, admit.key_id)]
+        if admit.choices and not choices:
+            return None
+        return self.accounts.check_admission(admit.key_id, choices, admit.queue_limit)
+
+    def admit_request(self, gateway_id: str, admit: Admit, record_parts: list[Page]) -> None:
+        """`check_admission` must have passed. `record_parts` are each choice's unlogged ones."""
+        key_id = admit.key_id
+        choices = [x for x in admit.choices if not self.find_request(x.request_id, key_id)]
+        free_count = self.accounts.count_free_tokens(key_id)
+        free_count -= sum(choice.prompt_usage.prompt_token_count for choice in choices)
+        for choice, parts in zip(admit.choices, record_parts, strict=True):
+            if self.find_request(choice.request_id, key_id):
+                self.apply_report(gateway_id, Report(choice.request_id, admit.serial, "running"))
+                continue
+            max_tokens = int(min(choice.max_tokens, free_count / len(choices)))
+            state = RequestState(
+                format_version=layout.STATE_FORMAT_VERSION,
+                key_id=key_id,
+                phase=RequestPhase.RUNNING,
+                record_part_count=layout.count_record_parts(choice.record),
+                max_tokens=max_tokens,
+                is_background=admit.is_background,
+                is_id_sent=admit.is_id_sent,
+                prompt_usage=choice.prompt_usage,
+                admitted_s=self.clock.uptime_s,
+                reserved_count=max_tokens,
+                grants={gateway_id: 0},
+                pipeline_id=choice.pipeline_id,
+            )
+            request = Request(choice.request_id, state, serials={gateway_id: admit.serial})
+            self.requests[choice.request_id] = request
+            self._raise_grants(request)
+            self._save_request(request, parts)
+
+    def read_request(self, request: Request) -> None:
+        """Log what a reader is about to see."""
+        if request.state != request.logged_state or self.clock.is_activity_outdated(request):
+            self._save_request(request)
+
+    def cancel_request(self, request: Request) -> None:
+        """Clients see only the stored tokens of a background request, so none has more."""
+        if request.state.is_background and request.state.phase in STARTED_PHASES:
+            self._end_request(request, RequestPhase.CANCELLED)
+
+    def delete_request(self, request: Request) -> None:
+        if request.state.phase is not RequestPhase.DELETED:
+            self._end_request(request, RequestPhase.DELETED)
+
+    def abandon_request(self, request_id: str) -> None:
+        """Undo an admission that no client was told of, including its usage."""
+        if (request := self.requests.get(request_id)) is not None:
+            request.update_state(
+                prompt_usage=Usage(), token_count=0, grants={}, lost_grants={}, reserved_count=0
+            )
+            self.delete_request(request)
+
+    def release_request(self, request: Request) -> None:
+        """End the reservation of an interrupted request, now or once it is interrupted."""
+        request.update_state(is_id_sent=False)
+        if request.state.phase is RequestPhase.INTERRUPTED:
+            request.set_phase(RequestPhase.CLOSED)
+        self._save_request(request)
+
+    def expire_request(self, request_id: str) -> None:
+        request = self.requests[request_id]
+        state = request.state
+        is_old = state.activity_s < self.clock.get_expiry_threshold_s(state.is_background)
+        if is_old and state.phase in (*STOPPED_PHASES, *FINAL_PHASES):
+            self.delete_request(request)
+
+    def end_model_requests(self) -> None:
+        """After a change of the model, no stored request can continue."""
+        failure = Failure("model_changed", "the pool's model has changed; send the request again")
+        for request in list(self.requests.values()):
+            if not request.state.is_background:
+                self.release_request(request)
+            elif request.state.phase in STARTED_PHASES:
+                request.update_state(failure=failure)
+                self._end_request(request, RequestPhase.FAILED)
+
+    def save_unsaved_requests(self) -> None:
+        for request in list(self.writer.unsaved):
+            self._save_request(request)
+
+    # Reports.
+
+    def apply_report(self, gateway_id: str, report: Report) -> None:
+        request, outbox = self.requests.get(report.request_id), self.writer.outboxes[gateway_id]
+        if request is None:
+            outbox.updates.append(RequestUpdate(report.request_id, report.serial, None))
+            return
+        previous = request.state
+        if request.accepts_tokens and report.chunk.first_token_index > previous.token_count:
+            if report.status != "partial":
+                outbox.updates.append(
+                    RequestUpdate(report.request_id, 0, request.stored_state, has_gap=True)
+                )
+            return
+        added_count = self._apply_progress(request, report) if request.accepts_tokens else 0
+        outbox.added_token_count += added_count
+        # A watcher takes an update without tokens as the progress of a prefill.
+        needs_update = bool(request.watcher_ids) and not added_count
+        if report.status != "partial":
+            needs_update |= request.serials.get(gateway_id) != report.serial
+            request.serials[gateway_id] = report.serial
+            request.watcher_ids.discard(gateway_id)
+            if report.is_watched:
+                request.watcher_ids.add(gateway_id)
+            self._apply_status(gateway_id, request, report)
+        needs_update |= request.state.phase is not previous.phase
+        if request.state.phase is RequestPhase.COMPLETED and previous.phase not in FINAL_PHASES:
+            outbox.completed_count += 1
+        has_cached_tokens = request.state.cached_token_count and not previous.cached_token_count
+        is_due = request.has_full_tail or self.clock.is_activity_outdated(request)
+        if self._raise_grants(request) or needs_update or has_cached_tokens or is_due:
+            self._save_request(request)
+        elif request.state != request.logged_state:
+            self.writer.unsaved[request] = None
+            self._index_request(request)
+        if request.state.phase is not previous.phase:
+            self._assign_slots(previous.key_id)
+
+    def _apply_progress(self, request: Request, report: Report) -> int:
+        state = request.state
+        if state.cached_token_count is None and report.cached_token_count is not None:
+            request.update_state(cached_token_count=report.cached_token_count)
+        if report.status == "running" and report.pipeline_id not in (None, state.pipeline_id):
+            request.update_state(pipeline_id=report.pipeline_id)
+        return request.append_tokens(report.chunk)
+
+    def _apply_status(self, gateway_id: str, request: Request, report: Report) -> None:
+        state = request.state
+        if report.status == "abandoned":
+            self.abandon_request(request.request_id)
+        elif state.phase in FINAL_PHASES:
+            return
+        elif state.phase is RequestPhase.DELETED:
+            if report.status != "running":
+                request.remove_grant(gateway_id, is_lost=False)
+                request.update_state(reserved_count=max(request.state.grants.values(), default=0))
+        elif report.status == "completed":
+            request.update_state(token_count=report.chunk.end_token_index)
+            request.set_phase(RequestPhase.COMPLETED)
+        elif state.is_background:
+            if report.status == "failed" and gateway_id in state.grants:
+                request.update_state(failure=report.failure)
+                request.set_phase(RequestPhase.FAILED)
+        elif report.status == "running":
+            self._add_grant(gateway_id, request)
+        else:
+            request.remove_grant(gateway_id, is_lost=False)
+            self._stop_unread_request(request, is_interrupted=report.status == "interrupted")
+
+    def _add_grant(self, gateway_id: str, request: Request) -> None:
+        """Start or resume a request. A gateway that returns takes its lost grant back."""
+        state = request.state
+        if gateway_id in state.grants:
+            return
+        if gateway_id not in state.lost_grants:
+            request.update_state(is_id_sent=True)
+            if state.cached_token_count is None and (state.grants or state.lost_grants):
+                request.update_state(cached_token_count=0)  # the other gateway may have sent 0
+        lost_grants = dict(state.lost_grants)
+        grants = state.grants | {gateway_id: lost_grants.pop(gateway_id, 0)}
+        reserved_count = max(state.reserved_count, state.charged_usage.completion_token_count)
+        request.update_state(grants=grants, lost_grants=lost_grants, reserved_count=reserved_count)
+        if state.phase in STOPPED_PHASES:
+            request.set_phase(RequestPhase.WAITING)
+            self._index_request(request)
+            self._assign_slots(state.key_id)
+
+    def _stop_unread_request(self, request: Request, is_interrupted: bool) -> None:
+        state = request.state
+        if state.phase in STARTED_PHASES and not state.grants:
+            keeps_reservation = is_interrupted and state.is_id_sent
+            request.set_phase(
+                RequestPhase.INTERRUPTED if keeps_reservation else RequestPhase.CLOSED
+            )
+
+    def _raise_grants(self, request: Request) -> bool:
+        """Return whether a grant or the refusal has changed."""
+        state = request.state
+        if state.phase is not RequestPhase.RUNNING:
+            return False
+        reserved_count = state.reserved_count
+        granted_count = min(state.token_count + GRANT_TOKEN_COUNT, state.max_tokens)
+        if reserved_count < granted_count:  # a closed request has resumed
+            free_count = self.accounts.count_free_tokens(state.key_id)
+            reserved_count = int(min(reserved_count + free_count, state.max_tokens))
+            granted_count = min(granted_count, reserved_count)
+            request.update_state(reserved_count=reserved_count)
+            self._index_request(request)
+        is_exhausted = state.max_tokens > reserved_count <= state.token_count
+        had_refusal, request.refusal = bool(request.refusal), None
+        if is_exhausted:
+            request.refusal = self.accounts.explain_token_shortage(state.key_id, 0, 1)
+        min_step = 1 if granted_count == reserved_count else GRANT_STEP_TOKEN_COUNT
+        if all(granted_count - count < min_step for count in state.grants.values()):
+            return is_exhausted != had_refusal
+        request.update_state(grants={k: max(n, granted_count) for k, n in state.grants.items()})
+        return True
+
+    # Time.
+
+    def handle_tick(self, elapsed_s: float, is_serving: bool) -> None:
+        self.clock.advance_time(elapsed_s, is_serving)
+        now_s = self.clock.uptime_s
+        if self._assignment_s is not None and now_s >= self._assignment_s:
+            self._assignment_s = None
+            self._assign_background_requests()
+        self.writer.save_new_tokens(elapsed_s)
+        if now_s - self._maintenance_s >= MAINTENANCE_INTERVAL_S:
+            self._maintenance_s = now_s
+            self._remove_lost_gateways()
+            self.apply_limits(list(self.accounts.by_key))
+            self._evict_idle_requests()
+
+    def apply_limits(self, key_ids: Iterable[str]) -> None:
+        for key_id in key_ids:
+            self._assign_slots(key_id)
+
+    def _remove_lost_gateways(self) -> None:
+        oldest_s = self.clock.uptime_s - GATEWAY_TIMEOUT_S
+        for gateway_id, gateway in list(self._gateways.items()):
+            if gateway.disconnected_s is None or gateway.disconnected_s > oldest_s:
+                continue
+            del self._gateways[gateway_id]
+            for request in list(self.requests.values()):
+                if gateway_id in request.state.grants and not request.state.is_background:
+                    request.remove_grant(gateway_id, is_lost=True)
+                    self._stop_unread_request(request, is_interrupted=True)
+                    self._save_request(request)
+
+    def _schedule_assignment(self) -> None:
+        self._assignment_s = self._assignment_s or self.clock.uptime_s
+
+    def _assign_background_requests(self) -> None:
+        """Give each unfinished background request one connected gateway, which computes it."""
+        connected = {k: x for k, x in self._gateways.items() if x.disconnected_s is None}
+        usable_ids = [k for k, x in connected.items() if x.reaches_leaders] or list(connected)
+        requests = [
+            request
+            for request in self.requests.values()
+            if request.state.is_background and request.state.phase in STARTED_PHASES
+        ]
+        counts = Counter(gateway_id for x in requests for gateway_id in x.state.grants)
+        for request in requests if usable_ids else ():
+            gateway_id = next(iter(request.state.grants), None)
+            if gateway_id is None or gateway_id not in usable_ids:
+                gateway_id = min(usable_ids, key=counts.__getitem__)
+                counts[gateway_id] += 1
+                request.update_state(grants={gateway_id: 0})
+            elif gateway_id in request.serials:
+                continue
+            request.serials.setdefault(gateway_id, 0)
+            self._raise_grants(request)
+            self._save_request(request)
+
+    def _assign_slots(self, key_id: str) -> None:
+        """Make the key's running requests as many as its limit allows, oldest first."""
+        account = self.accounts.by_key[key_id]
+        limit = self.accounts.get_limits(key_id).max_concurrent_requests
+        for request in list(account.running)[limit:] if limit else ():
+            request.set_phase(RequestPhase.WAITING)
+            self._save_request(request)
+        while account.waiting and (limit is None or len(account.running) < limit):
+            request = next(iter(account.waiting))
+            request.set_phase(RequestPhase.RUNNING)
+            self._raise_grants(request)
+            self._save_request(request)
+
+    def _end_request(self, request: Request, phase: RequestPhase) -> None:
+        request.set_phase(phase)
+        self._save_request(request)
+        self._assign_slots(request.state.key_id)
+
+    def _save_request(self, request: Request, record_parts: Page | None = None) -> None:
+        self.writer.save_request(request, record_parts)
+        self._index_request(request)
+
+    def _index_request(self, request: Request) -> None:
+        state = request.state
+        self.accounts.index_request(request)
+        self._idle.pop(request, None)
+        if not layout.is_active(state) or (
+            state.phase is RequestPhase.DELETED and not state.grants
+        ):
+            self._idle[request] = None
+
+    def _evict_idle_requests(self) -> None:
+        oldest_s = self.clock.uptime_s - MIN_IDLE_TIME_S
+        for request in list(self._idle):
+            if request.used_s > oldest_s or request.pending_save_count:
+                break
+            del self._idle[request]
+            self.writer.unsaved.pop(request, None)
+            if self.requests.get(request.request_id) is request:
+                del self.requests[request.request_id]

@@ -1,0 +1,128 @@
+"""One request in the ledger's memory, and the rules of its state. No I/O."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass, field
+from typing import Any
+
+from msgspec.structs import replace
+
+from layerpool.protocol.ledger import (
+    FINAL_PHASES,
+    STARTED_PHASES,
+    STOPPED_PHASES,
+    Chunk,
+    Failure,
+    RequestPhase,
+    RequestState,
+    Usage,
+)
+
+MAX_TAIL_TOKEN_COUNT, MAX_TAIL_LOGPROB_BYTES = 256, 8192
+
+_NEXT_PHASES: dict[RequestPhase, set[RequestPhase]] = {
+    **{phase: set(RequestPhase) for phase in STARTED_PHASES},
+    RequestPhase.INTERRUPTED: {
+        RequestPhase.WAITING,
+        RequestPhase.CLOSED,
+        RequestPhase.COMPLETED,
+        RequestPhase.DELETED,
+    },
+    RequestPhase.CLOSED: {RequestPhase.WAITING, RequestPhase.COMPLETED, RequestPhase.DELETED},
+    **{phase: {RequestPhase.DELETED} for phase in FINAL_PHASES},
+    RequestPhase.DELETED: set(),
+}
+
+
+@dataclass(eq=False, slots=True)
+class Request:
+    request_id: str
+    state: RequestState
+    logged_state: RequestState | None = None  # the newest one in the write log or the store
+    stored_state: RequestState | None = None
+    pending_save_count: int = 0
+    used_s: float = 0.0  # of its last load or save
+    refusal: Failure | None = None
+    # The gateways that get its updates, with the serial of each one's last report.
+    serials: dict[str, int] = field(default_factory=dict)
+    watcher_ids: set[str] = field(default_factory=set)
+
+    @property
+    def is_queued(self) -> bool:
+        return self.state.phase in STARTED_PHASES and self.state.token_count == 0
+
+    @property
+    def accepts_tokens(self) -> bool:
+        return self.state.phase not in FINAL_PHASES
+
+    @property
+    def uncharged_count(self) -> int:
+        """The reserved tokens that its key's usage does not include yet."""
+        return max(self.state.reserved_count - self.state.charged_usage.completion_token_count, 0)
+
+    @property
+    def has_full_tail(self) -> bool:
+        tail = self.state.tail
+        logprob_bytes = sum(map(len, tail.logprobs))
+        return len(tail.token_ids) >= MAX_TAIL_TOKEN_COUNT or logprob_bytes > MAX_TAIL_LOGPROB_BYTES
+
+    def update_state(self, **changes: Any) -> None:
+        self.state = replace(self.state, **changes)
+
+    def set_phase(self, phase: RequestPhase) -> None:
+        """Also release what a request cannot hold in `phase`."""
+        state = self.state
+        assert phase in _NEXT_PHASES[state.phase], f"{self.request_id}: {state.phase} to {phase}"
+        self.update_state(phase=phase)
+        self.refusal = None
+        if phase in FINAL_PHASES:  # the length is exact, so no grant bounds it any longer
+            cached_count = state.cached_token_count or 0
+            self.update_state(grants={}, lost_grants={}, cached_token_count=cached_count)
+        if phase is RequestPhase.DELETED:
+            grants = {} if state.is_background else state.grants
+            self.update_state(grants=grants, tail=Chunk(state.token_count), failure=None)
+        if phase in (*FINAL_PHASES, RequestPhase.CLOSED, RequestPhase.DELETED):
+            self.update_state(reserved_count=max(self.state.grants.values(), default=0))
+
+    def append_tokens(self, chunk: Chunk) -> int:
+        """Return the number of new tokens. `chunk` must not begin after the known ones."""
+        state, tail = self.state, self.state.tail
+        offset = state.token_count - chunk.first_token_index
+        if offset >= len(chunk.token_ids):
+            return 0
+        if state.phase is RequestPhase.DELETED:
+            tail = Chunk(chunk.end_token_index)
+        else:
+            token_ids = tail.token_ids + chunk.token_ids[offset:]
+            tail = Chunk(tail.first_token_index, token_ids, tail.logprobs + chunk.logprobs[offset:])
+        self.update_state(tail=tail, token_count=chunk.end_token_index)
+        return len(chunk.token_ids) - offset
+
+    def remove_grant(self, gateway_id: str, is_lost: bool) -> None:
+        """With `is_lost`, the gateway may have sent every token of its grant."""
+        state = self.state
+        grants, lost_grants = dict(state.grants), dict(state.lost_grants)
+        granted_count = grants.pop(gateway_id, 0)
+        lost_grants.pop(gateway_id, None)
+        if is_lost:
+            lost_grants = {k: n for k, n in lost_grants.items() if n > state.token_count}
+            lost_grants[gateway_id] = granted_count
+        self.update_state(grants=grants, lost_grants=lost_grants)
+
+    def compute_usage(self) -> Usage:
+        """Return what its key must be charged: never less than its clients have received."""
+        state = self.state
+        is_first_of_prompt = state.prompt_usage.prompt_token_count > 0
+        return replace(
+            state.prompt_usage,
+            cached_token_count=(state.cached_token_count or 0) if is_first_of_prompt else 0,
+            completion_token_count=max([state.token_count, *state.lost_grants.values()]),
+        )
+
+    def validate_state(self) -> None:
+        """Raise `AssertionError` if the state breaks an invariant."""
+        state = self.state
+        assert state.token_count <= state.max_tokens >= state.reserved_count
+        assert all(count <= state.reserved_count for count in state.grants.values())
+        assert not (state.grants and state.phase in (*STOPPED_PHASES, *FINAL_PHASES))
+        assert not (state.is_background and state.phase in STOPPED_PHASES)

@@ -1,0 +1,405 @@
+"""Runs the ledger for one claim: connects it to the store and to the gateways."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Protocol
+
+import msgspec
+
+from layerpool.environment import get_time_s
+from layerpool.ledger import layout
+from layerpool.ledger.accounts import Accounts, KeyLimits
+from layerpool.ledger.client import LedgerClient
+from layerpool.ledger.committer import Committer, HeadWriter
+from layerpool.ledger.ledger import RequestLedger
+from layerpool.ledger.loader import RequestLoader
+from layerpool.ledger.reading import read_active_states, read_usage
+from layerpool.ledger.retention import Retention, RetentionClock
+from layerpool.ledger.shared_call import SharedCall
+from layerpool.ledger.write_log import Transaction
+from layerpool.protocol.ledger import (
+    Access,
+    Admit,
+    Failure,
+    FlushReply,
+    FlushRequest,
+    LedgerCall,
+    LedgerReply,
+    Report,
+    Reports,
+    RequestPhase,
+    RequestState,
+    RequestUpdates,
+)
+from layerpool.protocol.messages import Message
+from layerpool.store.interface import Page, Store, StoreUnavailableError
+from layerpool.transport.tasks import TaskSet
+
+TICK_INTERVAL_S = 0.1
+MAX_TICK_S = 1.0  # a longer interval was a freeze, in which no gateway could report
+FLUSH_TIMEOUT_S = 0.3
+MAX_SYNCHRONIZED_SAVE_COUNT = 500  # with more unsaved requests, usage lags by their next save
+MAX_CONCURRENT_UPLOAD_COUNT = 4  # their parts fill one commit
+
+_NOT_FOUND = Failure("request_not_found", "")
+
+
+class KeyDirectory(Protocol):
+    def get_limits(self, key_id: str) -> KeyLimits: ...
+
+    async def find_key(self, key_id: str) -> object:
+        """Make `get_limits` know a key that was just created."""
+
+    async def refresh_keys(self) -> None:
+        """Make `get_limits` reflect every change before this call."""
+
+
+class PoolView(Protocol):
+    def get_day_index(self) -> int: ...
+
+    def is_serving(self) -> bool: ...
+
+
+@dataclass(eq=False)
+class GatewaySession:
+    gateway_id: str
+    send: Callable[[Message], None]
+    held_messages: list[Message] = field(default_factory=list)  # while the lease is not valid
+    calls: set[asyncio.Task[None]] = field(default_factory=set)
+    admissions: dict[str, asyncio.Task[None]] = field(default_factory=dict)  # by first request id
+    flushes: dict[int, asyncio.Future[None]] = field(default_factory=dict)  # by flush id
+    has_missed_flush: bool = False
+
+
+async def open_ledger(
+    store: Store,
+    claim: Mapping[str, int],
+    is_lease_valid: Callable[[], bool],
+    keys: KeyDirectory,
+    pool: PoolView,
+    model_id: str,
+    retention: Retention,
+) -> LedgerService:
+    """Fence earlier ledgers, and load the active requests. `claim` has the claim's revision.
+
+    Raises `StoreUnavailableError` or `LedgerSupersededError`.
+    """
+    entry = await store.get(layout.HEAD_KEY)
+    head = msgspec.msgpack.decode(entry.value, type=layout.Head) if entry else layout.Head()
+    head_writer = HeadWriter(store, claim, entry.revision if entry else 0)
+    await head_writer.commit_writes(head, {})
+    day_index = pool.get_day_index()
+    states, totals, today, yesterday, _ = await asyncio.gather(
+        read_active_states(store),
+        read_usage(store),
+        read_usage(store, day_index),
+        read_usage(store, day_index - 1),
+        keys.refresh_keys(),
+    )
+    accounts = Accounts(keys.get_limits, totals)
+    accounts.day_index, accounts.days = day_index, {day_index: today, day_index - 1: yesterday}
+    ledger = RequestLedger(accounts, RetentionClock(retention, head))
+    for request_id, state in states.items():
+        ledger.add_request(request_id, state)
+    if head.model_id not in ("", model_id):
+        ledger.end_model_requests()
+    return LedgerService(store, ledger, head_writer, is_lease_valid, keys, pool, model_id)
+
+
+class LedgerService:
+    def __init__(
+        self,
+        store: Store,
+        ledger: RequestLedger,
+        head_writer: HeadWriter,
+        is_lease_valid: Callable[[], bool],
+        keys: KeyDirectory,
+        pool: PoolView,
+        model_id: str,
+    ) -> None:
+        self.ledger = ledger
+        self._store = store
+        self._is_lease_valid = is_lease_valid
+        self._keys = keys
+        self._pool = pool
+        self._model_id = model_id
+        self._tasks = TaskSet()
+        self._sessions: dict[str, GatewaySession] = {}
+        self._loader = RequestLoader(store, ledger, self._tasks)
+        self._committer = Committer(
+            head_writer, ledger.writer.log, self._create_head, self._handle_commit_result
+        )
+        self._flush_ids = itertools.count()
+        self._status_flush = SharedCall(partial(self._flush_gateways, includes_tokens=False))
+        self._token_flush = SharedCall(partial(self._flush_gateways, includes_tokens=True))
+        self._upload_semaphore = asyncio.Semaphore(MAX_CONCURRENT_UPLOAD_COUNT)
+        self._is_output_scheduled = False
+
+    async def run(self) -> None:
+        """Serve until cancelled, or raise `LedgerSupersededError`."""
+        self._tasks.start_task(self._committer.commit_forever())
+        self._tasks.start_task(self._loader.expire_forever(self._committer))
+        self._tasks.start_task(self._follow_day())
+        self._tasks.start_task(self._run_ticks())
+        await self._tasks.supervise_tasks()
+
+    async def serve_local_gateway(self, client: LedgerClient) -> None:
+        """Connect the gateway of this process, until cancelled."""
+        await client.wait_for_reporter()
+        loop = asyncio.get_running_loop()
+
+        def deliver_message(message: Message) -> None:
+            if self._is_open(session):
+                client.handle_message(message)
+
+        def send_to_gateway(message: Message) -> None:
+            loop.call_soon(deliver_message, message)
+
+        def send_to_ledger(message: Message) -> None:
+            loop.call_soon(self.handle_message, session, message)
+
+        session = self.open_session(client.gateway_id, send_to_gateway)
+        try:
+            client.open_connection(send_to_ledger)
+            await asyncio.Future()
+        finally:
+            client.close_connection()
+            self.close_session(session)
+
+    def open_session(self, gateway_id: str, send: Callable[[Message], None]) -> GatewaySession:
+        if previous := self._sessions.get(gateway_id):
+            self.close_session(previous)
+        session = self._sessions[gateway_id] = GatewaySession(gateway_id, send)
+        self.ledger.connect_gateway(gateway_id)
+        return session
+
+    def close_session(self, session: GatewaySession) -> None:
+        if self._is_open(session):
+            del self._sessions[session.gateway_id]
+            self.ledger.disconnect_gateway(session.gateway_id)
+            for task in session.calls:
+                task.cancel()
+
+    def handle_message(self, session: GatewaySession, message: Message) -> None:
+        if not self._is_open(session):
+            return
+        if isinstance(message, Reports):
+            self.ledger.set_leader_contact(session.gateway_id, message.reaches_leaders)
+            for report in message.reports:
+                if report.status == "abandoned" and report.request_id in session.admissions:
+                    session.admissions[report.request_id].cancel()
+                apply_report = partial(self._apply_report, session, report)
+                self._loader.call_when_loaded(report.request_id, apply_report)
+        elif isinstance(message, FlushReply):
+            session.has_missed_flush = False
+            if waiter := session.flushes.get(message.flush_id):
+                waiter.set_result(None)
+        elif isinstance(message, LedgerCall):
+            self._start_call(session, message)
+
+    def _is_open(self, session: GatewaySession) -> bool:
+        return self._sessions.get(session.gateway_id) is session
+
+    def _apply_report(self, session: GatewaySession, report: Report) -> None:
+        if self._is_open(session):
+            self.ledger.apply_report(session.gateway_id, report)
+            if not self._is_output_scheduled:
+                self._is_output_scheduled = True
+                asyncio.get_running_loop().call_soon(self._process_output)
+
+    def _process_output(self) -> None:
+        """Send the ledger's updates, and commit its writes."""
+        self._is_output_scheduled = False
+        self.ledger.writer.send_updates(self._send_updates)
+        self._committer.start_commit()
+
+    def _send_updates(self, gateway_id: str, updates: RequestUpdates) -> None:
+        if (session := self._sessions.get(gateway_id)) and updates != RequestUpdates([]):
+            self._send_messages(session, updates)
+
+    def _send_messages(self, session: GatewaySession, *messages: Message) -> None:
+        """Without a valid lease, another ledger may have changed what the messages say."""
+        session.held_messages += messages
+        if self._is_lease_valid():
+            held_messages, session.held_messages = session.held_messages, []
+            for message in held_messages:
+                session.send(message)
+
+    def _create_head(self) -> layout.Head:
+        clock = self.ledger.clock
+        return layout.Head(
+            model_id=self._model_id, uptime_s=clock.uptime_s, serving_s=clock.serving_s
+        )
+
+    def _handle_commit_result(self) -> None:
+        writer = self.ledger.writer
+        was_failing, writer.is_store_failing = writer.is_store_failing, bool(self._committer.error)
+        if writer.is_store_failing and not was_failing:
+            for request in self.ledger.requests.values():
+                if request.pending_save_count:
+                    writer.publish_unstored_grants(request)
+        self._process_output()
+
+    async def _run_ticks(self) -> None:
+        while True:
+            start_s = get_time_s()
+            await asyncio.sleep(TICK_INTERVAL_S)
+            elapsed_s = min(get_time_s() - start_s, MAX_TICK_S)
+            self.ledger.handle_tick(elapsed_s, self._pool.is_serving())
+            self._process_output()
+            for session in self._sessions.values():
+                self._send_messages(session)
+
+    async def _follow_day(self) -> None:
+        accounts = self.ledger.accounts
+        while True:
+            day_index = self._pool.get_day_index()
+            with contextlib.suppress(StoreUnavailableError):
+                if day_index not in accounts.days:
+                    accounts.days[day_index] = await read_usage(self._store, day_index)
+                accounts.day_index = day_index
+            await asyncio.sleep(TICK_INTERVAL_S)
+
+    # Calls.
+
+    def _start_call(self, session: GatewaySession, call: LedgerCall) -> None:
+        task = self._tasks.start_task(self._answer_call(session, call))
+        session.calls.add(task)
+        task.add_done_callback(session.calls.discard)
+        if isinstance(call.command, Admit) and call.command.choices:
+            request_id = call.command.choices[0].request_id
+            session.admissions[request_id] = task
+            task.add_done_callback(lambda _: session.admissions.pop(request_id, None))
+
+    async def _answer_call(self, session: GatewaySession, call: LedgerCall) -> None:
+        command = call.command
+        result: RequestState | Failure | None = None
+        try:
+            if isinstance(command, Admit):
+                result = await self._admit_request(session, command, call.is_retry)
+            elif isinstance(command, Access):
+                result = await self._access_request(command, call.is_retry)
+            else:
+                await self._synchronize_state()
+        except StoreUnavailableError as error:
+            result = Failure("store_unavailable", str(error))
+        self._process_output()
+        if isinstance(result, Failure):
+            self._send_messages(session, LedgerReply(call.call_id, refusal=result))
+        else:
+            self._send_messages(session, LedgerReply(call.call_id, result))
+
+    async def _admit_request(
+        self, session: GatewaySession, admit: Admit, is_retry: bool
+    ) -> Failure | None:
+        request_ids = [choice.request_id for choice in admit.choices]
+        await self._committer.check_store()
+        await self._keys.find_key(admit.key_id)
+        if is_retry:
+            await self._loader.load_requests(request_ids)
+        if refusal := await self._check_admission(admit):
+            return refusal
+        for choice in admit.choices:
+            self._store.reserve_space(len(choice.record))
+        async with contextlib.AsyncExitStack() as uploads:
+            record_parts = [
+                await self._upload_record(admit.key_id, choice.request_id, choice.record, uploads)
+                for choice in admit.choices
+            ]
+            if refusal := await self._check_admission(admit):  # an upload takes time
+                return refusal
+            uploads.pop_all()
+        self.ledger.admit_request(session.gateway_id, admit, record_parts)
+        await self._committer.wait_for_commit()
+        return None
+
+    async def _check_admission(self, admit: Admit) -> Failure | None:
+        """Refuse only after the reports of all that a client can have seen before its request."""
+        if self.ledger.check_admission(admit):
+            await self._status_flush.run_function()
+        refusal = self.ledger.check_admission(admit)
+        for choice in admit.choices if refusal else ():  # an earlier ledger may have stored some
+            self.ledger.abandon_request(choice.request_id)
+        return refusal
+
+    async def _upload_record(
+        self, key_id: str, request_id: str, record: bytes, uploads: contextlib.AsyncExitStack
+    ) -> Page:
+        """Store all parts but the last, and return that one. `uploads` undoes this.
+
+        Each part waits for the previous one, so that other writes pass a large record.
+        """
+        if self.ledger.find_request(request_id, key_id):
+            return {}
+        parts = Page(layout.split_record(request_id, record))
+        if len(parts) == 1:
+            return parts
+        # If the admission never follows, any ledger deletes the parts of this state.
+        state = RequestState(
+            format_version=layout.STATE_FORMAT_VERSION,
+            key_id=key_id,
+            phase=RequestPhase.DELETED,
+            record_part_count=len(parts),
+        )
+        uploads.callback(self.ledger.add_request, request_id, state)
+        log, last_part = self.ledger.writer.log, dict([parts.popitem()])
+        state_key = layout.get_state_key(request_id, state)
+        log.append_transaction(Transaction({state_key: msgspec.msgpack.encode(state)}))
+        async with self._upload_semaphore:
+            for store_key, part in parts.items():
+                log.append_transaction(Transaction({store_key: part}))
+                await self._committer.wait_for_commit()
+        return last_part
+
+    async def _access_request(
+        self, access: Access, is_retry: bool
+    ) -> RequestState | Failure | None:
+        ledger = self.ledger
+        if access.action == "cancel":  # a request whose last token exists completes instead
+            await self._token_flush.run_function()
+        await self._loader.load_requests([access.request_id])
+        if (request := ledger.find_request(access.request_id, access.key_id)) is None:
+            known = ledger.requests.get(access.request_id)
+            if known and known.pending_save_count:  # its deletion is not stored yet
+                await self._committer.wait_for_commit()
+            return None if is_retry and access.action == "delete" else _NOT_FOUND
+        if access.action == "read":
+            ledger.read_request(request)
+            if request.pending_save_count:
+                with contextlib.suppress(StoreUnavailableError):
+                    await self._committer.wait_for_commit()
+            return request.stored_state or _NOT_FOUND
+        if access.action == "cancel":
+            ledger.cancel_request(request)
+        elif access.action == "delete":
+            ledger.delete_request(request)
+        else:
+            ledger.release_request(request)
+        if request.pending_save_count:
+            await self._committer.wait_for_commit()
+        return request.stored_state
+
+    async def _synchronize_state(self) -> None:
+        await asyncio.gather(self._keys.refresh_keys(), self._token_flush.run_function())
+        self.ledger.apply_limits(list(self.ledger.accounts.by_key))
+        if len(self.ledger.writer.unsaved) <= MAX_SYNCHRONIZED_SAVE_COUNT:
+            self.ledger.save_unsaved_requests()
+        await self._committer.wait_for_commit()
+
+    async def _flush_gateways(self, includes_tokens: bool) -> None:
+        """Wait for each gateway's pending reports. A frozen one delays only its first flush."""
+        flush_id = next(self._flush_ids)
+        sessions = [session for session in self._sessions.values() if not session.has_missed_flush]
+        for session in sessions:
+            session.flushes[flush_id] = asyncio.get_running_loop().create_future()
+            self._send_messages(session, FlushRequest(flush_id, includes_tokens))
+        if sessions:
+            await asyncio.wait([x.flushes[flush_id] for x in sessions], timeout=FLUSH_TIMEOUT_S)
+        for session in sessions:
+            session.has_missed_flush = not session.flushes.pop(flush_id).done()
