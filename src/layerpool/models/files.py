@@ -4,11 +4,13 @@ from __future__ import annotations
 
 import codecs
 import contextlib
+import importlib
 import json
 import os
 import uuid
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
+from types import ModuleType
 
 import msgspec
 from blake3 import blake3
@@ -18,6 +20,7 @@ from layerpool.errors import LayerpoolError
 from layerpool.models.interface import LayerFile, ModelManifest
 
 FORMAT_VERSION = 1
+BACKEND_NAMES = ("synthetic", "llama")
 MANIFEST_FILE_NAME = "manifest.json"
 PARTIAL_MANIFEST_FILE_NAME = "manifest.json.partial"  # marks an unfinished model directory
 LAYERS_DIRECTORY_NAME = "layers"
@@ -33,6 +36,7 @@ SPLIT_KEY = "encode_special_tokens"
 TEMPLATE_TOKENS_KEY = "template_tokens"
 CHAT_TEMPLATE_FILE_NAME = "chat_template.jinja"
 _TOKENIZER_FILE_NAMES = (TOKENIZER_FILE_NAME, TOKENIZER_CONFIG_FILE_NAME, CHAT_TEMPLATE_FILE_NAME)
+_CHECKSUM_KEY = "checksum"  # of all other keys of manifest.json; absent up to release 0.4.0
 CHUNK_BYTES = 1 << 18
 PARTIAL_LAYER_GLOB = "[0-9a-f]" * 32 + ".partial"
 _LAYER_GLOB = "[0-9a-f]" * 64 + ".bin"
@@ -57,6 +61,21 @@ class _FormatHeader(msgspec.Struct):
     format_version: int
 
 
+def import_backend(name: str) -> ModuleType:
+    """Import only this backend's package, which has `create_backend` and `derive_manifest`."""
+    if name not in BACKEND_NAMES:
+        raise ModelError(f"unknown model backend {name!r}; expected one of {BACKEND_NAMES}")
+    return importlib.import_module(f"layerpool.models.{name}")
+
+
+def check_manifest(manifest: ModelManifest, is_exhaustive: bool = False) -> None:
+    """Recompute the digest, and every other field that follows from the others."""
+    expected = import_backend(manifest.backend).derive_manifest(manifest, is_exhaustive)
+    for name in manifest.__struct_fields__:
+        if (value := getattr(manifest, name)) != (expected_value := getattr(expected, name)):
+            raise ModelError(f"{name} is {value}, but the other fields give {expected_value}")
+
+
 def read_manifest(directory: Path) -> ModelManifest:
     path = directory / MANIFEST_FILE_NAME
     try:
@@ -64,11 +83,23 @@ def read_manifest(directory: Path) -> ModelManifest:
         version = msgspec.json.decode(content, type=_FormatHeader).format_version
         if version != FORMAT_VERSION:
             raise ModelError(f"{path} has format_version {version}; expected {FORMAT_VERSION}")
-        return msgspec.json.decode(content, type=ModelManifest)
+        manifest = msgspec.json.decode(content, type=ModelManifest)
+        fields = msgspec.json.decode(content)
     except OSError as error:
         raise ModelError(f"cannot read model manifest {path}: {error.strerror}") from error
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise ModelError(f"invalid model manifest {path}: {error}") from error
+    checksum = fields.pop(_CHECKSUM_KEY, None)
+    try:
+        check_manifest(manifest, is_exhaustive=checksum is None)
+        if checksum not in (None, compute_model_digest(fields)):
+            raise ModelError("its fields fail their checksum")
+    except ModelError as error:
+        raise ModelError(
+            f"invalid model manifest {path}: {error}; restore the file from a copy, or delete its "
+            "directory and create the model again"
+        ) from error
+    return manifest
 
 
 def check_output_directory(
@@ -110,7 +141,9 @@ def claim_output_directory(directory: Path) -> None:
 def write_manifest(directory: Path, manifest: ModelManifest) -> None:
     """Make all files durable, and then manifest.json, which marks `directory` as complete."""
     temporary_path = directory / PARTIAL_MANIFEST_FILE_NAME
-    temporary_path.write_bytes(msgspec.json.format(msgspec.json.encode(manifest)) + b"\n")
+    fields = msgspec.json.decode(msgspec.json.encode(manifest))
+    fields[_CHECKSUM_KEY] = compute_model_digest(fields)
+    temporary_path.write_bytes(msgspec.json.format(msgspec.json.encode(fields)) + b"\n")
     layers_directory = directory / LAYERS_DIRECTORY_NAME
     paths = [get_layer_path(layers_directory, layer) for layer in manifest.layers]
     paths += [*(directory / name for name in _TOKENIZER_FILE_NAMES), temporary_path]

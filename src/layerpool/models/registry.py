@@ -1,20 +1,11 @@
-"""Selects a backend by the name in a manifest, and imports only that one."""
+"""Creates the backend that a manifest names."""
 
 from __future__ import annotations
 
-import importlib
-
-from layerpool.models.files import ModelError
+from layerpool.models.files import import_backend
 from layerpool.models.interface import Backend, ModelManifest
-
-BACKEND_NAMES = ("synthetic", "llama")
 
 
 def create_backend(manifest: ModelManifest, thread_count: int) -> Backend:
-    if manifest.backend not in BACKEND_NAMES:
-        raise ModelError(
-            f"unknown model backend {manifest.backend!r}; expected one of {BACKEND_NAMES}"
-        )
-    module = importlib.import_module(f"layerpool.models.{manifest.backend}")
-    backend: Backend = module.create_backend(manifest, thread_count)
+    backend: Backend = import_backend(manifest.backend).create_backend(manifest, thread_count)
     return backend

@@ -15,6 +15,7 @@ import psutil
 from blake3 import blake3
 
 from layerpool.desktop.state_files import write_state_in_background
+from layerpool.models.files import check_manifest
 from layerpool.models.interface import Backend, ByteArray, Model, ModelManifest
 from layerpool.models.registry import create_backend
 from layerpool.security.files import sync_directory
@@ -96,6 +97,7 @@ class Directory:
 
 class Host:
     def create_backend(self, manifest: ModelManifest, thread_count: int) -> Backend:
+        check_manifest(manifest)  # it comes from a coordinator's memory
         return create_backend(manifest, thread_count)
 
     def open_model(self, directory: Path) -> Model:

@@ -2,5 +2,6 @@
 
 from layerpool.models.llama.backend import create_backend
 from layerpool.models.llama.importer import import_checkpoint
+from layerpool.models.llama.manifest import derive_manifest
 
-__all__ = ["create_backend", "import_checkpoint"]
+__all__ = ["create_backend", "derive_manifest", "import_checkpoint"]

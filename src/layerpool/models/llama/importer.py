@@ -19,7 +19,6 @@ from layerpool.models.files import (
     ModelError,
     check_output_directory,
     claim_output_directory,
-    compute_model_digest,
     compute_tokenizer_digest,
     get_layer_path,
     hash_layer_blob,
@@ -38,6 +37,7 @@ from layerpool.models.llama.config import InputType, LlamaConfig
 from layerpool.models.llama.conversion import LayerConverter, Quantization, select_config
 from layerpool.models.llama.disk_space import check_disk_space, format_size
 from layerpool.models.llama.kernels import MAX_THREAD_COUNT, Kernels
+from layerpool.models.llama.manifest import compute_digest
 from layerpool.models.llama.repository import locate_gguf_files, open_repository
 from layerpool.models.llama.safetensors_checkpoint import SafetensorsCheckpoint
 from layerpool.models.llama.tokenizer_files import read_tokenizer_files
@@ -219,7 +219,7 @@ def _create_manifest(
     return ModelManifest(
         name=checkpoint.name,
         backend="llama",
-        digest=compute_model_digest("llama", config, layers, checkpoint.end_token_ids),
+        digest=compute_digest(config, layers, checkpoint.end_token_ids),
         layers=layers,
         activation_bytes=config.activation_bytes,
         cache_bytes_per_token=config.cache_bytes_per_token,

@@ -2,6 +2,6 @@
 
 from layerpool.models.synthetic.backend import create_backend
 from layerpool.models.synthetic.config import SyntheticConfig
-from layerpool.models.synthetic.creation import create_model
+from layerpool.models.synthetic.creation import create_model, derive_manifest
 
-__all__ = ["SyntheticConfig", "create_backend", "create_model"]
+__all__ = ["SyntheticConfig", "create_backend", "create_model", "derive_manifest"]

@@ -9,6 +9,7 @@ import msgspec
 from layerpool.models.files import (
     LAYERS_DIRECTORY_NAME,
     MANIFEST_FILE_NAME,
+    ModelError,
     check_output_directory,
     claim_output_directory,
     compute_model_digest,
@@ -22,7 +23,7 @@ from layerpool.models.files import (
 )
 from layerpool.models.interface import LayerFile, ModelManifest
 from layerpool.models.synthetic.backend import compute_known_answer
-from layerpool.models.synthetic.config import SyntheticConfig
+from layerpool.models.synthetic.config import SyntheticConfig, parse_config
 from layerpool.models.synthetic.vocabulary import (
     END_TOKEN_ID,
     VOCABULARY_SIZE,
@@ -74,8 +75,29 @@ def _create_manifest(
         min(get_core_count(), model_bytes // _BYTES_PER_PROCESS),
         "Creating layers",
     )
+    return _build_manifest(config, name, layers, compute_known_answer())
+
+
+def derive_manifest(manifest: ModelManifest, is_exhaustive: bool) -> ModelManifest:
+    """Return what `manifest` must be, given its config, its layers and its known answer.
+
+    With `is_exhaustive`, the first layer is hashed, since no digest contains the seed itself.
+    """
+    config = parse_config(manifest.config)
+    size_bytes = config.layer_weight_bytes
+    layers = [LayerFile(size_bytes, layer.digest) for layer in manifest.layers]
+    if config.layer_count != len(layers):
+        raise ModelError(f"layer_count is {config.layer_count}; expected {len(layers)}")
+    if is_exhaustive and layers[0] == manifest.layers[0]:
+        layers[0] = _create_layer(config, 0, None)
+    expected = _build_manifest(config, manifest.name, layers, manifest.known_answer)
+    return msgspec.structs.replace(expected, config=manifest.config)
+
+
+def _build_manifest(
+    config: SyntheticConfig, name: str, layers: list[LayerFile], known_answer: str
+) -> ModelManifest:
     tokenizer_files = build_tokenizer_files()
-    known_answer = compute_known_answer()
     sizes = (config.activation_bytes, config.cache_bytes_per_token)
     return ModelManifest(
         name=name,
