@@ -95,7 +95,10 @@ class BusyLayer:
         self.cpu_s += time.thread_time() - start_s
         return activations
 
-    def load_layer(self, layer_index: int, weights: ByteArray) -> BusyLayer:
+    def list_row_ranges(self, layer_index: int) -> list[object]:
+        return []
+
+    def load_layer(self, layer_index: int, weights: ByteArray, checksums: object) -> BusyLayer:
         return self
 
     def create_probe_layer(self) -> BusyLayer:

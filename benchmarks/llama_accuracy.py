@@ -77,7 +77,7 @@ def compare_logits(model_directory, expected_path, thread_count):
     model = open_model(model_directory)
     manifest, tokenizer = model.manifest, model.tokenizer
     backend = create_backend(manifest, thread_count)
-    layers = [backend.load_layer(i, model.map_weights(i)) for i in range(manifest.layer_count)]
+    layers = [model.load_layer(backend, i) for i in range(manifest.layer_count)]
     arrays = np.load(expected_path)
     max_errors, mean_errors, greedy_matches = [], [], []
     for index, prompt in enumerate(list_prompts()):

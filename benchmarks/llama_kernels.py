@@ -15,7 +15,7 @@ import numpy as np
 from layerpool.models.directory import open_model
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout, SamplingParameters
 from layerpool.models.llama import create_backend
-from layerpool.models.llama.blobs import split_blob
+from layerpool.models.llama.blobs import list_sections
 
 PREFILL_CHUNK_TOKEN_COUNT = 512
 
@@ -29,13 +29,21 @@ class Runner:
         self.backend = create_backend(model.manifest, arguments.threads)
         config = self.backend.config
         blobs = [model.map_weights(index) for index in range(config.layer_count)]
+        checksums = [model.verify_layer(self.backend, index) for index in range(len(blobs))]
         for blob in blobs:
             blob[::4096].sum()  # page faults are not part of the measurement
-        self.layers = [self.backend.load_layer(index, blob) for index, blob in enumerate(blobs)]
+        self.layers = [
+            self.backend.load_layer(index, blob, checksums[index])
+            for index, blob in enumerate(blobs)
+        ]
         self.matrices = [
             section.wrap_panels(panels)
             for layer_index, blob in enumerate(blobs)
-            for section, panels in split_blob(config, layer_index, blob).items()
+            for section, panels in zip(
+                list_sections(config, layer_index),
+                checksums[layer_index].split_blob(blob),
+                strict=True,
+            )
             if section.matrix_format is not None
         ]
         self.generator = np.random.default_rng(0)
@@ -57,7 +65,7 @@ class Runner:
         for matrix in self.matrices:
             self.backend.kernels.multiply_matrix(inputs[matrix.depth], matrix)
         weight_count = sum(matrix.depth * matrix.column_count for matrix in self.matrices)
-        weight_bytes = sum(matrix.panels.nbytes for matrix in self.matrices)
+        weight_bytes = sum(matrix.panels.data.nbytes for matrix in self.matrices)
         return {"GB": weight_bytes / 1e9, "GOP": 2 * weight_count * row_count / 1e9}
 
     def run_prefill(self):

@@ -56,7 +56,7 @@ def main():
     arguments = parser.parse_args()
     model = open_model(arguments.model_directory)
     backend = create_backend(model.manifest, arguments.threads)
-    layer = backend.load_layer(0, model.map_weights(0))
+    layer = model.load_layer(backend, 0)
     print(f"{backend.kernels.instruction_set}, {arguments.threads} threads")
     for chunk in CHUNKS:
         report_chunk(layer, model.manifest.cache_bytes_per_token, *chunk, arguments.rounds)

@@ -29,6 +29,7 @@ class ScriptedPipeline:
                 "usable_memory_bytes": 10**9,
                 "is_paused": False,
                 "is_stopped": False,
+                "memory_fault_count": 0,
             }
             for name in names
         }

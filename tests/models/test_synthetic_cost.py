@@ -25,7 +25,7 @@ def test_layers_spend_the_cost_model_as_thread_cpu_time(tmp_path, monkeypatch):
     config = SyntheticConfig(1, 4096, 16, 64, 64, 2.0, 0.1, 20.0, {0: 2.0})
     backend = create_backend(create_model(tmp_path, config), 1)
     layers = [
-        backend.load_layer(0, open_model(tmp_path).map_weights(0)),
+        open_model(tmp_path).load_layer(backend, 0),
         backend.create_probe_layer(),
     ]
     layout = BatchLayout(np.array([3]), np.array([5]), np.zeros((1, 1), np.int32))

@@ -5,6 +5,7 @@ import tracemalloc
 import numpy as np
 import pytest
 
+from layerpool.models.checksums import BlobChecksums
 from layerpool.models.directory import open_model
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout, SamplingParameters
 from layerpool.models.reference import generate_reference
@@ -27,10 +28,15 @@ def model(request, tmp_path_factory):
 
 
 class Pipeline:
-    def __init__(self, model):
+    def __init__(self, model, change_weights=lambda weights, index: None):
         backend = create_backend(model.manifest, 1)
         self.weights = [model.map_weights(index).copy() for index in range(LAYER_COUNT)]
-        self.layers = [backend.load_layer(*item) for item in enumerate(self.weights)]
+        self.layers = []
+        for index, weights in enumerate(self.weights):
+            change_weights(self.weights, index)
+            checksums = BlobChecksums(backend.list_row_ranges(index))
+            checksums.record_prefix(weights, len(weights))
+            self.layers.append(backend.load_layer(index, weights, checksums))
         generator = np.random.default_rng(1)
         blocks = generator.permutation(len(PROMPTS) * BLOCKS_PER_SEQUENCE).astype(np.int32)
         self.block_tables = blocks.reshape(len(PROMPTS), -1)
@@ -101,9 +107,11 @@ def test_results_are_independent_of_batch_and_chunking(model, max_chunk_length):
 @pytest.mark.parametrize("layer_index", range(LAYER_COUNT))
 @pytest.mark.parametrize("offset", [0, 28_672, 61_440])
 def test_wrong_weight_block_changes_the_tokens(model, expected_token_ids, layer_index, offset):
-    pipeline = Pipeline(model)
-    block = slice(offset, offset + 4096)
-    pipeline.weights[layer_index][block] = pipeline.weights[layer_index - 1][block]
+    def replace_block(weights, index):  # before the checksums are recorded
+        if index == layer_index:
+            weights[index][offset : offset + 4096] = weights[index - 1][offset : offset + 4096]
+
+    pipeline = Pipeline(model, replace_block)
     pipeline.prefill_prompts()
     actual = pipeline.decode_first_sequence()
     assert actual != expected_token_ids

@@ -2,6 +2,7 @@
 
 import dataclasses
 
+from layerpool.models.checksums import RowRange
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, WorkerLimits
 from layerpool.simulation import machines
 from layerpool.simulation.disk import Disk
@@ -14,8 +15,9 @@ DISK_BYTES_PER_S = 1e6
 class TimedLayer(Layer):
     """Computes wrong values if it ends after the store has revoked its epoch."""
 
-    def __init__(self, machine, index, weights):
-        super().__init__(weights)
+    def __init__(self, machine, index, rows):
+        super().__init__(rows.data if rows else b"")
+        self._rows = rows
         self._machine, self._index, self._true_checksum = machine, index, self.checksum
 
     def forward(self, activations, layout, cache, yield_thread=None):
@@ -31,6 +33,7 @@ class TimedLayer(Layer):
         self._spend_cpu(cpu_s)
         if self._index is None:  # the speed probe
             return activations
+        self._rows.check_rows()
         self.checksum = self._true_checksum + pool.checker.is_stale(plan, job.microbatch)
         pool.checker.record_layer(machine, plan, job, self._index)
         outputs = super().forward(activations, layout, cache)
@@ -61,11 +64,14 @@ class ExactHost(machines.SimulatedHost):
     def get_layer_bytes(self, layer):
         return LAYER_BYTES
 
-    def load_layer(self, layer_index, weights):
-        return TimedLayer(self.machine, layer_index, weights)
+    def list_row_ranges(self, layer_index):
+        return [RowRange(0, 1, LAYER_BYTES)]
+
+    def load_layer(self, layer_index, weights, checksums):
+        return TimedLayer(self.machine, layer_index, *checksums.split_blob(weights))
 
     def create_probe_layer(self):
-        return TimedLayer(self.machine, None, b"")
+        return TimedLayer(self.machine, None, None)
 
     def compute_known_answer(self):
         return KNOWN_ANSWER

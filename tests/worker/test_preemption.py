@@ -66,7 +66,10 @@ class ComputeThread:
         self.advance_clock(duration_s)
 
     def start_job(self, layer_durations_s, min_thread_share=1.0):
-        cache, microbatch = SimpleNamespace(entries=None), SimpleNamespace(next_layer=1)
+        cache, microbatch = (
+            SimpleNamespace(entries=None, is_corrupt=False),
+            SimpleNamespace(next_layer=1),
+        )
         layers = [(VirtualLayer(self, duration_s), cache) for duration_s in layer_durations_s]
         job = Job(microbatch, layers, None, None, None, [None] * len(layers), is_last_stage=False)
         job.min_thread_share = min_thread_share

@@ -29,7 +29,7 @@ async def test_incomplete_prefetch_is_deleted_when_the_free_space_falls(
     disk.limit_bytes = 100
     disk.set_holdings(holdings)
     download = disk.get_download(0)
-    download.store_chunk("source", 0, b"x")
+    download.store_chunk("source", ("127.0.0.1", 1), 0, b"x")
     await download.wait_for_writes()
     monkeypatch.setattr(Directory, "get_free_bytes", lambda _: free_bytes)
     await disk.enforce_limits()

@@ -97,7 +97,10 @@ def list_warnings(
     usable = [node for node in nodes if node.state in USABLE_STATES]
     errors, links = _diagnose_errors(usable), _diagnose_cut_links(usable)
     weights = _diagnose_weight_sources(nodes, has_weight_source)
-    return [d for d in (*faults, errors, links, weights) if d and d.cause != "workers_drained"]
+    memory = _diagnose_memory_faults(nodes)
+    return [
+        d for d in (*faults, errors, memory, links, weights) if d and d.cause != "workers_drained"
+    ]
 
 
 def _diagnose_weight_sources(nodes: list[NodeStatus], has_weight_source: bool) -> Diagnosis | None:
@@ -198,6 +201,16 @@ def _diagnose_errors(nodes: list[NodeStatus]) -> Diagnosis | None:
             "worker_error",
             f"Workers report errors: {_join_items(items, '; ')}.",
             "Remove the cause; the workers retry by themselves.",
+        )
+    return None
+
+
+def _diagnose_memory_faults(nodes: list[NodeStatus]) -> Diagnosis | None:
+    if faulty := [node for node in nodes if node.memory_fault_count]:
+        return Diagnosis(
+            "memory_fault",
+            f"Weights changed in the memory of {join_names(faulty)}, and were discarded.",
+            "Test the memory of those desktops. A second fault within 24 hours excludes a worker.",
         )
     return None
 

@@ -95,6 +95,7 @@ def _apply_session(node: NodeStatus, session: WorkerSession, member: MemberStatu
         node.owned_layers = sorted(report.owned_layers)
         node.transfers, node.statistics = report.transfers, report.statistics
         node.explanation, node.failure_domain = report.error, report.failure_domain
+        node.memory_fault_count = report.memory_fault_count
 
 
 def _get_live_state(

@@ -51,6 +51,9 @@ class FailureDetector:
         plan, is_fencing = epochs.live_plans[-1], term.phase is Phase.FENCING
         if not plan.stages:
             return Failure("first plan")
+        for member in term.members.connected.values():
+            if member.report.needs_fence and member.has_acknowledged(plan.revocation_epoch):
+                return Failure(f"{member.name} had a memory fault")
         for route in Route:
             if reason := epochs.find_failed_owner(healthy, route):
                 names = dict.fromkeys(stage.node for stage in get_route_stages(plan, route))

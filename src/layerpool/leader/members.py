@@ -116,6 +116,7 @@ class Exclusion(Enum):
     INTERRUPTED = "interrupted"  # froze or disconnected; may run the layers that it still owns
     STALLED = "stalled"  # microbatches keep stopping there, although it passes its peer tests
     ISOLATED = "isolated"  # failed a peer test
+    FAULTY_MEMORY = "faulty_memory"  # reports repeated memory faults
 
 
 @dataclass
@@ -129,9 +130,10 @@ class FailureRecord:
     failed_peers: frozenset[str] = frozenset()
 
     @property
-    def keeps_stalling(self) -> bool:
-        """Whether the node has stalled microbatches again after an exclusion for that."""
-        return self.exclusion is Exclusion.STALLED and self.failure_count > 2
+    def is_worse_than_outage(self) -> bool:
+        """Whether the node may compute wrong tokens, or has stalled again after its exclusion."""
+        keeps_stalling = self.exclusion is Exclusion.STALLED and self.failure_count > 2
+        return keeps_stalling or self.exclusion is Exclusion.FAULTY_MEMORY
 
 
 class MemberTable:
@@ -158,6 +160,9 @@ class MemberTable:
         if member.is_following and interval_s > self._failure_timeout_s:
             member.has_frozen, member.last_freeze_s = not member.has_timed_out, now_s
         member.report, member.last_report_s = report, now_s
+        if report.memory_fault_count > 1:  # the next fault may hit the cache, which has no checksum
+            explanation = f"{member.name} has faulty memory; test it, and then restart the worker"
+            self.exclude_node(now_s, member.name, Exclusion.FAULTY_MEMORY, explanation)
 
     def remove_member(self, now_s: float, name: str) -> bool:
         """Return whether the node was connected."""
@@ -244,7 +249,7 @@ class MemberTable:
         failure_count = self._count_failures(now_s, name)
         record = self.records.setdefault(name, FailureRecord())
         record.failure_count = failure_count + (record.exclusion is Exclusion.NONE)
-        if exclusion is Exclusion.STALLED:  # the first stall excludes no node
+        if exclusion in (Exclusion.STALLED, Exclusion.FAULTY_MEMORY):  # the first excludes no node
             record.failure_count = max(record.failure_count, 2)
         index = min(record.failure_count, len(EXCLUSION_DURATIONS_S)) - 1
         duration_s = EXCLUSION_DURATIONS_S[index]
@@ -267,7 +272,7 @@ class MemberTable:
         names = [
             member.name
             for member, record in self.list_excluded_members()
-            if record.exclusion is not Exclusion.ISOLATED and not record.keeps_stalling
+            if record.exclusion is not Exclusion.ISOLATED and not record.is_worse_than_outage
         ]
         for name in names:
             self.end_exclusion(now_s, name)
@@ -330,7 +335,7 @@ class MemberTable:
             member
             for name, member in self.connected.items()
             if not member.has_timed_out and not self.is_drained(member)
-            if name not in self.records or not self.records[name].keeps_stalling
+            if name not in self.records or not self.records[name].is_worse_than_outage
         ]
 
     def is_drained(self, member: Member) -> bool:

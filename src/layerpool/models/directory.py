@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import mmap
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import cached_property, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, BinaryIO
@@ -13,10 +13,12 @@ import msgspec
 import numpy as np
 
 from layerpool.durability import sync_directory
+from layerpool.models.checksums import BlobChecksums
 from layerpool.models.files import (
     CHUNK_BYTES,
     LAYERS_DIRECTORY_NAME,
     ORIGINAL_FILE_NAMES,
+    Chunk,
     ModelError,
     get_layer_path,
     hash_layer_blob,
@@ -26,7 +28,7 @@ from layerpool.models.files import (
     report_file_errors,
     write_layer_blob,
 )
-from layerpool.models.interface import ByteArray, ModelManifest
+from layerpool.models.interface import Backend, ByteArray, Layer, ModelManifest
 
 if TYPE_CHECKING:
     from layerpool.models.tokenizer import ModelTokenizer
@@ -49,6 +51,7 @@ class ModelDirectory:
         self.manifest = snapshot.manifest if snapshot else read_manifest(path)
         self._snapshot = snapshot
         self._derive_weights = derive_weights
+        self._checksums: dict[int, BlobChecksums] = {}  # of the verified layer files
 
     @cached_property
     def snapshot(self) -> ModelSnapshot:
@@ -129,6 +132,20 @@ class ModelDirectory:
         with self._open_file(layer_index) as file:
             return np.frombuffer(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ), np.uint8)
 
+    def load_layer(self, backend: Backend, layer_index: int) -> Layer:
+        """Map a layer's file. The first call verifies it, and kernels detect later changes."""
+        weights = self.map_weights(layer_index)
+        return backend.load_layer(layer_index, weights, self.verify_layer(backend, layer_index))
+
+    def verify_layer(self, backend: Backend, layer_index: int) -> BlobChecksums:
+        if layer_index not in self._checksums:
+            weights = self.map_weights(layer_index)
+            checksums = BlobChecksums(backend.list_row_ranges(layer_index))
+            checksums.record_prefix(weights, len(weights))
+            self._check_content(layer_index, [weights.data])
+            self._checksums[layer_index] = checksums
+        return self._checksums[layer_index]
+
     def extract_layer(self, layer_index: int, output_directory: Path) -> None:
         """Write a layer's blob to `output_directory/<digest>.bin` and verify its digest."""
         self._get_path(layer_index)
@@ -146,11 +163,15 @@ class ModelDirectory:
 
     def check_layer_files(self, reads_content: bool) -> None:
         """Raise `ModelError` for the first file that is missing or differs from the manifest."""
-        for layer_index, expected in enumerate(self.manifest.layers):
+        for layer_index in range(self.manifest.layer_count):
             with self._open_file(layer_index) as file:
-                chunks = iter(partial(file.read, CHUNK_BYTES), b"")
-                if reads_content and hash_layer_blob(chunks) != expected:
-                    raise ModelError(f"file {file.name} of layer {layer_index} fails its checksum")
+                if reads_content:
+                    self._check_content(layer_index, iter(partial(file.read, CHUNK_BYTES), b""))
+
+    def _check_content(self, layer_index: int, chunks: Iterable[Chunk]) -> None:
+        if hash_layer_blob(chunks) != self.manifest.layers[layer_index]:
+            path = self._get_path(layer_index)
+            raise ModelError(f"file {path} of layer {layer_index} fails its checksum")
 
     def _find_original_paths(self) -> dict[str, Path]:
         paths = {name: self.path / original for name, original in ORIGINAL_FILE_NAMES.items()}

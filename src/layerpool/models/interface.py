@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from layerpool.models.checksums import BlobChecksums, RowRange
 from layerpool.models.reasoning import Reasoning
 
 if TYPE_CHECKING:
@@ -168,6 +169,8 @@ class Layer(Protocol):
     """Results are bit-identical for any batch, chunking, thread count and processor.
 
     Methods run on the compute thread and should release the GIL for most of their duration.
+    Each checks the weights that it reads, and raises `CorruptWeightsError` before it returns a
+    result of changed weights, or writes one to the cache.
     """
 
     def embed(self, token_ids: IndexArray) -> ByteArray:
@@ -204,8 +207,11 @@ class LogitLayer(Layer, Protocol):
 
 
 class Backend(Protocol):
-    def load_layer(self, layer_index: int, weights: ByteArray) -> Layer:
-        """Wrap a verified, page-aligned blob without copying it."""
+    def list_row_ranges(self, layer_index: int) -> list[RowRange]:
+        """Return the parts of a layer's blob that the kernels read, in ascending order."""
+
+    def load_layer(self, layer_index: int, weights: ByteArray, checksums: BlobChecksums) -> Layer:
+        """Wrap a verified, page-aligned blob without a copy. May raise `CorruptWeightsError`."""
 
     def create_probe_layer(self) -> Layer:
         """Return a layer whose `forward` costs as much as a typical one and needs no blob.

@@ -66,7 +66,7 @@ class ReferenceRunner:
             )
         else:
             backend = create_backend(manifest, thread_count)
-            self._load_layer = lambda index: backend.load_layer(index, model.map_weights(index))
+            self._load_layer = partial(model.load_layer, backend)
             self._chunk_token_count = _CHECKPOINT_CHUNK_TOKEN_COUNT
 
         block_counts = -(-np.array(token_capacities) // BLOCK_TOKEN_COUNT)

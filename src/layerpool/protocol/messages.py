@@ -328,6 +328,8 @@ class WorkerReport(Message, frozen=True):
     # By peer: the microbatches on the open activation connection to it, and on the one from it.
     sent_microbatch_counts: dict[str, int] = msgspec.field(default_factory=dict)
     received_microbatch_counts: dict[str, int] = msgspec.field(default_factory=dict)
+    memory_fault_count: int = 0  # recent times that loaded weights have changed
+    needs_fence: bool = False  # since its last fence, a memory fault has cost it an owned layer
 
     @property
     def has_hung_job(self) -> bool:
@@ -474,6 +476,12 @@ class WeightRequest(Message, frozen=True):
     offset: int
     size_bytes: int
     traffic_class: TrafficClass
+
+
+class WeightRejection(Message, frozen=True):
+    """The layer that the receiver has supplied, wholly or in part, failed its digest."""
+
+    layer: int
 
 
 class WeightChunk(Message, frozen=True):

@@ -30,6 +30,7 @@ DiagnosisCause = Literal[
     "workers_excluded",
     "workers_incompatible",
     "worker_error",
+    "memory_fault",
     "link_cut",
     "insufficient_memory",
     "loading",
@@ -111,6 +112,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     last_seen_unix_time_s: float | None = None  # set while it is not connected, if known
     explanation: str = ""  # why it is excluded or incompatible, or an error that it reports
     failure_count: int = 0  # recent times that it stopped answering or was excluded
+    memory_fault_count: int = 0  # times in the last 24 hours that its loaded weights have changed
     failure_domain: str = ""
     survives_loss: bool | None = None  # its pipeline would continue without a replay
     loss_effect: LossEffect | None = None  # of losing it now; None while that is unknown

@@ -12,6 +12,7 @@ from typing import Any, cast
 
 import numpy as np
 
+from layerpool.models.checksums import BlobChecksums, RowRange
 from layerpool.models.interface import (
     YIELD_INTERVAL_S,
     BatchLayout,
@@ -174,7 +175,12 @@ class SizeOnlyHost(SimulatedHost):
     def get_layer_bytes(self, layer: int) -> int:
         return self.model.manifest.layers[layer].size_bytes
 
-    def load_layer(self, layer_index: int, weights: ByteArray) -> SizeOnlyLayer:
+    def list_row_ranges(self, layer_index: int) -> list[RowRange]:
+        return []
+
+    def load_layer(
+        self, layer_index: int, weights: ByteArray, checksums: BlobChecksums
+    ) -> SizeOnlyLayer:
         return SizeOnlyLayer(self, self.model.table.layer_cost_factors.get(str(layer_index), 1.0))
 
     def create_probe_layer(self) -> SizeOnlyLayer:

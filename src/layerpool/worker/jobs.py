@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from layerpool.models.checksums import CorruptWeightsError
 from layerpool.models.interface import (
     BatchLayout,
     ByteArray,
@@ -35,6 +36,7 @@ class Job:
     # them; the lengths of a `LayerCache` do not.
     prefix_lengths: IndexArray | int = 0
     is_cancelled: bool = False
+    corrupt_layer: int | None = None  # the job ended there, and has no result
     min_thread_share: float = 1.0  # below 1, later jobs with a share of 1 preempt this one
     token_ids: list[int] = field(default_factory=list)
     logprobs: dict[int, TokenLogprobs] = field(default_factory=dict)  # by index in `token_ids`
@@ -64,6 +66,17 @@ class Job:
 
 
 def run_job(job: Job, get_time_s: Callable[[], float], yield_thread: YieldCallback | None) -> None:
+    try:
+        _run_layers(job, get_time_s, yield_thread)
+    except CorruptWeightsError:
+        offset = len(job.layer_durations_s)
+        job.corrupt_layer = job.microbatch.next_layer + offset
+        job.layers[offset][1].is_corrupt = True
+
+
+def _run_layers(
+    job: Job, get_time_s: Callable[[], float], yield_thread: YieldCallback | None
+) -> None:
     layout = job.layout
     start_s = get_time_s()
     if job.microbatch.next_layer == 0:
@@ -73,6 +86,8 @@ def run_job(job: Job, get_time_s: Callable[[], float], yield_thread: YieldCallba
             yield_thread()
         if job.is_cancelled:
             return
+        if cache.is_corrupt:  # this job may need entries that the failed one did not write
+            raise CorruptWeightsError("an earlier job found the weights changed")
         if (lengths := job.present_lengths[offset]) is None:
             job.activations = layer.forward(job.activations, layout, cache.entries, yield_thread)
         else:

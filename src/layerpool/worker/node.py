@@ -70,6 +70,9 @@ class NodePort(Protocol):
     def handle_assignment(self, is_new_revocation: bool) -> None:
         """Adjust transfers. After a revocation, all cache connections must be opened anew."""
 
+    def handle_memory_fault(self, layer_index: int) -> None:
+        """The layer was discarded. Record the fault, report it, and load the layer again."""
+
 
 class WorkerNode:
     def __init__(
@@ -96,6 +99,7 @@ class WorkerNode:
         cache.is_in_use = self.caches.prompts.is_in_use = lambda: bool(self.jobs)
         cache.is_written = lambda sequence_id: sequence_id in self._get_written_ids()
         self.rejected_frame_count = 0
+        self.needs_fence = False  # as in `WorkerReport`
         self._pool_id = pool_id
         self._incarnation = incarnation
         self._manifest = manifest
@@ -215,7 +219,7 @@ class WorkerNode:
         return plans[-1].revocation_epoch > self.assignment.stamp.epoch
 
     def _apply_fence(self, assignment: Assignment, previous: Plan | None) -> None:
-        fence = assignment.fence
+        fence, self.needs_fence = assignment.fence, False
         if previous is None:
             self._revocations.clear()
             self.sequence_log = SequenceLogReplica()
@@ -341,6 +345,12 @@ class WorkerNode:
         self.layers.pop(layer_index, None)
         self.caches.remove_layer(layer_index)
 
+    def discard_corrupt_layer(self, layer_index: int) -> None:
+        """Its cache goes too: no kernel wrote a wrong entry, but the fault may extend to it."""
+        self.evict_layer(layer_index)
+        self.needs_fence |= layer_index in self.owned_layers
+        self._port.handle_memory_fault(layer_index)
+
     def _align_layers(self) -> None:
         """The cache of a layer without weights is added by `MemoryGuard`, when it fits."""
         self.layers = {key: layer for key, layer in self.layers.items() if self.needs_weights(key)}
@@ -362,13 +372,18 @@ class WorkerNode:
 
     def finish_job(self, job: Job) -> None:
         self.jobs.remove(job)
+        if (layer := job.corrupt_layer) is not None:
+            self.needs_fence = True
+            # An earlier job or the scrubber may have discarded the layer already.
+            if (cache := self.caches.find_cache(layer)) and cache.layers[layer].is_corrupt:
+                self.discard_corrupt_layer(layer)
         if job.is_cancelled:
             messages, self._deferred_messages = self._deferred_messages, deque()
             for message in messages:
                 self.handle_leader_message(message)
         elif is_microbatch_void(self.plans[-1], job.microbatch.microbatch_id, job.microbatch.route):
             self._free_void_entries()
-        else:
+        elif job.corrupt_layer is None:
             self._forward_output(job)
             layout, indexes = job.layout, job.sequence_indexes
             ends = layout.start_positions + layout.token_counts - job.prefix_lengths

@@ -77,7 +77,7 @@ class WorkerRuntime:
             endpoint,
             locate_weights,
             lambda layer: self._memory.has_memory_for(layer),
-            self._report_loaded_layer,
+            self._report_changed_layers,
         )
         layer_sizes = [file.size_bytes for file in manifest.layers]
         self._memory: MemoryGuard = MemoryGuard(self.node, self.loader, layer_sizes, host)
@@ -188,6 +188,8 @@ class WorkerRuntime:
                 if not link.is_losing_packets
             },
             received_microbatch_counts={c.peer.name: n for c, n in self._received_counts.items()},
+            memory_fault_count=self.loader.scrubber.count_faults(),
+            needs_fence=node.needs_fence,
         )
 
     async def receive_activations(self, connection: Connection) -> None:
@@ -263,13 +265,18 @@ class WorkerRuntime:
             self._get_link(name)
         self._send_to_leader(self.create_report(is_for_leader=True))
 
+    def handle_memory_fault(self, layer_index: int) -> None:
+        self.loader.scrubber.record_fault(layer_index)
+        self.loader.update_layers()
+        self._report_changed_layers()
+
     def _follow_layers(self, is_new_revocation: bool = False) -> None:
         self._memory.admit_caches()
         self._populator.populate_new_blocks()
         self._follower.update_sources(is_new_revocation)
 
-    def _report_loaded_layer(self) -> None:
-        """A failover may wait for this layer, so the leader learns of it before the heartbeat."""
+    def _report_changed_layers(self) -> None:
+        """A failover may wait for the change, so the leader learns of it before the heartbeat."""
         self._follow_layers()
         self._send_to_leader(self.create_report(is_for_leader=True))
 

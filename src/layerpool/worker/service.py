@@ -297,6 +297,7 @@ class Worker:
         )
         self._runtime.set_limits(self._limits)
         self._weight_server.files = self._runtime.files
+        self._weight_server.on_rejection = self._runtime.loader.scrubber.request_verification
         self._model_digest, self._model_config = manifest.digest, manifest.config
 
     def _handle_message(self, connection: Connection, message: Message) -> None:

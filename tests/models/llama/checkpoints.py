@@ -119,7 +119,7 @@ def run_sequences(model_path, sequences, thread_count=1, max_chunk_size=None, se
     model = open_model(model_path)
     manifest = model.manifest
     backend = create_backend(manifest, thread_count)
-    layers = [backend.load_layer(i, model.map_weights(i)) for i in range(manifest.layer_count)]
+    layers = [model.load_layer(backend, i) for i in range(manifest.layer_count)]
     generator = np.random.default_rng(seed)
     lengths = np.array([len(sequence) for sequence in sequences])
     block_count = len(sequences) * -(-lengths.max() // BLOCK_TOKEN_COUNT)

@@ -6,6 +6,7 @@
 
 typedef struct {
     const void *panels;
+    const uint64_t *checksums;
     int64_t column_count, depth, stored_panel_count, format;
 } Matrix;
 
@@ -20,6 +21,7 @@ int attend_tokens(void *, float *, uint16_t *, const float *, const int64_t *, c
 
 enum { ROW_COUNT = 45, COLUMN_COUNT = 70, DEPTH = 800, FORMAT_COUNT = 7, SIZE = 1 << 18 };
 
+static const int panel_sizes[FORMAT_COUNT] = {51200, 51200, 51200, 102400, 27200, 14400, 14912};
 static float inputs[SIZE], outputs[SIZE], projections[SIZE];
 static uint16_t weights[SIZE], cache[SIZE];
 
@@ -50,12 +52,21 @@ int main(int argument_count, char **arguments) {
     }
     for (int format = 0; format < FORMAT_COUNT; format++) {
         float *output = outputs;
-        Matrix matrix = {weights, COLUMN_COUNT, DEPTH, 3, format};
+        uint64_t checksums[3] = {0}, word;
+        for (int offset = 0; offset < 3 * panel_sizes[format]; offset += sizeof(word)) {
+            memcpy(&word, (const uint8_t *)weights + offset, sizeof(word));
+            checksums[offset / panel_sizes[format]] += word;
+        }
+        Matrix matrix = {weights, checksums, COLUMN_COUNT, DEPTH, 3, format};
         int status = 0;
         for (int row_count = 1; row_count <= 13; output += row_count++ * COLUMN_COUNT)
             status |= multiply_matrix(context, inputs, &matrix, row_count % 2 ? inputs : NULL, output,
                                       row_count, COLUMN_COUNT);
         print_hash("multiply", format, status, outputs, (output - outputs) * sizeof(float));
+        checksums[2] ^= 1;
+        for (int row_count = 1; row_count <= 13; row_count++)
+            if (multiply_matrix(context, inputs, &matrix, NULL, outputs, row_count, COLUMN_COUNT) != 3)
+                return 2;
     }
     size_t matrix_bytes = ROW_COUNT * DEPTH * sizeof(float);
     int status = normalize_rows(context, inputs, inputs, outputs, ROW_COUNT, DEPTH, 1e-5f);

@@ -118,8 +118,8 @@ def test_quantized_file_is_accurate_and_invariant(tmp_path, monkeypatch, file_ty
 def test_weights_are_imported_without_rounding(tmp_path, type_name):
     values = write_gguf(tmp_path / "tiny.gguf", SETTINGS, lambda name: type_name)
     manifest = import_checkpoint(str(tmp_path / "tiny.gguf"), tmp_path / "model")
-    blob = open_model(tmp_path / "model").map_weights(0)
-    actual = create_backend(manifest, 1).load_layer(0, blob).embed(np.arange(301))
+    layer = open_model(tmp_path / "model").load_layer(create_backend(manifest, 1), 0)
+    actual = layer.embed(np.arange(301))
     np.testing.assert_array_equal(actual.view(np.float32), values["model.embed_tokens.weight"])
 
 

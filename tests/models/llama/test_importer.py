@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from layerpool.models.checksums import BlobChecksums
 from layerpool.models.directory import open_model
 from layerpool.models.files import ModelError
 from layerpool.models.llama import create_backend, import_checkpoint
@@ -198,7 +199,7 @@ def test_existing_model_is_not_overwritten(tmp_path, checkpoint_path):
 def test_backend_refuses_wrong_blob_size_and_format_version(tmp_path, checkpoint_path):
     manifest = import_checkpoint(str(checkpoint_path), tmp_path / "model")
     with pytest.raises(ModelError, match="layer 0 has 4096 bytes"):
-        create_backend(manifest, 1).load_layer(0, np.zeros(4096, np.uint8))
+        create_backend(manifest, 1).load_layer(0, np.zeros(4096, np.uint8), BlobChecksums([]))
     config = manifest.config | {"format_version": 99}
     with pytest.raises(ModelError, match="format_version 99; expected 1 or 2"):
         create_backend(msgspec.structs.replace(manifest, config=config), 1)

@@ -5,6 +5,7 @@ import time
 import numpy as np
 import pytest
 
+from layerpool.models.checksums import CheckedRows
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout
 from layerpool.models.llama import kernels as kernels_module
 from layerpool.models.llama.kernels import KernelError, Kernels, list_instruction_sets
@@ -51,7 +52,7 @@ def create_matrix(weights, matrix_format):
     else:
         values = weights.astype(np.float16 if matrix_format is MatrixFormat.F16 else np.float32)
     panels = pack_panels(values.view(np.uint8), weights.shape[1], matrix_format)
-    return PackedMatrix(panels, *weights.shape, matrix_format)
+    return PackedMatrix(CheckedRows.trust_rows(panels), *weights.shape, matrix_format)
 
 
 def test_multiplication_decodes_every_finite_weight(kernels):

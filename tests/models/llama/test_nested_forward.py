@@ -32,7 +32,7 @@ def run_forward(request, model, monkeypatch):
     """The parameter is the thread count. The kernels call back after every task."""
     monkeypatch.setattr(kernels, "YIELD_INTERVAL_S", 0)
     backend = create_backend(model.manifest, request.param)
-    layers = [backend.load_layer(index, model.map_weights(index)) for index in range(2)]
+    layers = [model.load_layer(backend, index) for index in range(2)]
 
     def run_layer(layer_index, token_count, yield_thread=None):
         tables = np.arange(16, dtype=np.int32)[None, ::2]  # the decoder must keep its copy alive

@@ -4,6 +4,7 @@ import gguf
 import numpy as np
 import pytest
 
+from layerpool.models.checksums import CheckedRows
 from layerpool.models.files import ModelError
 from layerpool.models.llama import import_checkpoint
 from layerpool.models.llama.conversion import LayerConverter
@@ -41,7 +42,8 @@ def generate_rows(weight_type, row_count, scale):
 
 def create_matrix(rows, weight_type):
     matrix_format = MatrixFormat[weight_type]
-    return PackedMatrix(pack_panels(rows, DEPTH, matrix_format), len(rows), DEPTH, matrix_format)
+    panels = CheckedRows.trust_rows(pack_panels(rows, DEPTH, matrix_format))
+    return PackedMatrix(panels, len(rows), DEPTH, matrix_format)
 
 
 @pytest.mark.parametrize("weight_type", QUANTIZED_TYPES)

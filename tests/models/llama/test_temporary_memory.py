@@ -30,7 +30,7 @@ def model(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def layer(model):
-    return create_backend(model.manifest, 1).load_layer(0, model.map_weights(0))
+    return model.load_layer(create_backend(model.manifest, 1), 0)
 
 
 def call_within_limit(function, *arguments):

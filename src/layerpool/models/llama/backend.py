@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 from blake3 import blake3
 
+from layerpool.models.checksums import BlobChecksums, CheckedRows, RowRange
 from layerpool.models.files import ModelError
 from layerpool.models.interface import (
     BLOCK_TOKEN_COUNT,
@@ -16,10 +17,17 @@ from layerpool.models.interface import (
     ModelManifest,
     SamplingParameters,
 )
-from layerpool.models.llama.blobs import Section, list_decoder_sections, list_sections, split_blob
-from layerpool.models.llama.config import FORMAT_VERSIONS, LlamaConfig
+from layerpool.models.llama.blobs import (
+    Section,
+    get_blob_bytes,
+    list_decoder_sections,
+    list_row_ranges,
+    list_sections,
+)
+from layerpool.models.llama.config import LlamaConfig
 from layerpool.models.llama.kernels import Kernels
 from layerpool.models.llama.layer import LlamaLayer
+from layerpool.models.llama.manifest import parse_config
 from layerpool.models.llama.matrices import pack_panels
 from layerpool.models.llama.weights import QUANTIZED_TYPES, list_field_sizes
 
@@ -34,8 +42,19 @@ class LlamaBackend:
         self.config = config
         self.kernels = kernels
 
-    def load_layer(self, layer_index: int, weights: ByteArray) -> LlamaLayer:
-        return LlamaLayer(self.config, self.kernels, split_blob(self.config, layer_index, weights))
+    def list_row_ranges(self, layer_index: int) -> list[RowRange]:
+        return list_row_ranges(self.config, layer_index)
+
+    def load_layer(
+        self, layer_index: int, weights: ByteArray, checksums: BlobChecksums
+    ) -> LlamaLayer:
+        if weights.nbytes != (expected_bytes := get_blob_bytes(self.config, layer_index)):
+            raise ModelError(
+                f"layer {layer_index} has {weights.nbytes} bytes; expected {expected_bytes}"
+            )
+        sections = list_sections(self.config, layer_index)
+        views = dict(zip(sections, checksums.split_blob(weights), strict=True))
+        return LlamaLayer(self.config, self.kernels, views)
 
     def create_probe_layer(self) -> LlamaLayer:
         """Return a layer whose matrices share one buffer, and repeat its panels if necessary."""
@@ -48,7 +67,9 @@ class LlamaBackend:
         for section in sections:
             row_count, row_bytes = section.stored_shape
             row_count = min(row_count, len(buffer) // row_bytes)
-            views[section] = buffer[: row_count * row_bytes].reshape(row_count, row_bytes)
+            views[section] = CheckedRows.trust_rows(
+                RowRange(0, row_count, row_bytes).get_rows(buffer)
+            )
         return LlamaLayer(self.config, self.kernels, views)
 
     def compute_known_answer(self) -> str:
@@ -72,7 +93,10 @@ class LlamaBackend:
         return hasher.hexdigest()
 
     def _run_small_model(self, config: LlamaConfig) -> Iterator[bytes]:
-        sections = {section: _generate_section(section) for section in list_sections(config, 0)}
+        sections = {
+            section: CheckedRows.trust_rows(_generate_section(section))
+            for section in list_sections(config, 0)
+        }
         layer = LlamaLayer(config, self.kernels, sections)
         block_tables = np.array([[2, 0], [1, 3]], np.int32)
         cache = np.zeros((4 * BLOCK_TOKEN_COUNT, config.cache_bytes_per_token), np.uint8)
@@ -111,14 +135,4 @@ def _generate_section(section: Section) -> ByteArray:
 
 
 def create_backend(manifest: ModelManifest, thread_count: int) -> LlamaBackend:
-    version = manifest.config.get("format_version")
-    if version not in FORMAT_VERSIONS:
-        raise ModelError(
-            f"model {manifest.name} has llama format_version {version}; "
-            f"expected {' or '.join(map(str, FORMAT_VERSIONS))}. Import the checkpoint again."
-        )
-    try:
-        config = msgspec.convert(manifest.config, LlamaConfig)
-    except msgspec.ValidationError as error:
-        raise ModelError(f"invalid config in the manifest of {manifest.name}: {error}") from error
-    return LlamaBackend(config, Kernels(thread_count))
+    return LlamaBackend(parse_config(manifest), Kernels(thread_count))

@@ -5,8 +5,7 @@ from __future__ import annotations
 import math
 from dataclasses import dataclass
 
-from layerpool.models.files import ModelError
-from layerpool.models.interface import ByteArray
+from layerpool.models.checksums import CheckedRows, RowRange
 from layerpool.models.llama.config import LlamaConfig
 from layerpool.models.llama.matrices import (
     PANEL_COLUMN_COUNT,
@@ -60,7 +59,7 @@ class Section:
     def padding_bytes(self) -> int:
         return -self.data_bytes % SECTION_ALIGNMENT_BYTES
 
-    def wrap_panels(self, panels: ByteArray) -> PackedMatrix:
+    def wrap_panels(self, panels: CheckedRows) -> PackedMatrix:
         assert self.matrix_format is not None
         return PackedMatrix(panels, self.row_count, self.row_size, self.matrix_format)
 
@@ -129,12 +128,10 @@ def get_blob_bytes(config: LlamaConfig, layer_index: int) -> int:
     return sum(section.data_bytes + section.padding_bytes for section in sections)
 
 
-def split_blob(config: LlamaConfig, layer_index: int, blob: ByteArray) -> dict[Section, ByteArray]:
-    """Return a view of each section."""
-    if blob.nbytes != (expected_bytes := get_blob_bytes(config, layer_index)):
-        raise ModelError(f"layer {layer_index} has {blob.nbytes} bytes; expected {expected_bytes}")
-    views = {}
+def list_row_ranges(config: LlamaConfig, layer_index: int) -> list[RowRange]:
+    """Return the rows or panels of each section."""
+    row_ranges, offset = [], 0
     for section in list_sections(config, layer_index):
-        views[section] = blob[: section.data_bytes].reshape(section.stored_shape)
-        blob = blob[section.data_bytes + section.padding_bytes :]
-    return views
+        row_ranges.append(RowRange(offset, *section.stored_shape))
+        offset += section.data_bytes + section.padding_bytes
+    return row_ranges

@@ -13,6 +13,7 @@ from dataclasses import dataclass
 import numpy as np
 from blake3 import blake3
 
+from layerpool.models.checksums import CheckedRows
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout, ByteArray
 from layerpool.models.llama.blobs import Section
 from layerpool.models.llama.config import LlamaConfig
@@ -92,7 +93,8 @@ class Calibrator:
             np.arange(token_count // BLOCK_TOKEN_COUNT, dtype=np.int32).reshape(SEQUENCE_COUNT, -1),
         )
         cache = np.zeros((token_count, self._config.cache_bytes_per_token), np.uint8)
-        decoder = Decoder(self._config, self._kernels, sections)
+        views = {section: CheckedRows.trust_rows(data) for section, data in sections.items()}
+        decoder = Decoder(self._config, self._kernels, views)
         output, buffer = decoder.run_forward(self._hidden.view(np.uint8), layout, cache)
         self._hidden = output.view(np.float32)
         mean_squares = {}

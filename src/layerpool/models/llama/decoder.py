@@ -9,16 +9,19 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
+from layerpool.models.checksums import CheckedRows
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout, ByteArray, YieldCallback
 from layerpool.models.llama.blobs import Section
 from layerpool.models.llama.config import MAX_HEAD_SIZE, LlamaConfig
 from layerpool.models.llama.kernels import Kernels, get_address, read_address
 from layerpool.models.llama.matrices import NativeMatrix
-from layerpool.models.llama.weights import FloatArray, decode_rows
+from layerpool.models.llama.weights import FloatArray, WeightType, decode_vectors
 
 PROJECTION_NAMES = ("query_key_value", "attention_output", "gate_up", "down")
-_VECTOR_NAMES = ("attention_norm", "mlp_norm", "projection_bias", "query_norm", "key_norm")
-_BIAS_NAMES = ("query_bias", "key_bias", "value_bias")
+# The three biases are adjacent sections, so `query_bias` is the start of the projection's bias.
+_POINTER_NAMES = ("attention_norm", "mlp_norm", "query_bias", "query_norm", "key_norm")
+_VECTOR_NAMES = (*_POINTER_NAMES, "key_bias", "value_bias")
+_CACHE_LINE_VALUE_COUNT = 16  # native/checksum.h sums whole cache lines
 _MAX_PART_COUNT = 3
 _INDEX_BYTES = 8
 
@@ -26,7 +29,9 @@ _INDEX_BYTES = 8
 class _NativeDecoder(ctypes.Structure):
     _fields_ = (
         *((name, NativeMatrix * _MAX_PART_COUNT) for name in PROJECTION_NAMES),
-        *((name, ctypes.c_void_p) for name in (*_VECTOR_NAMES, "frequencies")),
+        *((name, ctypes.c_void_p) for name in (*_POINTER_NAMES, "frequencies", "vectors")),
+        ("vector_checksum", ctypes.c_uint64),
+        ("vector_bytes", ctypes.c_int64),
         *((name, ctypes.c_int64) for name in ("query_head_count", "key_head_count", "head_size")),
         ("epsilon", ctypes.c_float),
     )
@@ -48,9 +53,31 @@ def _convert_layout(layout: BatchLayout) -> tuple[tuple[int, ...], NDArray[np.in
     return arguments, block_tables
 
 
+def _join_vectors(
+    config: LlamaConfig, sections: dict[Section, CheckedRows]
+) -> tuple[CheckedRows, dict[str, int]]:
+    """Return the norms, biases and RoPE frequencies as one row, and the pointers into it."""
+    sources: list[tuple[CheckedRows, WeightType]] = []
+    offsets, size_bytes = {}, 0
+    for section, rows in sections.items():
+        if section.name in _VECTOR_NAMES:
+            sources.append((rows, section.weight_type))
+            if section.name in _POINTER_NAMES:
+                offsets[section.name] = size_bytes
+            size_bytes += 4 * section.row_size
+    offsets["frequencies"], frequency_count = size_bytes, config.head_size // 2
+    frequencies = np.zeros((1, frequency_count + -frequency_count % _CACHE_LINE_VALUE_COUNT), "<f4")
+    frequencies[0, :frequency_count] = config.rope_frequencies
+    vectors = decode_vectors(
+        [*sources, (CheckedRows.trust_rows(frequencies.view(np.uint8)), "F32")]
+    )
+    address = vectors.data.ctypes.data
+    return vectors, {name: address + offset for name, offset in offsets.items()}
+
+
 class Decoder:
     def __init__(
-        self, config: LlamaConfig, kernels: Kernels, sections: dict[Section, ByteArray]
+        self, config: LlamaConfig, kernels: Kernels, sections: dict[Section, CheckedRows]
     ) -> None:
         head_size, query_head_count = config.head_size, config.query_head_count
         if head_size % 16 or head_size > MAX_HEAD_SIZE or query_head_count % config.key_head_count:
@@ -59,22 +86,16 @@ class Decoder:
         self._activation_bytes = config.activation_bytes
         self._cache_entry_bytes = config.cache_bytes_per_token
         self._sections = sections  # the native structure holds only addresses
-        self._vectors = {
-            section.name: decode_rows(data, section.weight_type)[0]
-            for section, data in sections.items()
-            if section.name in _VECTOR_NAMES + _BIAS_NAMES
-        }
-        if config.has_projection_bias:
-            biases = [self._vectors.pop(name) for name in _BIAS_NAMES]
-            self._vectors["projection_bias"] = np.concatenate(biases)
-        frequencies = np.array(config.rope_frequencies, np.float32)
-        self._vectors["frequencies"] = frequencies.reshape(head_size // 2)
+        self._vectors, addresses = _join_vectors(config, sections)
         self._native = _NativeDecoder(
             query_head_count=query_head_count,
             key_head_count=config.key_head_count,
             head_size=head_size,
             epsilon=config.normalization_epsilon,
-            **{name: vector.ctypes.data for name, vector in self._vectors.items()},
+            vectors=self._vectors.data.ctypes.data,
+            vector_checksum=int(self._vectors.checksums[0]),
+            vector_bytes=self._vectors.data.nbytes,
+            **addresses,
         )
         self._input_sizes, output_sizes = [], []
         for name in PROJECTION_NAMES:

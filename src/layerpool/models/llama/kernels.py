@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from layerpool.errors import LayerpoolError
+from layerpool.models.checksums import CorruptWeightsError
 from layerpool.models.interface import YIELD_INTERVAL_S, YieldCallback
 from layerpool.models.llama.matrices import PackedMatrix
 from layerpool.models.llama.weights import BLOCK_SIZE, FloatArray
@@ -24,6 +25,7 @@ MAX_THREAD_COUNT = 1024
 
 _STATUS_OUT_OF_MEMORY = 1
 _STATUS_INVALID_BLOCK = 2
+_STATUS_CORRUPT_WEIGHTS = 3
 _NativeCallback = ctypes.CFUNCTYPE(None)
 
 
@@ -184,3 +186,5 @@ class Kernels:
             raise MemoryError(f"cannot allocate the workspace of {name}")
         if status == _STATUS_INVALID_BLOCK:
             raise ValueError("block_tables maps a position to no block of the cache")
+        if status == _STATUS_CORRUPT_WEIGHTS:
+            raise CorruptWeightsError(f"the weights of {name} fail their checksum")

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import numpy as np
 
+from layerpool.models.checksums import CheckedRows
 from layerpool.models.interface import (
     BatchLayout,
     ByteArray,
@@ -15,7 +16,7 @@ from layerpool.models.llama.blobs import Section
 from layerpool.models.llama.config import LlamaConfig
 from layerpool.models.llama.decoder import Decoder
 from layerpool.models.llama.kernels import Kernels
-from layerpool.models.llama.weights import FloatArray, decode_rows
+from layerpool.models.llama.weights import FloatArray, decode_rows, decode_vectors
 from layerpool.models.sampling import sample_logit_rows
 
 MAX_BUFFER_BYTES = 24 * 2**20  # of one forward pass; a pass that preempts it has its own
@@ -25,7 +26,7 @@ class LlamaLayer:
     """Implements `Layer`. Activations are the float32 residual stream."""
 
     def __init__(
-        self, config: LlamaConfig, kernels: Kernels, sections: dict[Section, ByteArray]
+        self, config: LlamaConfig, kernels: Kernels, sections: dict[Section, CheckedRows]
     ) -> None:
         self.vocabulary_size = config.vocabulary_size
         self._config = config
@@ -35,17 +36,19 @@ class LlamaLayer:
             if section.name == "embedding":
                 self._embedding, self._embedding_type = data, section.weight_type
             elif section.name == "final_norm":
-                self._final_norm = decode_rows(data, section.weight_type)[0]
+                self._final_norm = decode_vectors([(data, section.weight_type)])
             elif section.name == "head":
                 self._head = section.wrap_panels(data)
 
     def embed(self, token_ids: IndexArray) -> ByteArray:
-        table = self._embedding
+        table = self._embedding.data
         if ((token_ids < 0) | (token_ids >= len(table))).any():
             raise ValueError(f"token_ids holds an id outside 0..{len(table) - 1}")
         if not len(token_ids):
             return np.empty((0, self._config.activation_bytes), np.uint8)
-        return decode_rows(table[token_ids], self._embedding_type).view(np.uint8)
+        return decode_rows(self._embedding.read_rows(token_ids), self._embedding_type).view(
+            np.uint8
+        )
 
     def forward(
         self,
@@ -63,7 +66,9 @@ class LlamaLayer:
     def compute_logits(self, activations: ByteArray) -> FloatArray:
         """Return `[row, vocabulary]`. Only the last layer supports this."""
         hidden, epsilon = _view_as_floats(activations), self._config.normalization_epsilon
-        normalized = self._kernels.normalize_rows(hidden, self._final_norm, epsilon)
+        scale = self._final_norm.data.view(np.float32)[0]
+        normalized = self._kernels.normalize_rows(hidden, scale, epsilon)
+        self._final_norm.check_rows()
         return self._kernels.multiply_matrix(normalized, self._head)
 
     def sample(

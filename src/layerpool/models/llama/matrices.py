@@ -13,6 +13,7 @@ from functools import cache, cached_property
 
 import numpy as np
 
+from layerpool.models.checksums import CheckedRows
 from layerpool.models.interface import ByteArray, IndexArray
 from layerpool.models.llama.config import InputType
 from layerpool.models.llama.weights import (
@@ -47,6 +48,7 @@ _WEIGHT_TYPES: tuple[WeightType, ...] = ("BF16", "F16", "BF16", "F32", "Q8_0", "
 class NativeMatrix(ctypes.Structure):
     _fields_ = (
         ("panels", ctypes.c_void_p),
+        ("checksums", ctypes.c_void_p),
         *((name, ctypes.c_int64) for name in ("column_count", "depth", "panel_count", "format")),
     )
 
@@ -55,7 +57,7 @@ class NativeMatrix(ctypes.Structure):
 class PackedMatrix:
     """Maps `depth` inputs to `column_count` outputs. Missing panels repeat the stored ones."""
 
-    panels: ByteArray  # [panel, byte]
+    panels: CheckedRows  # a row is a panel
     column_count: int
     depth: int
     matrix_format: MatrixFormat
@@ -66,7 +68,7 @@ class PackedMatrix:
         if self.depth <= 0 or self.depth % depth_multiple:
             raise ValueError(f"depth={self.depth} is not a positive multiple of {depth_multiple}")
         panel_bytes = PANEL_COLUMN_COUNT * get_row_bytes(weight_type, self.depth)
-        panels = self.panels
+        panels = self.panels.data
         if panels.strides != (panel_bytes, 1) or panels.nbytes != max(len(panels), 1) * panel_bytes:
             raise ValueError(
                 f"expected contiguous panels of {panel_bytes} bytes; got {panels.shape}"
@@ -74,8 +76,10 @@ class PackedMatrix:
 
     @cached_property
     def native(self) -> NativeMatrix:
-        sizes = (self.column_count, self.depth, len(self.panels))
-        return NativeMatrix(self.panels.ctypes.data, *sizes, self.matrix_format)
+        sizes = (self.column_count, self.depth, len(self.panels.data))
+        return NativeMatrix(
+            *(array.ctypes.data for array in self.panels), *sizes, self.matrix_format
+        )
 
 
 def count_panels(column_count: int) -> int:

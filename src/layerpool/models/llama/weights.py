@@ -20,6 +20,7 @@ from typing import Literal
 import numpy as np
 from numpy.typing import NDArray
 
+from layerpool.models.checksums import CheckedRows
 from layerpool.models.interface import ByteArray
 
 BLOCK_SIZE = 32
@@ -70,6 +71,18 @@ def decode_rows(rows: ByteArray, weight_type: WeightType) -> FloatArray:
         levels = _split_nibbles(blocks[..., 2:]).view(np.int8) - np.int8(8)
     weights: FloatArray = np.multiply(blocks[..., :2].view("<f2"), levels, dtype=np.float32)
     return weights.reshape(len(rows), -1)
+
+
+def decode_vectors(sources: list[tuple[CheckedRows, WeightType]]) -> CheckedRows:
+    """Return one float32 row with the single rows of all `sources`.
+
+    They are checked after the result's checksum is computed, so that no change goes undetected.
+    """
+    values = np.hstack([decode_rows(rows.data, weight_type) for rows, weight_type in sources])
+    vectors = CheckedRows.trust_rows(values.view(np.uint8))
+    for rows, _ in sources:
+        rows.check_rows()
+    return vectors
 
 
 def encode_q8_0(scales: NDArray[np.float16], levels: NDArray[np.int8]) -> ByteArray:

@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy as np
 from blake3 import blake3
 
+from layerpool.models.checksums import BlobChecksums, RowRange
 from layerpool.models.interface import (
     BLOCK_TOKEN_COUNT,
     BatchLayout,
@@ -23,7 +24,7 @@ from layerpool.models.sampling import Logits
 from layerpool.models.synthetic.config import SyntheticConfig, parse_config
 from layerpool.models.synthetic.cost import PROFILE_VARIABLE, CpuBudget, ProfileReader
 from layerpool.models.synthetic.kernel import KernelLayer
-from layerpool.models.synthetic.weights import DerivedRows, StoredRows, count_words
+from layerpool.models.synthetic.weights import WORD_BYTES, DerivedRows, StoredRows, count_words
 
 
 def create_derived_layer(config: SyntheticConfig, layer_index: int) -> KernelLayer:
@@ -56,9 +57,13 @@ class SyntheticBackend:
         self.profile = ProfileReader(profile_path)
         self.budget = CpuBudget()
 
-    def load_layer(self, layer_index: int, weights: ByteArray) -> Layer:
-        blob = weights[: self.config.layer_weight_bytes]
-        rows = StoredRows(blob, count_words(self.config.activation_bytes))
+    def list_row_ranges(self, layer_index: int) -> list[RowRange]:
+        row_bytes = count_words(self.config.activation_bytes) * WORD_BYTES
+        row_count = self.config.layer_weight_bytes // row_bytes
+        return [RowRange(0, row_count, row_bytes, has_short_checksums=True)]
+
+    def load_layer(self, layer_index: int, weights: ByteArray, checksums: BlobChecksums) -> Layer:
+        rows = StoredRows(*checksums.split_blob(weights))
         cost_factor = self.config.layer_cost_factors.get(layer_index, 1.0)
         return _BudgetedLayer(self, KernelLayer(self.config, layer_index, rows), cost_factor)
 

@@ -9,8 +9,8 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
+from layerpool.models.checksums import CheckedRows
 from layerpool.models.files import CHUNK_BYTES
-from layerpool.models.interface import ByteArray
 
 WordArray = NDArray[np.uint64]
 
@@ -68,15 +68,13 @@ class WeightRows(Protocol):
 
 
 class StoredRows:
-    """Reads rows from a blob in memory, as workers do."""
+    """Reads checked rows from a blob in memory, as workers do."""
 
-    def __init__(self, blob: ByteArray, row_word_count: int) -> None:
-        row_bytes = row_word_count * WORD_BYTES
-        whole_rows = blob[: len(blob) // row_bytes * row_bytes]
-        self._rows = whole_rows.view(np.uint64).reshape(-1, row_word_count)
+    def __init__(self, rows: CheckedRows) -> None:
+        self._rows = rows
 
     def read_rows(self, row_indexes: WordArray) -> WordArray:
-        return self._rows.take(row_indexes.view(np.int64), axis=0)
+        return self._rows.read_rows(row_indexes.view(np.int64)).view(np.uint64)
 
 
 class DerivedRows:

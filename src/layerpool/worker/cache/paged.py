@@ -34,6 +34,7 @@ class LayerCache:
     lengths: IndexArray  # by sequence index: the contiguous prefix that is present
     # By sequence index: the sorted positions `[start, end)` that arrived ahead of that prefix.
     detached_ranges: dict[int, list[tuple[int, int]]] = field(default_factory=dict)
+    is_corrupt: bool = False  # a job found the layer's weights changed, and so no job may pass it
     populated_block_count: int = 0  # the pages of the used blocks below it have been made resident
 
 

@@ -17,6 +17,7 @@ from layerpool.worker.weights.prefetch import (
     rank_layers,
     select_evictions,
 )
+from layerpool.worker.weights.scrubber import WeightScrubber
 
 # Free space of the file system that a new file must leave.
 HELD_LAYER_RESERVE_BYTES = 500 * 10**6
@@ -25,7 +26,6 @@ MIN_FREE_BYTES = 5 * 10**9  # below it, prefetched files are deleted
 PREFETCH_DELAY_S = 10.0  # after the holdings change
 MAX_BUSY_PREFETCH_RANK = 3  # prefetching all layers under load costs 2% of the throughput
 SCAN_INTERVAL_S = 10.0
-WRITE_STEP_BYTES = 16 * 2**20
 
 
 class WeightDisk:
@@ -108,19 +108,19 @@ class WeightDisk:
             excess_bytes = sum(sizes.values()) - self.limit_bytes
             self._delete_layers(select_evictions(self._ranks, sizes, excess_bytes, -math.inf))
 
-    async def store_layer(self, layer: int, get_weights: Callable[[int], ByteArray | None]) -> None:
-        """Write verified weights, and stop if they leave the memory. Requires `accepts_layer`."""
+    async def store_layer(self, layer: int, scrubber: WeightScrubber) -> None:
+        """Write loaded weights, unless they are released or change. Requires `accepts_layer`."""
         self.discard_download(layer)
         self._delete_layers(self._select_evictions(layer))
         loop, writer = asyncio.get_running_loop(), WeightFileWriter(self.files, layer)
         self._stored_layer = layer
+
+        async def write_chunk(offset: int, data: ByteArray) -> None:
+            await loop.run_in_executor(self._thread, writer.write_range, offset, data)
+
         try:
-            for offset in range(0, self._get_size(layer), WRITE_STEP_BYTES):
-                if (weights := get_weights(layer)) is None:
-                    return
-                data = weights[offset : offset + WRITE_STEP_BYTES]
-                await loop.run_in_executor(self._thread, writer.write_range, offset, data)
-            await loop.run_in_executor(self._thread, writer.finish, False)
+            if await scrubber.verify_layer(layer, write_chunk):
+                await loop.run_in_executor(self._thread, writer.finish, False)
         finally:
             self._thread.submit(writer.discard)
             self._stored_layer = None

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import heapq
 import logging
 import math
@@ -15,8 +16,15 @@ from typing import Protocol
 import numpy as np
 
 from layerpool.environment import get_time_s
+from layerpool.models.checksums import BlobChecksums
 from layerpool.models.interface import ByteArray
-from layerpool.protocol.messages import TrafficClass, WeightChunk, WeightRequest, WeightSources
+from layerpool.protocol.messages import (
+    TrafficClass,
+    WeightChunk,
+    WeightRejection,
+    WeightRequest,
+    WeightSources,
+)
 from layerpool.settings import Address
 from layerpool.transport.chunks import BUSY_RETRY_DELAY_S, MAX_IN_FLIGHT, ChunkClient
 from layerpool.transport.connection import CONNECTION_ERRORS
@@ -34,6 +42,7 @@ REFUSAL_INTERVAL_S, MAX_REFUSAL_BURST_COUNT = 0.5, 20
 without a limit the waiting workers of a large pool keep their sources busy."""
 CORRUPT_SOURCE_DELAY_S = 60.0
 UNREACHABLE_SOURCE_DELAY_S = 60.0
+REJECTION_TIMEOUT_S = 1.0
 
 logger = logging.getLogger(__name__)
 
@@ -60,11 +69,15 @@ class Sink(Protocol):
 class MemorySink:
     """Hashes the contiguous prefix as it grows, so that the end of a download needs no pass."""
 
-    def __init__(self, weights: ByteArray, verifier: DigestVerifier) -> None:
+    def __init__(
+        self, weights: ByteArray, checksums: BlobChecksums, verifier: DigestVerifier
+    ) -> None:
         self.weights = weights
+        self.checksums = checksums
         self.has_failed = False
         self._verifier = verifier
-        self._verified_bytes = 0
+        self._prefix_bytes = 0
+        self._hashed_bytes = 0  # excludes a row that the prefix contains only in part
         self._range_ends: dict[int, int] = {}  # by start, of the written ranges beyond the prefix
 
     def write_range(self, offset: int, data: ByteArray) -> None:
@@ -73,9 +86,10 @@ class MemorySink:
 
     def record_range(self, start: int, end: int) -> None:
         self._range_ends[start] = end
-        while prefix_end := self._range_ends.pop(self._verified_bytes, 0):
-            self._verifier.add_chunk(self.weights[self._verified_bytes : prefix_end].data)
-            self._verified_bytes = prefix_end
+        while prefix_end := self._range_ends.pop(self._prefix_bytes, 0):
+            recorded_end = self.checksums.record_prefix(self.weights, prefix_end)
+            self._verifier.add_chunk(self.weights[self._hashed_bytes : recorded_end].data)
+            self._prefix_bytes, self._hashed_bytes = prefix_end, recorded_end
 
     def finish(self) -> bool:
         return self._verifier.is_valid()
@@ -91,7 +105,7 @@ class Download:
         self.size_bytes = size_bytes
         self.sink = sink
         self.completed_bytes = 0
-        self.sources: dict[str, None] = {}  # that have sent a chunk, in order
+        self.sources: dict[str, Address] = {}  # that have sent a chunk, in order
         self._thread = thread
         self._unrequested_ranges = [(0, size_bytes)]  # a heap
         self._writes: deque[asyncio.Future[None]] = deque()
@@ -109,10 +123,10 @@ class Download:
     def return_range(self, start: int, end: int) -> None:
         heapq.heappush(self._unrequested_ranges, (start, end))
 
-    def store_chunk(self, source: str, offset: int, payload: Buffer) -> None:
+    def store_chunk(self, source: str, address: Address, offset: int, payload: Buffer) -> None:
         """Write on the thread, since page faults would block the event loop and hold the GIL."""
         self.completed_bytes += len(payload)
-        self.sources[source] = None
+        self.sources[source] = address
         data, loop = np.frombuffer(payload, np.uint8), asyncio.get_running_loop()
         self._writes.append(loop.run_in_executor(self._thread, self.sink.write_range, offset, data))
 
@@ -149,6 +163,19 @@ class WeightClient:
         self._single_source_layers.add(layer)
         if len(names) == 1:
             self._corrupt_until_s[names[0], layer] = get_time_s() + CORRUPT_SOURCE_DELAY_S
+
+    async def send_rejections(self, layer: int, download: Download) -> None:
+        """Have each source verify its copy. One that misses this does so in the background."""
+
+        async def send_rejection(address: Address) -> None:
+            with contextlib.suppress(*CONNECTION_ERRORS):
+                async with (
+                    asyncio.timeout(REJECTION_TIMEOUT_S),
+                    self._endpoint.connect(address, "weights") as connection,
+                ):
+                    await ChunkClient(connection).request_chunk(WeightRejection(layer), WeightChunk)
+
+        await run_concurrently(*map(send_rejection, download.sources.values()))
 
     async def download_layer(
         self, sources: WeightSources, download: Download, get_priority: Callable[[], Priority]
@@ -220,7 +247,7 @@ class WeightClient:
                         download.return_range(start, end)
                         raise
                 if chunk.status == "ok" and len(payload) == end - start:
-                    download.store_chunk(name, start, payload)
+                    download.store_chunk(name, address, start, payload)
                     self.received_bytes[traffic_class] += len(payload)
                     busy_until_s = get_time_s() + BUSY_SOURCE_TIMEOUT_S
                     await download.wait_for_writes()

@@ -94,10 +94,31 @@ class WeightFiles:
                     return True
             self.delete_corrupt_layer(layer)
         except OSError as error:
-            if not isinstance(error, FileNotFoundError):
-                self.record_error(f"read the weights of layer {layer}", error)
-            self.delete_layer(layer)
+            self._handle_read_error(layer, error)
         return False
+
+    def verify_layer(self, layer: int) -> None:
+        """Delete the file of `layer`, if there is one and it fails its digest."""
+        try:
+            if layer in self.layers and not self.verify_file(layer, self.get_name(layer)):
+                self.delete_corrupt_layer(layer)
+        except OSError as error:
+            self._handle_read_error(layer, error)
+
+    def verify_file(self, layer: int, name: str) -> bool:
+        """Synced data has left the page cache, so this also measures the disk."""
+        start_s, verifier = get_time_s(), self.host.create_verifier(self.layer_files[layer].digest)
+        buffer = np.empty(IO_CHUNK_BYTES, np.uint8).data
+        with self.directory.open_file(name, "rb") as file:
+            while size_bytes := file.readinto(buffer):
+                verifier.add_chunk(buffer[:size_bytes])
+        self.record_read(layer, get_time_s() - start_s)
+        return verifier.is_valid()
+
+    def _handle_read_error(self, layer: int, error: OSError) -> None:
+        if not isinstance(error, FileNotFoundError):
+            self.record_error(f"read the weights of layer {layer}", error)
+        self.delete_layer(layer)
 
     def delete_corrupt_layer(self, layer: int) -> None:
         path = self.directory.path / self.get_name(layer)
@@ -148,7 +169,9 @@ class WeightFileWriter:
             if self._file:
                 self._sync_file(self._file)
                 self._file.close()
-                if not needs_verification or self._verify_file():
+                if not needs_verification or self._files.verify_file(
+                    self._layer, self._temporary_name
+                ):
                     name = self._files.get_name(self._layer)
                     self._files.directory.rename_file(self._temporary_name, name)
                     self._file = None
@@ -170,17 +193,6 @@ class WeightFileWriter:
     def _sync_file(self, file: BufferedIOBase) -> None:
         self._files.directory.sync_file(file)
         self._unsynced_bytes = 0
-
-    def _verify_file(self) -> bool:
-        """Synced data has left the page cache, so this also measures the disk."""
-        files, start_s = self._files, get_time_s()
-        verifier = files.host.create_verifier(files.layer_files[self._layer].digest)
-        buffer = np.empty(IO_CHUNK_BYTES, np.uint8).data
-        with files.directory.open_file(self._temporary_name, "rb") as file:
-            while size_bytes := file.readinto(buffer):
-                verifier.add_chunk(buffer[:size_bytes])
-        files.record_read(self._layer, get_time_s() - start_s)
-        return verifier.is_valid()
 
     def _handle_error(self, error: OSError) -> None:
         self.has_failed = True

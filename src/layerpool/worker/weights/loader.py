@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 
 from layerpool.environment import create_thread_pool, get_time_s
+from layerpool.models.checksums import BlobChecksums, CorruptWeightsError
 from layerpool.models.interface import Backend, ByteArray
 from layerpool.protocol.messages import TrafficClass, WeightSources
 from layerpool.protocol.status import Transfer
@@ -17,6 +18,7 @@ from layerpool.transport.tasks import run_concurrently, wait_for_event
 from layerpool.worker.node import WorkerNode
 from layerpool.worker.weights.disk import WeightDisk
 from layerpool.worker.weights.download import Download, MemorySink, Outcome, WeightClient
+from layerpool.worker.weights.scrubber import WeightScrubber
 
 POLL_INTERVAL_S = 0.5
 RELEASE_POLL_INTERVAL_S = 0.005
@@ -49,6 +51,7 @@ class WeightLoader:
         self.weights: dict[int, ByteArray] = {}
         self.downloads: dict[int, Download] = {}  # to memory, from the disk or the network
         self.client = WeightClient(endpoint)
+        self.scrubber = WeightScrubber(node, disk.files, lambda layer: self.weights.get(layer))
         self.is_prefetch_enabled = True
         self.is_paused = False
         self.is_release_pending: Callable[[], bool] = lambda: False  # of memory for `downloads`
@@ -107,7 +110,10 @@ class WeightLoader:
 
     async def load_layers_forever(self) -> None:
         await run_concurrently(
-            self._read_layers_forever(), self._download_layers_forever(), self._maintain_disk()
+            self._read_layers_forever(),
+            self._download_layers_forever(),
+            self._maintain_disk(),
+            self.scrubber.verify_layers_forever(),
         )
 
     def _lacks_weights(self, layer: int) -> bool:
@@ -132,7 +138,10 @@ class WeightLoader:
 
     def _start_download(self, layer: int) -> tuple[Download, MemorySink]:
         host, file = self._files.host, self._files.layer_files[layer]
-        sink = MemorySink(host.map_array(file.size_bytes), host.create_verifier(file.digest))
+        checksums = BlobChecksums(self._backend.list_row_ranges(layer))
+        sink = MemorySink(
+            host.map_array(file.size_bytes), checksums, host.create_verifier(file.digest)
+        )
         self.downloads[layer] = Download(file.size_bytes, sink, self._thread)
         return self.downloads[layer], sink
 
@@ -141,10 +150,15 @@ class WeightLoader:
             await asyncio.sleep(RELEASE_POLL_INTERVAL_S)
 
     def _add_layer(self, layer: int, download: Download) -> None:
-        if self.downloads.get(layer) is download and isinstance(download.sink, MemorySink):
+        if self.downloads.get(layer) is download and isinstance(sink := download.sink, MemorySink):
             del self.downloads[layer]
-            self.weights[layer] = download.sink.weights
-            self._node.add_layer(layer, self._backend.load_layer(layer, download.sink.weights))
+            try:
+                loaded_layer = self._backend.load_layer(layer, sink.weights, sink.checksums)
+            except CorruptWeightsError:
+                self._node.discard_corrupt_layer(layer)
+                return
+            self.weights[layer] = sink.weights
+            self._node.add_layer(layer, loaded_layer)
             self._on_layer_loaded()
 
     # From the disk.
@@ -253,6 +267,7 @@ class WeightLoader:
         else:
             if is_complete and is_current() and not download.sink.has_failed:
                 self.client.record_corruption(layer, download)
+                await self.client.send_rejections(layer, download)
             self._record_failure(layer, outcome)
         if is_current() and (is_complete or download.sink.has_failed or not download.sources):
             if is_for_disk:
@@ -293,4 +308,4 @@ class WeightLoader:
             if layer is None:
                 await asyncio.sleep(POLL_INTERVAL_S)
             else:
-                await self._disk.store_layer(layer, lambda key: self.weights.get(key))
+                await self._disk.store_layer(layer, self.scrubber)

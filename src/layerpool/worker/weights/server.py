@@ -11,7 +11,13 @@ import numpy as np
 from layerpool.environment import get_time_s
 from layerpool.errors import LayerpoolError
 from layerpool.models.interface import ByteArray, Model
-from layerpool.protocol.messages import LINK_PROBE_LAYER, TrafficClass, WeightChunk, WeightRequest
+from layerpool.protocol.messages import (
+    LINK_PROBE_LAYER,
+    TrafficClass,
+    WeightChunk,
+    WeightRejection,
+    WeightRequest,
+)
 from layerpool.transport.chunks import wait_for_egress
 from layerpool.transport.connection import Connection
 from layerpool.transport.frames import Buffer, ProtocolError
@@ -35,6 +41,7 @@ class WeightServer:
     ) -> None:
         self.sent_bytes = 0
         self.files: WeightFiles | None = None
+        self.on_rejection: Callable[[int], None] = lambda layer: None
         self._link = link
         self._get_weights = get_weights
         self._origin_model = origin_model
@@ -47,7 +54,18 @@ class WeightServer:
         connection.select_reno()
         try:
             while True:
-                request, _ = await connection.receive_expected(WeightRequest)
+                request, _ = await connection.receive()
+                if isinstance(request, WeightRejection):
+                    logger.warning(
+                        "%r has rejected layer %d by its digest",
+                        connection.peer.name,
+                        request.layer,
+                    )
+                    self.on_rejection(request.layer)
+                    connection.send(WeightChunk("ok"))
+                    continue
+                if not isinstance(request, WeightRequest):
+                    raise ProtocolError(f"expected WeightRequest, got {type(request).__name__}")
                 if not (request.offset >= 0 and 0 <= request.size_bytes <= MAX_CHUNK_BYTES):
                     raise ProtocolError(f"invalid range in {request}")
                 if request.layer == LINK_PROBE_LAYER:
@@ -98,7 +116,7 @@ class WeightServer:
             return None
 
     async def _read_chunk(self, request: WeightRequest) -> Buffer | None:
-        """Data from the disk is not verified; the recipient checks the whole layer."""
+        """No chunk is verified; the recipient checks the whole layer."""
         model, files = self._origin_model, self.files
         layer, offset, size_bytes = request.layer, request.offset, request.size_bytes
         layer_files = model.manifest.layers if model else files.layer_files if files else ()

@@ -10,7 +10,9 @@ typedef struct {
     Matrix query_key_value[MAX_PART_COUNT], attention_output[MAX_PART_COUNT],
         gate_up[MAX_PART_COUNT], down[MAX_PART_COUNT];
     const float *attention_norm, *mlp_norm, *projection_bias, *query_norm, *key_norm, *frequencies;
-    int64_t query_head_count, key_head_count, head_size;
+    const void *vectors; /* one array, into which the six above point */
+    uint64_t vector_checksum;
+    int64_t vector_bytes, query_head_count, key_head_count, head_size;
     float epsilon;
 } Decoder;
 
@@ -30,6 +32,12 @@ static Status project_rows(Context *context, const float *input, const Matrix *p
         column += parts[part].column_count;
     }
     return status;
+}
+
+static Status check_vectors(const Context *context, const Decoder *decoder) {
+    uint64_t checksum =
+        context->instruction_set->compute_checksum(decoder->vectors, decoder->vector_bytes);
+    return checksum == decoder->vector_checksum ? STATUS_OK : STATUS_CORRUPT_WEIGHTS;
 }
 
 typedef struct {
@@ -60,7 +68,9 @@ static void adjust_heads(const void *argument, int64_t token, int thread_index) 
 }
 
 /* buffer receives the inputs of the four projections in their order, each as [token, depth], and
- * then holds the outputs of query_key_value or gate_up. */
+ * then holds the outputs of query_key_value or gate_up.
+ *
+ * Weights are checked during or after their use, and before their results enter the cache. */
 EXPORT Status run_decoder(Context *context, const Decoder *decoder, const float *input,
                           float *output, float *buffer, uint16_t *cache, const int64_t *token_rows,
                           const int64_t *token_positions, const int32_t *block_tables,
@@ -82,6 +92,7 @@ EXPORT Status run_decoder(Context *context, const Decoder *decoder, const float 
         HeadJob job = {decoder, context->instruction_set->normalize_rows, projections};
         run_preemptible_tasks(context, adjust_heads, &job, token_count);
     }
+    CHECK(check_vectors(context, decoder));
     CHECK(attend_tokens(context, projections, cache, decoder->frequencies, token_rows,
                         token_positions, block_tables, attention, token_count, block_count,
                         table_width, decoder->query_head_count, decoder->key_head_count,
@@ -92,7 +103,8 @@ EXPORT Status run_decoder(Context *context, const Decoder *decoder, const float 
                          decoder->epsilon));
     CHECK(project_rows(context, mlp_input, decoder->gate_up, NULL, projections, token_count));
     CHECK(gate_rows(context, projections, gated, token_count, decoder->down->depth));
-    return project_rows(context, gated, decoder->down, output, output, token_count);
+    CHECK(project_rows(context, gated, decoder->down, output, output, token_count));
+    return check_vectors(context, decoder);
 }
 
 /* As run_decoder, and calls yield_thread after each interval_ns of computation. */

@@ -45,6 +45,8 @@ typedef struct {
 typedef struct {
     const float *input;      /* [row, depth] */
     const uint8_t *panels;   /* [stored panel, bytes of a panel] */
+    const uint64_t *checksums; /* [stored panel] */
+    _Atomic bool *is_corrupt;  /* set if a panel fails its checksum */
     const float *addend;     /* [row, row_stride], or NULL; may equal output */
     float *output;           /* [row, row_stride] */
     float *packed_input;     /* [depth block][tile][depth index][row of the tile] */
@@ -84,6 +86,7 @@ typedef struct {
     int64_t tile_row_count, quantized_tile_row_count;
     TaskFunction pack_input, multiply_panels, normalize_rows, gate_rows, store_token, attend_tokens,
         fit_blocks;
+    uint64_t (*compute_checksum)(const void *address, int64_t size_bytes);
 } InstructionSet;
 
 extern const InstructionSet portable_instruction_set, neon_instruction_set, avx2_instruction_set,

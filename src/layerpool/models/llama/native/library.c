@@ -82,8 +82,10 @@ EXPORT Status multiply_matrix(Context *context, const float *input, const Matrix
     int64_t tile_row_count = is_quantized(format)
                                  ? context->instruction_set->quantized_tile_row_count
                                  : context->instruction_set->tile_row_count;
+    _Atomic bool is_corrupt = false;
     MultiplyJob job = {
         .input = input, .panels = matrix->panels, .addend = addend, .output = output,
+        .checksums = matrix->checksums, .is_corrupt = &is_corrupt,
         .packed_input = scratch + scratch_size, .scratch = scratch, .ranges = ranges,
         .row_count = row_count, .column_count = column_count, .depth = depth,
         .row_stride = row_stride,
@@ -114,7 +116,7 @@ EXPORT Status multiply_matrix(Context *context, const float *input, const Matrix
     run_preemptible_tasks(context, context->instruction_set->pack_input, &job,
                           job.tile_count * divide_rounding_up(depth, DEPTH_BLOCK_SIZE));
     run_preemptible_tasks(context, context->instruction_set->multiply_panels, &job, task_count);
-    return STATUS_OK;
+    return is_corrupt ? STATUS_CORRUPT_WEIGHTS : STATUS_OK;
 }
 
 static Status run_row_job(Context *context, TaskFunction function, RowJob job) {

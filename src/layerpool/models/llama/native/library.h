@@ -12,7 +12,7 @@
 #define EXPORT __attribute__((visibility("default")))
 #endif
 
-typedef enum { STATUS_OK, STATUS_OUT_OF_MEMORY, STATUS_INVALID_BLOCK } Status;
+typedef enum { STATUS_OK, STATUS_OUT_OF_MEMORY, STATUS_INVALID_BLOCK, STATUS_CORRUPT_WEIGHTS } Status;
 
 typedef struct {
     void *memory;
@@ -38,6 +38,7 @@ typedef struct {
 /* As NativeMatrix in matrices.py. */
 typedef struct {
     const uint8_t *panels;
+    const uint64_t *checksums; /* [stored panel] */
     int64_t column_count, depth, stored_panel_count, format;
 } Matrix;
 
@@ -45,7 +46,8 @@ typedef struct {
 void run_preemptible_tasks(Context *context, TaskFunction function, const void *job,
                            int64_t task_count);
 
-/* Writes addend + input * matrix. Rows of addend and output are row_stride values apart. */
+/* Writes addend + input * matrix. Rows of addend and output are row_stride values apart.
+ * After STATUS_CORRUPT_WEIGHTS, output is undefined. */
 EXPORT Status multiply_matrix(Context *context, const float *input, const Matrix *matrix,
                               const float *addend, float *output, int64_t row_count,
                               int64_t row_stride);

@@ -16,6 +16,7 @@ typedef struct {
     float *sums; /* [row, PANEL_COLUMN_COUNT] */
     int64_t depth;
     uintptr_t prefetch_address, prefetch_step;
+    uint64_t *checksum; /* receives the checksum of weights, unless it is NULL */
 } Tile;
 
 INLINE int64_t get_block_bytes(MatrixFormat format) {
@@ -36,6 +37,7 @@ INLINE int64_t count_prefetches(MatrixFormat format, int64_t depth) {
     return get_panel_bytes(format, depth) / CACHE_LINE_BYTES;
 }
 
+#include "checksum.h"
 #include "quantized.h"
 
 /* Tiles divide the rows evenly: 16 rows are 8 + 8, because 12 + 4 would stall on FMA latency. */
@@ -88,6 +90,8 @@ static void pack_input(const void *argument, int64_t task_index, int thread_inde
 /* row_count and format are compile-time constants, so that the sums stay in registers. */
 INLINE void accumulate_tile(const Tile *tile, const int row_count, const MatrixFormat format) {
     uintptr_t prefetch_address = tile->prefetch_address;
+    const bool is_summing = can_sum_in_tile(row_count, format) && tile->checksum;
+    WordVector word_sums = {0};
     for (int column = 0; column < HALF_PANEL; column += LANE_COUNT) {
         Vector low_sums[TILE_ROW_COUNT], high_sums[TILE_ROW_COUNT];
         float *sums = tile->sums + column;
@@ -113,6 +117,9 @@ INLINE void accumulate_tile(const Tile *tile, const int row_count, const MatrixF
                 __builtin_prefetch((const void *)prefetch_address, 0, 2);
                 prefetch_address += tile->prefetch_step;
             }
+            if (is_summing)
+                word_sums += sum_lines((const uint8_t *)(weights + (format == FORMAT_FLOAT16) * column),
+                                       get_panel_bytes(format, 2));
             if (format == FORMAT_FLOAT32) {
                 ACCUMULATE(multiply_add, load_vector(weights), load_vector(weights + 2 * HALF_PANEL));
                 ACCUMULATE(multiply_add, load_vector(second), load_vector(second + 2 * HALF_PANEL));
@@ -137,6 +144,7 @@ INLINE void accumulate_tile(const Tile *tile, const int row_count, const MatrixF
             store_vector(sums + row * PANEL_COLUMN_COUNT + HALF_PANEL, high_sums[row]);
         }
     }
+    if (is_summing) *tile->checksum = fold_words(word_sums);
 }
 
 #define SWITCH_ROW_COUNT(CASE)                          \
@@ -158,14 +166,21 @@ static __attribute__((noinline)) void dispatch_tile(Tile tile, int64_t row_count
     SWITCH_ROW_COUNT(TILE_CASE)
 }
 
+INLINE void select_quantized_tile(const Tile *tile, const int row_count, const MatrixFormat format) {
+    if (can_sum_in_tile(row_count, format) && tile->checksum)
+        accumulate_quantized_tile(tile, row_count, format, true);
+    else
+        accumulate_quantized_tile(tile, row_count, format, false);
+}
+
 static __attribute__((noinline)) void dispatch_quantized_tile(Tile tile, int64_t row_count,
                                                               MatrixFormat format) {
 #define QUANTIZED_TILE_CASE(count)                                                            \
     case count:                                                                               \
         if (count > QUANTIZED_TILE_ROW_COUNT) break;                                          \
-        if (format == FORMAT_Q8_0) accumulate_quantized_tile(&tile, count, FORMAT_Q8_0);      \
-        else if (format == FORMAT_Q4_0) accumulate_quantized_tile(&tile, count, FORMAT_Q4_0); \
-        else accumulate_quantized_tile(&tile, count, FORMAT_Q4_K);                            \
+        if (format == FORMAT_Q8_0) select_quantized_tile(&tile, count, FORMAT_Q8_0);          \
+        else if (format == FORMAT_Q4_0) select_quantized_tile(&tile, count, FORMAT_Q4_0);     \
+        else select_quantized_tile(&tile, count, FORMAT_Q4_K);                                \
         break;
     SWITCH_ROW_COUNT(QUANTIZED_TILE_CASE)
 }
@@ -177,10 +192,10 @@ INLINE const uint8_t *get_weights(const MultiplyJob *job, int64_t panel, int64_t
 }
 
 /* Adds one depth block of one panel to the sums of the tiles from first_tile to end_tile. Each pass
- * over the block prefetches a share of next_weights. */
-INLINE void multiply_depth_block(const MultiplyJob *job, int64_t first_tile, int64_t end_tile,
-                                 int64_t panel, int64_t start, const uint8_t *next_weights,
-                                 float *sums) {
+ * over the block prefetches a share of next_weights. Returns the block's checksum. */
+INLINE uint64_t multiply_depth_block(const MultiplyJob *job, int64_t first_tile, int64_t end_tile,
+                                     int64_t panel, int64_t start, const uint8_t *next_weights,
+                                     float *sums) {
     int64_t depth = get_minimum(DEPTH_BLOCK_SIZE, job->depth - start);
     int64_t tile_pass_count = HALF_PANEL / LANE_COUNT;
     int64_t pass_count = (end_tile - first_tile) * tile_pass_count;
@@ -193,16 +208,20 @@ INLINE void multiply_depth_block(const MultiplyJob *job, int64_t first_tile, int
         next_weights = weights + (job->format == FORMAT_Q4_K || job->format == FORMAT_Q4_0
                                       ? NIBBLE_PREFETCH_DISTANCE_BYTES
                                       : PREFETCH_DISTANCE_BYTES);
-    Tile tile = {NULL, weights, sums, depth, (uintptr_t)next_weights, prefetch_step};
+    uint64_t checksum = 0;
+    Tile tile = {NULL, weights, sums, depth, (uintptr_t)next_weights, prefetch_step, NULL};
     for (int64_t index = first_tile; index < end_tile; index++) {
         int64_t row = get_tile_start(job, index), row_count = get_tile_start(job, index + 1) - row;
         tile.input = job->packed_input + start * job->row_count + row * depth;
+        /* The last tile reads the block after all others, so its checksum covers them. */
+        if (index + 1 == end_tile && can_sum_in_tile(row_count, job->format)) tile.checksum = &checksum;
         if (is_quantized(job->format)) dispatch_quantized_tile(tile, row_count, job->format);
         else dispatch_tile(tile, row_count, job->format);
         tile.sums += row_count * PANEL_COLUMN_COUNT;
         tile.prefetch_address +=
             prefetch_step * tile_pass_count * count_prefetches(job->format, depth);
     }
+    return tile.checksum ? checksum : compute_checksum(weights, get_panel_bytes(job->format, depth));
 }
 
 /* Computes panel_count panels for one block of rows. */
@@ -215,6 +234,7 @@ static void multiply_row_block(const MultiplyJob *job, int64_t row_block, int64_
     memset(sums, 0, panel_count * row_count * PANEL_COLUMN_COUNT * sizeof(float));
 
     int64_t end_panel = first_panel + panel_count;
+    uint64_t checksums[MAX_TASK_PANEL_COUNT] = {0};
     for (int64_t start = 0; start < job->depth; start += DEPTH_BLOCK_SIZE)
         for (int64_t panel = first_panel; panel < end_panel; panel++) {
             int64_t next_start = start + DEPTH_BLOCK_SIZE;
@@ -222,9 +242,13 @@ static void multiply_row_block(const MultiplyJob *job, int64_t row_block, int64_
                 panel + 1 < end_panel     ? get_weights(job, panel + 1, start)
                 : next_start < job->depth ? get_weights(job, first_panel, next_start)
                                           : get_weights(job, end_panel, 0);
-            multiply_depth_block(job, first_tile, end_tile, panel, start, next_weights,
-                                 sums + (panel - first_panel) * row_count * PANEL_COLUMN_COUNT);
+            checksums[panel - first_panel] +=
+                multiply_depth_block(job, first_tile, end_tile, panel, start, next_weights,
+                                     sums + (panel - first_panel) * row_count * PANEL_COLUMN_COUNT);
         }
+    for (int64_t panel = first_panel; panel < end_panel; panel++)
+        if (checksums[panel - first_panel] != job->checksums[panel % job->stored_panel_count])
+            *job->is_corrupt = true;
 
     for (int64_t row = 0; row < row_count; row++)
         for (int64_t panel = 0; panel < panel_count; panel++) {

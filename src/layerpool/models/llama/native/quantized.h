@@ -43,7 +43,7 @@ INLINE void quantize_input_block(const float *input, MatrixFormat format, InputB
  * the products stay in registers. */
 INLINE void multiply_word(const InputBlock *inputs, const uint8_t *weights, int word,
                           const int row_count, const MatrixFormat format,
-                          IntegerVector products[][2]) {
+                          IntegerVector products[][2], WordVector *word_sums) {
 #define ADD_PRODUCTS(operation, input_word, low_weights, high_weights)               \
     do {                                                                             \
         IntegerVector low = low_weights, high = high_weights;                        \
@@ -55,6 +55,7 @@ INLINE void multiply_word(const InputBlock *inputs, const uint8_t *weights, int 
     } while (0)
     IntegerVector first = load_integers(weights + word * WORD_ROW_BYTES);
     IntegerVector second = load_integers(weights + word * WORD_ROW_BYTES + 4 * HALF_PANEL);
+    if (word_sums) *word_sums += sum_lines(weights + word * WORD_ROW_BYTES, WORD_ROW_BYTES);
     if (format == FORMAT_Q8_0) {
         ADD_PRODUCTS(add_byte_products, word, first, second);
     } else {
@@ -65,26 +66,28 @@ INLINE void multiply_word(const InputBlock *inputs, const uint8_t *weights, int 
 }
 
 INLINE void multiply_block(const InputBlock *inputs, const uint8_t *weights, const int row_count,
-                           const MatrixFormat format, IntegerVector products[][2]) {
+                           const MatrixFormat format, IntegerVector products[][2],
+                           WordVector *word_sums) {
     UNROLL for (int row = 0; row < row_count; row++)
         products[row][0] = products[row][1] = broadcast_integer(0);
     const int word_count = format == FORMAT_Q8_0 ? BLOCK_WORD_COUNT : BLOCK_WORD_COUNT / 2;
     if (row_count <= 2) { /* larger tiles gain nothing from unrolling, and compile slowly */
         UNROLL for (int word = 0; word < word_count; word++)
-            multiply_word(inputs, weights, word, row_count, format, products);
+            multiply_word(inputs, weights, word, row_count, format, products, word_sums);
     } else {
         PRAGMA(GCC unroll 1) for (int word = 0; word < word_count; word++)
-            multiply_word(inputs, weights, word, row_count, format, products);
+            multiply_word(inputs, weights, word, row_count, format, products, word_sums);
     }
 }
 
 /* Adds one block's products to the sums of LANE_COUNT columns in each half of the panel. */
 INLINE void accumulate_block(const InputBlock *inputs, const uint8_t *block,
                              const uint16_t *group_scales, int first_column, float *sums,
-                             const int row_count, const MatrixFormat format) {
+                             const int row_count, const MatrixFormat format, WordVector *word_sums) {
     IntegerVector products[QUANTIZED_TILE_ROW_COUNT][2];
     multiply_block(inputs, block + BLOCK_HEADER_BYTES + 4 * first_column, row_count, format,
-                   products);
+                   products, word_sums);
+    if (word_sums) *word_sums += sum_lines(block + 4 * first_column, BLOCK_HEADER_BYTES);
     UNROLL for (int half = 0; half < 2; half++) {
         int column = first_column + half * HALF_PANEL;
         Vector scales, offsets;
@@ -113,15 +116,19 @@ INLINE void accumulate_block(const InputBlock *inputs, const uint8_t *block,
 }
 
 INLINE void accumulate_quantized_tile(const Tile *tile, const int row_count,
-                                      const MatrixFormat format) {
+                                      const MatrixFormat format, const bool is_summing) {
     const InputBlock *inputs = (const InputBlock *)tile->input;
     const uint8_t *block = tile->weights;
     const uint16_t *group_scales = NULL;
     uintptr_t prefetch_address = tile->prefetch_address, prefetch_step = tile->prefetch_step;
     float *sums = tile->sums;
+    WordVector word_sums = {0};
     for (int64_t start = 0; start < tile->depth; start += QUANTIZATION_BLOCK_SIZE) {
         if (format == FORMAT_Q4_K && start % SCALE_GROUP_SIZE == 0) {
             group_scales = (const uint16_t *)block;
+            if (is_summing)
+                for (int column = 0; column < HALF_PANEL; column += LANE_COUNT)
+                    word_sums += sum_lines(block + 4 * column, GROUP_HEADER_BYTES);
             block += GROUP_HEADER_BYTES;
         }
         for (int column = 0; column < HALF_PANEL; column += LANE_COUNT) {
@@ -129,9 +136,11 @@ INLINE void accumulate_quantized_tile(const Tile *tile, const int row_count,
                 __builtin_prefetch((const void *)prefetch_address, 0, 3);
                 prefetch_address += prefetch_step;
             }
-            accumulate_block(inputs, block, group_scales, column, sums, row_count, format);
+            accumulate_block(inputs, block, group_scales, column, sums, row_count, format,
+                             is_summing ? &word_sums : NULL);
         }
         block += get_block_bytes(format);
         inputs += row_count;
     }
+    if (is_summing) *tile->checksum = fold_words(word_sums);
 }

@@ -27,16 +27,22 @@ INLINE IntegerVector add_unsigned_products(IntegerVector sums, IntegerVector wei
 #define BYTE_WEIGHT_BIAS 0
 #define add_adjacent_halves(vector) INTRINSIC(madd_epi16)(vector, INTRINSIC(set1_epi16)(1))
 
+/* Keeps GCC from reordering a block's additions, for which it would spill the products. */
+INLINE IntegerVector keep_in_register(IntegerVector sums) {
+    __asm__("" : "+v"(sums));
+    return sums;
+}
+
 /* VPMADDUBSW saturates at 32,767, and 2 * 128 * 127 is less. */
 INLINE IntegerVector add_byte_products(IntegerVector sums, IntegerVector weights,
                                        IntegerVector inputs) {
     IntegerVector pairs =
         INTRINSIC(maddubs_epi16)(INTRINSIC(abs_epi8)(weights), apply_signs(inputs, weights));
-    return add_integers(sums, add_adjacent_halves(pairs));
+    return keep_in_register(add_integers(sums, add_adjacent_halves(pairs)));
 }
 
 /* A block's sums stay in 16 bits: 16 * 15 * 127 < 32,767. */
 #define add_nibble_products(sums, weights, inputs) \
-    INTRINSIC(add_epi16)(sums, INTRINSIC(maddubs_epi16)(weights, inputs))
+    keep_in_register(INTRINSIC(add_epi16)(sums, INTRINSIC(maddubs_epi16)(weights, inputs)))
 #define finish_nibble_products add_adjacent_halves
 #endif

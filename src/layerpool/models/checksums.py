@@ -1,0 +1,102 @@
+"""Checksums that detect a change of weights in memory, after their digest was verified.
+
+A blob consists of rows, each of which a kernel reads as a whole. The checksum of a row is the sum
+of its words modulo 2**64, as in llama/native/checksum.h. See journal/faulty-memory.md.
+"""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from layerpool.errors import LayerpoolError
+
+Checksums = NDArray[np.uint64] | NDArray[np.uint16]
+
+SHORT_CHECKSUM_MODULUS = 65_521
+"""The largest 16-bit prime. No flipped bit changes a sum by a multiple of it."""
+
+
+class CorruptWeightsError(LayerpoolError):
+    """Weights differ from their checksum. Nothing that was computed from them may be used."""
+
+
+def compute_checksums(rows: NDArray[np.uint8], is_short: bool = False) -> Checksums:
+    """Sum each of `[row, byte]`, in the widest words that divide a row."""
+    words = rows.view(f"<u{math.gcd(rows.shape[1], 8)}")
+    sums: NDArray[np.uint64] = np.add.reduce(words, axis=1, dtype=np.uint64)
+    return (sums % np.uint64(SHORT_CHECKSUM_MODULUS)).astype(np.uint16) if is_short else sums
+
+
+class CheckedRows(NamedTuple):
+    data: NDArray[np.uint8]  # [row, byte]
+    checksums: Checksums  # [row]
+
+    @classmethod
+    def trust_rows(cls, data: NDArray[np.uint8]) -> CheckedRows:
+        """For values that this process has just computed, and that have no digest."""
+        return cls(data, compute_checksums(data))
+
+    def read_rows(self, row_indexes: NDArray[np.int64]) -> NDArray[np.uint8]:
+        """Return a checked copy, which a later change of `data` does not affect."""
+        copy = CheckedRows(self.data.take(row_indexes, axis=0), self.checksums.take(row_indexes))
+        copy.check_rows()
+        return copy.data
+
+    def check_rows(self) -> None:
+        checksums = compute_checksums(self.data, is_short=self.checksums.itemsize == 2)
+        if checksums.tobytes() != self.checksums.tobytes():
+            raise CorruptWeightsError("a row of weights fails its checksum")
+
+
+class RowRange(NamedTuple):
+    """Consecutive rows of a blob."""
+
+    offset: int
+    row_count: int
+    row_bytes: int
+    has_short_checksums: bool = False  # 16 bits instead of 64, to save memory with very many rows
+
+    def get_rows(self, blob: NDArray[np.uint8]) -> NDArray[np.uint8]:
+        end = self.offset + self.row_count * self.row_bytes
+        return blob[self.offset : end].reshape(self.row_count, self.row_bytes)
+
+
+class BlobChecksums:
+    """The checksums of a blob's rows, recorded in ascending order while the blob is verified.
+
+    A byte must enter the digest after its row's checksum is recorded. A change before the
+    recording then fails the digest, and any later one fails the checksum.
+    """
+
+    def __init__(self, row_ranges: Sequence[RowRange]) -> None:
+        self._tables = {
+            key: np.empty(key.row_count, "u2" if key.has_short_checksums else "u8")
+            for key in row_ranges
+        }
+        self._recorded_bytes = 0
+
+    def record_prefix(self, blob: NDArray[np.uint8], end: int) -> int:
+        """Record the new rows of `blob[:end]`. Return the offset up to which it may be hashed."""
+        for row_range, table in self._tables.items():
+            offset, row_count, row_bytes, is_short = row_range
+            start_row, end_row = (
+                min(max(limit - offset, 0) // row_bytes, row_count)
+                for limit in (self._recorded_bytes, end)
+            )
+            if start_row < end_row:
+                rows = row_range.get_rows(blob)[start_row:end_row]
+                table[start_row:end_row] = compute_checksums(rows, is_short)
+            if end_row < row_count:
+                end = min(end, offset + end_row * row_bytes)
+                break
+        self._recorded_bytes = end
+        return end
+
+    def split_blob(self, blob: NDArray[np.uint8]) -> list[CheckedRows]:
+        """Return a view of each row range. `blob` may be another mapping of the recorded bytes."""
+        return [CheckedRows(key.get_rows(blob), table) for key, table in self._tables.items()]
