@@ -4,10 +4,9 @@
 typedef uint64_t WordVector __attribute__((vector_size(4 * LANE_COUNT), aligned(1), may_alias));
 
 /* Whether a tile sums the weights while it multiplies. Otherwise a separate pass reads them from
- * the processor's cache: a larger tile would spill a register, or gain nothing. */
+ * the processor's cache: a larger tile would spill a register, except with AVX-512. */
 INLINE bool can_sum_in_tile(int64_t row_count, MatrixFormat format) {
-    if (is_quantized(format)) return row_count <= 4;
-    return row_count < TILE_ROW_COUNT || LANE_COUNT == 16;
+    return LANE_COUNT == 16 || row_count < (is_quantized(format) ? 5 : TILE_ROW_COUNT);
 }
 
 /* Sums the vector at the same offset of each cache line, which is what one pass of a tile reads.
