@@ -7,13 +7,13 @@ import sys
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from layerpool.gateway.requests.expiry import expire_requests_forever
+from layerpool.gateway.requests.request_store import CONTENT_PREFIXES, WRITE_INDEX_PREFIX
 
 from layerpool.coordinator.etcd import maintenance
 from layerpool.coordinator.etcd.directory import REQUIRED_FREE_BYTES
 from layerpool.coordinator.etcd.process import _OPTIONS, get_client_url
 from layerpool.coordinator.node import retry_until_available
-from layerpool.gateway.requests.expiry import expire_requests_forever
-from layerpool.gateway.requests.request_store import CONTENT_PREFIXES, WRITE_INDEX_PREFIX
 from layerpool.store.interface import StoreUnavailableError
 from layerpool.transport.tasks import run_in_background
 from tests.coordinator.cluster import TIMEOUT_S, wait_until

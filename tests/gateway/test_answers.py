@@ -8,11 +8,11 @@ import msgspec
 import openai
 import pydantic
 import pytest
+from layerpool.gateway.requests.request_store import MODEL_CHANGE_KEY, REQUEST_PREFIX
 from openai.types.responses import ResponseStreamEvent
 
 from layerpool.cli.chat import run_chat
 from layerpool.gateway.keys.api_keys import ApiKeys
-from layerpool.gateway.requests.request_store import MODEL_CHANGE_KEY, REQUEST_PREFIX
 from tests.gateway.conftest import create_session
 from tests.gateway.events import join_text, read_event, read_events, read_json
 from tests.gateway.fakes import END_TOKEN_ID, FakeModel, get_expected_text, wait_until

@@ -4,13 +4,13 @@ import asyncio
 
 import msgspec
 import pytest
-
 from layerpool.gateway.requests.recent_tokens import RECENT_TOKENS_PREFIX, RecentRun, RecentTokens
 from layerpool.gateway.requests.request_store import (
     REQUEST_PREFIX,
     SENT_TOKENS_PREFIX,
     RequestStore,
 )
+
 from tests.gateway.events import read_json
 from tests.gateway.fakes import FaultyStore, get_expected_text, wait_until
 from tests.gateway.test_answers import post_body

@@ -4,12 +4,12 @@ import asyncio
 
 import openai
 import pytest
-
 from layerpool.gateway.requests.request_store import (
     CHECKPOINT_PREFIX,
     OUTCOME_PREFIX,
     REQUEST_PREFIX,
 )
+
 from tests.gateway.events import read_event, read_json
 from tests.gateway.fakes import FakeModel, wait_until
 from tests.gateway.test_answers import create_client, post_body

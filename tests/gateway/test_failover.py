@@ -4,11 +4,11 @@ import asyncio
 
 import msgspec
 import pytest
+from layerpool.gateway.requests.recent_tokens import RECENT_TOKENS_PREFIX, RecentRun, RecentTokens
+from layerpool.gateway.requests.request_store import RequestStore
 
 from layerpool.gateway import router
 from layerpool.gateway.requests import recent_tokens
-from layerpool.gateway.requests.recent_tokens import RECENT_TOKENS_PREFIX, RecentRun, RecentTokens
-from layerpool.gateway.requests.request_store import RequestStore
 from layerpool.protocol.messages import CoordinatorReport, LedPipeline
 from layerpool.protocol.plans import PoolLayout
 from layerpool.store.interface import StoreUnavailableError

@@ -5,8 +5,8 @@ import itertools
 import subprocess
 
 import pytest
-
 from layerpool.gateway.requests.sent_counts import SENT_COUNTS_FILE_NAME, SentCountFile
+
 from tests.coordinator.command_pool import read_events
 from tests.coordinator.test_disk_failures import fill_disk, mount_disk, pool  # noqa: F401
 from tests.coordinator.test_model_change import create_model

@@ -5,10 +5,10 @@ import hashlib
 import json
 
 import pytest
+from layerpool.gateway.keys.gateway_directory import GatewayDirectory
 
 from layerpool.gateway.keys import concurrency, usage
 from layerpool.gateway.keys.api_keys import ApiKeys
-from layerpool.gateway.keys.gateway_directory import GatewayDirectory
 from layerpool.security.key_digests import get_key_id
 from layerpool.store.interface import StoreUnavailableError
 from tests.gateway.conftest import create_session

@@ -5,11 +5,11 @@ from collections import Counter
 from unittest import mock
 
 import pytest
+from layerpool.gateway.keys.queue_slots import QUEUE_PREFIX
 
 from layerpool.coordinator.leadership import PipelineLeader
 from layerpool.errors import PoolOverloadedError
 from layerpool.gateway.keys.api_keys import ApiKeys
-from layerpool.gateway.keys.queue_slots import QUEUE_PREFIX
 from layerpool.gateway.router import Router
 from layerpool.models.interface import SamplingParameters
 from layerpool.protocol.messages import CoordinatorReport, LedPipeline, TokenRun, Tokens

@@ -10,12 +10,12 @@ import time
 import aiohttp
 import openai
 import pytest
+from layerpool.gateway.requests.recent_tokens import RecentTokens
 
 from layerpool.errors import PoolUnavailableError
 from layerpool.gateway.delayed_response import UNKNOWN_TIMEOUT_SILENCE_S
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.openai.text import OutputDecoder
-from layerpool.gateway.requests.recent_tokens import RecentTokens
 from layerpool.store.interface import StoreUnavailableError
 from tests.gateway.conftest import create_session
 from tests.gateway.events import read_event, read_json

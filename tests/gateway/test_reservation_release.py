@@ -6,6 +6,8 @@ import shutil
 
 import pytest
 from aiohttp import web
+from layerpool.gateway.keys.concurrency import ConcurrencyCounter
+from layerpool.gateway.keys.reservations import RESERVATION_PREFIX
 
 from layerpool.environment import get_time_s
 from layerpool.gateway.keys import (
@@ -16,8 +18,6 @@ from layerpool.gateway.keys import (
     usage_file,
 )
 from layerpool.gateway.keys.api_keys import ApiKeys
-from layerpool.gateway.keys.concurrency import ConcurrencyCounter
-from layerpool.gateway.keys.reservations import RESERVATION_PREFIX
 from layerpool.gateway.keys.usage import SAVE_TIMEOUT_S, UsageCounters
 from layerpool.gateway.requests import registry
 from layerpool.gateway.requests.generation import Generation

@@ -2,9 +2,9 @@ import asyncio
 import time
 
 import pytest
+from layerpool.gateway.requests.request_store import RequestStore
 
 from layerpool.gateway.keys.api_keys import ApiKeys
-from layerpool.gateway.requests.request_store import RequestStore
 from layerpool.store.sqlite import SqliteStore
 from tests.gateway.events import join_text, read_event, read_events, read_json
 from tests.gateway.fakes import FakeModel, get_expected_text, wait_until

@@ -3,9 +3,9 @@
 import asyncio
 
 import pytest
-
 from layerpool.gateway.requests.request_store import Checkpoint, RequestStore
 from layerpool.gateway.requests.sent_counts import SENT_COUNTS_FILE_NAME, SentCountFile
+
 from tests.gateway.events import read_event, read_events
 from tests.gateway.fakes import get_expected_text, wait_until
 from tests.gateway.test_outcomes import PAUSE_TOKEN_COUNT, BackgroundResponse, start_paused_response

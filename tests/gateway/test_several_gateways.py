@@ -4,8 +4,8 @@ import asyncio
 import re
 
 import pytest
-
 from layerpool.gateway.requests.request_store import RequestStore
+
 from layerpool.gateway.router import UNREACHABLE_LEADER_TIMEOUT_S, Router
 from layerpool.protocol.messages import CoordinatorReport, TokenRun
 from tests.gateway.conftest import create_session

@@ -3,13 +3,13 @@
 import asyncio
 
 import pytest
-
-from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.requests.request_store import (
     Checkpoint,
     RequestStore,
     get_write_index_key,
 )
+
+from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.models.interface import TokenLogprobs
 from layerpool.store.etcd import EtcdStore
 from tests.coordinator.cluster import Cluster

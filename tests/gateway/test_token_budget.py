@@ -3,12 +3,12 @@
 import asyncio
 
 import pytest
+from layerpool.gateway.keys.shared_document import LEASE_TTL_S
+from layerpool.gateway.requests.request_store import WRITE_INDEX_PREFIX
 
 from layerpool.errors import PoolOverloadedError
 from layerpool.gateway.keys import token_budget, usage
 from layerpool.gateway.keys.api_keys import ApiKeys
-from layerpool.gateway.keys.shared_document import LEASE_TTL_S
-from layerpool.gateway.requests.request_store import WRITE_INDEX_PREFIX
 from layerpool.security.key_digests import get_key_id
 from tests.gateway.conftest import create_session
 from tests.gateway.events import read_events, read_json

@@ -4,13 +4,8 @@ import asyncio
 
 import msgspec
 import pytest
-
-from layerpool.environment import get_boot_time_s
-from layerpool.gateway.keys import usage
-from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.reservations import RESERVATION_PREFIX, decode_reservations
 from layerpool.gateway.keys.usage_file import USAGE_FILE_NAME
-from layerpool.gateway.requests import registry
 from layerpool.gateway.requests.request_store import (
     CHECKPOINT_PREFIX,
     DELETION_PREFIX,
@@ -19,6 +14,11 @@ from layerpool.gateway.requests.request_store import (
     RequestStore,
     get_write_index_key,
 )
+
+from layerpool.environment import get_boot_time_s
+from layerpool.gateway.keys import usage
+from layerpool.gateway.keys.api_keys import ApiKeys
+from layerpool.gateway.requests import registry
 from layerpool.protocol.messages import TokenRun
 from layerpool.security.key_digests import get_key_id
 from layerpool.store.interface import StoreUnavailableError

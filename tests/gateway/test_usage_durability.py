@@ -7,9 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPException
 
 import pytest
-
 from layerpool.gateway.keys.usage_file import USAGE_FILE_NAME
 from layerpool.gateway.keys.usage_log import USAGE_LOG_NAME
+
 from layerpool.leader.sequence_state import NEW_LOG_COPY_DELAY_S
 from layerpool.security.key_digests import get_key_id
 from tests.coordinator.command_pool import TIMEOUT_S, CommandPool, read_events

@@ -5,12 +5,12 @@ import shutil
 import threading
 
 import pytest
+from layerpool.gateway.keys.usage_file import UsageFile
+from layerpool.gateway.keys.usage_log import USAGE_LOG_NAME, UsageLog
 
 from layerpool.gateway.keys import usage_file, usage_log
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.usage import UsageCounters
-from layerpool.gateway.keys.usage_file import UsageFile
-from layerpool.gateway.keys.usage_log import USAGE_LOG_NAME, UsageLog
 from tests.gateway.conftest import create_session
 from tests.gateway.events import read_event, read_events, read_json
 from tests.gateway.fakes import FakeModel, wait_until

@@ -11,9 +11,6 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from layerpool.gateway.requests.expiry import DEFAULT_RETENTION_S
-from layerpool.gateway.requests.recent_tokens import RECENT_TOKENS_PREFIX
-from layerpool.gateway.requests.request_store import CONTENT_PREFIXES
 from layerpool.models.directory import open_model
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, PoolSettings
 from layerpool.testbed.admin import read_cluster
@@ -79,11 +76,11 @@ def check_cache_release(recorder, history):
 
 
 def record_deleted_content(entries, history):
-    recent = {key: x.value for key, x in entries.items() if key.startswith(RECENT_TOKENS_PREFIX)}
     for deletion in history.deletions:
         name = deletion.request_id
-        deletion.store_keys = [x + name for x in CONTENT_PREFIXES if x + name in entries]
-        deletion.store_keys += [key for key, value in recent.items() if name.encode() in value]
+        deletion.store_keys = [
+            key for key, entry in entries.items() if name in key or name.encode() in entry.value
+        ]
 
 
 def audit_pool(recorder, history, options):
@@ -111,6 +108,7 @@ def create_pool(options, state_directory):
         coordinator_arguments=(
             *("--stall-timeout-s", str(options.stall_timeout_s)),
             *("--max-waiting-requests", str(options.max_waiting_requests)),
+            *("--request-retention-s", str(options.retention_s)),
         ),
         options=PoolOptions(
             pipeline_count=options.pipelines,
@@ -120,7 +118,7 @@ def create_pool(options, state_directory):
     )
     disk_bytes = sum(sizes) + 500_000_000 if is_isolated else None
     log_directory = options.output_directory / "logs"
-    return FaultyPool(spec, state_directory, log_directory, disk_bytes, options.retention_s)
+    return FaultyPool(spec, state_directory, log_directory, disk_bytes)
 
 
 def run_local_pool(options, history):
@@ -250,7 +248,7 @@ def parse_arguments(arguments):
     soak.add_argument("--retention-s", type=float, default=240, help="of stored requests")
     soak.set_defaults(persistent=False)
     for command in (run, record):
-        command.set_defaults(retention_s=DEFAULT_RETENTION_S)
+        command.set_defaults(retention_s=PoolSettings.request_retention_s)
     record.add_argument("--cluster", type=Path, required=True, help="the pool's cluster.json")
     record.add_argument("--duration-s", type=float, default=300, help="SIGINT ends it early")
     return parser.parse_args(arguments)

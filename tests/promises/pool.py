@@ -8,8 +8,6 @@ import subprocess
 import sys
 from pathlib import Path
 
-from layerpool.gateway.requests.expiry import DEFAULT_RETENTION_S
-
 from layerpool.store.sqlite import SqliteStore
 from layerpool.testbed.hosts.pool import LocalPool
 from layerpool.testbed.hosts.processes import ProcessGroup
@@ -27,10 +25,9 @@ def add_site_directory(environment, name):
 class FaultyPool(LocalPool):
     """With `disk_bytes`, which needs root, each host's disk is a tmpfs of that size."""
 
-    def __init__(self, spec, state_directory, log_directory, disk_bytes, retention_s):
+    def __init__(self, spec, state_directory, log_directory, disk_bytes):
         super().__init__(spec, state_directory, log_directory=log_directory)
         self.disk_bytes = disk_bytes
-        self.retention_s = retention_s
         self.is_synthetic = self.model.manifest.backend == "synthetic"
         self._mounts = contextlib.ExitStack()
 
@@ -57,9 +54,6 @@ class FaultyPool(LocalPool):
         if host in self._workers and self.is_synthetic:
             add_site_directory(environment, "wrong_values")
             environment["PROMISES_WRONG_VALUES_FLAG"] = str(self.get_wrong_values_flag(host))
-        if host in self.spec.coordinator_names and self.retention_s != DEFAULT_RETENTION_S:
-            add_site_directory(environment, "short_retention")
-            environment["PROMISES_RETENTION_S"] = str(self.retention_s)
         return environment
 
     def snapshot_disk(self, host):

@@ -84,7 +84,7 @@ class Client:
                 )
                 self._pool.counts["resumed_stream"] += 1
         except ApiError as error:
-            if not self.may_be_unknown:
+            if not (self.may_be_unknown and error.code == "request_not_found"):
                 self._pool.clock.fail("durability", str(error))
             self.is_done = True
             return
@@ -102,6 +102,13 @@ class Client:
 
     def _check_event(self, event):
         pool = self._pool
+        if (
+            "error" in event
+            and self.may_be_unknown
+            and event["error"]["code"] == "request_not_found"
+        ):
+            self.is_done = True
+            return
         if "error" in event:
             pool.checker.check_stream_error(event["error"])
             pool.counts["explicit_error"] += 1

@@ -117,3 +117,9 @@ class CoordinatorMachine(machines.CoordinatorMachine):
     @property
     def leaders(self):
         return list(self.service._leaders.values()) if self.service else []
+
+    @property
+    def ledger(self):
+        """The `RequestLedger` that this coordinator runs, or None."""
+        ledger_service = self.service and self.service._ledger_host.service
+        return ledger_service.ledger if ledger_service else None
