@@ -175,9 +175,7 @@ class SimulatedPool:
 
     def _revoke_api_key(self, key_id):
         """The key's retained blocks must go at once; those of other keys stay until they expire."""
-        for machine in self.coordinators:
-            if machine.service:
-                machine.service.is_key_revoked = key_id.__eq__
+        create_api_key(self.store, key_id, is_revoked=True)
         find_blocks = functools.partial(self.checker.find_blocks_of_key, key_id)
         self._wait_until("revoked key", LEAK_TIMEOUT_S, find_blocks)
 
