@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 from collections import Counter
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 import msgspec
 
 from layerpool.protocol.plans import PoolLayout
 from layerpool.settings import Address
-from layerpool.store.interface import Store
+from layerpool.store.interface import Entry, Store
 
 CONTROL_PREFIX = "control/"
 LAYOUT_KEY = "control/layout"
@@ -68,8 +69,11 @@ class ControlState:
 
 
 async def read_control_state(store: Store) -> ControlState:
+    return decode_control_state(await store.get_prefix(CONTROL_PREFIX))
+
+
+def decode_control_state(entries: Mapping[str, Entry]) -> ControlState:
     state = ControlState()
-    entries = await store.get_prefix(CONTROL_PREFIX)
     for key, entry in sorted(entries.items(), key=lambda item: item[1].revision):
         if key == LAYOUT_KEY:
             state.layout = msgspec.json.decode(entry.value, type=PoolLayout)

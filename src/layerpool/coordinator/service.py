@@ -8,14 +8,15 @@ import logging
 from collections.abc import Callable, Iterable
 
 from layerpool.coordinator.control_state import (
+    CONTROL_PREFIX,
     COORDINATOR_PREFIX,
     DRAINED_PREFIX,
     REBALANCING_DISABLED_KEY,
     ControlState,
+    decode_control_state,
     format_claim,
     get_leader_key,
     get_plan_prefix,
-    read_control_state,
 )
 from layerpool.coordinator.diagnosis import USABLE_STATES
 from layerpool.coordinator.division import LayoutManager
@@ -74,7 +75,7 @@ from layerpool.transport.endpoint import Endpoint, Handler
 from layerpool.transport.tasks import TaskSet
 from layerpool.worker.weights.server import WeightServer
 
-CONTROL_POLL_INTERVAL_S = 0.2
+CONTROL_INTERVAL_S = 0.2  # of the decisions that depend on time, not only on the store
 REPORT_INTERVAL_S = 0.2
 LAYOUT_INTERVAL_S = 1.0
 MONITOR_INTERVAL_S = 1.0
@@ -83,7 +84,10 @@ SLOW_MEMBER_WAIT_S = 2.0  # replaces MEMBER_WAIT_S if a member had a long report
 REFUSAL_CACHE_S_PER_WORKER = 0.0005  # bounds the share of time that refusals describe the pool
 ISOLATION_TIMEOUT_S = 3.0
 RELEASE_DELAY_S = 5.0
-"""Within this time each leader has either seen a new layout or lost its lease."""
+"""Within this time each leader has either seen a new layout or lost its lease.
+
+It exceeds the sum of `MAX_WATCH_DELAY_S`, `CONTROL_INTERVAL_S` and `LEASE_TTL_S`.
+"""
 
 logger = logging.getLogger(__name__)
 
@@ -465,10 +469,11 @@ class Coordinator:
         return [n for n in self._state.coordinators if 2 * counts.get(n, max_count) >= max_count]
 
     async def _follow_control_state(self) -> None:
+        watch = self._store.watch_prefix(CONTROL_PREFIX)
         while True:
             with contextlib.suppress(StoreUnavailableError):
                 lease_id = self._lease.lease_id
-                state = await read_control_state(self._store)
+                state = decode_control_state(await watch.get_entries())
                 if state.layout != self._state.layout:
                     self._layout_changed_s = get_time_s()
                 if state.leaders != self._state.leaders:
@@ -478,7 +483,7 @@ class Coordinator:
                 if self._lease.is_valid(lease_id):
                     await self._ledger_host.update_claim(state, lease_id)
                     await self._update_leaderships(state, lease_id)
-            await asyncio.sleep(CONTROL_POLL_INTERVAL_S)
+            await watch.wait_for_change(CONTROL_INTERVAL_S)
 
     def _apply_control_state(self, state: ControlState) -> None:
         pipelines = state.layout.pipelines

@@ -19,6 +19,7 @@ if TYPE_CHECKING:
     from layerpool.store.interface import Entry
 
 MAX_WATCH_DELAY_S = 0.75
+MIN_WAIT_S = 0.05  # bounds the rate of a reader whose own failing commits invalidate its watch
 
 
 class Watch:
@@ -68,6 +69,7 @@ class Watch:
         """Return once the entries may have changed since `get_entries`, or after `timeout_s`."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
+                await asyncio.sleep(MIN_WAIT_S)
                 await self._changed.wait()
 
     def invalidate_entries(self) -> None:
