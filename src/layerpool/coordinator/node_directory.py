@@ -48,6 +48,7 @@ class NodeDirectory:
     def __init__(self, store: Store) -> None:
         self.drained_nodes: Collection[str] = ()
         self._store = store
+        self._watch = store.watch_prefix(NODES_KEY)
         self._stored: dict[str, NodeRecord] = {}
         self._revision = 0
         self._unsaved: dict[str, NodeRecord] = {}
@@ -114,7 +115,7 @@ class NodeDirectory:
                 return
 
     async def _read_records(self) -> None:
-        entry = await self._store.get(NODES_KEY)
+        entry = (await self._watch.get_entries()).get(NODES_KEY)
         if entry is None:
             self._stored, self._revision = {}, 0
         elif entry.revision != self._revision:

@@ -175,11 +175,14 @@ class PolicyCache:
         return (await self._read_policy(store))[0]
 
     async def refresh_forever(self, store: Store) -> None:
+        watch, applied_entries = store.watch_prefix(POLICY_KEY), None
         while True:
-            await asyncio.sleep(REFRESH_INTERVAL_S)
-            await self._save_policy()  # repeats a failed write, also without the store
             with contextlib.suppress(StoreUnavailableError):
-                await self.refresh_policy(store)
+                if (entries := await watch.get_entries()) is not applied_entries:
+                    await self.refresh_policy(store)
+                    applied_entries = entries
+            await watch.wait_for_change(REFRESH_INTERVAL_S)
+            await self._save_policy()  # repeats a failed write, also without the store
 
     async def update_policy(self, store: Store, modify: Callable[[PoolPolicy], None]) -> PoolPolicy:
         """Apply `modify`, which may be called several times, by compare-and-swap."""
