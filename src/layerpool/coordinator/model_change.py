@@ -166,7 +166,7 @@ def _get_pool_manifest(
 
 
 def _match_pool_tokenizer(model: ModelDirectory, policy: PoolPolicy) -> ModelDirectory:
-    """A pool keeps the tokenizer that an earlier release derived from the same checkpoint."""
+    """A pool that has the checkpoint's original tokenizer keeps it, and so its prompts."""
     if policy.model.is_same_model(identify_model(model)):
         return model
     original = ModelIdentity("", model.manifest.digest, model.original_tokenizer_digest)
@@ -185,7 +185,7 @@ def _load_model(config: CoordinatorConfig, policy: PoolPolicy) -> ModelDirectory
     model = _match_pool_tokenizer(model, policy)
     is_same_model = policy.model.is_same_model(identify_model(model))
     if not is_same_model and model.manifest.digest == policy.model_digest:
-        # An import of a release before 0.4.0 counts as current, but can have another tokenizer.
+        # An import with the original tokenizer counts as current, but the pool has the other one.
         model = open_or_import_model(
             source, data_directory / SECOND_IMPORTS_DIRECTORY, applies_config=True
         )

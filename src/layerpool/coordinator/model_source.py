@@ -127,7 +127,7 @@ def find_current_import(
     """
     paths = [first_directory, *first_directory.parent.glob(f"{first_directory.name}-v*")]
     for path in (directory / MANIFEST_FILE_NAME for directory in paths):
-        if path.exists() and not path.stat().st_size:  # releases before 0.4.0 did not sync it
+        if path.exists() and not path.stat().st_size:  # lost in a power failure
             path.unlink()
     imports = [path for path in paths if (path / MANIFEST_FILE_NAME).exists()]
     imports.sort(key=_get_last_use_ns, reverse=True)
@@ -212,7 +212,7 @@ def _get_last_use_ns(directory: Path) -> int:
 
 
 def _omits_tool_template(source: Path, stamp_path: Path) -> bool:
-    """Whether release 0.2.0, which ignored that template, imported the unchanged `source`."""
+    """Whether the unchanged `source` was imported without its template for tools."""
     template_path = _get_tool_template_path(source)
     return (
         stamp_path.exists()

@@ -76,7 +76,7 @@ class ModelDirectory:
         return hash_tokenizer_files(self.snapshot.tokenizer_files | files) if files else ""
 
     def restore_original_tokenizer(self) -> ModelDirectory:
-        """Make this import equal to one of a release before 0.4.0, and open it again."""
+        """Replace this import's tokenizer by the original one, and open it again."""
         with report_file_errors(f"cannot replace the tokenizer of {self.path}"):
             for name, path in self._find_original_paths().items():
                 path.replace(self.path / name)

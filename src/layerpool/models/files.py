@@ -27,7 +27,7 @@ LAYERS_DIRECTORY_NAME = "layers"
 SEPARATE_CACHE_DIRECTORY_NAME = "cached-layers"
 TOKENIZER_FILE_NAME = "tokenizer.json"
 TOKENIZER_CONFIG_FILE_NAME = "tokenizer_config.json"
-ORIGINAL_FILE_NAMES = {  # of the files as releases before 0.4.0 imported them
+ORIGINAL_FILE_NAMES = {  # of the original tokenizer: without tokenizer_config.json's settings
     TOKENIZER_FILE_NAME: "tokenizer.original.json",
     TOKENIZER_CONFIG_FILE_NAME: "tokenizer_config.original.json",
 }
@@ -110,13 +110,13 @@ def check_output_directory(
     """Raise `ModelError` if a new model in `directory` would replace a model or a user's file.
 
     `is_managed` states that layerpool has created `directory` for its own imports.
-    `read_earlier_files` returns the tokenizer files that this import wrote before release 0.4.0.
+    `read_earlier_files` returns the files that an import without a marker would have written first.
     """
     if (directory / MANIFEST_FILE_NAME).exists():
         raise ModelError(f"{directory} already holds a model; choose another directory")
     if (directory / "config.json").exists():
         raise ModelError(f"{directory} holds a checkpoint; choose another directory")
-    # Releases before 0.4.0 wrote no marker, but their layer files follow their tokenizer files.
+    # Without a marker, layer files prove an import: they follow its tokenizer files.
     patterns = [f"{LAYERS_DIRECTORY_NAME}/{name}" for name in (PARTIAL_LAYER_GLOB, _LAYER_GLOB)]
     if is_managed or any(any(directory.glob(x)) for x in (PARTIAL_MANIFEST_FILE_NAME, *patterns)):
         return

@@ -1,7 +1,7 @@
 """Embeds JSON schemas in a request's grammar, and expands them into rules for llguidance.
 
-A request stores the schemas, which are far shorter than their rules. A grammar of release 0.2.0
-has llguidance's `%json` instead, which `expand_grammar` leaves unchanged, and so its tokens.
+A request stores the schemas, which are far shorter than their rules. `expand_grammar` leaves any
+other line unchanged, such as one with llguidance's `%json`.
 """
 
 from __future__ import annotations

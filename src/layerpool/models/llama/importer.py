@@ -130,7 +130,7 @@ def import_checkpoint(
 def _read_earlier_files(
     source: str, tokenizer_source: str | None, directory: Path
 ) -> dict[str, bytes]:
-    """Return the tokenizer files that releases before 0.4.0 copied into `directory` first."""
+    """Return the original tokenizer's files, with which an unmarked import of `source` began."""
     if tokenizer_source is not None:
         if (path := Path(tokenizer_source).expanduser()).exists() and directory.samefile(path):
             return {}  # these are the user's originals
@@ -147,7 +147,7 @@ def _select_tokenizer_files(
 ) -> tuple[dict[str, bytes], str]:
     """Return the files, and the error of the settings if the files omit them.
 
-    A pool from before 0.4.0 can have a checkpoint whose tokenizer settings are now refused.
+    A pool with the original tokenizer can have a checkpoint whose settings are refused.
     """
     try:
         return checkpoint.read_tokenizer_files(), ""
@@ -155,9 +155,7 @@ def _select_tokenizer_files(
         if not (allows_original and isinstance(checkpoint, SafetensorsCheckpoint)):
             raise
         files = read_tokenizer_files(checkpoint.repository, applies_config=False)
-        logger.warning(
-            "%s; importing tokenizer.json unchanged, as releases before 0.4.0 did", error
-        )
+        logger.warning("%s; importing tokenizer.json unchanged", error)
         return files, str(error)
 
 
@@ -181,7 +179,7 @@ def is_import_current(source: str, directory: Path, compares_settings: bool = Tr
 
 
 def _list_tokenizer_digests(checkpoint: Checkpoint) -> Iterator[str]:
-    """Releases before 0.4.0 copied tokenizer.json unchanged, and their pools must still start."""
+    """An import with the original tokenizer is current too, because a pool can depend on it."""
     if isinstance(checkpoint, SafetensorsCheckpoint):
         files = read_tokenizer_files(checkpoint.repository, applies_config=False)
         yield hash_tokenizer_files(files)

@@ -22,7 +22,7 @@ TOOL_TEMPLATE_FILE_NAME = "additional_chat_templates/tool_use.jinja"
 
 
 def read_tokenizer_files(repository: Repository, applies_config: bool = True) -> dict[str, bytes]:
-    """Without `applies_config`, the files are those that releases before 0.4.0 imported."""
+    """Without `applies_config`, return the original tokenizer: tokenizer.json is unchanged."""
     files = {TOKENIZER_FILE_NAME: repository.read_file(TOKENIZER_FILE_NAME)}
     original_config = repository.read_document(TOKENIZER_CONFIG_FILE_NAME)
     special_tokens = repository.read_document(SPECIAL_TOKENS_FILE_NAME)
@@ -30,7 +30,7 @@ def read_tokenizer_files(repository: Repository, applies_config: bool = True) ->
     # As in transformers, the legacy file has priority, but `added_tokens_decoder` supersedes it.
     if "added_tokens_decoder" not in config:
         config |= {key: value for key, value in special_tokens.items() if key.endswith("_token")}
-    # A key that adds nothing is omitted, so that the digest equals that of an import by 0.1.0.
+    # A key that adds nothing is omitted, so that it does not change the digest.
     end_tokens = _find_end_tokens(original_config) | _find_end_tokens(special_tokens)
     if end_tokens - _find_end_tokens(config):
         config["end_tokens"] = sorted(end_tokens)
