@@ -3,11 +3,9 @@
 import json
 import threading
 
-import msgspec
 import pytest
 
 from layerpool.gateway.openai import answer_parser
-from layerpool.models.answer_syntax import AnswerSyntax
 from tests.gateway import test_answers
 from tests.gateway.events import read_json
 from tests.gateway.test_answers import FUNCTION, MESSAGES, decode_prompt, post_body
@@ -119,13 +117,3 @@ async def test_ambiguous_call_is_validated_off_the_event_loop(
     async with post_body(session, gateway, **body) as response:
         assert f'"arguments":{json.dumps(ARGUMENTS)}' in await response.text()
     assert threads and threading.current_thread() not in threads
-
-
-def test_syntax_of_record_version_3_has_decoded_schemas():
-    fields = {"tool_names": ["add"], "argument_schemas": {"add": {"required": ["a"]}}}
-    fields["initial_head"] = r'\{"name": "(?P<name>\w+)", "parameters": '
-    syntax = msgspec.msgpack.decode(msgspec.msgpack.encode(fields), type=AnswerSyntax)
-    for arguments, call_count in ((ARGUMENTS, 1), ("{}", 0)):
-        parser = answer_parser.AnswerParser("id", syntax)
-        parser.parse_next(f'{{"name": "add", "parameters": {arguments}}}', is_last=True)
-        assert len(parser.calls) == call_count

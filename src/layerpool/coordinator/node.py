@@ -47,6 +47,7 @@ from layerpool.coordinator.state import (
 from layerpool.desktop.disk import DiskError, check_directory
 from layerpool.errors import LayerpoolError
 from layerpool.migrations.etcd_history import convert_member_files
+from layerpool.migrations.local_usage import import_local_usage
 from layerpool.migrations.runner import migrate_store
 from layerpool.security.credentials import NodeCredentials, issue_credentials
 from layerpool.security.files import sync_directory, write_document
@@ -165,7 +166,9 @@ async def open_node(
 
         async def maintain_node() -> None:
             await register_node()
-            await run_concurrently(_clean_up_store(store), policies.refresh_forever(store))
+            await run_concurrently(
+                _clean_up_store(store, data_directory), policies.refresh_forever(store)
+            )
 
         if registration is not None:
             with contextlib.suppress(StoreUnavailableError):
@@ -189,8 +192,9 @@ async def open_node(
             yield node
 
 
-async def _clean_up_store(store: SqliteStore | EtcdStore) -> None:
+async def _clean_up_store(store: SqliteStore | EtcdStore, data_directory: Path) -> None:
     """Handle what earlier processes have left."""
+    await retry_until_available(lambda: import_local_usage(store, data_directory))
     if isinstance(store, EtcdStore):
         await retry_until_available(store.remove_stale_markers)
 

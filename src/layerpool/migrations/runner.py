@@ -14,6 +14,7 @@ from collections.abc import Awaitable, Callable
 from layerpool.errors import LayerpoolError
 from layerpool.migrations.checksums import rewrite_permanent_values
 from layerpool.migrations.policy import convert_policy
+from layerpool.migrations.requests import convert_requests, delete_obsolete_keys
 from layerpool.migrations.schema import (
     SCHEMA_KEY,
     StepContext,
@@ -25,6 +26,8 @@ from layerpool.store.interface import Store
 STEPS: tuple[Callable[[StepContext], Awaitable[None]], ...] = (
     convert_policy,
     rewrite_permanent_values,
+    convert_requests,
+    delete_obsolete_keys,
 )
 SCHEMA_VERSION = len(STEPS)
 LEASE_PREFIX = "control/coordinators/"

@@ -40,9 +40,9 @@ class AnswerSyntax(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     name_after_arguments: str = ""
     text_stop_strings: list[str] = []  # the checkpoint's, which end free text but never JSON
     # These are set if a call can look like an instance of the response format. A schema is JSON
-    # text, as MessagePack lacks long numbers. Requests of format version 3 have it decoded.
-    argument_schemas: dict[str, str | JsonObject] = {}
-    preferred_answer_schema: str | JsonObject | None = None  # an instance of it is never a call
+    # text, as MessagePack lacks long numbers.
+    argument_schemas: dict[str, str] = {}
+    preferred_answer_schema: str | None = None  # an instance of it is never a call
 
 
 def get_marker(index: int) -> str:
@@ -83,20 +83,6 @@ def create_answer_syntax(tokenizer: Tokenizer, rules: AnswerRules) -> AnswerSynt
             if '"parameters"' in schema_text:
                 fields["preferred_answer_schema"] = schema_text
     return AnswerSyntax(marker_token_ids=builder.marker_token_ids, **fields)
-
-
-def convert_call_heads(call_heads: Mapping[str, str]) -> AnswerSyntax:
-    """Return the syntax of a request of format version 2, which has a tool's name by its head."""
-    first_heads, later_heads = [], []
-    for head, name in call_heads.items():
-        start, key, end = head.rpartition('"name": "')
-        later_heads.append(f"{key}(?P<name>{re.escape(name)}){re.escape(end[len(name) :])}")
-        first_heads.append(re.escape(start) + later_heads[-1])
-    return AnswerSyntax(
-        tool_names=list(call_heads.values()),
-        head_after_text="|".join(first_heads),
-        head_after_call="|".join(later_heads),
-    )
 
 
 def create_head_regex(forms: Iterable[CallForm]) -> str:

@@ -14,7 +14,6 @@ from layerpool.gateway.http import ApiError
 from layerpool.gateway.openai.text import remove_markers
 from layerpool.models.answer_syntax import AnswerSyntax
 from layerpool.models.exact_json import decode_exact_json, encode_exact_json
-from layerpool.models.interface import JsonObject
 from layerpool.models.schemas.documents import normalize_schema
 from layerpool.models.schemas.python_syntax import convert_keywords
 from layerpool.models.schemas.validator_process import ValidationAbortedError, find_violation
@@ -298,6 +297,6 @@ def _is_call(text: str, head: regex.Match[str], syntax: AnswerSyntax) -> bool:
     return _is_instance(text[head.end() : end], syntax.argument_schemas[_get_name(head)])
 
 
-def _is_instance(text: str, schema: str | JsonObject) -> bool:
-    document = normalize_schema(decode_exact_json(schema) if isinstance(schema, str) else schema)
+def _is_instance(text: str, schema: str) -> bool:
+    document = normalize_schema(decode_exact_json(schema))
     return find_violation(encode_exact_json(document).decode(), text) is None
