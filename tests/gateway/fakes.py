@@ -304,8 +304,8 @@ class FaultyStore:
         return await self._store.get_prefix(prefix, limit)
 
     def watch_prefix(self, prefix):
-        """Without notifications, and with a new read for each call."""
-        return Watch(prefix, self.get_prefix, max_age_s=-1)
+        """It has the store's notifications, and its reads fail while this view is down."""
+        return self._store._watches.add_watch(Watch(prefix, self.get_prefix))
 
     async def commit(self, *arguments, **options):
         await self.commits_allowed.wait()

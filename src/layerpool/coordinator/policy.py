@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import logging
 import secrets
 import time
@@ -21,10 +20,11 @@ from layerpool.security.authority import get_token_id
 from layerpool.security.files import Document, decode_document, write_document
 from layerpool.security.interface import PeerIdentity, Role
 from layerpool.settings import Address
-from layerpool.store.interface import Entry, Store, StoreUnavailableError
+from layerpool.store.interface import Entry, Store
+from layerpool.transport.tasks import run_concurrently
 
 POLICY_KEY = "security/policy"
-REFRESH_INTERVAL_S = 1.0
+SAVE_RETRY_INTERVAL_S = 1.0
 SAVE_TIMEOUT_S = 1.0
 INITIAL_TOKEN_LABEL = "initial"
 DAY_S = 86400
@@ -175,14 +175,15 @@ class PolicyCache:
         return (await self._read_policy(store))[0]
 
     async def refresh_forever(self, store: Store) -> None:
-        watch, applied_entries = store.watch_prefix(POLICY_KEY), None
-        while True:
-            with contextlib.suppress(StoreUnavailableError):
-                if (entries := await watch.get_entries()) is not applied_entries:
-                    await self.refresh_policy(store)
-                    applied_entries = entries
-            await watch.wait_for_change(REFRESH_INTERVAL_S)
-            await self._save_policy()  # repeats a failed write, also without the store
+        async def repeat_failed_saves() -> None:
+            while True:
+                await asyncio.sleep(SAVE_RETRY_INTERVAL_S)
+                await self._save_policy()
+
+        watch = store.watch_prefix(POLICY_KEY)
+        await run_concurrently(
+            watch.follow_changes(lambda: self.refresh_policy(store)), repeat_failed_saves()
+        )
 
     async def update_policy(self, store: Store, modify: Callable[[PoolPolicy], None]) -> PoolPolicy:
         """Apply `modify`, which may be called several times, by compare-and-swap."""

@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 from collections.abc import Mapping, Sequence
-from typing import NamedTuple, Protocol
+from typing import TYPE_CHECKING, NamedTuple, Protocol
 
 from layerpool.errors import LayerpoolError
-from layerpool.store.watch import Watch
+
+if TYPE_CHECKING:
+    from layerpool.store.watch import Watch
 
 Page = dict[str, bytes | None]
 """A part of a copy of a store. It overrides the earlier pages, and None deletes a key."""

@@ -11,14 +11,13 @@ import contextlib
 import math
 import weakref
 from collections.abc import Awaitable, Callable, Collection, Mapping
-from typing import TYPE_CHECKING
+from typing import NoReturn
 
 from layerpool.environment import get_boot_time_s
-
-if TYPE_CHECKING:
-    from layerpool.store.interface import Entry
+from layerpool.store.interface import Entry, StoreUnavailableError
 
 MAX_WATCH_DELAY_S = 0.75
+RETRY_INTERVAL_S = 1.0
 MIN_WAIT_S = 0.05  # bounds the rate of a reader whose own failing commits invalidate its watch
 
 
@@ -71,6 +70,16 @@ class Watch:
             async with asyncio.timeout(timeout_s):
                 await asyncio.sleep(MIN_WAIT_S)
                 await self._changed.wait()
+
+    async def follow_changes(self, handle_change: Callable[[], Awaitable[object]]) -> NoReturn:
+        """Await `handle_change` at the start and after each change, until it has succeeded."""
+        handled_entries = None
+        while True:
+            with contextlib.suppress(StoreUnavailableError):
+                if (entries := await self.get_entries()) is not handled_entries:
+                    await handle_change()
+                    handled_entries = entries
+            await self.wait_for_change(RETRY_INTERVAL_S)
 
     def invalidate_entries(self) -> None:
         self._invalidation_count += 1

@@ -23,7 +23,6 @@ from layerpool.store.interface import Store, StoreUnavailableError
 KEY_PREFIX = "keys/"
 NAME_CLAIM_PREFIX = "key-names/v1/"
 MAX_LABEL_LENGTH = 128
-REFRESH_INTERVAL_S = 2.0
 MIN_REFRESH_INTERVAL_S = 0.1  # bounds the store reads that unknown keys cause
 
 Label = Annotated[
@@ -177,9 +176,7 @@ class ApiKeys:
         await self._refresh.run_function()
 
     async def synchronize_forever(self) -> None:
-        while True:
-            await self._try_refresh_keys()
-            await asyncio.sleep(REFRESH_INTERVAL_S)
+        await self.store.watch_prefix(KEY_PREFIX).follow_changes(self.refresh_keys)
 
     async def _try_write_key(self, key: ApiKey, revision: int, has_new_name: bool = True) -> bool:
         """Return False if the key has changed since `revision`, or a new name may be in use."""
