@@ -15,40 +15,22 @@ from layerpool.migrations.requests import UNKNOWN_TOKENIZER_DIGEST
 from layerpool.migrations.runner import migrate_store
 from layerpool.protocol.ledger import RequestPhase, Usage
 from layerpool.store.sqlite import SqliteStore
+from tests.upgrade.old_requests import (
+    KEY_ID,
+    create_counts,
+    create_run,
+    write_policy,
+    write_request,
+)
 
-KEY_ID, DAY_INDEX = "key-1", 20_000
-POLICY = {"format_version": 1, "tokenizer_digest": "pool", "tokens": [{"label": "other"}]}
+DAY_INDEX = 20_000
 
 
 @pytest.fixture
 async def store(tmp_path):
     async with SqliteStore(tmp_path / "store.sqlite") as store:
-        await store.commit({"security/policy": json.dumps(POLICY).encode()})
+        await write_policy(store, "pool")
         yield store
-
-
-async def write_request(store, request_id, values=None, max_tokens=100, counts=None, **fields):
-    """`values` are MessagePack values by prefix, and `counts` is the request's stored usage."""
-    request = {"request_id": request_id, "api_key_id": KEY_ID, "prompt_token_ids": [5, 6, 7]}
-    request |= {"max_tokens": max_tokens, "ignore_eos": True, "sampling": [7, 0.9, 0.95, 40]}
-    record = {"format_version": 4, "api": "chat", "request": request, "pipeline_id": 0}
-    record |= {"model_name": "model", "model_digest": "digest", "created_unix_s": 1}
-    record |= {"stop_strings": [], "includes_usage": False, "returns_token_ids": False}
-    record |= {"is_background": request_id.startswith("resp_"), "metadata": {}} | fields
-    values = {"requests/": record} | (values or {})
-    puts = {prefix + request_id: msgspec.msgpack.encode(x) for prefix, x in values.items()}
-    if counts is not None:
-        puts[f"requests/usage/{request_id}"] = json.dumps(counts).encode()
-    await store.commit(puts)
-
-
-def create_counts(token_count, **fields):
-    counters = {"request_count": 1, "prompt_token_count": 3, "completion_token_count": token_count}
-    return {"counters": counters} | fields
-
-
-def create_run(start, end, **fields):
-    return {"first_token_index": start, "token_ids": [*range(start, end)]} | fields
 
 
 async def read_state(store, request_id):

@@ -271,7 +271,7 @@ class GenerationRegistry:
 
     def _check_record(self, record: RequestRecord) -> None:
         model = self.context.model
-        digests = record.model_digest, record.tokenizer_digest or model.tokenizer_digest
+        digests = record.model_digest, record.tokenizer_digest
         if digests != (model.manifest.digest, model.tokenizer_digest):
             raise OutdatedRequestError(record)
 
