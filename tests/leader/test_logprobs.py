@@ -56,7 +56,7 @@ class Leader(Pipeline):
 
     def run_step(self):
         for sequence in self.scheduler.take_unprepared_sequences():
-            sequence.sampling, sequence.sampling_index = SAMPLING, None
+            self.scheduler.set_sampling(sequence, SAMPLING, None)
             self.scheduler.requeue_sequence(self.now_s, sequence)
         for batch in self.issue_microbatches():
             indexes = [row.token_index for row in batch.rows if row.sampling == SAMPLING]

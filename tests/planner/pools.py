@@ -1,11 +1,11 @@
 """A pipeline without microbatches, whose transfers have constant rates, to test decisions."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import pairwise, starmap
 
 from layerpool.models.interface import LayerFile, ModelManifest
 from layerpool.planner.estimation.layer_costs import scale_cost
-from layerpool.planner.interface import NodeView, PipelineView, Routes
+from layerpool.planner.interface import CacheDemand, NodeView, PipelineView, Routes
 from layerpool.planner.memory import get_holding_bytes
 from layerpool.planner.pipeline import PipelinePlanner
 from layerpool.protocol.measurements import LayerCost, ProbeResult
@@ -59,6 +59,10 @@ def get_owned_holdings(*plans):
             for layer, node in get_owners(routes.decode if has_cache else routes.prompt).items():
                 owned.setdefault(node, {})[layer] = has_cache
     return owned
+
+
+def replace_demand(view, **fields):
+    return replace(view, demand=replace(view.demand, **fields))
 
 
 class Pool:
@@ -157,15 +161,17 @@ class Pool:
             self.routes.decode,
             self.needs_recovery,
             {name: tuple(map(Holding, held, held.values())) for name, held in pinned.items()},
-            self.token_count,
-            self.desired_token_count,
-            stream_count - self.paused_count,
+            CacheDemand(
+                used_token_count=self.token_count,
+                desired_token_count=self.desired_token_count,
+                running_count=stream_count - self.paused_count,
+                replay_token_count=self.replay_token_count,
+            ),
             True,
             self.routes.prompt,
             computed_token_count=self.token_count
             + int((1 + self.prompt_ratio) * self._generated_count),
             generated_token_count=self._generated_count,
-            replay_token_count=self.replay_token_count,
         )
 
     def _describe_node(self, name, node):

@@ -6,7 +6,7 @@ import pytest
 
 from layerpool.planner.memory import count_cache_capacity
 from layerpool.protocol.plans import Holding
-from tests.planner.pools import WEIGHT_BYTES, Pool
+from tests.planner.pools import WEIGHT_BYTES, Pool, replace_demand
 
 LAYER_GB = WEIGHT_BYTES / 1e9
 
@@ -38,8 +38,8 @@ def test_long_request_moves_no_layer_to_a_node_whose_drain_is_blocked():
     pool.nodes["node-00"].is_leaving = True
     set_memory(pool, "node-00", 9)
     create_view = pool.run(20, 100)._create_view
-    pool._create_view = lambda: replace(
-        create_view(), desired_cache_token_count=8000, max_waiting_token_count=8000
+    pool._create_view = lambda: replace_demand(
+        create_view(), desired_token_count=8000, max_waiting_token_count=8000
     )
     pool.throttle_node("node-01", 0.3)
     assert len(pool.run(60, 100).routes.get_layers()["node-00"]) == 4
@@ -110,9 +110,9 @@ def test_plan_without_room_for_one_request_is_replaced(capacity, waiting_count):
     nodes = [(1, layer_count * LAYER_GB) for layer_count in (5.1, 9.1, 4.1)]
     pool = Pool(nodes, 10, 0, end_layer_ratio=5).run(5)
     manifest, create_view = pool.manifest, pool._create_view
-    pool._create_view = lambda: replace(
+    pool._create_view = lambda: replace_demand(
         create_view(),
-        desired_cache_token_count=waiting_count,
+        desired_token_count=waiting_count,
         max_waiting_token_count=waiting_count,
     )
     set_memory(pool, "node-02", 5.5)
@@ -160,7 +160,7 @@ def test_unused_max_tokens_keep_no_layer_on_a_throttled_node_while_a_drain_is_bl
     """A node has room for 10,000 entries per layer if it owns a fifth layer."""
     pool = Pool([(1, 5 * (WEIGHT_BYTES + 10_000 * 4096) / 1e9)] * 3, 12, 40, "off")
     pool.stream_tokens, create_view = 100, pool._create_view
-    pool._create_view = lambda: replace(create_view(), growth_token_count=8192)
+    pool._create_view = lambda: replace_demand(create_view(), growth_token_count=8192)
     pool.run(5).nodes["node-00"].is_leaving = True
     pool.throttle_node("node-01", 0.1)
     stages = pool.run(60, 100).routes.decode
@@ -174,7 +174,7 @@ def test_layers_leave_a_throttled_node_whose_drain_waits_only_with_room_for_max_
     """They could not return. Another node has room for 10,000 entries if it owns a fifth layer."""
     pool = Pool([(1, 5 * (WEIGHT_BYTES + 10_000 * 4096) / 1e9)] * 3, 12, 40, "off")
     pool.stream_tokens, create_view = 100, pool._create_view
-    pool._create_view = lambda: replace(create_view(), growth_token_count=growth_count)
+    pool._create_view = lambda: replace_demand(create_view(), growth_token_count=growth_count)
     pool.run(5).nodes["node-00"].is_leaving = True
     pool.throttle_node("node-00", 0.3)
     stages = pool.run(60, 100).routes.decode

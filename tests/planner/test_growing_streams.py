@@ -1,11 +1,9 @@
 """The planner makes room for the cache of running streams before they need it."""
 
-from dataclasses import replace
-
 import pytest
 
 from layerpool.planner.memory import count_pipeline_capacity
-from tests.planner.pools import WEIGHT_BYTES, Pool
+from tests.planner.pools import WEIGHT_BYTES, Pool, replace_demand
 
 ENTRY_BYTES = 4096
 
@@ -13,10 +11,10 @@ ENTRY_BYTES = 4096
 def announce_growth(pool, token_count):
     create_view = pool._create_view
     pool._get_required_token_count = lambda: pool.token_count
-    pool._create_view = lambda: replace(
+    pool._create_view = lambda: replace_demand(
         create_view(),
         imminent_growth_token_count=token_count,
-        desired_cache_token_count=pool.token_count + token_count,
+        desired_token_count=pool.token_count + token_count,
     )
 
 

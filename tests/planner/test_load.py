@@ -5,15 +5,18 @@ from dataclasses import replace
 import pytest
 
 from layerpool.planner.estimation.load import LoadEstimator
-from layerpool.planner.interface import PipelineView
+from layerpool.planner.interface import CacheDemand, PipelineView
 from layerpool.planner.parameters import PlannerParameters
+from tests.planner.pools import replace_demand
 
 
 def test_first_measurements_replace_the_nominal_context_length():
     estimator = LoadEstimator(PlannerParameters())
-    view = PipelineView({}, (), False, {}, 100_000, 100_000, 100, True)
+    view = PipelineView(
+        {}, (), False, {}, CacheDemand(used_token_count=100_000, running_count=100), True
+    )
     for step in range(10):
-        estimator.record_view(step, replace(view, context_token_count=240_000))
+        estimator.record_view(step, replace_demand(view, context_token_count=240_000))
     assert estimator.get_load(1).context_tokens == pytest.approx(2400)
 
 
@@ -21,7 +24,9 @@ def test_the_cache_that_new_streams_fill_does_not_lower_the_prompt_ratio():
     estimator = LoadEstimator(PlannerParameters())
     for time_s in range(60):
         cached_count = 2000 * min(time_s, 6)
-        view = PipelineView({}, (), False, {}, cached_count, cached_count, 400, True)
+        view = PipelineView(
+            {}, (), False, {}, CacheDemand(used_token_count=cached_count, running_count=400), True
+        )
         counts = {"generated_token_count": 500 * time_s, "computed_token_count": 925 * time_s}
         estimator.record_view(time_s, replace(view, **counts))
         assert estimator.get_load(1).prompt_ratio == pytest.approx(0.85)
@@ -31,5 +36,6 @@ def test_the_cache_that_new_streams_fill_does_not_lower_the_prompt_ratio():
 def test_load_change_is_described_as_an_estimate_of_the_peak(peak_count, text):
     estimator = LoadEstimator(PlannerParameters())
     for time_s, running_count in enumerate([peak_count] * 9 + [1]):
-        estimator.record_view(time_s, PipelineView({}, (), False, {}, 9, 9, running_count, True))
+        demand = CacheDemand(used_token_count=9, running_count=running_count)
+        estimator.record_view(time_s, PipelineView({}, (), False, {}, demand, True))
     assert f"The load estimate changed: a recent peak of {text}" in estimator.pop_change()

@@ -1,10 +1,8 @@
 """A second copy that exceeds the cache reserve must not take the memory that requests need."""
 
-from dataclasses import replace
-
 import pytest
 
-from tests.planner.pools import WEIGHT_BYTES, Pool
+from tests.planner.pools import WEIGHT_BYTES, Pool, replace_demand
 from tests.planner.test_growing_streams import ENTRY_BYTES, count_capacity
 
 
@@ -15,9 +13,9 @@ def lower_standby_memory(token_count, waiting_token_count):
     pool = Pool(nodes, 9, 1).run(5).run(20, 100)
     create_view = pool._create_view
     pool._get_required_token_count = lambda: pool.token_count
-    pool._create_view = lambda: replace(
+    pool._create_view = lambda: replace_demand(
         create_view(),
-        desired_cache_token_count=pool.token_count + waiting_token_count,
+        desired_token_count=pool.token_count + waiting_token_count,
         max_waiting_token_count=waiting_token_count,
     )
     node = pool.nodes["node-02"]

@@ -115,7 +115,7 @@ def test_decode_layers_of_throttled_nodes_go_to_the_least_loaded_standbys(
 def test_a_throttled_node_keeps_the_layers_that_have_no_ready_standby():
     """The standby lacks the weights of layer 0, the cache of layer 1, and entries of layer 2."""
     snapshot = create_throttled_snapshot([1, 1], [0] * 4)
-    backlogs = {0: 0, 2: snapshot.view.cache_token_count, 3: 0}
+    backlogs = {0: 0, 2: snapshot.view.demand.used_token_count, 3: 0}
     snapshot = replace_nodes(
         snapshot, ["node-01"], loaded_layers=frozenset({1, 2, 3}), cache_backlogs=backlogs
     )

@@ -1,5 +1,7 @@
 """A scheduler in front of a pipeline that answers at once."""
 
+from dataclasses import replace
+
 import pytest
 
 from layerpool.models.interface import (
@@ -43,20 +45,30 @@ def create_request(
     )
 
 
+def change_capacity(scheduler, **fields):
+    scheduler.set_capacity(replace(scheduler.capacity, **fields))
+
+
 class Pipeline:
     """Answers each microbatch with its rows' token indexes as token ids."""
 
     def __init__(self, capacity=10**6):
         self.scheduler = Scheduler(MANIFEST)
-        self.scheduler.timing = PipelineTiming(LayerCost(0.002, 0.001, 0.0), 2, 6, 0, 0, 0)
+        change_capacity(
+            self.scheduler, timing=PipelineTiming(LayerCost(0.002, 0.001, 0.0), 2, 6, 0, 0, 0)
+        )
         self.set_capacity(capacity)
         self.now_s = 0.0
         self.rows = []
         self.outputs = {}  # by request id, in order of the first token
 
     def set_capacity(self, capacity):
-        self.scheduler.admission_capacity = self.scheduler.preemption_capacity = capacity
-        self.scheduler.max_capacity = capacity
+        change_capacity(
+            self.scheduler,
+            admission_token_count=capacity,
+            preemption_token_count=capacity,
+            max_token_count=capacity,
+        )
 
     def submit_request(self, request_id, **fields):
         return self.scheduler.attach_request(self.now_s, create_request(request_id, **fields), [])

@@ -4,7 +4,7 @@ import pytest
 
 from layerpool.planner.interface import PipelineTiming
 from layerpool.protocol.measurements import LayerCost
-from tests.scheduler.pipeline import Pipeline, start_streams
+from tests.scheduler.pipeline import Pipeline, change_capacity, start_streams
 
 COST = LayerCost(0.1, 0.004, 0.0)
 DURATION_S = 120
@@ -14,7 +14,7 @@ def measure_rates(requests, cost=COST):
     """Return the computed tokens per second of each API key."""
     pipeline = Pipeline()
     scheduler = pipeline.scheduler
-    scheduler.timing = PipelineTiming(cost, 1, 1, 0, 0, 0)
+    change_capacity(scheduler, timing=PipelineTiming(cost, 1, 1, 0, 0, 0))
     counts = {}
     for index, fields in enumerate(requests):
         pipeline.submit_request(str(index), **{"max_tokens": 5000} | fields)

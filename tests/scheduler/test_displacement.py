@@ -1,7 +1,7 @@
 """The holdings of a move lower the capacity, which must not displace a busy key's streams."""
 
 from layerpool.scheduler.admission import DISPLACEMENT_TIMEOUT_S
-from tests.scheduler.pipeline import Pipeline, start_streams
+from tests.scheduler.pipeline import Pipeline, change_capacity, start_streams
 from tests.scheduler.test_key_shares import MAX_START_DELAY_S, measure_start_delay_s
 
 MAX_CAPACITY = 40_000
@@ -9,13 +9,15 @@ MAX_CAPACITY = 40_000
 
 def start_move(busy_count, other_count):
     pipeline = Pipeline(MAX_CAPACITY)
-    pipeline.scheduler.max_capacity = MAX_CAPACITY
+    change_capacity(pipeline.scheduler, max_token_count=MAX_CAPACITY)
     fields = {"prompt_length": 1000, "max_tokens": 2000}
     for index in range(other_count):
         pipeline.submit_request(f"key-{index}", api_key_id=f"key-{index}", **fields)
     start_streams(pipeline, busy_count, **fields)
     pipeline.run_until(lambda: len(pipeline.outputs) == busy_count + other_count)
-    pipeline.scheduler.admission_capacity = pipeline.scheduler.cache_token_count + 1000
+    change_capacity(
+        pipeline.scheduler, admission_token_count=pipeline.scheduler.demand.used_token_count + 1000
+    )
     return pipeline
 
 

@@ -1,11 +1,9 @@
 """The growth of the running streams' cache for which a planned move leaves room."""
 
-from dataclasses import replace
-
 import pytest
 
 from layerpool.scheduler.growth import LOOKAHEAD_S
-from tests.planner.pools import WEIGHT_BYTES, Pool
+from tests.planner.pools import WEIGHT_BYTES, Pool, replace_demand
 from tests.scheduler.pipeline import Pipeline, start_streams
 
 
@@ -28,10 +26,10 @@ def test_unused_max_tokens_keep_no_layer_on_a_throttled_node(max_tokens, is_move
     scheduler = start_streams_after_short_outputs(max_tokens).scheduler
     pool = Pool([(1, 5 * (WEIGHT_BYTES + 10_000 * 4096) / 1e9)] * 2, 8, 40, "off")
     pool.stream_tokens, create_view = 100, pool._create_view
-    pool._create_view = lambda: replace(
+    pool._create_view = lambda: replace_demand(
         create_view(),
-        growth_token_count=scheduler.growth_token_count,
-        expected_growth_token_count=scheduler.expected_growth_token_count,
+        growth_token_count=scheduler.demand.growth_token_count,
+        expected_growth_token_count=scheduler.demand.expected_growth_token_count,
     )
     assert len(pool.run(5).routes.get_layers()["node-00"]) == 4
     pool.throttle_node("node-00", 0.3)
@@ -46,20 +44,23 @@ def test_requests_that_reach_a_small_max_tokens_do_not_raise_the_expected_growth
         pipeline.submit_request(f"short-{index}", max_tokens=8)
     pipeline.run_until(lambda: len(pipeline.scheduler.sequences) == 8)
     pipeline.run_step()
-    assert pipeline.scheduler.expected_growth_token_count < 1000
+    assert pipeline.scheduler.demand.expected_growth_token_count < 1000
 
 
 def test_long_output_among_short_ones_is_expected_to_double():
     pipeline = start_streams_after_short_outputs(2000, stream_count=1)
     pipeline.run_until(lambda: len(pipeline.outputs["running-0"]) > 500)
-    assert 500 <= pipeline.scheduler.expected_growth_token_count < 600
+    assert 500 <= pipeline.scheduler.demand.expected_growth_token_count < 600
 
 
 def test_drain_leaves_room_for_the_growth_of_many_long_outputs():
     pipeline = Pipeline()
     start_streams(pipeline, 14, max_tokens=1500)
     pipeline.run_step()
-    assert pipeline.scheduler.cache_token_count + pipeline.scheduler.growth_token_count >= 14 * 1500
+    assert (
+        pipeline.scheduler.demand.used_token_count + pipeline.scheduler.demand.growth_token_count
+        >= 14 * 1500
+    )
 
 
 def test_streams_that_end_early_free_entries_for_the_growth_of_others():
@@ -70,10 +71,10 @@ def test_streams_that_end_early_free_entries_for_the_growth_of_others():
     pipeline.run_until(lambda: len(pipeline.outputs) == 30)
     pipeline.run_step()
     scheduler = pipeline.scheduler
-    assert 8192 <= scheduler.growth_token_count < 9000
+    assert 8192 <= scheduler.demand.growth_token_count < 9000
     pipeline.run_until(lambda: len(scheduler.admitted) == 10)
     pipeline.run_step()
-    assert scheduler.cache_token_count + scheduler.growth_token_count >= 10 * 1500
+    assert scheduler.demand.used_token_count + scheduler.demand.growth_token_count >= 10 * 1500
 
 
 def test_drain_does_not_wait_for_max_tokens_that_no_plan_has_room_for():
@@ -81,7 +82,7 @@ def test_drain_does_not_wait_for_max_tokens_that_no_plan_has_room_for():
     pipeline = Pipeline(capacity=15_000)
     start_streams(pipeline, 14, max_tokens=1500, ignore_eos=True)
     pipeline.run_step()
-    assert pipeline.scheduler.growth_token_count == 8192
+    assert pipeline.scheduler.demand.growth_token_count == 8192
 
 
 def start_overcommitted_streams(earlier_stream_count):
@@ -99,15 +100,20 @@ def start_overcommitted_streams(earlier_stream_count):
 
 def test_drain_leaves_room_for_the_usual_outputs_of_overcommitted_streams():
     scheduler = start_overcommitted_streams(earlier_stream_count=14)
-    assert 14_000 <= scheduler.cache_token_count + scheduler.growth_token_count < 16_000
-    assert scheduler.expected_growth_token_count == 8192  # other moves can be undone
+    assert (
+        14_000 <= scheduler.demand.used_token_count + scheduler.demand.growth_token_count < 16_000
+    )
+    assert scheduler.demand.expected_growth_token_count == 8192  # other moves can be undone
 
 
 def test_drain_leaves_room_for_the_first_outputs_of_overcommitted_streams():
     scheduler = start_overcommitted_streams(earlier_stream_count=0)
-    assert scheduler.cache_token_count + scheduler.growth_token_count >= 14_000
-    assert scheduler.cache_token_count + scheduler.growth_token_count <= scheduler.max_capacity
-    assert scheduler.expected_growth_token_count == 8192  # other moves can be undone
+    assert scheduler.demand.used_token_count + scheduler.demand.growth_token_count >= 14_000
+    assert (
+        scheduler.demand.used_token_count + scheduler.demand.growth_token_count
+        <= scheduler.capacity.max_token_count
+    )
+    assert scheduler.demand.expected_growth_token_count == 8192  # other moves can be undone
 
 
 def test_imminent_growth_is_that_of_the_next_seconds():
@@ -117,7 +123,7 @@ def test_imminent_growth_is_that_of_the_next_seconds():
         pipeline.run_step()
     token_count = LOOKAHEAD_S / pipeline.scheduler.budget.predicted_gap_s
     expected_count = pytest.approx(16 * token_count, rel=0.1)
-    assert pipeline.scheduler.imminent_growth_token_count == expected_count
+    assert pipeline.scheduler.demand.imminent_growth_token_count == expected_count
 
 
 def test_distant_growth_blocks_no_move_that_can_be_undone():
@@ -128,5 +134,5 @@ def test_distant_growth_blocks_no_move_that_can_be_undone():
     pipeline.run_step()
     scheduler = pipeline.scheduler
     horizon_count = 8 * 120 / scheduler.budget.predicted_gap_s
-    assert scheduler.growth_token_count > 8 * 6900 > 1.5 * horizon_count
-    assert 0.9 * horizon_count < scheduler.expected_growth_token_count <= horizon_count
+    assert scheduler.demand.growth_token_count > 8 * 6900 > 1.5 * horizon_count
+    assert 0.9 * horizon_count < scheduler.demand.expected_growth_token_count <= horizon_count

@@ -7,7 +7,7 @@ import pytest
 from layerpool.planner.interface import PipelineTiming
 from layerpool.protocol.measurements import LayerCost
 from layerpool.scheduler import admission
-from tests.scheduler.pipeline import Pipeline, create_request, start_streams
+from tests.scheduler.pipeline import Pipeline, change_capacity, create_request, start_streams
 
 MAX_START_DELAY_S = 5.0
 
@@ -70,7 +70,7 @@ def test_few_streams_are_not_interrupted_for_another_key():
 def test_small_request_starts_while_few_streams_of_another_key_fill_the_cache():
     pipeline = Pipeline()
     start_streams(pipeline, 2, prompt_length=4000, max_tokens=1000)
-    pipeline.set_capacity(pipeline.scheduler.cache_token_count + 400)
+    pipeline.set_capacity(pipeline.scheduler.demand.used_token_count + 400)
     delay_s = measure_start_delay_s(pipeline, prompt_length=400)
     assert delay_s <= admission.DISPLACEMENT_TIMEOUT_S + MAX_START_DELAY_S
 
@@ -79,7 +79,7 @@ def test_small_request_starts_while_few_streams_of_another_key_fill_the_cache():
 def test_reused_prefixes_count_for_the_key_of_their_readers(reader_count):
     pipeline = Pipeline()
     scheduler = pipeline.scheduler
-    scheduler.timing = PipelineTiming(LayerCost(0.002, 1e-6, 0.0), 2, 6, 0, 0, 0)
+    change_capacity(scheduler, timing=PipelineTiming(LayerCost(0.002, 1e-6, 0.0), 2, 6, 0, 0, 0))
     for document, index in itertools.product(range(10), range(1 + reader_count)):
         request = create_request(
             f"{document}-{index}", max_tokens=500 if index else 1, cache_group="key"
@@ -88,6 +88,6 @@ def test_reused_prefixes_count_for_the_key_of_their_readers(reader_count):
         scheduler.attach_request(pipeline.now_s, request, [])
         pipeline.run_until(lambda request=request: request.request_id in pipeline.outputs)
     assert scheduler.prefixes.pinned_token_count == 22_400
-    pipeline.set_capacity(scheduler.cache_token_count + 2000)
+    pipeline.set_capacity(scheduler.demand.used_token_count + 2000)
     assert measure_start_delay_s(pipeline, prompt_length=3000) <= MAX_START_DELAY_S
     assert 0 < scheduler.preemption_count <= 2 * reader_count

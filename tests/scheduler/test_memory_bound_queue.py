@@ -30,6 +30,5 @@ def test_requests_that_lack_memory_are_no_demand_for_prefill():
     pipeline = Pipeline(capacity=1000)
     for index in range(20):
         pipeline.submit_request(str(index), prompt_length=400)
-    pipeline.scheduler.refresh_budget(0.0)
-    demand = pipeline.scheduler.demand
+    demand = pipeline.scheduler._cache.refresh_demand(pipeline.now_s, 0.0, 0.0).total
     assert (demand.waiting_count, demand.prefill_token_count) == (20, 800)

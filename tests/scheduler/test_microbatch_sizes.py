@@ -5,18 +5,20 @@ from layerpool.models.interface import RowOptions, SamplingParameters
 from layerpool.planner.interface import PipelineTiming
 from layerpool.protocol.measurements import LayerCost
 from layerpool.scheduler.budget import Budget
+from layerpool.scheduler.issuer import MAX_READY_DELAY_S
 from layerpool.scheduler.microbatches import MAX_MICROBATCH_BYTES
-from layerpool.scheduler.scheduler import MAX_READY_DELAY_S
 from layerpool.transport.connection import MAX_SEND_BUFFER_BYTES
 from layerpool.transport.frames import MAX_HEADER_BYTES, MAX_PAYLOAD_BYTES
 from layerpool.worker.node import MAX_QUEUED_MICROBATCH_COUNT
 from tests.scheduler import pipeline as pipeline_module
-from tests.scheduler.pipeline import Pipeline, start_streams
+from tests.scheduler.pipeline import Pipeline, change_capacity, start_streams
 
 
 def create_single_stage_pipeline():
     pipeline = Pipeline()
-    pipeline.scheduler.timing = PipelineTiming(LayerCost(0.005, 1e-6, 0.0), 6, 6, 0, 0, 0)
+    change_capacity(
+        pipeline.scheduler, timing=PipelineTiming(LayerCost(0.005, 1e-6, 0.0), 6, 6, 0, 0, 0)
+    )
     return pipeline
 
 
@@ -70,7 +72,9 @@ def test_stalled_stage_receives_no_more_microbatches_than_its_queue_holds():
         pipeline.submit_request(f"stream-{index}", prompt_length=1, max_tokens=1000)
     pipeline.run_until(lambda: len(pipeline.outputs) == 2 * MAX_QUEUED_MICROBATCH_COUNT)
     scheduler = pipeline.scheduler
-    scheduler._policy.compute_budget = lambda *_: Budget(microbatch_count=1, decode_row_count=1)
+    scheduler._issuer._policy.compute_budget = lambda *_: Budget(
+        microbatch_count=1, decode_row_count=1
+    )
     pipeline.now_s += 1
     pipeline.issue_microbatches()
     assert 1 < len(scheduler.in_flight) <= MAX_QUEUED_MICROBATCH_COUNT // 4

@@ -74,7 +74,7 @@ def test_overdue_streams_replay_shortest_first_once_memory_has_returned():
 
 def check_recovery(pipeline, sequences):
     """Remove a quarter of the cache for 30 s. Then each of `sequences` must get a token."""
-    capacity, repair_s = pipeline.scheduler.max_capacity, pipeline.now_s + 30
+    capacity, repair_s = pipeline.scheduler.capacity.max_token_count, pipeline.now_s + 30
     pipeline.set_capacity(capacity * 3 // 4)
     pipeline.run_until(lambda: pipeline.now_s >= repair_s)
     pipeline.set_capacity(capacity)
@@ -90,7 +90,7 @@ def check_recovery(pipeline, sequences):
 def test_preempted_stream_advances_after_a_repair_while_the_cache_is_full():
     pipeline = Pipeline()
     sequences = start_streams(pipeline, 4, prompt_length=1000, max_tokens=1000)
-    pipeline.set_capacity(pipeline.scheduler.cache_token_count + 200)
+    pipeline.set_capacity(pipeline.scheduler.demand.used_token_count + 200)
     check_recovery(pipeline, sequences)
 
 

@@ -9,8 +9,15 @@ from layerpool.leader.sequence_log import _create_entries
 from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.messages import LogEntry
 from layerpool.scheduler.prefixes import RETENTION_S
-from layerpool.scheduler.scheduler import ADOPTED_GRACE_S, Scheduler
-from tests.scheduler.pipeline import LAYER_COUNT, MANIFEST, Pipeline, create_request
+from layerpool.scheduler.scheduler import Scheduler
+from layerpool.scheduler.table import ADOPTED_GRACE_S
+from tests.scheduler.pipeline import (
+    LAYER_COUNT,
+    MANIFEST,
+    Pipeline,
+    change_capacity,
+    create_request,
+)
 
 SYSTEM_PROMPT = list(range(1000, 1100))  # three whole blocks
 
@@ -35,7 +42,7 @@ class SharingPipeline(Pipeline):
 
     def evict_prefixes(self):
         self.scheduler.refresh_budget(self.now_s)
-        self.scheduler.evict_prefixes(self.now_s, self.scheduler.admission_capacity)
+        self.scheduler.evict_prefixes(self.now_s, self.scheduler.capacity.admission_token_count)
 
 
 @pytest.fixture
@@ -68,8 +75,11 @@ def test_only_equal_blocks_of_one_group_are_reused(pipeline, prompt, cache_group
 
 @pytest.mark.parametrize(("cache_group", "reuses_prefixes"), [("", True), ("group", False)])
 def test_nothing_is_retained_without_reuse(pipeline, cache_group, reuses_prefixes):
-    timing, pipeline.scheduler = pipeline.scheduler.timing, Scheduler(MANIFEST, reuses_prefixes)
-    pipeline.scheduler.timing = timing
+    timing, pipeline.scheduler = (
+        pipeline.scheduler.capacity.timing,
+        Scheduler(MANIFEST, reuses_prefixes),
+    )
+    change_capacity(pipeline.scheduler, timing=timing)
     pipeline.set_capacity(10**6)
     for name in ("first", "second"):
         assert pipeline.count_computed_tokens(name, SYSTEM_PROMPT, cache_group=cache_group) == 100
@@ -105,7 +115,7 @@ def test_memory_shortage_evicts_all_but_the_blocks_that_a_stream_reads(pipeline)
     ((parent_id, _),) = stream.prefix
     pipeline.evict_prefixes()
     assert scheduler.get_max_lengths() == {parent_id: 992}
-    assert scheduler.cache_token_count == 128
+    assert scheduler.demand.used_token_count == 128
     pipeline.set_capacity(192)
     pipeline.evict_prefixes()
     assert scheduler.get_max_lengths() == {parent_id: 96}
@@ -116,12 +126,14 @@ def test_memory_shortage_evicts_all_but_the_blocks_that_a_stream_reads(pipeline)
 def test_retained_blocks_may_fill_nearly_all_of_a_large_cache(pipeline):
     scheduler = pipeline.scheduler
     pipeline.set_capacity(400_000)
-    scheduler.timing = replace(scheduler.timing, cost=LayerCost(0.002, 1e-7, 0.0))
+    change_capacity(
+        scheduler, timing=replace(scheduler.capacity.timing, cost=LayerCost(0.002, 1e-7, 0.0))
+    )
     for index in range(46):
         pipeline.start_stream(f"stream-{index}", [index] * 7900)
     pipeline.count_computed_tokens("finished", SYSTEM_PROMPT)
     pipeline.evict_prefixes()
-    assert scheduler.cache_token_count > 360_000
+    assert scheduler.demand.used_token_count > 360_000
     assert scheduler.prefixes.retained_token_count == 96
 
 
@@ -194,7 +206,8 @@ def test_new_leader_keeps_and_shares_the_prefix_of_a_running_stream(pipeline):
     successor = SharingPipeline()
     scheduler = successor.scheduler
     scheduler.adopt_sequences(0.0, [entry])
-    scheduler.next_sequence_id, successor.outputs = 100, pipeline.outputs
+    scheduler.start_epoch(1, 0, has_prompt_route=False)
+    successor.outputs = pipeline.outputs
     assert scheduler.get_trusted_caches() == pipeline.scheduler.get_trusted_caches()
     assert scheduler.attach_request(0.0, stream.request, []).committed_length == 101
     assert successor.count_computed_tokens("third", SYSTEM_PROMPT) == 4
@@ -220,7 +233,8 @@ def adopt_streams(pipeline):
     successor = SharingPipeline()
     entries = _create_entries(pipeline.scheduler.admitted.values(), {})
     successor.scheduler.adopt_sequences(0.0, entries)
-    successor.scheduler.next_sequence_id, successor.outputs = 100, pipeline.outputs
+    successor.scheduler.start_epoch(1, 0, has_prompt_route=False)
+    successor.outputs = pipeline.outputs
     return successor
 
 

@@ -6,7 +6,7 @@ from layerpool.protocol.plans import Stage
 from layerpool.protocol.routes import Route
 from layerpool.scheduler.handover import HANDOVER_TIMEOUT_S
 from layerpool.scheduler.prompt_route import RESERVE_DURATIONS_S
-from tests.scheduler.pipeline import LAYER_COUNT, Pipeline, start_streams
+from tests.scheduler.pipeline import LAYER_COUNT, Pipeline, change_capacity, start_streams
 
 STAGES = (Stage("first", 0, 3), Stage("second", 3, LAYER_COUNT))
 
@@ -19,8 +19,8 @@ class TwoRoutes(Pipeline):
         self.confirming_stages = STAGES
         self.batches = []
         (self.stream,) = start_streams(self, 1, max_tokens=5000)
-        self.scheduler.prompt_timing = self.scheduler.timing
-        self.scheduler.has_prompt_route = True
+        change_capacity(self.scheduler, prompt_timing=self.scheduler.capacity.timing)
+        self.scheduler.start_epoch(0, 0, has_prompt_route=True)
 
     def issue_microbatches(self):
         scheduler = self.scheduler
@@ -56,7 +56,7 @@ def test_continuation_takes_a_prompt_route_that_gets_its_prefix_soon(
     new_token_count, pull_token_s, expected_route
 ):
     pipeline = TwoRoutes()
-    pipeline.scheduler.prefix_pull_token_s = pull_token_s
+    change_capacity(pipeline.scheduler, prefix_pull_token_s=pull_token_s)
     for name, length in (("first", 320), ("second", 320 + new_token_count)):
         sequence = pipeline.submit_request(name, prompt_length=length, cache_group="group")
         pipeline.run_until(lambda: sequence.output_token_ids)  # noqa: B023
@@ -66,7 +66,7 @@ def test_continuation_takes_a_prompt_route_that_gets_its_prefix_soon(
 
 def test_short_continuation_avoids_a_delayed_prompt_route():
     pipeline = TwoRoutes()
-    pipeline.scheduler.prefix_pull_token_s = 0
+    change_capacity(pipeline.scheduler, prefix_pull_token_s=0)
     first = pipeline.submit_request("first", prompt_length=320, cache_group="group")
     pipeline.run_until(lambda: first.output_token_ids)
     pipeline.submit_request("delayed", prompt_length=500)
@@ -82,7 +82,7 @@ def test_short_continuation_avoids_a_delayed_prompt_route():
 def test_chunks_are_small_after_a_high_rate_of_short_prompts():
     pipeline = TwoRoutes()
     timing = PipelineTiming(LayerCost(0.002, 0.0001, 0.0), 20, 60, 0, 0, 0)
-    pipeline.scheduler.prompt_timing = timing
+    change_capacity(pipeline.scheduler, prompt_timing=timing)
     for index in range(120):
         pipeline.submit_request(str(index), prompt_length=100, max_tokens=1)
         pipeline.run_step()
@@ -131,7 +131,7 @@ def test_prompt_continues_on_the_decode_route_when_the_prompt_route_disappears()
     pipeline = TwoRoutes()
     sequence = pipeline.submit_request("a", prompt_length=2000, max_tokens=1)
     batches = pipeline.issue_microbatches()
-    pipeline.scheduler.has_prompt_route = False
+    pipeline.scheduler.start_epoch(0, 0, has_prompt_route=False)
     for batch in batches:
         pipeline.return_result(batch)
     pipeline.run_until(lambda: sequence.output_token_ids)
@@ -189,15 +189,17 @@ def test_route_that_is_faster_than_its_timing_is_not_paced_to_the_timing():
         for batch in batches:
             pipeline.return_result(batch)
         scheduler.commit_results(pipeline.now_s)
-    timing = scheduler.prompt_timing
+    timing = scheduler.capacity.prompt_timing
     assert pipeline.now_s - start_s < 0.25 * 8000 * timing.cost.token_s * timing.bottleneck_factor
 
 
 @pytest.mark.parametrize(("slowdown", "expected_route"), [(2, Route.PROMPT), (10, Route.DECODE)])
 def test_long_prompt_slows_streams_only_if_the_prompt_route_is_far_slower(slowdown, expected_route):
     pipeline = TwoRoutes()
-    cost = pipeline.scheduler.timing.cost
-    pipeline.scheduler.prompt_timing = PipelineTiming(cost, 2 * slowdown, 6 * slowdown, 0, 0, 0)
+    cost = pipeline.scheduler.capacity.timing.cost
+    change_capacity(
+        pipeline.scheduler, prompt_timing=PipelineTiming(cost, 2 * slowdown, 6 * slowdown, 0, 0, 0)
+    )
     sequence = pipeline.submit_request("a", prompt_length=8000)
     pipeline.run_step()
     assert pipeline.get_positions(sequence, expected_route)
@@ -219,9 +221,8 @@ def test_fence_trusts_no_retained_entry_that_a_replay_on_the_prompt_route_may_ov
 def test_small_backlog_of_long_prompts_does_not_overflow_onto_many_streams():
     pipeline = TwoRoutes()
     scheduler = pipeline.scheduler
-    scheduler.timing = scheduler.prompt_timing = PipelineTiming(
-        LayerCost(0.002, 0.0002, 0.0), 2, 6, 0, 0, 0
-    )
+    timing = PipelineTiming(LayerCost(0.002, 0.0002, 0.0), 2, 6, 0, 0, 0)
+    change_capacity(scheduler, timing=timing, prompt_timing=timing)
     for index in range(400):
         pipeline.submit_request(f"stream-{index}", prompt_length=1, max_tokens=1000)
     pipeline.run_until(lambda: len(pipeline.outputs) == 401)
@@ -238,8 +239,10 @@ class SlowPromptRoute(TwoRoutes):
 
     def __init__(self, tokens_per_s):
         super().__init__()
-        self.scheduler.timing = PipelineTiming(LayerCost(0.002, 0.005, 0.0), 2, 6, 0, 0, 0)
-        self.scheduler.prompt_timing = self.scheduler.timing
+        change_capacity(
+            self.scheduler, timing=PipelineTiming(LayerCost(0.002, 0.005, 0.0), 2, 6, 0, 0, 0)
+        )
+        change_capacity(self.scheduler, prompt_timing=self.scheduler.capacity.timing)
         self.scheduler._prompt_policy.is_chunk_due = self.is_chunk_due
         self._tokens_per_s = tokens_per_s
 

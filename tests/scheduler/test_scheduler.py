@@ -9,9 +9,16 @@ from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.messages import LogEntry, Revocation, TrustedCache
 from layerpool.scheduler.admission import OVERSIZED_TIMEOUT_S
-from layerpool.scheduler.scheduler import DETACHED_GRACE_S
+from layerpool.scheduler.table import DETACHED_GRACE_S
 from layerpool.worker.sequence_log import SequenceLogReplica
-from tests.scheduler.pipeline import LAYER_COUNT, MANIFEST, Pipeline, create_request, start_streams
+from tests.scheduler.pipeline import (
+    LAYER_COUNT,
+    MANIFEST,
+    Pipeline,
+    change_capacity,
+    create_request,
+    start_streams,
+)
 
 
 def test_long_prompt_is_prefilled_in_contiguous_chunks():
@@ -175,7 +182,7 @@ def test_unclaimed_sequence_counts_the_cache_that_workers_keep_after_a_lost_laye
     scheduler.adopt_sequences(0.0, [LogEntry(TrustedCache(7, 60, ()), "a", 0, [100])])
     scheduler.resume_sequences(0.0, [(1, {7: 60}), (LAYER_COUNT, {})], [])
     scheduler.refresh_budget(0.0)
-    assert scheduler.cache_token_count == 64
+    assert scheduler.demand.used_token_count == 64
 
 
 def test_adopted_sequence_continues_from_the_client_cursor():
@@ -197,7 +204,9 @@ def test_excess_microbatches_of_a_slow_stage_merge_and_admit_a_new_request():
     start_streams(pipeline, 30, max_tokens=1000)
     queued_batches = pipeline.issue_microbatches()
     assert len(queued_batches) > 2
-    scheduler.timing = PipelineTiming(LayerCost(0.25, 1e-4, 0.0), 6, 6, 0, 0, 0)  # one stage
+    change_capacity(
+        scheduler, timing=PipelineTiming(LayerCost(0.25, 1e-4, 0.0), 6, 6, 0, 0, 0)
+    )  # one stage
     sequence = pipeline.submit_request("new")
     for _ in range(20):
         for _ in range(6):  # 1.5 s, the stage's time for a microbatch
@@ -297,7 +306,7 @@ def test_drop_of_capacity_does_not_fail_a_request_that_has_waited_long():
     pipeline.submit_request("queued", prompt_length=50)
     pipeline.now_s += 10 * OVERSIZED_TIMEOUT_S
     assert pipeline.scheduler.expire_sequences(pipeline.now_s, True) == []
-    pipeline.scheduler.admission_capacity = 0
+    change_capacity(pipeline.scheduler, admission_token_count=0)
     assert pipeline.scheduler.expire_sequences(pipeline.now_s + 1, True) == []
     assert pipeline.scheduler.expire_sequences(pipeline.now_s + OVERSIZED_TIMEOUT_S, True) == []
 

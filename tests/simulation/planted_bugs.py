@@ -12,7 +12,7 @@ from layerpool.protocol import epochs
 from layerpool.protocol.epochs import Verdict
 from layerpool.protocol.routes import Route
 from layerpool.scheduler import prefixes
-from layerpool.scheduler.scheduler import Scheduler
+from layerpool.scheduler.table import SequenceTable
 from layerpool.worker.cache import follower as cache_follower
 from layerpool.worker.cache import updates as cache_updates
 from layerpool.worker.cache.paged import PagedCache
@@ -125,8 +125,8 @@ def retire_prompt_owner_before_catch_up(monkeypatch):
 def keep_id_of_interrupted_prompt(monkeypatch):
     replace_source(
         monkeypatch,
-        Scheduler,
-        "revoke_prompt_route",
+        SequenceTable,
+        "interrupt_prompts",
         "committed_length, True",
         "committed_length, False",
     )

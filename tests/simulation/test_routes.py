@@ -129,7 +129,7 @@ def randomize_routes(monkeypatch, pool):
 
     def update_both_timings(adapter, *arguments, **options):
         update_scheduler(adapter, *arguments, **options)
-        adapter._scheduler.prompt_timing = adapter._scheduler.timing
+        adapter._update_capacity(prompt_timing=adapter._scheduler.capacity.timing)
 
     def defer_randomly(detector, microbatches):
         return requires_deferral(detector, microbatches) or generator.random() < 0.05

@@ -2,7 +2,7 @@
 
 import random
 
-from tests.scheduler.pipeline import Pipeline, start_streams
+from tests.scheduler.pipeline import Pipeline, change_capacity, start_streams
 from tests.simulation.clients import Client
 from tests.simulation.model import FULL_LAYER_BYTES, MAX_CONTEXT_TOKENS
 from tests.simulation.pool import SimulatedPool
@@ -31,7 +31,7 @@ class LostOwnerPool(SimulatedPool):
             machine.start_process()
 
     def _find_small_cache(self):
-        counts = [leader.controller.scheduler.cache_token_count for leader in self.leaders]
+        counts = [leader.controller.scheduler.demand.used_token_count for leader in self.leaders]
         if max(counts, default=0) < 2 * MAX_CONTEXT_TOKENS:
             return f"the cache has only {counts} entries"
         return None
@@ -46,7 +46,7 @@ def test_scheduler_without_a_timing_preempts_streams_beyond_its_capacity():
     start_streams(pipeline, 4, prompt_length=1000, max_tokens=2000)
     pipeline.run_until(lambda: len(pipeline.outputs) == 4)
     scheduler = pipeline.scheduler
-    scheduler.timing = None
+    change_capacity(scheduler, timing=None)
     pipeline.set_capacity(2500)
     scheduler.refresh_budget(pipeline.now_s)
     assert len(scheduler.admitted) == 2

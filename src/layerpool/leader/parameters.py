@@ -83,9 +83,8 @@ class ParameterTable:
             if result.parameters is None:
                 del self._jobs[request_id]
             else:
-                sequence = job.sequence
-                sequence.sampling = result.parameters
-                sequence.sampling_index = None if result.is_constant else result.token_index
+                token_index = None if result.is_constant else result.token_index
+                self._scheduler.set_sampling(job.sequence, result.parameters, token_index)
             self._scheduler.requeue_sequence(now_s, job.sequence)
         return failures
 

@@ -169,7 +169,7 @@ class PipelineController:
         return self.placement.describe_members(self.members.connected.values())
 
     def get_load(self) -> PipelineLoad:
-        scheduler = self.scheduler
+        demand, capacity = self.scheduler.demand, self.scheduler.capacity
         state: PipelineState = "serving"
         if not self._transitions.has_enough_memory:
             state = "insufficient_memory"
@@ -177,21 +177,21 @@ class PipelineController:
             state = "loading"
         return PipelineLoad(
             state=state,
-            running_count=scheduler.demand.running_count,
-            waiting_count=scheduler.demand.waiting_count + len(self._requests.early_requests),
-            cache_token_count=scheduler.cache_token_count,
-            cache_token_capacity=scheduler.admission_capacity,
-            predicted_gap_s=scheduler.budget.predicted_gap_s,
+            running_count=demand.running_count,
+            waiting_count=demand.waiting_count + len(self._requests.early_requests),
+            cache_token_count=demand.used_token_count,
+            cache_token_capacity=capacity.admission_token_count,
+            predicted_gap_s=self.scheduler.budget.predicted_gap_s,
             capacity_tokens_per_s=sum(
                 1 / max(timing.cost.token_s * timing.bottleneck_factor, 1e-9)
-                for timing in (scheduler.timing, scheduler.prompt_timing)
+                for timing in (capacity.timing, capacity.prompt_timing)
                 if timing
             ),
             max_prompt_token_count=self._context_limit.token_count,
-            growth_token_count=scheduler.growth_token_count,
+            growth_token_count=demand.growth_token_count,
             has_unreliable_owner=self.members.has_unreliable_owner(),
-            is_cache_full=scheduler.is_cache_full,
-            has_detached_streams=scheduler.has_detached_sequences,
+            is_cache_full=demand.is_cache_full,
+            has_detached_streams=demand.has_detached_sequences,
         )
 
     def get_status(self) -> PipelineStatus:

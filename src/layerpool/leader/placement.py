@@ -5,6 +5,8 @@ from __future__ import annotations
 import math
 from collections import deque
 from collections.abc import Callable, Collection
+from dataclasses import replace
+from typing import Any
 
 from layerpool.leader.epochs import EpochManager
 from layerpool.leader.members import Member
@@ -91,23 +93,11 @@ class PlannerAdapter:
                     for name, member in healthy.items()
                     if is_unsettled
                 },
-                cache_token_count=scheduler.cache_token_count,
-                desired_cache_token_count=max(
-                    int(scheduler.desired_cache_token_count),
-                    scheduler.cache_token_count + scheduler.imminent_growth_token_count,
-                ),
-                running_count=scheduler.demand.running_count,
+                demand=scheduler.demand,
                 is_rebalancing_enabled=self.is_rebalancing_enabled,
                 prompt_stages=self._epochs.prompt_stages,
-                context_token_count=scheduler.demand.running_token_count,
-                replay_token_count=scheduler.demand.replay_token_count,
-                waiting_count=scheduler.demand.waiting_count,
                 computed_token_count=scheduler.committed_token_count,
                 generated_token_count=scheduler.generated_token_count,
-                growth_token_count=scheduler.growth_token_count,
-                expected_growth_token_count=scheduler.expected_growth_token_count,
-                imminent_growth_token_count=scheduler.imminent_growth_token_count,
-                max_waiting_token_count=scheduler.max_waiting_token_count,
                 missing_layers=self.missing_layers,
             ),
         )
@@ -154,13 +144,17 @@ class PlannerAdapter:
     def _set_admission_limit(self, limit: int | None) -> None:
         """A drain does not wait for the growth of sequences that were admitted under its limit."""
         scheduler, previous_names = self._scheduler, self._leaving_names
-        scheduler.admission_limit = limit
+        first_id = scheduler.capacity.first_limited_sequence_id
         if limit is None:
-            scheduler.first_limited_sequence_id, self._leaving_names = math.inf, set()
-            return
-        self._leaving_names = {name for name, view in self._views.items() if view.is_leaving}
-        if self._leaving_names - previous_names:
-            scheduler.first_limited_sequence_id = scheduler.next_sequence_id
+            first_id, self._leaving_names = math.inf, set()
+        else:
+            self._leaving_names = {name for name, view in self._views.items() if view.is_leaving}
+            if self._leaving_names - previous_names:
+                first_id = scheduler.next_sequence_id
+        self._update_capacity(admission_limit=limit, first_limited_sequence_id=first_id)
+
+    def _update_capacity(self, **changes: Any) -> None:
+        self._scheduler.set_capacity(replace(self._scheduler.capacity, **changes))
 
     def get_holdings(self, member: Member, is_pinned: bool) -> tuple[Holding, ...]:
         """Return the planner's holdings, or else the member's own, with its pinned layers."""
@@ -196,12 +190,12 @@ class PlannerAdapter:
             holdings, view = self.get_holdings(member, is_pinned=True), self._views[name]
             capacity = count_cache_capacity(self._manifest, view.memory_bytes, holdings)
             is_warm = self._get_warm_layers(member).issuperset(view.cache_backlogs)
-            if is_warm or view.is_leaving or capacity < self._scheduler.cache_token_count:
+            if is_warm or view.is_leaving or capacity < self._scheduler.demand.used_token_count:
                 member.holdings, member.catch_up_deadline_s = planned_holdings, now_s
 
     def count_lost_entries(self) -> int:
         """Return the most entries that the best copy of a layer lacked at the last decision."""
-        backlogs = [self._scheduler.cache_token_count] * self._manifest.layer_count
+        backlogs = [self._scheduler.demand.used_token_count] * self._manifest.layer_count
         for view in self._views.values():
             for layer, backlog in view.cache_backlogs.items():
                 backlogs[layer] = min(backlogs[layer], backlog)
@@ -218,7 +212,10 @@ class PlannerAdapter:
         )
         return count_pipeline_capacity(self._manifest, nodes)
 
-    def predict_prefix_pull_s(self, healthy: dict[str, Member]) -> float:
+    def update_prefix_pull_time(self, healthy: dict[str, Member]) -> None:
+        self._update_capacity(prefix_pull_token_s=self._predict_prefix_pull_s(healthy))
+
+    def _predict_prefix_pull_s(self, healthy: dict[str, Member]) -> float:
         """Return the time in which the prompt route's owners pull one token of a reused prefix."""
         duration_s = 0.0
         for stage in self._epochs.prompt_stages:
@@ -237,18 +234,19 @@ class PlannerAdapter:
         self._capacities.append((now_s, capacity))
         while self._capacities[0][0] < now_s - PREEMPTION_DELAY_S:
             self._capacities.popleft()
-        self._scheduler.admission_capacity = capacity
-        self._scheduler.preemption_capacity = max(count for _, count in self._capacities)
+        max_count = max(count for _, count in self._capacities)
+        self._update_capacity(admission_token_count=capacity, preemption_token_count=max_count)
         memory_bytes = [member.report.usable_memory_bytes for member in healthy.values()]
         if memory_bytes != self._memory_bytes:
             self._memory_bytes = memory_bytes
-            self._scheduler.max_capacity = count_max_tokens(self._manifest, memory_bytes)
+            self._update_capacity(max_token_count=count_max_tokens(self._manifest, memory_bytes))
         routes = Routes(self._epochs.stages, self._epochs.prompt_stages)
         timing_key = (routes, self.planner.evaluated_at_s)
         if timing_key != self._timing_key and (timings := self.planner.get_timings(routes)):
             self._timing_key = timing_key
-            self._scheduler.timing = timings[0]
-            self._scheduler.prompt_timing = timings[1] if routes.prompt else None
+            self._update_capacity(
+                timing=timings[0], prompt_timing=timings[1] if routes.prompt else None
+            )
 
     def describe_members(self, members: Collection[Member]) -> dict[str, MemberStatus]:
         speeds = self.planner.get_speeds()
@@ -277,7 +275,9 @@ class PlannerAdapter:
     def _get_warm_layers(self, member: Member) -> frozenset[int]:
         backlogs = view.cache_backlogs if (view := self._views.get(member.name)) else {}
         scheduler = self._scheduler
-        limit = get_warm_backlog_limit(scheduler.cache_token_count, scheduler.demand.running_count)
+        limit = get_warm_backlog_limit(
+            scheduler.demand.used_token_count, scheduler.demand.running_count
+        )
         return frozenset(layer for layer, backlog in backlogs.items() if backlog <= limit)
 
     def _count_recent_entries(self, now_s: float) -> int:

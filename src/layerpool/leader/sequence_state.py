@@ -47,7 +47,7 @@ class SequenceStateSender:
         if term.phase is Phase.FENCING or not term.epochs.live_plans:
             return
         self.send_log_updates(now_s)
-        capacity = term.scheduler.admission_capacity
+        capacity = term.scheduler.capacity.admission_token_count
         if term.phase is Phase.RECOVERING:  # the lost layers may need the memory at once
             healthy = term.members.update_healthy_members(now_s)
             capacity = term.placement.count_capacity(healthy, is_pinned=False)

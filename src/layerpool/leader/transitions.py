@@ -92,7 +92,7 @@ class PlanTransitions:
             return
         if term.phase is Phase.RUNNING:
             term.placement.update_scheduler(now_s, healthy)
-            term.scheduler.prefix_pull_token_s = term.placement.predict_prefix_pull_s(healthy)
+            term.placement.update_prefix_pull_time(healthy)
         if not term.epochs.pending_plan:
             for member in term.members.connected.values():
                 self._assignments.send_assignment(member, term.phase is not Phase.RECOVERING)
@@ -112,13 +112,10 @@ class PlanTransitions:
 
     def activate_plan(self, now_s: float, unix_time_s: float) -> None:
         """The pending plan is durable."""
-        plan, scheduler = self._term.epochs.activate_plan(now_s, unix_time_s), self._term.scheduler
-        scheduler.has_prompt_route, scheduler.is_prompt_route_revoked = (
-            bool(plan.prompt_stages),
-            False,
+        plan = self._term.epochs.activate_plan(now_s, unix_time_s)
+        self._term.scheduler.start_epoch(
+            plan.epoch, plan.first_microbatch_id, bool(plan.prompt_stages)
         )
-        scheduler.next_microbatch_id = max(scheduler.next_microbatch_id, plan.first_microbatch_id)
-        scheduler.next_sequence_id = max(scheduler.next_sequence_id, plan.epoch << 32)
         self.update_plans(now_s)
 
     def record_fence_report(self, now_s: float, report: FenceReport) -> None:

@@ -50,7 +50,7 @@ def select_failover(target: Target, is_searching: bool) -> Routes:
     if (
         not target.is_exchanging
         and snapshot.is_ready(snapshot.plan)
-        and snapshot.running_capacity >= snapshot.view.cache_token_count
+        and snapshot.running_capacity >= snapshot.view.demand.used_token_count
     ):
         target.routes = running
         return running

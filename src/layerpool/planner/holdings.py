@@ -89,7 +89,7 @@ def claim_replicas(
         yield replace(target, has_weights=is_evicting, has_cache=is_evicting & target.has_cache)
         yield Claim(empty_mask, existing, is_urgent=True)
         # When the cache reserve grows, a copy stays until its replacement is warm.
-        is_replaced = second.any(axis=0) & bool(snapshot.view.running_count)
+        is_replaced = second.any(axis=0) & bool(snapshot.view.demand.running_count)
         yield Claim(empty_mask, existing & is_replaced, is_urgent=True, may_use_headroom=True)
         yield target
         is_other_domain = snapshot.is_other_domain
@@ -99,23 +99,28 @@ def claim_replicas(
         yield Claim(empty_mask, second & ~is_protected, is_urgent=is_repair_urgent)
         for mask in masks:
             yield Claim(empty_mask, mask)
-            is_due = snapshot.is_loaded | snapshot.is_cached | (not snapshot.view.running_count)
+            is_due = (
+                snapshot.is_loaded | snapshot.is_cached | (not snapshot.view.demand.running_count)
+            )
             ranks = _rank_standby_weights(snapshot, mask & ~target.has_weights, target.has_cache)
             yield Claim(mask & is_due, empty_mask, ranks=ranks)
         if is_moving:
             yield Claim(empty_mask, snapshot.is_cached & is_standby_node)
     if snapshot.standby_mode != "off":
-        if not (snapshot.view.running_count or snapshot.view.needs_recovery):
+        if not (snapshot.view.demand.running_count or snapshot.view.needs_recovery):
             yield _claim_distant_weights(snapshot, np.any([target.has_cache, *masks], axis=0))
         is_near = target.has_weights & is_standby_node
         for _ in range(snapshot.model.parameters.spare_weight_distance):
             is_near = is_near | np.pad(is_near[:, 1:], ((0, 0), (0, 1)))
             is_near = is_near | np.pad(is_near[:, :-1], ((0, 0), (1, 0)))
             yield Claim(
-                is_near & (snapshot.is_stored | (not snapshot.view.running_count)), empty_mask
+                is_near & (snapshot.is_stored | (not snapshot.view.demand.running_count)),
+                empty_mask,
             )
         yield Claim(snapshot.is_loaded & snapshot.is_usable[:, None], empty_mask)
-    if snapshot.view.running_count:  # a later target is likely to need what an earlier one began
+    if (
+        snapshot.view.demand.running_count
+    ):  # a later target is likely to need what an earlier one began
         is_started = snapshot.create_mask(node.received_weight_bytes for node in snapshot.nodes)
         yield Claim(is_started & is_standby_node, empty_mask)
 
@@ -147,8 +152,12 @@ def fit_claims(snapshot: Snapshot, claims: Iterable[Claim]) -> Holdings:
     manifest, token_count = snapshot.model.manifest, snapshot.token_count
     holdings: list[dict[int, Holding]] = [{} for _ in snapshot.nodes]
     free_bytes = snapshot.memory_bytes.tolist()
-    used_count = snapshot.view.cache_token_count * (1 + snapshot.model.parameters.cache_headroom)
-    used_count = max(used_count, snapshot.view.imminent_token_count, manifest.min_context_tokens)
+    used_count = snapshot.view.demand.used_token_count * (
+        1 + snapshot.model.parameters.cache_headroom
+    )
+    used_count = max(
+        used_count, snapshot.view.demand.imminent_token_count, manifest.min_context_tokens
+    )
     headroom_bytes = max(token_count - used_count, 0) * manifest.cache_bytes_per_token
     held_masks = np.zeros((3, *snapshot.is_loaded.shape), np.bool_)  # weights, cache, urgency
     for claim in claims:

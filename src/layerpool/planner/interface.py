@@ -53,26 +53,45 @@ class NodeView:
     is_drained: bool = False  # by an administrator; it is also `is_leaving`
 
 
+@dataclass(frozen=True, kw_only=True)
+class CacheDemand:
+    """What a scheduler's sequences need, at one instant. Token counts are entries per layer."""
+
+    used_token_count: int = 0  # without retained blocks
+    desired_token_count: int = 0  # with headroom and queued requests
+    growth_token_count: int = 0  # that the admitted streams may add to the cache
+    expected_growth_token_count: int = 0  # less, if recent streams ended before `max_tokens`
+    imminent_growth_token_count: int = 0  # the part of that which every plan needs room for
+    max_waiting_token_count: int = 0  # the cache that the longest waiting request needs
+    running_count: int = 0
+    context_token_count: int = 0  # of the running streams; each counts the blocks that they share
+    waiting_count: int = 0  # sequences that wait for admission or for their prefill
+    replay_token_count: int = 0  # that paused streams must recompute
+    is_cache_full: bool = False  # requests have waited for memory for `FULL_CACHE_DELAY_S`
+    has_detached_sequences: bool = True  # no stream count has them; assumed until the first count
+
+    @property
+    def required_token_count(self) -> int:
+        """The entries that must remain for the admitted streams when a node leaves."""
+        return self.used_token_count + self.growth_token_count
+
+    @property
+    def imminent_token_count(self) -> int:
+        """The entries without which a running stream is about to lose its cache."""
+        return self.used_token_count + self.imminent_growth_token_count
+
+
 @dataclass(frozen=True)
 class PipelineView:
     nodes: dict[str, NodeView]
     stages: tuple[Stage, ...]  # last plan with stages; empty at first; may name absent nodes
     needs_recovery: bool  # `stages` cannot run: an owner is gone, or nothing has run yet
     pinned_holdings: Holdings  # owned in an epoch that has not settled; must stay held
-    cache_token_count: int  # entries per layer in use
-    desired_cache_token_count: int  # with headroom and queued requests
-    running_count: int
+    demand: CacheDemand
     is_rebalancing_enabled: bool  # False: move only for failures, drains and memory
     prompt_stages: tuple[Stage, ...] = ()  # of the same plan as `stages`
-    waiting_count: int = 0
     computed_token_count: int = 0  # cumulative, prompts included
     generated_token_count: int = 0  # cumulative
-    context_token_count: int = 0  # of the running streams; each counts the blocks that they share
-    replay_token_count: int = 0  # that paused streams must recompute
-    growth_token_count: int = 0  # that the admitted streams may add to the cache
-    expected_growth_token_count: int = 0  # less, if recent streams ended before `max_tokens`
-    imminent_growth_token_count: int = 0  # the part of that which every plan needs room for
-    max_waiting_token_count: int = 0  # the cache that the longest waiting request needs
     missing_layers: frozenset[int] = frozenset()  # that no coordinator or origin can supply
 
     @property
@@ -87,16 +106,6 @@ class PipelineView:
         return {
             n.name: layers.get(n.name, frozenset()) for n in self.nodes.values() if n.is_drained
         }
-
-    @property
-    def required_token_count(self) -> int:
-        """The entries per layer that must remain for the admitted streams when a node leaves."""
-        return self.cache_token_count + self.growth_token_count
-
-    @property
-    def imminent_token_count(self) -> int:
-        """The entries per layer without which a running stream is about to lose its cache."""
-        return self.cache_token_count + self.imminent_growth_token_count
 
     @property
     def routes(self) -> Routes:

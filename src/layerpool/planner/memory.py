@@ -115,7 +115,7 @@ def select_usable_nodes(manifest: ModelManifest, view: PipelineView) -> UsableNo
     if blocked == leaving or not can_serve(manifest, view, [*staying, *blocked], min_count):
         names = sorted(leaving.union(staying))
         return UsableNodes(names, can_serve(manifest, view, names, min_count))
-    deferred = select_retained_owners(max(view.required_token_count, min_count))
+    deferred = select_retained_owners(max(view.demand.required_token_count, min_count))
     capacity = count_max_tokens(manifest, memory_bytes, get_decode_layers(blocked))
     return UsableNodes(sorted({*staying, *blocked, *deferred}), True, max(capacity, min_count))
 
@@ -145,7 +145,7 @@ class CacheReserve:
 
     def record_view(self, now_s: float, view: PipelineView, predicted_count: int) -> None:
         manifest, parameters = self._manifest, self._parameters
-        desired_count = max(view.desired_cache_token_count, view.cache_token_count)
+        desired_count = max(view.demand.desired_token_count, view.demand.used_token_count)
         peak_count = self._desired_counts.record_value(now_s, desired_count)
         # The reserve moves in steps, so that each new request does not change the holdings.
         headroom = parameters.cache_headroom

@@ -69,7 +69,7 @@ def create_target_scorer(target: Target) -> PlanScorer:
         or snapshot.has_throttled_owner
     ):
         horizon_s = parameters.slowdown_horizon_s
-    if not view.stages or not (view.running_count or view.needs_recovery):
+    if not view.stages or not (view.demand.running_count or view.needs_recovery):
         horizon_s = IDLE_HORIZON_S
     leaving_price = parameters.leaving_price
     if target.mode is Mode.VACATING:  # in a small pool, one layer can be worth more than that

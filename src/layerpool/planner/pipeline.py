@@ -142,7 +142,7 @@ class PipelinePlanner:
             return None
         is_other = snapshot.is_usable & [name != node for name in snapshot.model.nodes]
         names = [snapshot.model.nodes[index] for index in np.flatnonzero(is_other)]
-        used_count = min(snapshot.view.cache_token_count, snapshot.token_count)
+        used_count = min(snapshot.view.demand.used_token_count, snapshot.token_count)
         if self.is_only_relay(node):
             return False
         return bool(snapshot.is_cached[is_other].any(axis=0).all()) and can_serve(
@@ -230,7 +230,7 @@ class PipelinePlanner:
             self._decision = Decision(
                 True, decision.holdings, admission_limit=decision.admission_limit
             )
-        if view.running_count and view.is_rebalancing_enabled and not view.needs_recovery:
+        if view.demand.running_count and view.is_rebalancing_enabled and not view.needs_recovery:
             due_nodes = self._estimator.select_probe_nodes(now_s)
             if probe_nodes := tuple(node for node in due_nodes if node in view.nodes):
                 return replace(decision, probe_nodes=probe_nodes)
@@ -307,10 +307,10 @@ class PipelinePlanner:
         }
         token_count = self._reserve.token_count
         if view.needs_recovery and view.stages:  # the reserve can wait until tokens flow
-            token_count = max(view.cache_token_count, manifest.min_context_tokens)
+            token_count = max(view.demand.used_token_count, manifest.min_context_tokens)
             if self._target.needs_stop or self._target.is_exchanging:
-                token_count = max(token_count, view.max_waiting_token_count)
-        elif view.replay_token_count <= MIN_REPLAY_RATIO * view.cache_token_count:
+                token_count = max(token_count, view.demand.max_waiting_token_count)
+        elif view.demand.replay_token_count <= MIN_REPLAY_RATIO * view.demand.used_token_count:
             self._replay_end_layer = 0
         snapshot = Snapshot(
             view,
@@ -332,7 +332,7 @@ class PipelinePlanner:
         key = {name: (node.is_leaving, self.is_degraded(name)) for name, node in view.nodes.items()}
         if key != self._floor_key:
             self._floor_key, self._floor = key, CapacityFloor()
-        return self._floor.update_token_count(now_s, view.imminent_token_count)
+        return self._floor.update_token_count(now_s, view.demand.imminent_token_count)
 
     def _select_relays(
         self, view: PipelineView, usable_nodes: list[str], cut_links: Collection[Link]
@@ -419,7 +419,7 @@ class PipelinePlanner:
         return "The planner found a plan that it predicts to be better"
 
     def _get_min_gain(self, now_s: float, view: PipelineView) -> float:
-        if not view.running_count:  # the load is assumed, and only probes measure the speeds
+        if not view.demand.running_count:  # the load is assumed, and only probes measure the speeds
             return self._parameters.overlap_gain
         parameters = self._parameters
         is_settling = now_s - self._event_at_s < parameters.settling_s

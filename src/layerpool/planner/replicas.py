@@ -102,19 +102,21 @@ class _Placer:
         self._unloaded_ratio = np.clip(1 - spare_bytes / snapshot.weight_bytes.sum(), 0.3, 1)
 
         copy_s = missing_bytes / snapshot.copy_rates[1, :, None]
-        self._copy_s = copy_s * bool(snapshot.view.running_count)
+        self._copy_s = copy_s * bool(snapshot.view.demand.running_count)
         self._queue_s = (self._copy_s * is_decode).sum(axis=1)  # of each node's earlier copies
         self._copy_costs = copy_s * model.parameters.standby_copy_cost_per_s
         was_planned = np.any(create_standby_masks(snapshot, previous), axis=0)
         self._copy_costs += model.parameters.standby_change_cost * ~was_planned
-        if not snapshot.view.running_count:
+        if not snapshot.view.demand.running_count:
             self._copy_costs *= 0.2
         # Optional copies wait while the links have more urgent work.
-        self._is_settled = target == snapshot.view.routes or not snapshot.view.running_count
+        self._is_settled = target == snapshot.view.routes or not snapshot.view.demand.running_count
         is_second = create_standby_masks(snapshot, previous)[0]
         is_exposed = ~(self._is_existing & ~was_decode).any(axis=0)
-        self._is_settled &= not (snapshot.view.running_count and (is_second & is_exposed).any())
-        is_started = snapshot.backlogs < 0.9 * snapshot.view.cache_token_count
+        self._is_settled &= not (
+            snapshot.view.demand.running_count and (is_second & is_exposed).any()
+        )
+        is_started = snapshot.backlogs < 0.9 * snapshot.view.demand.used_token_count
         self._is_new = ~(self._is_existing | is_started)
 
         # Shares of one cycle: of each node's time for decodes, and of its link.
@@ -160,8 +162,12 @@ class _Placer:
             shares = np.maximum(np.maximum(incoming_shares, outgoing_shares), decode_share)
             is_kept = model.is_degraded & is_existing  # so that it can take its layers back
             is_allowed &= (shares <= model.parameters.replication_link_share) | is_kept
-            is_allowed &= ~is_new | (not snapshot.view.running_count)  # it would slow the streams
-        elif snapshot.view.running_count:  # the existing copies of later layers use the link too
+            is_allowed &= ~is_new | (
+                not snapshot.view.demand.running_count
+            )  # it would slow the streams
+        elif (
+            snapshot.view.demand.running_count
+        ):  # the existing copies of later layers use the link too
             reserved_counts = np.count_nonzero(self._reserved_bytes, axis=1)
             shares = reserved_counts * self._entry_shares * (1 + model.load.prompt_ratio)
             is_allowed &= ~is_new | (incoming_shares + shares <= self._max_link_shares)

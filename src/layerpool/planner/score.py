@@ -59,9 +59,11 @@ class PlanScorer:
             self._compute_upload_s(is_cache_source),
         )
 
-        lags = np.maximum(snapshot.backlogs - WARM_BACKLOG_PER_SEQUENCE / 2 * view.running_count, 0)
+        lags = np.maximum(
+            snapshot.backlogs - WARM_BACKLOG_PER_SEQUENCE / 2 * view.demand.running_count, 0
+        )
         lags_s = lags * snapshot.is_cached * model.manifest.cache_bytes_per_token / rates
-        losses = snapshot.backlogs / max(view.cache_token_count, 1) * ~snapshot.is_cached
+        losses = snapshot.backlogs / max(view.demand.used_token_count, 1) * ~snapshot.is_cached
         is_leaving_receiver = snapshot.is_leaving[:, None] & ~is_running
         # A leaving node that is not drained gets layers only if the pipeline could not serve.
         receiver_price = 0.0 if view.needs_recovery else LEAVING_RECEIVER_PRICE
@@ -69,7 +71,7 @@ class PlanScorer:
             receiver_price = VIOLATION_PRICE
         self.prices: FloatArray = (
             parameters.move_price * ~is_running
-            + parameters.copy_price_per_s * self._link_s * bool(view.running_count)
+            + parameters.copy_price_per_s * self._link_s * bool(view.demand.running_count)
             + leaving_prices[:, None]
             + receiver_price * is_leaving_receiver
             + LEAVING_RECEIVER_PRICE * snapshot.is_forbidden
@@ -78,7 +80,7 @@ class PlanScorer:
         )
         if snapshot.cut_links:
             self.prices += VIOLATION_PRICE * snapshot.is_download_cut
-        if snapshot.cut_links and view.cache_token_count and not view.needs_recovery:
+        if snapshot.cut_links and view.demand.used_token_count and not view.needs_recovery:
             self.prices += VIOLATION_PRICE * snapshot.is_copy_cut
         if not horizon_s:
             is_ready = snapshot.is_loaded & (snapshot.is_cached | ~is_decode)

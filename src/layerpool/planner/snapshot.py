@@ -78,7 +78,7 @@ class Snapshot:
         layers = self.view.drained_layers
         is_drained = np.array([node.is_drained for node in self.nodes])
         is_allowed = self.create_mask(layers.get(node.name, ()) for node in self.nodes)
-        if self.view.needs_recovery and self.view.cache_token_count:
+        if self.view.needs_recovery and self.view.demand.used_token_count:
             is_allowed |= self.is_cached & ~self.is_cached[~is_drained].any(axis=0)
         is_forbidden: BoolArray = is_drained[:, None] & ~is_allowed
         return np.array([is_forbidden, is_forbidden & ~self.get_owner_masks(self.plan)[1]])
@@ -142,7 +142,7 @@ class Snapshot:
         if not self.is_usable[self.plan].all():
             return self.vacating_capacity
         view = self.view
-        count = view.cache_token_count + view.expected_growth_token_count
+        count = view.demand.used_token_count + view.demand.expected_growth_token_count
         if not self.is_plan_undersized:  # the moves that repair such a plan need any free memory
             count = max(count, self.capacity_floor)
         return self._limit_capacity(count)
@@ -150,7 +150,7 @@ class Snapshot:
     @cached_property
     def vacating_capacity(self) -> int:
         """The same for a move off a leaving node, which no later move can undo."""
-        return self._limit_capacity(self.view.required_token_count)
+        return self._limit_capacity(self.view.demand.required_token_count)
 
     def _limit_capacity(self, count: int) -> int:
         if self.view.needs_recovery:
@@ -170,17 +170,17 @@ class Snapshot:
         While requests wait for memory, they would fill any further capacity.
         """
         view = self.view
-        if view.needs_recovery or view.max_waiting_token_count:
+        if view.needs_recovery or view.demand.max_waiting_token_count:
             return self.min_capacity
-        return max(self.min_capacity, min(view.imminent_token_count, self.token_count))
+        return max(self.min_capacity, min(view.demand.imminent_token_count, self.token_count))
 
     @cached_property
     def is_plan_undersized(self) -> bool:
         """Whether only another plan has room for the minimum context, or for a waiting request."""
         count = self.model.manifest.min_context_tokens
         is_drain_blocked = (self.is_usable & self.is_leaving).any()
-        if self.view.max_waiting_token_count <= self.token_count and not is_drain_blocked:
-            count = max(count, self.view.max_waiting_token_count)
+        if self.view.demand.max_waiting_token_count <= self.token_count and not is_drain_blocked:
+            count = max(count, self.view.demand.max_waiting_token_count)
         return not self.view.needs_recovery and self.running_capacity < count
 
     # Replicas.
@@ -196,7 +196,7 @@ class Snapshot:
     @cached_property
     def backlogs(self) -> FloatArray:
         """The cache entries that each node lacks."""
-        backlogs = np.full(self.is_loaded.shape, float(self.view.cache_token_count))
+        backlogs = np.full(self.is_loaded.shape, float(self.view.demand.used_token_count))
         for row, node in zip(backlogs, self.nodes, strict=True):
             row[list(node.cache_backlogs)] = list(node.cache_backlogs.values())
         if not self.view.needs_recovery:
@@ -206,7 +206,9 @@ class Snapshot:
     @cached_property
     def is_cached(self) -> BoolArray:
         """Whether the node follows the layer's cache, and has nearly all of it."""
-        limit = get_warm_backlog_limit(self.view.cache_token_count, self.view.running_count)
+        limit = get_warm_backlog_limit(
+            self.view.demand.used_token_count, self.view.demand.running_count
+        )
         is_followed = self.create_mask(node.cache_backlogs for node in self.nodes)
         if not self.view.needs_recovery:
             is_followed |= self.get_owner_masks(self.plan)[0]
@@ -248,8 +250,10 @@ class Snapshot:
         """The end of the layers that a recovery must recompute; 0 if it needs no replay."""
         if not (self.view.needs_recovery and self.view.stages):
             return 0
-        limit = get_warm_backlog_limit(self.view.cache_token_count, self.view.running_count)
-        is_lost = self.backlogs.min(axis=0) > max(limit, self.view.cache_token_count / 2)
+        limit = get_warm_backlog_limit(
+            self.view.demand.used_token_count, self.view.demand.running_count
+        )
+        is_lost = self.backlogs.min(axis=0) > max(limit, self.view.demand.used_token_count / 2)
         return int(np.flatnonzero(is_lost).max(initial=-1)) + 1
 
     # Transfers.
@@ -285,7 +289,7 @@ class Snapshot:
     def copy_rates(self) -> FloatArray:
         """The bytes per second that are left for copies, by `[outgoing or incoming, node]`."""
         model, shares = self.model, np.ones((2, len(self.nodes)))
-        if self.prediction and self.view.running_count:
+        if self.prediction and self.view.demand.running_count:
             is_decode, is_prompt = self.get_owner_masks(self.plan)
             is_follower = self.is_cached & ~is_decode
             writes = is_decode + model.load.prompt_ratio * is_prompt

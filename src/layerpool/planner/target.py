@@ -82,7 +82,7 @@ class Target:
     @property
     def needs_stop(self) -> bool:
         """Full nodes exchange layers by releasing them first, so no stream may have cache."""
-        return self.is_deadlocked and not self.snapshot.view.cache_token_count
+        return self.is_deadlocked and not self.snapshot.view.demand.used_token_count
 
     def record_holdings(self, holdings: Holdings, has_cutover: bool) -> None:
         """Update `is_deadlocked`. A transfer that has its memory is no deadlock, however slow."""
@@ -222,7 +222,7 @@ def _get_mode(snapshot: Snapshot) -> Mode:
     view = snapshot.view
     if view.needs_recovery:
         return Mode.RECOVERING
-    min_count = min(snapshot.token_count, view.desired_cache_token_count)
+    min_count = min(snapshot.token_count, view.demand.desired_token_count)
     lacks_memory = snapshot.running_capacity < min_count or snapshot.is_plan_undersized
     if lacks_memory or not snapshot.is_usable[snapshot.plan].all():
         return Mode.VACATING

@@ -48,34 +48,39 @@ class LoadEstimator:
     def record_view(self, now_s: float, view: PipelineView) -> None:
         previous_s, previous = self._previous or (now_s, view)
         self._previous = (now_s, view)
-        if view.needs_recovery or not view.replay_token_count:
-            self._min_running_count = view.running_count
-        self._min_running_count = min(self._min_running_count, view.running_count)
-        self._resumed_count = view.running_count - self._min_running_count
-        if view.needs_recovery or view.replay_token_count > view.cache_token_count / 10:
+        if view.needs_recovery or not view.demand.replay_token_count:
+            self._min_running_count = view.demand.running_count
+        self._min_running_count = min(self._min_running_count, view.demand.running_count)
+        self._resumed_count = view.demand.running_count - self._min_running_count
+        if (
+            view.needs_recovery
+            or view.demand.replay_token_count > view.demand.used_token_count / 10
+        ):
             return
-        if view.running_count + view.waiting_count > RISE_RATIO * self._peak_count:
+        if view.demand.running_count + view.demand.waiting_count > RISE_RATIO * self._peak_count:
             self._risen_at_s = self._measured_s
-            self._peak_count = view.running_count + view.waiting_count
+            self._peak_count = view.demand.running_count + view.demand.waiting_count
         if self._measured_s - self._risen_at_s > MIN_MEASURED_S:
             self._record_tokens(previous, view)
-        if view.running_count:
+        if view.demand.running_count:
             elapsed_s = min(now_s - previous_s, 1.0)
             self._measured_s += elapsed_s
-            token_count = max(view.cache_token_count, view.context_token_count)
+            token_count = max(view.demand.used_token_count, view.demand.context_token_count)
             weight = elapsed_s / max(min(self._measured_s, MIN_MEASURED_S), 1e-9)
             self._context_tokens += weight * (
-                token_count / view.running_count - self._context_tokens
+                token_count / view.demand.running_count - self._context_tokens
             )
             # A long queue says little about the number of streams that will run at once.
-            count = view.running_count + min(view.waiting_count, view.running_count)
+            count = view.demand.running_count + min(
+                view.demand.waiting_count, view.demand.running_count
+            )
             self._stream_counts.record_value(self._measured_s, count)
 
     def _record_tokens(self, previous: PipelineView, view: PipelineView) -> None:
         """Prompts arrive in bursts, so they count when their streams end and free their entries."""
         generated_count = view.generated_token_count - previous.generated_token_count
         freed_count = view.computed_token_count - previous.computed_token_count
-        freed_count -= view.cache_token_count - previous.cache_token_count
+        freed_count -= view.demand.used_token_count - previous.demand.used_token_count
         self._generated_count += generated_count
         decay = math.exp(-generated_count / self._parameters.load_average_tokens)
         self._generated_sum = self._generated_sum * decay + generated_count

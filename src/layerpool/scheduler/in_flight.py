@@ -1,0 +1,85 @@
+"""The microbatches that have been issued and not committed."""
+
+from __future__ import annotations
+
+from collections.abc import Collection
+
+from layerpool.protocol.routes import Route
+from layerpool.scheduler.microbatches import IssuedMicrobatch
+
+MAX_IN_FLIGHT_HEADER_BYTES = 32 * 2**20
+"""Of each route. A connection closes when its send buffer overflows."""
+MAX_IN_FLIGHT_COUNT = 256
+"""Of each route. Splits can double it, and a worker queues `MAX_QUEUED_MICROBATCH_COUNT`."""
+
+
+class InFlightTable:
+    """Issued microbatches have even ids. The part that a worker splits off gets the next id."""
+
+    def __init__(self) -> None:
+        self.batches: dict[int, IssuedMicrobatch] = {}  # in issue order
+        self.next_microbatch_id = 0
+        self.awaited_decode_count = 0  # microbatches of the decode route without a result
+        self.awaited_prompt_s = 0.0  # sum of `bottleneck_s` of those of the prompt route
+
+    def add_microbatch(self, batch: IssuedMicrobatch) -> None:
+        self.batches[batch.microbatch_id] = batch
+        self.next_microbatch_id += 2
+        self.awaited_decode_count += batch.route is Route.DECODE
+        self.awaited_prompt_s += batch.bottleneck_s
+
+    def split_microbatch(self, part_id: int) -> None:
+        batch = self.batches.get(part_id - part_id % 2)
+        if batch and 0 < batch.decode_row_count < len(batch.rows):
+            deferred = batch.split_off_prompt_rows()
+            self.batches[deferred.microbatch_id] = deferred
+
+    def record_result(
+        self, microbatch_id: int, end_layer: int, token_ids: list[int], route: Route
+    ) -> IssuedMicrobatch | None:
+        """Return None for a result that is unknown, repeated, incomplete or of another route."""
+        batch = self.batches.get(microbatch_id)
+        if (
+            batch is None
+            or batch.route is not route
+            or batch.sampled_token_ids is not None
+            or end_layer < max(row.exit_layer for row in batch.rows)
+            or len(token_ids) != sum(row.sampling is not None for row in batch.rows)
+        ):
+            return None
+        batch.sampled_token_ids = token_ids
+        if route is Route.PROMPT:
+            awaited = (b for b in self.batches.values() if b.sampled_token_ids is None)
+            self.awaited_prompt_s = sum(other.bottleneck_s for other in awaited)
+        elif not batch.is_deferred:
+            self.awaited_decode_count -= 1
+        return batch
+
+    def discard_microbatches(self) -> None:
+        self.batches.clear()
+        self.awaited_decode_count, self.awaited_prompt_s = 0, 0.0
+
+    def discard_prompt_microbatches(self) -> None:
+        self.batches = {k: b for k, b in self.batches.items() if b.route is Route.DECODE}
+        self.awaited_prompt_s = 0.0
+        self.next_microbatch_id += 2  # so that each revocation raises the lowest valid id
+
+    def get_oldest_awaited_id(self, route: Route) -> int | None:
+        batches = (batch for batch in self.batches.values() if batch.route is route)
+        return min((b.microbatch_id for b in batches if b.sampled_token_ids is None), default=None)
+
+    def get_orphaned_ids(self, admitted_ids: Collection[int]) -> set[int]:
+        """Return the extents that rows access for sequences that are not in `admitted_ids`."""
+        sequence_ids: set[int] = set()
+        for batch in self.batches.values():
+            for row in batch.rows:
+                if row.sequence_id not in admitted_ids:
+                    sequence_ids.update((key for key, _ in row.prefix), [row.sequence_id])
+        return sequence_ids
+
+    def has_deferred_rows(self) -> bool:
+        return any(batch.is_deferred for batch in self.batches.values())
+
+    def is_route_congested(self, route: Route) -> bool:
+        sizes = [batch.header_bytes for batch in self.batches.values() if batch.route is route]
+        return len(sizes) >= MAX_IN_FLIGHT_COUNT or sum(sizes) >= MAX_IN_FLIGHT_HEADER_BYTES

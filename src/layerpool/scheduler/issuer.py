@@ -1,0 +1,169 @@
+"""Decides when each route gets a microbatch, and how the prefill is divided between the routes."""
+
+from __future__ import annotations
+
+import math
+
+from layerpool.models.interface import ModelManifest
+from layerpool.protocol.routes import Route
+from layerpool.scheduler.budget import Budget, BudgetPolicy, Demand
+from layerpool.scheduler.in_flight import InFlightTable
+from layerpool.scheduler.load import Load
+from layerpool.scheduler.memory import CacheManager
+from layerpool.scheduler.microbatches import IssuedMicrobatch, MicrobatchBuilder
+from layerpool.scheduler.prompt_route import PromptRoutePolicy
+from layerpool.scheduler.replay import get_replay_timing
+from layerpool.scheduler.sequences import Sequence
+from layerpool.scheduler.table import SequenceTable
+
+PREFILL_PAUSE_S = 1.0
+MAX_READY_DELAY_S = 0.25
+"""A stream that has waited this long for a microbatch gets one beyond the budget's count."""
+MIN_READY_DELAY_RATIO = 1.25
+"""Of the interval between two results. Streams that wait less never merge with the next result's,
+so the excess microbatches of slow stages would persist, and none would carry prefill."""
+
+
+class MicrobatchIssuer:
+    def __init__(
+        self,
+        manifest: ModelManifest,
+        table: SequenceTable,
+        cache: CacheManager,
+        in_flight: InFlightTable,
+        prompt_policy: PromptRoutePolicy,
+    ) -> None:
+        self.budget = Budget()
+        self.has_prompt_route = False  # in the newest plan
+        self.is_prompt_route_revoked = False  # until the plan that replaces it is live
+        self._layer_count = manifest.layer_count
+        self._table = table
+        self._cache = cache
+        self._in_flight = in_flight
+        self._policy = BudgetPolicy()
+        self._prompt_policy = prompt_policy
+        self._builder = MicrobatchBuilder(
+            manifest,
+            table.queues,
+            prompt_policy,
+            cache.list_admissible_sequences,
+            self._admit_sequence,
+        )
+        self._prefill_resume_s = -math.inf
+
+    def pause_prefill(self, now_s: float) -> None:
+        """The first microbatches after a fence carry only decodes."""
+        self._prefill_resume_s = now_s + PREFILL_PAUSE_S
+
+    def update_budget(self, now_s: float, elapsed_s: float, load: Load) -> None:
+        """Size the microbatches of both routes. Adds the decode route's prefill to `load`."""
+        capacity, prompt_policy = self._cache.capacity, self._prompt_policy
+        if (timing := capacity.timing) is None:
+            return
+        prompt_policy.prefix_pull_token_s = capacity.prefix_pull_token_s
+        prompt_timing = capacity.prompt_timing if self.has_prompt_route else None
+        prompt_policy.update_policy(now_s, elapsed_s, prompt_timing, load.total, timing)
+        replays = [sequence for sequence in load.pending if sequence.is_replay]
+        prompt_policy.release_slow_replay(now_s, replays, timing, load.total)
+        self._divide_prefill(now_s, load)
+        interactive, batch = load.interactive, load.batch
+        if not (interactive.running_count or interactive.waiting_count):
+            interactive, batch = batch, interactive
+        allows_prefill = now_s >= self._prefill_resume_s and not self._in_flight.has_deferred_rows()
+        replay_timing = get_replay_timing(timing, load.pending, self.budget, self._layer_count)
+        self._builder.all_layers_ratio = replay_timing.bottleneck_factor / timing.bottleneck_factor
+        self.budget = self._policy.compute_budget(
+            replay_timing, interactive, batch, elapsed_s, allows_prefill
+        )
+
+    def issue_microbatch(self, now_s: float) -> IssuedMicrobatch | None:
+        batch = self._create_decode_microbatch(now_s) or self._create_prompt_microbatch(now_s)
+        if batch:
+            self._in_flight.add_microbatch(batch)
+        return batch
+
+    def record_round_trip(self, now_s: float, batch: IssuedMicrobatch, end_layer: int) -> None:
+        """Correct the predictions. The result of `batch` has just been recorded."""
+        duration_s = now_s - batch.issued_s
+        if batch.route is Route.PROMPT:
+            self._prompt_policy.record_round_trip(
+                duration_s, len(batch.token_ids), batch.attended_token_count
+            )
+        elif not batch.is_deferred and end_layer == self._layer_count:
+            # Only in a full pipeline does a round trip equal the predicted gap.
+            awaited_count = self._in_flight.awaited_decode_count + 1
+            is_saturated = awaited_count >= batch.budget.microbatch_count - 1
+            if is_saturated and (batch.is_regular or duration_s > batch.budget.predicted_gap_s):
+                self._policy.record_round_trip(duration_s, batch.budget)
+
+    def update_prompt_lengths(self, now_s: float) -> dict[int, int]:
+        batches = (b for b in self._in_flight.batches.values() if b.route is Route.PROMPT)
+        row_extents = (row.extent_lengths for batch in batches for row in batch.rows)
+        admitted = self._table.admitted.values()
+        return self._builder.prompt_cache.update_lengths(now_s, admitted, row_extents)
+
+    def _divide_prefill(self, now_s: float, load: Load) -> None:
+        """Add to each service tier the part of `load.pending` that the decode route computes."""
+        prefixes = self._table.prefixes
+        shared = {False: Demand(), True: Demand()}  # either route may start these; by `is_batch`
+        backlog = Demand()  # of the prompt route
+        for sequence in load.pending:
+            if not sequence.sequence_id:
+                prefixes.match_prefix(sequence)
+                if prefixes.is_prefix_pending(sequence):
+                    continue  # another sequence computes its next blocks, and is counted
+            is_accepted = self._prompt_policy.accepts_sequence(sequence)
+            if is_accepted:
+                backlog.add_prefill(sequence, sequence.issued_length)
+            if sequence.needs_handover:
+                self._table.queues.enqueue_sequence(now_s, sequence)
+            elif is_accepted and not sequence.is_replay:
+                shared[sequence.is_batch].add_prefill(sequence, sequence.prefix_length)
+            else:
+                demand = load.batch if sequence.is_batch else load.interactive
+                demand.add_prefill(sequence, sequence.committed_length)
+        ratio = self._prompt_policy.get_overflow_ratio(backlog, load.total.running_count)
+        load.interactive.add_demand(shared[False], ratio)
+        load.batch.add_demand(shared[True], ratio)
+        self._builder.has_overflow = ratio > 0
+
+    def _create_decode_microbatch(self, now_s: float) -> IssuedMicrobatch | None:
+        in_flight, timing = self._in_flight, self._cache.capacity.timing
+        is_full = in_flight.awaited_decode_count >= self.budget.microbatch_count
+        interval_s = self.budget.predicted_gap_s / self.budget.microbatch_count
+        max_delay_s = max(MAX_READY_DELAY_S, MIN_READY_DELAY_RATIO * interval_s)
+        is_overdue = now_s - next(iter(self._table.queues.ready.values()), now_s) > max_delay_s
+        if (
+            timing is None
+            or (is_full and not is_overdue)
+            or in_flight.is_route_congested(Route.DECODE)
+        ):
+            return None
+        batch = IssuedMicrobatch(in_flight.next_microbatch_id, Route.DECODE, now_s, self.budget)
+        batch.is_regular = not is_full and not in_flight.has_deferred_rows()
+        self._builder.fill_decode_microbatch(batch, timing)
+        return batch if batch.rows else None
+
+    def _create_prompt_microbatch(self, now_s: float) -> IssuedMicrobatch | None:
+        in_flight, policy = self._in_flight, self._prompt_policy
+        if (
+            not self.has_prompt_route
+            or self.is_prompt_route_revoked
+            or policy.timing is None
+            or not policy.is_chunk_due(now_s, in_flight.awaited_prompt_s)
+            or self._table.queues.handovers.is_congested(now_s)
+            or in_flight.is_route_congested(Route.PROMPT)
+        ):
+            return None
+        batch = IssuedMicrobatch(in_flight.next_microbatch_id, Route.PROMPT, now_s, self.budget)
+        self._builder.fill_prompt_microbatch(batch, policy.timing)
+        if not batch.rows:
+            return None
+        token_count = len(batch.token_ids)
+        batch.bottleneck_s = policy.record_chunk(now_s, token_count, batch.attended_token_count)
+        return batch
+
+    def _admit_sequence(self, now_s: float, sequence: Sequence) -> None:
+        if self._prompt_policy.accepts_sequence(sequence):
+            self._prompt_policy.record_prompt(sequence.unissued_count)
+        self._cache.admit_sequence(now_s, sequence)
