@@ -70,6 +70,27 @@ def test_values_that_cross_the_boundary_of_the_scheduler_are_immutable(value):
     assert hash(value) == hash(dataclasses.replace(value))  # a mutable field has no hash
 
 
+@pytest.mark.parametrize("field_name", ["holdings", "catch_up_deadline_s"])
+def test_only_the_reconciler_assigns_holdings(field_name):
+    file_names = {
+        location.partition(":")[0]
+        for package in ("leader", "coordinator")
+        for location, node in iterate_attributes(package)
+        if not isinstance(node.ctx, ast.Load) and getattr(node, "attr", None) == field_name
+    }
+    assert file_names == {"reconciler.py"}
+
+
+def test_only_the_capacity_tracker_sets_the_capacity():
+    file_names = {
+        location.partition(":")[0]
+        for package in ("leader", "coordinator")
+        for location, node in iterate_attributes(package)
+        if getattr(node, "attr", None) == "set_capacity"
+    }
+    assert file_names == {"capacity.py"}
+
+
 def test_coordinator_uses_no_part_of_the_controller():
     locations = [
         location

@@ -2,7 +2,7 @@
 
 import pytest
 
-from layerpool.leader.placement import PREEMPTION_DELAY_S
+from layerpool.leader.capacity import PREEMPTION_DELAY_S
 from tests.leader.test_requests import create_running_controller
 from tests.scheduler.pipeline import Pipeline, start_streams
 
@@ -13,15 +13,15 @@ NEW_LEADER_MARK = pytest.mark.xfail(
 
 @pytest.mark.parametrize("is_new_leader", [False, pytest.param(True, marks=NEW_LEADER_MARK)])
 def test_brief_lack_of_memory_at_a_takeover_preempts_no_stream(monkeypatch, is_new_leader):
-    pipeline, placement = Pipeline(), create_running_controller().placement
+    pipeline, tracker = Pipeline(), create_running_controller().term.capacity
     start_streams(pipeline, 4, prompt_length=1000, max_tokens=2000)
     pipeline.run_until(lambda: len(pipeline.outputs) == 4)
-    monkeypatch.setattr(placement, "_scheduler", pipeline.scheduler)
-    monkeypatch.setattr(placement.planner, "get_timings", lambda routes: None)
+    monkeypatch.setattr(tracker, "_scheduler", pipeline.scheduler)
+    monkeypatch.setattr(tracker._planner, "get_timings", lambda routes: None)
     capacities = [2500, 20_000] if is_new_leader else [20_000, 2500, 20_000]
     for index, capacity in enumerate(capacities):
         now_s = pipeline.now_s + (3 + index / 4) * PREEMPTION_DELAY_S
-        monkeypatch.setattr(placement, "count_capacity", lambda *_, count=capacity: count)
-        placement.update_scheduler(now_s, {})
+        monkeypatch.setattr(tracker, "count_capacity", lambda *_, count=capacity: count)
+        tracker.update_capacity(now_s, {})
         pipeline.scheduler.refresh_budget(now_s)
         assert pipeline.scheduler.preemption_count == 0

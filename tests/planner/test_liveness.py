@@ -8,7 +8,7 @@ from dataclasses import replace
 import msgspec
 import pytest
 
-from layerpool.leader.placement import PREEMPTION_DELAY_S
+from layerpool.leader.capacity import PREEMPTION_DELAY_S
 from layerpool.models.interface import LayerFile
 from layerpool.planner.memory import count_cache_capacity
 from tests.planner.exhaustive import can_pack_exhaustively

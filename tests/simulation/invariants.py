@@ -276,7 +276,7 @@ class InvariantChecker:
         for leader in pool.leaders:
             controller = leader.controller
             members = [pool.machines[name] for name in controller.members.connected]
-            leaving_names = controller.placement.leaving_nodes
+            leaving_names = controller.views.leaving_nodes
             staying = [m for m in members if not m.is_always_paused and m.name not in leaving_names]
             slot_count = sum(machine.memory_bytes // FULL_LAYER_BYTES for machine in staying)
             if slot_count >= pool.model.manifest.layer_count:

@@ -7,8 +7,10 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from layerpool.leader.capacity import CapacityTracker
 from layerpool.leader.epochs import EpochManager
 from layerpool.leader.placement import PlannerAdapter
+from layerpool.leader.reconciler import Reconciler
 from layerpool.leader.settlement import SettlementStep
 from layerpool.models import interface
 from layerpool.protocol.plans import Stage, get_owners
@@ -19,6 +21,7 @@ from layerpool.simulation.clock import InvariantError
 from layerpool.worker.cache.cache_set import CacheSet
 from layerpool.worker.cache.publisher import CachePublisher
 from layerpool.worker.deferral import SlowdownDetector
+from tests.scheduler.pipeline import change_capacity
 from tests.simulation.model import FULL_LAYER_BYTES
 from tests.simulation.pool import SimulatedPool
 from tests.simulation.scattering import scatter_layers
@@ -46,9 +49,10 @@ def draw_route(generator, layers_by_node, layer_count):
     return ()
 
 
-def find_computable_layers(member):
+def find_computable_layers(member, decision):
     """Return the loaded layers that `member` has memory to own on either route."""
-    report, holdings = member.report, member.holdings or ()
+    report = member.report
+    holdings = (decision.holdings.get(member.name) if decision.fits else member.holdings) or ()
     layers = {h.layer for h in holdings if h.has_weights}.intersection(report.loaded_layers)
     if len(holdings) * FULL_LAYER_BYTES > report.usable_memory_bytes:
         cached_layers = report.prompt_cache_layers.union(report.cached_token_counts)
@@ -58,7 +62,7 @@ def find_computable_layers(member):
 
 def randomize_prompt_holdings(monkeypatch, seed):
     """Take the replicas of random layers that their node owns only on the prompt route."""
-    generator, get_holdings = random.Random(f"holdings {seed}"), PlannerAdapter.get_holdings
+    generator, complete_holdings = random.Random(f"holdings {seed}"), Reconciler._complete_holdings
     decide_placement, is_prompt_only = PlannerAdapter.decide_placement, {}
 
     def switch_randomly(adapter, *arguments):
@@ -66,20 +70,20 @@ def randomize_prompt_holdings(monkeypatch, seed):
             is_prompt_only[key] ^= generator.random() < SWITCH_PROBABILITY
         return decide_placement(adapter, *arguments)
 
-    def get_random_holdings(adapter, member, is_pinned):
-        layers = adapter._epochs.get_pinned_layers(member)
-        layers -= adapter._epochs.get_pinned_layers(member, Route.DECODE)
+    def get_random_holdings(reconciler, member, holdings, is_pinned):
+        layers = reconciler._epochs.get_pinned_layers(member)
+        layers -= reconciler._epochs.get_pinned_layers(member, Route.DECODE)
         for layer in sorted(layers):
             is_prompt_only.setdefault((member.name, layer), generator.random() < 0.7)
         return tuple(
             replace(holding, has_cache=False)
             if is_pinned and holding.layer in layers and is_prompt_only[member.name, holding.layer]
             else holding
-            for holding in get_holdings(adapter, member, is_pinned)
+            for holding in complete_holdings(reconciler, member, holdings, is_pinned)
         )
 
     monkeypatch.setattr(PlannerAdapter, "decide_placement", switch_randomly)
-    monkeypatch.setattr(PlannerAdapter, "get_holdings", get_random_holdings)
+    monkeypatch.setattr(Reconciler, "_complete_holdings", get_random_holdings)
     monkeypatch.setattr(interface, "MIN_PROMPT_CACHE_TOKENS", 0)
 
 
@@ -91,9 +95,9 @@ def override_routes(monkeypatch, generator):
         decision = decide_placement(adapter, now_s, healthy, needs_recovery)
         stages, prompt_stages = adapter._epochs.stages, adapter._epochs.prompt_stages
         layers_by_node = {
-            name: find_computable_layers(member)
+            name: find_computable_layers(member, decision)
             for name, member in healthy.items()
-            if not member.report.is_paused and name not in adapter.leaving_nodes
+            if not member.report.is_paused and name not in adapter._views.leaving_nodes
         }
         is_held = all(layers_by_node.get(s.node, set()) >= set(s.layers) for s in prompt_stages)
         is_due = not is_held or generator.random() < CHANGE_PROBABILITY
@@ -120,22 +124,22 @@ def override_routes(monkeypatch, generator):
 
 def randomize_routes(monkeypatch, pool):
     generator = random.Random(pool.seed)
-    update_scheduler = PlannerAdapter.update_scheduler
+    update_capacity = CapacityTracker.update_capacity
     requires_deferral = SlowdownDetector.requires_deferral
     if pool.is_scattered:
         scatter_layers(monkeypatch, generator, pool.model.manifest.layer_count)
     else:
         override_routes(monkeypatch, generator)
 
-    def update_both_timings(adapter, *arguments, **options):
-        update_scheduler(adapter, *arguments, **options)
-        adapter._update_capacity(prompt_timing=adapter._scheduler.capacity.timing)
+    def update_both_timings(tracker, *arguments, **options):
+        update_capacity(tracker, *arguments, **options)
+        change_capacity(tracker._scheduler, prompt_timing=tracker._scheduler.capacity.timing)
 
     def defer_randomly(detector, microbatches):
         return requires_deferral(detector, microbatches) or generator.random() < 0.05
 
     monkeypatch.setattr(SlowdownDetector, "requires_deferral", defer_randomly)
-    monkeypatch.setattr(PlannerAdapter, "update_scheduler", update_both_timings)
+    monkeypatch.setattr(CapacityTracker, "update_capacity", update_both_timings)
     monkeypatch.setattr(prompt_route, "MAX_DECODE_ROW_TOKENS", 2)
     monkeypatch.setattr(prompt_route, "MIN_CHUNK_TOKENS", 8)
     randomize_prompt_holdings(monkeypatch, pool.seed)

@@ -8,7 +8,6 @@ from layerpool.leader.members import Member
 from layerpool.leader.settlement import SettlementStep
 from layerpool.leader.term import Phase, Term
 from layerpool.protocol.messages import Assignment, Fence
-from layerpool.protocol.plans import Holding
 from layerpool.protocol.routes import get_all_stages
 
 
@@ -26,18 +25,13 @@ class AssignmentSender:
         needs_fence = member.sent_revocation_epoch != plans[-1].revocation_epoch
         if member.has_timed_out and not needs_fence:
             return
-        holdings = term.placement.get_holdings(member, is_pinned)
-        holdings += tuple(
-            Holding(layer, has_cache=False, has_weights=False)
-            for layer in term.placement.list_pinned_files(member)
-            if all(holding.layer != layer for holding in holdings)
-        )
+        holdings = term.reconciler.get_assigned_holdings(member, is_pinned)
         owners = {stage.node for plan in plans for stage in get_all_stages(plan)}
         addresses = {name: m.address for name, m in connected.items() if name in owners}
         degraded_nodes = frozenset(
             filter(term.placement.planner.is_degraded, (*addresses, member.name))
         )
-        link_rate = term.placement.get_link_rate(member)
+        link_rate = term.views.get_link_rate(member)
         pacing = (degraded_nodes, is_stopped, link_rate)
         incarnations = frozenset(other.incarnation for other in connected.values())
         settlement = term.epochs.settlement

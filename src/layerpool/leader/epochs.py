@@ -13,7 +13,7 @@ from layerpool.leader.failure_reasons import describe_unreachable
 from layerpool.leader.members import Member
 from layerpool.leader.settlement import Settlement
 from layerpool.protocol.epochs import Stamp, get_owned_layers
-from layerpool.protocol.plans import Plan, Stage, get_owners
+from layerpool.protocol.plans import Holding, Plan, Stage, get_owners
 from layerpool.protocol.routes import Route, get_all_stages, get_route_stages
 from layerpool.protocol.status import Cutover, LayerMove
 from layerpool.scheduler.scheduler import Scheduler
@@ -127,6 +127,12 @@ class EpochManager:
     def get_pinned_layers(self, member: Member, route: Route | None = None) -> frozenset[int]:
         plans = [*self.live_plans, *filter(None, [self.pending_plan])]
         return get_owned_layers(plans, member.name, member.incarnation, route)
+
+    def get_pinned_holdings(self, member: Member) -> tuple[Holding, ...]:
+        """A layer that is pinned only on the prompt route needs its weights, and no replica."""
+        decode_layers = self.get_pinned_layers(member, Route.DECODE)
+        layers = sorted(self.get_pinned_layers(member))
+        return tuple(Holding(layer, layer in decode_layers) for layer in layers)
 
     def find_failed_owner(self, healthy: dict[str, Member], route: Route) -> str | None:
         """Describe an owner on `route`, in a live plan, that cannot run its stage."""

@@ -33,13 +33,12 @@ class FailureDetector:
     def _find_owners(
         self, memory_bytes: Mapping[str, int], cut_links: Collection[Link]
     ) -> tuple[str, ...]:
-        placement = self._term.placement
-        owners = placement.planner.find_connected_owners(memory_bytes, cut_links)
+        owners = self._term.placement.planner.find_connected_owners(memory_bytes, cut_links)
         # Without a weight source, an exchange of layers would release the only copy of some.
         needs_exchange = any(
             link.issubset(owners) and link not in self._term.members.cut_links for link in cut_links
         )
-        return () if needs_exchange and not placement.can_reload_layers() else owners
+        return () if needs_exchange and not self._term.views.can_reload_layers() else owners
 
     def reset_stall_deadlines(self, now_s: float) -> None:
         for detector in self._stalls.values():

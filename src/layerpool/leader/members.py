@@ -61,9 +61,10 @@ class Member:
     is_following: bool = False  # it has accepted an assignment of this leader
     liveness: Liveness = Liveness.RESPONSIVE
     has_valid_cache: bool = False
-    catch_up_deadline_s: float = -math.inf  # after a return, it keeps its holdings until then
     required_freed_count: int = 0
-    holdings: tuple[Holding, ...] | None = None  # None until this leader has decided them
+    # Only the `Reconciler` writes these two.
+    holdings: tuple[Holding, ...] | None = None  # None: it keeps what it reports
+    catch_up_deadline_s: float = -math.inf  # after a return, it keeps its holdings until then
     sent_state: object = None
     sent_serial: int = 0
     sent_epoch: int = 0

@@ -6,6 +6,7 @@ import math
 from collections.abc import Callable, Collection, Iterable
 
 from layerpool.leader.assignments import AssignmentSender
+from layerpool.leader.capacity import CapacityTracker
 from layerpool.leader.context_limit import ContextLimit
 from layerpool.leader.dispatch import MicrobatchDispatcher
 from layerpool.leader.epochs import EpochManager
@@ -14,12 +15,14 @@ from layerpool.leader.logprobs import LogprobTable
 from layerpool.leader.members import Member, MemberTable
 from layerpool.leader.parameters import ParameterTable
 from layerpool.leader.placement import PlannerAdapter
+from layerpool.leader.reconciler import Reconciler
 from layerpool.leader.reports import record_measurements, update_member_state
 from layerpool.leader.requests import RequestTable
 from layerpool.leader.sequence_state import SequenceStateSender
 from layerpool.leader.takeover import Takeover
 from layerpool.leader.term import Phase, PipelinePort, Term
 from layerpool.leader.transitions import PlanTransitions
+from layerpool.leader.views import ViewTable
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.replanning import StepRunner
 from layerpool.protocol import epochs
@@ -65,16 +68,31 @@ class PipelineController:
         self.parameters = ParameterTable(identity.pipeline_id, self.scheduler)
         logprobs = LogprobTable()
         self.epochs = EpochManager(identity, stored_plan)
+        self.views = views = ViewTable(
+            manifest.layer_count, self.scheduler, self.epochs, lambda: self.members.drained_names
+        )
         self.placement = PlannerAdapter(
-            manifest, settings, self.scheduler, self.epochs, lambda: self.members.drained_names
+            manifest, settings.standby_mode, self.scheduler, self.epochs, views
         )
         self.members: MemberTable = MemberTable(
             settings.failure_timeout_s,
             self.placement.can_hold_model,
             self.epochs.get_pinned_layers,
         )
+        reconciler = Reconciler(manifest, self.scheduler, self.epochs, self.members, views)
+        capacity = CapacityTracker(
+            manifest, self.scheduler, self.epochs, views, self.placement.planner, reconciler
+        )
         self.term = term = Term(
-            identity, port, self.scheduler, self.epochs, self.members, self.placement
+            identity,
+            port,
+            self.scheduler,
+            self.epochs,
+            self.members,
+            views,
+            self.placement,
+            reconciler,
+            capacity,
         )
         self._requests = RequestTable(
             self.scheduler,
@@ -130,7 +148,7 @@ class PipelineController:
 
     def set_missing_layers(self, layers: frozenset[int]) -> None:
         """No coordinator or origin has the files of `layers`."""
-        self.placement.missing_layers = layers
+        self.views.missing_layers = layers
 
     def set_leaving_members(
         self, drained_names: set[str], reassigned_names: Collection[str]
@@ -138,13 +156,13 @@ class PipelineController:
         """`reassigned_names` go to another pipeline. Owners that keep failing leave too."""
         self.members.drained_names = drained_names
         unreliable_names = self.members.get_unreliable_names()
-        self.placement.leaving_nodes = drained_names.union(reassigned_names, unreliable_names)
+        self.views.leaving_nodes = drained_names.union(reassigned_names, unreliable_names)
 
     def set_members(self, now_s: float, layout_version: int, names: Collection[str]) -> None:
         # A former member gets the previous version, which cannot outrank its new pipeline's.
         for name in sorted(self.members.connected.keys() - names):
             if self.epochs.live_plans:
-                self.members.connected[name].holdings = ()
+                self.term.reconciler.release_member(self.members.connected[name])
                 self._assignments.send_assignment(self.members.connected[name], is_pinned=False)
             self.placement.planner.remove_node(name)
             del self.members.connected[name]
@@ -212,7 +230,7 @@ class PipelineController:
             relay_nodes=list(filter(planner.is_only_relay, names)),
             drain_obstacles={
                 name: obstacle
-                for name in self.placement.leaving_nodes
+                for name in self.views.leaving_nodes
                 if (obstacle := planner.get_drain_obstacle(name))
             },
         )

@@ -6,9 +6,6 @@ from layerpool.leader.members import Liveness, Member
 from layerpool.leader.term import Phase, Term
 from layerpool.protocol.measurements import ProbeResult
 
-CATCH_UP_TIMEOUT_S = 20.0
-"""For the caches of a worker that returns. Meanwhile it fetches no other layer."""
-
 
 def update_member_state(now_s: float, term: Term, member: Member, freed_count: int) -> None:
     """Judge `member` by its last report. The workers were last told of `freed_count` sequences."""
@@ -17,7 +14,7 @@ def update_member_state(now_s: float, term: Term, member: Member, freed_count: i
     member.is_following = is_in_pipeline and report.leader_incarnation == identity.incarnation
     has_reconnected = not member.probe_index and term.phase is not Phase.STARTING
     if is_in_pipeline and (member.has_timed_out or has_reconnected):
-        member.catch_up_deadline_s = now_s + CATCH_UP_TIMEOUT_S
+        term.reconciler.record_return(now_s, member)
     if not member.is_following or report.assignment_serial >= member.sent_serial:
         member.liveness = Liveness.RESPONSIVE  # its reports are no longer from before its silence
     # Until it has freed finished sequences, its entry counts make an outdated cache look full.

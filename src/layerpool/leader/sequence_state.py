@@ -50,7 +50,7 @@ class SequenceStateSender:
         capacity = term.scheduler.capacity.admission_token_count
         if term.phase is Phase.RECOVERING:  # the lost layers may need the memory at once
             healthy = term.members.update_healthy_members(now_s)
-            capacity = term.placement.count_capacity(healthy, is_pinned=False)
+            capacity = term.capacity.count_capacity(healthy, is_pinned=False)
         term.scheduler.evict_prefixes(now_s, capacity)
         self._send_live_sequences(now_s)
 

@@ -6,9 +6,12 @@ from dataclasses import dataclass
 from enum import Enum
 from typing import Protocol
 
+from layerpool.leader.capacity import CapacityTracker
 from layerpool.leader.epochs import EpochManager
 from layerpool.leader.members import MemberTable
 from layerpool.leader.placement import PlannerAdapter
+from layerpool.leader.reconciler import Reconciler
+from layerpool.leader.views import ViewTable
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.messages import Message, RequestFailure, Revocation, TokenRun
 from layerpool.protocol.plans import Plan
@@ -58,7 +61,10 @@ class Term:
     scheduler: Scheduler
     epochs: EpochManager
     members: MemberTable
+    views: ViewTable
     placement: PlannerAdapter
+    reconciler: Reconciler
+    capacity: CapacityTracker
     phase: Phase = Phase.STARTING
     phase_start_s: float = 0.0
     # The last revocation under which microbatches were issued.

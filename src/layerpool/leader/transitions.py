@@ -6,11 +6,12 @@ import math
 from collections.abc import Callable
 
 from layerpool.leader.assignments import AssignmentSender
+from layerpool.leader.capacity import PREEMPTION_DELAY_S
 from layerpool.leader.epochs import MAX_LIVE_PLAN_COUNT
 from layerpool.leader.failure_reasons import restate_failure
 from layerpool.leader.failures import FailureDetector
 from layerpool.leader.members import Member
-from layerpool.leader.placement import PREEMPTION_DELAY_S
+from layerpool.leader.reconciler import Situation
 from layerpool.leader.sequence_state import SequenceStateSender
 from layerpool.leader.term import Phase, Term
 from layerpool.planner.interface import Decision
@@ -91,8 +92,8 @@ class PlanTransitions:
         if term.phase is not Phase.FENCING and not self._follow_planner(now_s, healthy):
             return
         if term.phase is Phase.RUNNING:
-            term.placement.update_scheduler(now_s, healthy)
-            term.placement.update_prefix_pull_time(healthy)
+            term.capacity.update_capacity(now_s, healthy)
+            term.capacity.update_prefix_pull_time(healthy)
         if not term.epochs.pending_plan:
             for member in term.members.connected.values():
                 self._assignments.send_assignment(member, term.phase is not Phase.RECOVERING)
@@ -134,7 +135,7 @@ class PlanTransitions:
         term.enter_phase(now_s, Phase.RUNNING)
         self._sequence_state.replace_base(Revocation(plan.epoch, plan.leader_incarnation))
         self._failures.reset_stall_deadlines(now_s)
-        term.placement.update_scheduler(now_s, healthy)
+        term.capacity.update_capacity(now_s, healthy)
         reports = self._fence_reports.values()
         decode_lengths, prompt_lengths = (
             sorted((run for r in reports for run in r.lengths[route]), key=lambda run: run[0])
@@ -169,22 +170,23 @@ class PlanTransitions:
     def _follow_planner(self, now_s: float, healthy: dict[str, Member]) -> bool:
         """Return False if the decision is void, because excluded nodes have been admitted."""
         term, is_recovering = self._term, self._term.phase is Phase.RECOVERING
-        previous_holdings = {member: member.holdings for member in healthy.values()}
         decision = term.placement.decide_placement(now_s, healthy, is_recovering)
-        self.has_enough_memory = decision.fits or term.members.is_detour_expected(now_s)
+        term.capacity.set_admission_limit(decision.admission_limit)
         is_costly = not decision.fits or (is_recovering and decision.loses_cache)
         if is_costly and term.members.end_avoidable_exclusions(now_s):
+            situation = Situation.READMITTING
+        elif is_recovering and decision.loses_cache and self._awaits_suspect_owner(now_s):
+            situation = Situation.AWAITING_OWNER
+        else:
+            situation = Situation.RECOVERING if is_recovering else Situation.SERVING
+        term.reconciler.reconcile_holdings(now_s, decision, healthy, situation)
+        self.has_enough_memory = decision.fits or term.members.is_detour_expected(now_s)
+        if situation is Situation.READMITTING:
             candidates = term.members.list_candidate_owners()
             self.has_enough_memory |= term.members.can_hold_model(candidates)
             return False
-        if is_recovering and decision.loses_cache and self._awaits_suspect_owner(now_s):
-            # The preparation of a replay may evict cache that the owner's return would need.
-            for member, holdings in previous_holdings.items():
-                member.holdings = holdings
+        if situation is Situation.AWAITING_OWNER:
             return True
-        if not is_recovering:
-            term.placement.retain_returned_holdings(now_s, healthy)
-        self._release_drained_members(keeps_stopped_owners=is_recovering and decision.fits)
         self._apply_decision(now_s, decision, healthy)
         if decision.needs_stop and not term.scheduler.admitted and term.port.is_lease_valid():
             term.enter_phase(now_s, Phase.RECOVERING)
@@ -193,27 +195,15 @@ class PlanTransitions:
             term.scheduler.discard_microbatches()  # they keep their sequences' cache allocated
             # Only preemption frees the memory that the lost layers need, if cache fills it.
             if decision.fits:
-                term.placement.update_scheduler(now_s, healthy, is_pinned=False)
+                term.capacity.update_capacity(now_s, healthy, is_pinned=False)
         return True
 
     def _awaits_suspect_owner(self, now_s: float) -> bool:
         term = self._term
-        replay_s = term.placement.count_lost_entries() / (self.replay_tokens_per_s or math.inf)
+        replay_s = term.views.count_lost_entries() / (self.replay_tokens_per_s or math.inf)
         delay_s = SUSPECT_OWNER_DELAY_RATIO * replay_s
         is_longer = delay_s > COLD_FAILOVER_DELAY_S and now_s - term.phase_start_s < delay_s
         return is_longer and term.members.has_suspect_owner()
-
-    def _release_drained_members(self, keeps_stopped_owners: bool) -> None:
-        members = self._term.members
-        for member in members.connected.values():
-            is_cache_source = keeps_stopped_owners and member.report.owned_layers
-            if members.is_drained(member) and not is_cache_source:
-                member.holdings = ()
-        # The planner does not see an excluded member, so it never releases that member's copies.
-        for member, _ in () if keeps_stopped_owners else members.list_excluded_members():
-            is_draining = member.report.is_paused or member.name in members.drained_names
-            if is_draining and not members.is_healthy(member):
-                member.holdings = ()
 
     def _get_cold_failover_delay_s(self) -> float:
         reports = (m.report for m in self._term.members.connected.values() if not m.has_timed_out)

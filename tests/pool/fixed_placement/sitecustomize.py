@@ -20,11 +20,12 @@ def fix_placement():
 
     def decide_fixed_placement(adapter, now_s, healthy, needs_recovery):
         decision = decide_placement(adapter, now_s, healthy, needs_recovery)
-        is_loaded = len(healthy) == 3
+        is_loaded, holdings = len(healthy) == 3, dict(decision.holdings)
         for stage in stages + prompt_stages:
             if member := healthy.get(stage.node):
-                member.holdings = tuple(Holding(i, stage in stages) for i in stage.layers)
+                holdings[stage.node] = tuple(Holding(i, stage in stages) for i in stage.layers)
                 is_loaded &= member.report.loaded_layers.issuperset(stage.layers)
+        decision = dataclasses.replace(decision, fits=True, holdings=holdings)
         if is_loaded and needs_recovery:
             return dataclasses.replace(decision, stages=stages, prompt_stages=prompt_stages)
         return dataclasses.replace(decision, stages=(), prompt_stages=())

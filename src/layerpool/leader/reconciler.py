@@ -1,0 +1,140 @@
+"""The only writer of holdings: selects what each member keeps in memory. No I/O."""
+
+from __future__ import annotations
+
+from enum import Enum
+
+from layerpool.leader.epochs import EpochManager
+from layerpool.leader.members import Member, MemberTable
+from layerpool.leader.views import ViewTable
+from layerpool.models.interface import ModelManifest
+from layerpool.planner.interface import Decision
+from layerpool.planner.memory import count_cache_capacity
+from layerpool.protocol.plans import Holding
+from layerpool.scheduler.scheduler import Scheduler
+
+CATCH_UP_TIMEOUT_S = 20.0
+"""For the caches of a worker that returns. Meanwhile it fetches no other layer."""
+
+
+class Situation(Enum):
+    """What the pipeline does when the planner decides."""
+
+    SERVING = "serving"
+    RECOVERING = "recovering"
+    # The preparation of a replay may evict cache that the return of a suspect owner would need.
+    AWAITING_OWNER = "awaiting owner"
+    # Excluded members have just been admitted, so no plan or assignment follows this decision.
+    READMITTING = "readmitting"
+
+
+class Reconciler:
+    def __init__(
+        self,
+        manifest: ModelManifest,
+        scheduler: Scheduler,
+        epochs: EpochManager,
+        members: MemberTable,
+        views: ViewTable,
+    ) -> None:
+        self._manifest = manifest
+        self._scheduler = scheduler
+        self._epochs = epochs
+        self._members = members
+        self._views = views
+
+    def record_return(self, now_s: float, member: Member) -> None:
+        """`member` reports again after a timeout or a new connection."""
+        member.catch_up_deadline_s = now_s + CATCH_UP_TIMEOUT_S
+
+    def release_member(self, member: Member) -> None:
+        """`member` belongs to another pipeline now, or to none."""
+        member.holdings = ()
+
+    def reconcile_holdings(
+        self, now_s: float, decision: Decision, healthy: dict[str, Member], situation: Situation
+    ) -> None:
+        """Set each connected member's holdings. `decision` is for the members in `healthy`."""
+        if situation is Situation.AWAITING_OWNER:
+            return
+        is_serving = situation is Situation.SERVING
+        returning = self._find_returning_members(now_s, healthy) if is_serving else ()
+        released = self._find_released_members(decision, healthy, situation)
+        for name, member in self._members.connected.items():
+            if member in released:
+                member.holdings = ()
+            elif member in returning:
+                member.holdings = None
+            elif name in healthy and self._follows_decision(member, decision):
+                member.holdings = decision.holdings.get(name, ())
+
+    def get_holdings(self, member: Member, is_pinned: bool) -> tuple[Holding, ...]:
+        """Return what `member` keeps in memory; with `is_pinned`, all that live plans need too."""
+        return self._complete_holdings(member, member.holdings, is_pinned)
+
+    def get_assigned_holdings(self, member: Member, is_pinned: bool) -> tuple[Holding, ...]:
+        """Return `get_holdings`, and the layers whose files `member` must keep on its disk."""
+        holdings = self.get_holdings(member, is_pinned)
+        return holdings + tuple(
+            Holding(layer, has_cache=False, has_weights=False)
+            for layer in self._views.list_pinned_files(member)
+            if all(holding.layer != layer for holding in holdings)
+        )
+
+    def _follows_decision(self, member: Member, decision: Decision) -> bool:
+        """While the model does not fit, holdings stay for the moment when nodes return."""
+        is_leaving = self._views.nodes[member.name].is_leaving
+        return decision.fits or (is_leaving and not self._epochs.get_pinned_layers(member))
+
+    def _find_returning_members(self, now_s: float, healthy: dict[str, Member]) -> set[Member]:
+        """Return the members whose caches catch up after a return, and end the other catch-ups.
+
+        The planner would evict them as cold, although they lack only a few seconds of transfers.
+        """
+        returning = set()
+        for name, member in healthy.items():
+            if now_s >= member.catch_up_deadline_s:
+                continue
+            view = self._views.nodes[name]
+            holdings = self._complete_holdings(member, None, is_pinned=True)
+            capacity = count_cache_capacity(self._manifest, view.memory_bytes, holdings)
+            is_warm = self._views.get_warm_layers(member).issuperset(view.cache_backlogs)
+            if is_warm or view.is_leaving or capacity < self._scheduler.demand.used_token_count:
+                member.catch_up_deadline_s = now_s
+            else:
+                returning.add(member)
+        return returning
+
+    def _find_released_members(
+        self, decision: Decision, healthy: dict[str, Member], situation: Situation
+    ) -> set[Member]:
+        """Return the draining members that the planner does not see, and so never releases."""
+        if situation is Situation.READMITTING:
+            return set()
+        members = self._members
+        unhealthy = (member for name, member in members.connected.items() if name not in healthy)
+        drained = set(filter(members.is_drained, unhealthy))
+        if situation is Situation.RECOVERING and decision.fits:  # stopped owners send their cache
+            return {member for member in drained if not member.report.owned_layers}
+        return drained.union(
+            member
+            for member, _ in members.list_excluded_members()
+            if members.is_draining(member) and not members.is_healthy(member)
+        )
+
+    def _complete_holdings(
+        self, member: Member, holdings: tuple[Holding, ...] | None, is_pinned: bool
+    ) -> tuple[Holding, ...]:
+        """`holdings` of None stands for those that `member` reports."""
+        if holdings is None:
+            cached, loaded = member.report.cached_token_counts, member.report.loaded_layers
+            holdings = tuple(
+                Holding(layer, layer in cached, has_weights=layer in loaded)
+                for layer in sorted(loaded.union(cached))
+            )
+        by_layer, missing = {holding.layer: holding for holding in holdings}, {}
+        for pinned in self._epochs.get_pinned_holdings(member) if is_pinned else ():
+            held = by_layer.get(pinned.layer, Holding(pinned.layer, False, has_weights=False))
+            if not held.has_weights or held.has_cache < pinned.has_cache:
+                missing[pinned.layer] = Holding(pinned.layer, held.has_cache or pinned.has_cache)
+        return (*missing.values(), *(h for h in holdings if h.layer not in missing))

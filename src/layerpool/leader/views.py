@@ -1,0 +1,136 @@
+"""Turns the workers' reports into the planner's view of each node. No I/O."""
+
+from __future__ import annotations
+
+from collections import deque
+from collections.abc import Callable, Collection
+
+from layerpool.leader.epochs import EpochManager
+from layerpool.leader.members import Member
+from layerpool.planner.interface import NodeView
+from layerpool.planner.snapshot import get_warm_backlog_limit
+from layerpool.protocol.plans import get_owners
+from layerpool.scheduler.scheduler import Scheduler
+
+REPORT_AGE_S = 0.3
+"""Entries committed within this time are not held against a standby's last report."""
+
+TYPICAL_LINK_RATIO = 1.3
+SLOW_LINK_RATIO = 2.0
+
+
+class ViewTable:
+    """What each healthy member had at the planner's last decision."""
+
+    def __init__(
+        self,
+        layer_count: int,
+        scheduler: Scheduler,
+        epochs: EpochManager,
+        get_drained_names: Callable[[], Collection[str]],
+    ) -> None:
+        self.nodes: dict[str, NodeView] = {}
+        self.leaving_nodes: Collection[str] = ()
+        self.missing_layers: frozenset[int] = frozenset()  # no coordinator or origin has them
+        self.get_drained_names = get_drained_names
+        self._layer_count = layer_count
+        self._scheduler = scheduler
+        self._epochs = epochs
+        self._typical_link_rate = 0.0
+        self._committed_counts: deque[tuple[float, int]] = deque()
+
+    def update_views(self, now_s: float, healthy: dict[str, Member], needs_recovery: bool) -> None:
+        recent_count = self._count_recent_entries(now_s)
+        expected_counts = [n - recent_count for n in self._scheduler.count_trusted_entries()]
+        link_rates = self._round_link_rates(healthy)
+        vacated_layers = {
+            layer
+            for layer, owner in get_owners(self._epochs.stages).items()
+            if owner in self.leaving_nodes and expected_counts[layer] > 0 and not needs_recovery
+        }
+        self.nodes = {
+            name: self._create_view(member, expected_counts, link_rates[name], vacated_layers)
+            for name, member in healthy.items()
+        }
+
+    def get_link_rate(self, member: Member) -> float:
+        return view.link_bytes_per_s if (view := self.nodes.get(member.name)) else 0.0
+
+    def get_warm_layers(self, member: Member) -> frozenset[int]:
+        backlogs = view.cache_backlogs if (view := self.nodes.get(member.name)) else {}
+        demand = self._scheduler.demand
+        limit = get_warm_backlog_limit(demand.used_token_count, demand.running_count)
+        return frozenset(layer for layer, backlog in backlogs.items() if backlog <= limit)
+
+    def count_lost_entries(self) -> int:
+        """Return the most entries that the best copy of a layer lacked at the last decision."""
+        backlogs = [self._scheduler.demand.used_token_count] * self._layer_count
+        for view in self.nodes.values():
+            for layer, backlog in view.cache_backlogs.items():
+                backlogs[layer] = min(backlogs[layer], backlog)
+        return max(backlogs)
+
+    def can_reload_layers(self) -> bool:
+        return all(map(self._find_file_holder, self.missing_layers))
+
+    def list_pinned_files(self, member: Member) -> list[int]:
+        """Return the `missing_layers` whose files `member` keeps on its disk for the pipeline."""
+        return [i for i in sorted(self.missing_layers) if self._find_file_holder(i) == member.name]
+
+    def _find_file_holder(self, layer: int) -> str | None:
+        holders = [view for view in self.nodes.values() if layer in view.disk_layers]
+        return min(holders, key=lambda view: (view.is_leaving, view.name)).name if holders else None
+
+    def _count_recent_entries(self, now_s: float) -> int:
+        counts = self._committed_counts
+        counts.append((now_s, self._scheduler.committed_token_count))
+        while counts[0][0] < now_s - REPORT_AGE_S:
+            counts.popleft()
+        return counts[-1][1] - counts[0][1]
+
+    def _round_link_rates(self, healthy: dict[str, Member]) -> dict[str, float]:
+        """Report one steady rate for all ordinary links, because probes compete with traffic."""
+        rates = {name: member.report.link_bytes_per_s for name, member in healthy.items()}
+        if measured_rates := [rate for rate in rates.values() if rate]:
+            # Traffic only ever lowers a measurement.
+            upper_rate = sorted(measured_rates)[len(measured_rates) * 3 // 4]
+            if (
+                not 1 / TYPICAL_LINK_RATIO
+                < self._typical_link_rate / upper_rate
+                < TYPICAL_LINK_RATIO
+            ):
+                self._typical_link_rate = upper_rate
+        return {
+            name: rate
+            if rate * SLOW_LINK_RATIO < self._typical_link_rate
+            else self._typical_link_rate
+            for name, rate in rates.items()
+        }
+
+    def _create_view(
+        self, member: Member, expected_counts: list[int], link_rate: float, vacated_layers: set[int]
+    ) -> NodeView:
+        """An empty copy of `vacated_layers` is cold at any backlog, since its link may be cut."""
+        report = member.report
+        return NodeView(
+            name=member.name,
+            memory_bytes=member.report.usable_memory_bytes,
+            link_bytes_per_s=link_rate,
+            is_leaving=report.is_paused or member.name in self.leaving_nodes,
+            loaded_layers=report.loaded_layers - member.evicted_layers,
+            disk_layers=report.disk_layers,
+            cache_backlogs={
+                layer: max(expected_counts[layer] - count * member.has_valid_cache, 0)
+                for layer, count in report.cached_token_counts.items()
+                if count or layer not in vacated_layers
+            },
+            received_weight_bytes={
+                t.layer: t.completed_bytes for t in report.transfers if t.kind == "weights"
+            },
+            disk_bytes_per_s=report.disk_bytes_per_s,
+            is_paused=report.is_paused,
+            is_drained=member.name in self.get_drained_names(),
+            is_stop_imminent=report.is_stop_imminent,
+            round_trip_s=report.round_trip_s,
+            failure_domain=report.failure_domain,
+        )
