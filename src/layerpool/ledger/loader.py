@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
 
 from layerpool.ledger import layout
 from layerpool.ledger.committer import Committer
@@ -19,42 +20,39 @@ MAX_EXPIRY_INTERVAL_S = 60.0
 EXPIRY_PAGE_KEY_COUNT = 64
 
 
+@dataclass
+class _Load:
+    callbacks: list[Callable[[], None]] = field(default_factory=list)
+    waiters: list[asyncio.Future[bool]] = field(default_factory=list)  # for whether it exists
+
+    def take_waiters(self) -> list[asyncio.Future[bool]]:
+        waiters, self.waiters = self.waiters, []
+        return [waiter for waiter in waiters if not waiter.done()]
+
+
 class RequestLoader:
     def __init__(self, store: Store, ledger: RequestLedger, tasks: TaskSet) -> None:
         self._store = store
         self._ledger = ledger
         self._tasks = tasks
-        self._callbacks: dict[str, list[Callable[[], None]]] = {}  # by the id that is being read
+        self._loads: dict[str, _Load] = {}  # by the id that is being read
 
     def call_when_loaded(self, request_id: str, callback: Callable[[], None]) -> None:
         """Run the callbacks of one id in order, once the ledger has the request if it exists."""
-        if request_id in self._callbacks:
-            self._callbacks[request_id].append(callback)
-        elif request_id in self._ledger.requests:
+        if request_id in self._ledger.requests and request_id not in self._loads:
             callback()
         else:
-            self._callbacks[request_id] = [callback]
-            self._tasks.start_task(self._load_request(request_id))
+            self._start_load(request_id).callbacks.append(callback)
 
     async def load_requests(self, request_ids: Iterable[str]) -> None:
-        """On return, the ledger has each of these requests that exists."""
-        absent_ids: set[str] = set()
-        pending_ids = list(request_ids)
-        while unknown_ids := [
-            x for x in pending_ids if x not in self._ledger.requests and x not in absent_ids
-        ]:
-            events = {request_id: asyncio.Event() for request_id in unknown_ids}
-
-            for request_id, event in events.items():
-
-                def finish_load(request_id: str = request_id, event: asyncio.Event = event) -> None:
-                    if request_id not in self._ledger.requests:
-                        absent_ids.add(request_id)
-                    event.set()
-
-                self.call_when_loaded(request_id, finish_load)
-            for event in events.values():
-                await event.wait()
+        """Give the ledger each of these requests that exists, or raise `StoreUnavailableError`."""
+        existing_ids = list(request_ids)
+        while unknown_ids := [x for x in existing_ids if x not in self._ledger.requests]:
+            waiters = {x: asyncio.get_running_loop().create_future() for x in unknown_ids}
+            for request_id, waiter in waiters.items():
+                self._start_load(request_id).waiters.append(waiter)
+            await asyncio.gather(*waiters.values())
+            existing_ids = [x for x in existing_ids if x not in waiters or waiters[x].result()]
 
     async def expire_forever(self, committer: Committer) -> None:
         clock, log = self._ledger.clock, self._ledger.writer.log
@@ -89,13 +87,27 @@ class RequestLoader:
         ledger.writer.log.append_deletes(list(expired_ids))
         return bool(expired_ids)
 
+    def _start_load(self, request_id: str) -> _Load:
+        if request_id not in self._loads:
+            self._loads[request_id] = _Load()
+            self._tasks.start_task(self._load_request(request_id))
+        return self._loads[request_id]
+
     async def _load_request(self, request_id: str) -> None:
-        while True:
-            with contextlib.suppress(StoreUnavailableError):
+        """A failed read fails the waiters. Callbacks wait through an outage."""
+        load = self._loads[request_id]
+        while load.callbacks or load.waiters:
+            try:
                 state = await read_inactive_state(self._store, request_id)
-                break
-            await asyncio.sleep(READ_RETRY_DELAY_S)
-        if state is not None:
-            self._ledger.add_request(request_id, state)
-        for callback in self._callbacks.pop(request_id):
+            except StoreUnavailableError as error:
+                for waiter in load.take_waiters():
+                    waiter.set_exception(error)
+                await asyncio.sleep(READ_RETRY_DELAY_S)
+                continue
+            if state is not None:
+                self._ledger.add_request(request_id, state)
+            for waiter in load.take_waiters():
+                waiter.set_result(state is not None)
+            break
+        for callback in self._loads.pop(request_id).callbacks:
             callback()
