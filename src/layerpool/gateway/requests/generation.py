@@ -292,6 +292,12 @@ class Generation:
         self._synchronize_stream()
         self._wake_readers()
 
+    def apply_resumed_state(self, state: RequestState) -> None:
+        """A resume continues after the stored tokens, even if an open stream lags behind them."""
+        if state.token_count > len(self.output.token_ids):
+            self._close_stream()
+        self.apply_state(state)
+
     def mark_deleted(self) -> None:
         if self.state is not None:
             self.state = replace(self.state, phase=RequestPhase.DELETED)
@@ -302,7 +308,7 @@ class Generation:
 
     async def load_output(self) -> None:
         """Read the stored tokens that it lacks, or raise `StoreUnavailableError`."""
-        while self._lacks_stored_tokens():
+        while self.lacks_stored_tokens():
             assert self.state is not None
             indexes = range(self._loaded_chunk_count, self.state.chunk_count)
             chunks = await read_chunks(self._context.store, self.request_id, indexes)
@@ -322,7 +328,7 @@ class Generation:
             self._granted_count = update.granted_count
             self.status = "running" if update.granted_count else "closed"
 
-    def _lacks_stored_tokens(self) -> bool:
+    def lacks_stored_tokens(self) -> bool:
         """Add the stored tail if possible. An open stream delivers all tokens itself."""
         state = self.state
         if state is None or state.phase is RequestPhase.DELETED or self._stream is not None:
@@ -344,7 +350,7 @@ class Generation:
             self._receive_tokens()
         elif self._restore_task is not None:
             return
-        elif self._lacks_stored_tokens() or (self._granted_count and not self.output.is_scanned):
+        elif self.lacks_stored_tokens() or (self._granted_count and not self.output.is_scanned):
             self._restore_task = asyncio.create_task(self._restore_output())
         elif self._granted_count and self.output.is_complete:
             self.set_status("completed")

@@ -224,11 +224,12 @@ class GenerationRegistry:
                 raise ApiError(429, "too_many_readers", f"{generation.request_id} {message}")
             if not generation.is_awaited:
                 generation.error = None  # a failed request may be tried again
-            generation.apply_state(state)
+            generation.apply_resumed_state(state)
         with contextlib.ExitStack() as readers:
             for generation in generations:
                 readers.enter_context(self.attach_reader(generation))
-            await asyncio.gather(*(generation.load_output() for generation in generations))
+            if loads := [x.load_output() for x in generations if x.lacks_stored_tokens()]:
+                await asyncio.gather(*loads)
         return generations
 
     async def _read_request(
