@@ -257,14 +257,16 @@ class LedgerService:
                 self._send_messages(session)
 
     async def _follow_day(self) -> None:
-        accounts = self.ledger.accounts
         while True:
-            day_index = self._pool.get_day_index()
             with contextlib.suppress(StoreUnavailableError):
-                if day_index not in accounts.days:
-                    accounts.days[day_index] = await read_usage(self._store, day_index)
-                accounts.day_index = day_index
+                await self._update_day()
             await asyncio.sleep(TICK_INTERVAL_S)
+
+    async def _update_day(self) -> None:
+        accounts = self.ledger.accounts
+        while (day_index := self._pool.get_day_index()) not in accounts.days:
+            accounts.days.setdefault(day_index, await read_usage(self._store, day_index))
+        accounts.day_index = day_index
 
     # Calls.
 
@@ -301,6 +303,7 @@ class LedgerService:
         request_ids = [choice.request_id for choice in admit.choices]
         await self._committer.check_store()
         await self._keys.find_key(admit.key_id)
+        await self._update_day()  # a client that obeys Retry-After comes right after midnight
         if is_retry:
             await self._loader.load_requests(request_ids)
         if refusal := await self._check_admission(admit):
