@@ -84,11 +84,13 @@ class Accounts:
 
     def charge_request(self, request: Request) -> Page:
         """Bring the key's usage up to date with `request`. Commit the result with its state."""
-        state, usage = request.state, request.compute_usage()
-        pairs = zip(astuple(usage), astuple(state.charged_usage), strict=True)
-        changes = [new - old for new, old in pairs]
-        if state.charged_day_index not in self.days:  # an older day's excess charge stays
-            changes = [max(change, 0) for change in changes]
+        state, is_new_day = request.state, request.state.charged_day_index != self.day_index
+        # A refund to a past day waits for the reservation's end: today may have no room for it.
+        is_deferred = is_new_day and state.reserved_count > state.token_count
+        is_refundable = state.charged_day_index in self.days and not is_deferred
+        minimum = state.settled_usage if is_refundable else state.charged_usage
+        counts = map(max, astuple(request.compute_usage()), astuple(minimum))
+        changes = [x - y for x, y in zip(counts, astuple(state.charged_usage), strict=True)]
         if not any(changes):
             return {}
         increases, refunds = [max(x, 0) for x in changes], [min(x, 0) for x in changes]
@@ -100,10 +102,10 @@ class Accounts:
                 writes[get_daily_usage_prefix(day_index) + key_id] = encode_usage(day[key_id])
         self._totals[key_id] = _add_usage(self._totals.get(key_id, Usage()), changes)
         writes[TOTAL_USAGE_PREFIX + key_id] = encode_usage(self._totals[key_id])
-        request.update_state(
-            charged_usage=_add_usage(state.charged_usage, changes),
-            charged_day_index=self.day_index if any(increases) else state.charged_day_index,
-        )
+        request.update_state(charged_usage=_add_usage(state.charged_usage, changes))
+        if is_new_day and any(increases):
+            settled_usage = _add_usage(state.charged_usage, refunds)
+            request.update_state(charged_day_index=self.day_index, settled_usage=settled_usage)
         return writes
 
     def check_admission(
@@ -130,9 +132,12 @@ class Accounts:
             return Failure("pool_overloaded", f"{queue_limit} requests are already waiting")
         return None
 
-    def explain_token_shortage(self, key_id: str, prompt_count: int, output_count: int) -> Failure:
+    def explain_token_shortage(
+        self, key_id: str, prompt_count: int, output_count: int, uncharged_count: int = 0
+    ) -> Failure:
+        """`uncharged_count` is the output that the key has used, but that its usage lacks."""
         limit = self.get_limits(key_id).max_tokens_per_day or 0
-        used_count = self.count_used_tokens(key_id)
+        used_count = self.count_used_tokens(key_id) + uncharged_count
         usage = f"this API key has used {used_count} of its {limit} tokens a day"
         if used_count + prompt_count + output_count <= limit:
             message = (

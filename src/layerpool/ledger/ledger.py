@@ -237,7 +237,6 @@ class RequestLedger:
         elif state.phase is RequestPhase.DELETED:
             if report.status != "running":
                 request.remove_grant(gateway_id, is_lost=False)
-                request.update_state(reserved_count=max(request.state.grants.values(), default=0))
         elif report.status == "completed":
             request.update_state(token_count=report.chunk.end_token_index)
             request.set_phase(RequestPhase.COMPLETED)
@@ -248,6 +247,8 @@ class RequestLedger:
         elif report.status == "running":
             self._add_grant(gateway_id, request)
         else:
+            if report.status == "closed" and gateway_id == next(reversed(state.grants), None):
+                request.update_state(is_id_sent=False)  # the client has left its newest connection
             request.remove_grant(gateway_id, is_lost=False)
             self._stop_unread_request(request, is_interrupted=report.status == "interrupted")
 
@@ -256,12 +257,14 @@ class RequestLedger:
         state = request.state
         if gateway_id in state.grants:
             return
-        if gateway_id not in state.lost_grants:
+        lost_grants = dict(state.lost_grants)
+        if gateway_id in lost_grants:
+            grants = {gateway_id: lost_grants.pop(gateway_id)} | state.grants
+        else:
+            grants = state.grants | {gateway_id: 0}
             request.update_state(is_id_sent=True)
             if state.cached_token_count is None and (state.grants or state.lost_grants):
                 request.update_state(cached_token_count=0)  # the other gateway may have sent 0
-        lost_grants = dict(state.lost_grants)
-        grants = state.grants | {gateway_id: lost_grants.pop(gateway_id, 0)}
         reserved_count = max(state.reserved_count, state.charged_usage.completion_token_count)
         request.update_state(grants=grants, lost_grants=lost_grants, reserved_count=reserved_count)
         if state.phase in STOPPED_PHASES:
@@ -293,7 +296,9 @@ class RequestLedger:
         is_exhausted = state.max_tokens > reserved_count <= state.token_count
         had_refusal, request.refusal = bool(request.refusal), None
         if is_exhausted:
-            request.refusal = self.accounts.explain_token_shortage(state.key_id, 0, 1)
+            request.refusal = self.accounts.explain_token_shortage(
+                state.key_id, 0, 1, request.uncharged_count
+            )
         min_step = 1 if granted_count == reserved_count else GRANT_STEP_TOKEN_COUNT
         if all(granted_count - count < min_step for count in state.grants.values()):
             return is_exhausted != had_refusal

@@ -53,6 +53,9 @@ class Request:
 
     @property
     def accepts_tokens(self) -> bool:
+        """A deleted request's tokens count only if a client can have them, from its gateway."""
+        if self.state.phase is RequestPhase.DELETED:
+            return not self.state.is_background
         return self.state.phase not in FINAL_PHASES
 
     @property
@@ -108,6 +111,8 @@ class Request:
             lost_grants = {k: n for k, n in lost_grants.items() if n > state.token_count}
             lost_grants[gateway_id] = granted_count
         self.update_state(grants=grants, lost_grants=lost_grants)
+        if state.phase is RequestPhase.DELETED:
+            self.update_state(reserved_count=max(grants.values(), default=0))
 
     def compute_usage(self) -> Usage:
         """Return what its key must be charged: never less than its clients have received."""
