@@ -1,9 +1,12 @@
+import contextlib
+
 import aiohttp
 import pytest
 
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.store.sqlite import SqliteStore
 from tests.gateway.fakes import Gateway
+from tests.gateway.key_client import KeyClient
 
 
 @pytest.fixture
@@ -57,3 +60,21 @@ async def session(api_key):
 async def admin_session(admin_key):
     async with create_session(admin_key) as session:
         yield session
+
+
+@pytest.fixture
+async def create_client(store, admin_session):
+    """Creates an API key with the given `KeySettings`, and returns its `KeyClient`."""
+    async with contextlib.AsyncExitStack() as sessions:
+
+        async def create_key_client(**settings):
+            secret = await ApiKeys(store).create_key("ana", **settings)
+            session = await sessions.enter_async_context(create_session(secret))
+            return KeyClient(secret, session, admin_session)
+
+        yield create_key_client
+
+
+@pytest.fixture
+def short_gateway_timeout(monkeypatch):
+    monkeypatch.setattr("layerpool.ledger.ledger.GATEWAY_TIMEOUT_S", 0.3)

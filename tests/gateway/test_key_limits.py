@@ -1,24 +1,43 @@
-"""The settings, limits and daily usage of API keys."""
+"""The settings of API keys, and their limit on concurrent requests."""
 
 import asyncio
 import hashlib
 import json
 
 import pytest
-from layerpool.gateway.keys.gateway_directory import GatewayDirectory
 
-from layerpool.gateway.keys import concurrency, usage
 from layerpool.gateway.keys.api_keys import ApiKeys
-from layerpool.security.key_digests import get_key_id
-from layerpool.store.interface import StoreUnavailableError
+from layerpool.ledger import layout
+from layerpool.protocol.ledger import RequestPhase
 from tests.gateway.conftest import create_session
-from tests.gateway.events import join_text, read_event, read_events, read_json
+from tests.gateway.events import join_text, read_events, read_json
 from tests.gateway.fakes import get_expected_text, wait_until
+from tests.gateway.key_client import (
+    KeyClient,
+    count_open_streams,
+    get_request_id,
+    read_error_code,
+    set_token_limit,
+    wait_for_result,
+)
 
-STREAM = {"prompt": "abc", "max_tokens": 5, "stream": True}
+
+@pytest.fixture
+async def gateways(start_gateway):
+    gateways = [await start_gateway(), await start_gateway()]
+    set_token_limit(0, *gateways)
+    return gateways
 
 
-async def test_key_and_usage_of_release_0_1_open(store):
+async def wait_for_waiting_requests(store, expected_count):
+    async def count_waiting_requests():
+        entries = (await store.get_prefix(layout.ACTIVE_PREFIX)).values()
+        return sum(layout.decode_state(x.value).phase is RequestPhase.WAITING for x in entries)
+
+    await wait_for_result(count_waiting_requests, expected_count)
+
+
+async def test_key_and_usage_of_release_0_1_open(store, start_gateway, admin_session):
     secret = "sk-lp-" + "ab" * 24
     digest = hashlib.sha256(secret.encode()).hexdigest()
     key_id = f"key-{digest[:12]}"
@@ -30,14 +49,15 @@ async def test_key_and_usage_of_release_0_1_open(store):
         f"usage/{key_id}": {"format_version": 1, "counters": counters},
     }
     await store.commit({name: json.dumps(value).encode() for name, value in documents.items()})
-    api_keys = ApiKeys(store)
-    key = await api_keys.authenticate_key(secret)
+    key = await ApiKeys(store).authenticate_key(secret)
     assert (key.priority, key.cache_scope, key.max_tokens_per_day) == ("interactive", key_id, None)
-    api_keys.usage.add_usage(key_id, "cmpl-00", "prompt_token_count", 5, 5)
-    await api_keys.usage.save_usage()
-    [row] = await ApiKeys(store).list_keys()
-    expected = fields | counters | {"prompt_token_count": 35, "today_token_count": 5}
-    assert {name: row[name] for name in expected} == expected
+    gateway = await start_gateway()
+    async with create_session(secret) as session:
+        client = KeyClient(secret, session, admin_session)
+        await read_json(client.post_completion(gateway, max_tokens=2))
+        assert await client.read_usage(gateway) == (3, 33, 9)
+        row = await client.read_key(gateway)
+    assert row == row | fields | {"today_token_count": 5}
 
 
 async def test_update_changes_only_the_given_settings(gateway, admin_session, store):
@@ -56,338 +76,216 @@ async def test_update_changes_only_the_given_settings(gateway, admin_session, st
     assert (key.cache_scope, key.max_tokens_per_day) == ("group:sales", None)
 
 
-async def test_concurrency_limit_holds_over_gateways(start_gateway, store):
-    secret = await ApiKeys(store).create_key("ana", max_concurrent_requests=3)
-    gateways = [await start_gateway() for _ in range(2)]
-    for gateway in gateways:
-        gateway.backend.token_limit = 0
-
-    async with create_session(secret) as session:
-
-        async def post_stream(index):
-            return await session.post(f"{gateways[index % 2].url}/v1/completions", json=STREAM)
-
-        responses = await asyncio.gather(*map(post_stream, range(12)))
-        assert sum(response.status == 200 for response in responses) <= 3
-        responses += [await post_stream(index) for index in range(4)]
-        admitted = [response for response in responses if response.status == 200]
-        assert len(admitted) == 3
-        assert (await responses[-1].json())["error"]["code"] == "concurrency_limit_exceeded"
-
-        for gateway in gateways:
-            gateway.backend.token_limit = 5
-        await asyncio.gather(*(response.read() for response in admitted))
-        async with asyncio.timeout(30):
-            while (response := await post_stream(0)).status == 429:
-                await asyncio.sleep(0.05)
-        assert (await read_event(response))["choices"][0]["token_index"] == 0
-
-
-async def test_each_choice_counts_towards_the_concurrency_limit(start_gateway, store):
-    secret = await ApiKeys(store).create_key("ana", max_concurrent_requests=3)
-    gateways = [await start_gateway() for _ in range(2)]
-    urls = [f"{gateway.url}/v1/completions" for gateway in gateways]
-    for gateway in gateways:
-        gateway.backend.token_limit = 0
-    async with create_session(secret) as session:
-        for fields in ({"n": 4}, {"prompt": ["a", "b"], "n": 2}):
-            async with session.post(urls[0], json=STREAM | fields) as response:
-                assert response.status == 400
-                assert "limited to 3" in (await response.json())["error"]["message"]
-        responses = [
-            await session.post(urls[index], json=STREAM | {"n": choice_count})
-            for index, choice_count in [(0, 2), (0, 2), (1, 2), (1, 1)]
-        ]
-        assert [response.status for response in responses] == [200, 429, 429, 200]
-
-
-def count_open_streams(gateways):
-    return sum(not stream.is_closed for g in gateways for stream in g.backend.streams)
-
-
-async def create_and_disconnect(session, gateway, path, body):
-    async with session.post(f"{gateway.url}{path}", json=body) as response:
-        assert response.status == 200
-        request_id = response.headers["X-Request-Id"]
-    await wait_until(lambda: gateway.backend.streams[-1].is_closed)
-    return request_id
-
-
-async def wait_for_stored_text(store, text):
-    async with asyncio.timeout(15):
-        while not any(
-            text.encode() in entry.value
-            for entry in (await store.get_prefix(concurrency.CONCURRENCY_PREFIX)).values()
-        ):
-            await asyncio.sleep(0.02)
-
-
-@pytest.mark.parametrize("resume_index", [0, 1])
-@pytest.mark.parametrize("kind", ["stream", "response", "response stream", "previous response"])
-async def test_resume_waits_for_the_concurrency_limit(start_gateway, store, kind, resume_index):
-    secret = await ApiKeys(store).create_key("ana", max_concurrent_requests=1)
-    gateways = [await start_gateway() for _ in range(2)]
-    first, url = gateways[0], f"{gateways[resume_index].url}/v1"
-    for gateway in gateways:
-        gateway.backend.token_limit = 0
-    path, body = "/v1/responses", {"input": "a", "max_output_tokens": 5, "stream": True}
-    if kind == "stream":
-        path, body = "/v1/completions", STREAM
-    async with create_session(secret) as session:
-        request_id = await create_and_disconnect(session, first, path, body)
-        running = await session.post(f"{first.url}/v1/completions", json=STREAM)
-        assert running.status == 200
-
-        async def read_resumed_request():
-            if kind == "previous response":
-                fields = body | {"previous_response_id": request_id}
-                exchange = session.post(f"{url}/responses", json=fields)
-            elif kind == "stream":
-                exchange = session.get(f"{url}/streams/{request_id}")
-            else:
-                query = {"stream": str(kind == "response stream")}
-                exchange = session.get(f"{url}/responses/{request_id}", params=query)
-            async with exchange as response:
-                return response.status, await response.text()
-
-        resume = asyncio.create_task(read_resumed_request())
-        await wait_for_stored_text(store, f'"waiting_key_ids":["{get_key_id(secret)}"]')
-        assert count_open_streams(gateways) == 1
-        running.close()
-        await wait_until(lambda: first.backend.streams[1].is_closed)
-        for gateway in gateways:  # the resume has the slot, or precedes these
-            await read_json(session.post(f"{gateway.url}/v1/completions", json=STREAM), 429)
-        for gateway in gateways:
-            gateway.backend.token_limit = 5
-        status, text = await resume
-    assert status == 200
-    assert "[DONE]" in text or '"output_tokens":5' in text
-
-
-async def test_resume_does_not_wait_for_its_own_count_on_a_failed_gateway(start_gateway, store):
-    secret = await ApiKeys(store).create_key("ana", max_concurrent_requests=1)
-    first, second = await start_gateway(), await start_gateway()
-    first.backend.token_limit = 0
-    async with (
-        create_session(secret) as session,
-        session.post(f"{first.url}/v1/completions", json=STREAM | {"seed": 1}) as response,
-    ):
-        url = f"{second.url}/v1/streams/{response.headers['X-Request-Id']}"
-        assert join_text(await read_events(session.get(url))) == get_expected_text(1, 5)
-        assert not first.backend.streams[0].is_closed
-
-
-async def test_resume_of_a_limited_key_needs_no_store(gateway, store):
-    secret = await ApiKeys(store).create_key("ana", max_concurrent_requests=1)
-    gateway.backend.token_limit = 0
-    async with create_session(secret) as session:
-        body = STREAM | {"seed": 1}
-        request_id = await create_and_disconnect(session, gateway, "/v1/completions", body)
-        gateway.store.is_down, gateway.backend.token_limit = True, 5
-        events = await read_events(session.get(f"{gateway.url}/v1/streams/{request_id}"))
-    assert join_text(events) == get_expected_text(1, 5)
-
-
-async def test_abandoned_resume_blocks_no_new_request(gateway, store):
-    secret = await ApiKeys(store).create_key("ana", max_concurrent_requests=1)
-    gateway.backend.token_limit = 0
-    async with create_session(secret) as session:
-        request_id = await create_and_disconnect(session, gateway, "/v1/completions", STREAM)
-        async with session.post(f"{gateway.url}/v1/completions", json=STREAM):
-            async with session.get(f"{gateway.url}/v1/streams/{request_id}"):
-                await wait_for_stored_text(store, '"waiting_key_ids":["')
-            await wait_for_stored_text(store, '"waiting_key_ids":[]')
-        await wait_until(lambda: not count_open_streams([gateway]))
-        await create_and_disconnect(session, gateway, "/v1/completions", STREAM)
-    assert len(gateway.backend.streams) == 3
-
-
-@pytest.mark.parametrize("resume_index", [0, 1])
-@pytest.mark.parametrize(
-    ("path", "body", "resume_path"),
-    [
-        ("/v1/completions", {"prompt": "a", "max_tokens": 50}, "/v1/streams/{}?starting_after=40"),
-        (
-            "/v1/responses",
-            {"input": "a", "max_output_tokens": 50},
-            "/v1/responses/{}?stream=true&starting_after=40",
-        ),
-    ],
-)
-async def test_false_cursor_gives_no_priority_and_no_free_tokens(
-    start_gateway, session, store, api_key, path, body, resume_path, resume_index
-):
-    gateways = [await start_gateway() for _ in range(2)]
-    gateways[0].backend.token_limit = 0
-    request_id = await create_and_disconnect(session, gateways[0], path, body | {"stream": True})
-    gateway = gateways[resume_index]
-    gateway.backend.token_limit = 50
-    await read_events(session.get(gateway.url + resume_path.format(request_id)))
-    assert not gateway.backend.streams[-1].request.is_resumed
-    await gateway.stop()  # saves the usage
-    [row] = await ApiKeys(store).list_keys()
-    assert row["completion_token_count"] == 50
-
-
-async def test_refused_request_frees_its_reservation(gateway, store):
-    secret = await ApiKeys(store).create_key("ana", max_concurrent_requests=1)
-    url, body = f"{gateway.url}/v1/completions", STREAM | {"stream": False}
-    async with create_session(secret) as session:
-        await read_json(session.get(f"{gateway.url}/v1/models"))
-        gateway.store.is_down = True
-        await read_json(session.post(url, json=body), 503)
-        gateway.store.is_down = False
-        for _ in range(3):
-            await read_json(session.post(url, json=body))
-    await wait_until(lambda: all(stream.is_closed for stream in gateway.backend.streams))
-
-
-async def test_daily_limit_and_usage_by_day(start_gateway, store, admin_session, monkeypatch):
-    clock = [20_000 * usage.DAY_S]
-    monkeypatch.setattr(usage, "get_unix_time_s", lambda: clock[0])
-    secret = await ApiKeys(store).create_key("ana", max_tokens_per_day=16)
-    first, second = await start_gateway(), await start_gateway()
-    body = STREAM | {"stream": False}
-    async with create_session(secret) as session:
-        await read_json(session.post(f"{first.url}/v1/completions", json=body))
-        await first.stop()
-        url = f"{second.url}/v1/completions"
-        await read_json(session.post(url, json=body))
-        async with session.post(url, json=body) as response:
-            assert (await response.json())["error"]["code"] == "daily_token_limit_exceeded"
-            assert (response.status, response.headers["X-Should-Retry"]) == (429, "false")
-        clock[0] += usage.DAY_S
-        await read_json(session.post(url, json=body))
-    rows = (await read_json(admin_session.get(f"{second.url}/admin/usage?days=2")))["usage"]
-    assert [(row["day"], row["key_id"], row["completion_token_count"]) for row in rows] == [
-        ("2024-10-05", get_key_id(secret), 5),
-        ("2024-10-04", get_key_id(secret), 10),
-    ]
-    await read_json(admin_session.get(f"{second.url}/admin/usage?days=0"), 400)
-
-
-async def save_days(counters, monkeypatch, day_indexes, key_count):
-    for day_index in day_indexes:
-        monkeypatch.setattr(usage, "get_day_index", lambda day_index=day_index: day_index)
-        for key_index in range(key_count):
-            request_id = f"cmpl-{day_index}-{key_index}"
-            counters.add_usage(f"key-{key_index}", request_id, "request_count", 1, 1)
-        await counters.save_usage()
-
-
-async def test_old_days_are_deleted_and_totals_stay(store, monkeypatch):
-    counters = usage.UsageCounters(store)
-    day_count = usage.RETENTION_DAY_COUNT + usage.RETENTION_MARGIN_DAY_COUNT
-    await save_days(counters, monkeypatch, [19_999, 20_000, 20_001], 100)
-    await save_days(counters, monkeypatch, range(20_002, 20_002 + day_count), 1)
-    await counters.delete_expired_days()
-    assert not await counters.read_usage(19_999) and not await counters.read_usage(20_000)
-    assert len(await counters.read_usage(20_001)) == 100
-    assert (await counters.read_usage())["key-99"]["request_count"] == 3
-
-
-@pytest.mark.parametrize("jump_day_count", [30, 95, 365, 5000])
-async def test_clock_jump_deletes_no_usage(store, monkeypatch, jump_day_count):
-    counters, day_indexes = usage.UsageCounters(store), range(20_000 - 91, 20_001)
-    await save_days(counters, monkeypatch, [*day_indexes, 20_000 + jump_day_count], 1)
-    assert await counters.read_usage(day_indexes[0])
-    await counters.delete_expired_days()
-    assert all([await counters.read_usage(day_index) for day_index in day_indexes])
-
-
-async def test_majority_of_gateways_overrides_a_wrong_clock(start_gateway, store, monkeypatch):
-    clock = [20_000.5 * usage.DAY_S]
-    monkeypatch.setattr(usage, "get_unix_time_s", lambda: clock[0])
-    others = [GatewayDirectory(store, lambda: 20_000) for _ in range(2)]
-    secret = await ApiKeys(store).create_key("ana", max_tokens_per_day=8)
-    gateway = await start_gateway()
-    async with create_session(secret) as session:
-        await read_events(session.post(f"{gateway.url}/v1/completions", json=STREAM))
-        for other in others:
-            await other.publish_gateway()
-        await gateway.api_keys.usage.gateways.read_gateways()
-        clock[0] += 365 * usage.DAY_S
-        await read_json(session.post(f"{gateway.url}/v1/completions", json=STREAM), 429)
-
-
-@pytest.mark.parametrize("key_count", [1, 10])
-@pytest.mark.parametrize("limit_name", ["max_concurrent_requests", "max_tokens_per_day"])
-async def test_refusals_share_one_store_timeout(gateway, store, limit_name, key_count):
-    secrets = [await ApiKeys(store).create_key("a", **{limit_name: 999}) for _ in range(key_count)]
-    timeouts = []
-
-    async def time_out(*arguments, **options):
-        timeouts.append(timeout := asyncio.Event())
-        await timeout.wait()
-        raise StoreUnavailableError("the store has no majority")
-
-    async def send_request(secret, expected_status):
-        async with create_session(secret) as session:
-            url, body = f"{gateway.url}/v1/completions", STREAM | {"stream": False}
-            await read_json(session.post(url, json=body), expected_status)
-
-    await send_request(secrets[-1], 200)  # caches the keys
-    for name in ("get", "get_prefix", "commit", "grant_lease", "renew_lease"):
-        setattr(gateway.store, name, time_out)
-    tasks = [asyncio.create_task(send_request(secrets[i % key_count], 503)) for i in range(10)]
-    for _ in range(5):  # each pass ends the calls in progress; serial refusals need ten passes
-        await asyncio.wait(tasks, timeout=1)
-        for timeout in timeouts:
-            timeout.set()
-    assert all(task.done() for task in tasks)
-    await asyncio.gather(*tasks)
-
-
-@pytest.mark.parametrize("next_index", [0, 1])
-@pytest.mark.parametrize("ending", ["completed", "cancelled", "deleted"])
-async def test_response_that_ended_on_another_gateway_holds_no_slot(
-    start_gateway, store, ending, next_index
-):
-    secret = await ApiKeys(store).create_key("ana", max_concurrent_requests=1)
-    first, second = gateways = [await start_gateway() for _ in range(2)]
-    first.backend.token_limit = 0
-    body = {"input": "a", "max_output_tokens": 5, "background": True}
-    async with create_session(secret) as session:
-        response = await read_json(session.post(f"{first.url}/v1/responses", json=body))
-        url = f"{second.url}/v1/responses/{response['id']}"
-        if ending == "completed":
-            await read_events(session.get(url, params={"stream": "true"}))
-        elif ending == "cancelled":
-            await read_json(session.post(f"{url}/cancel"))
-        else:
-            await read_json(session.delete(url))
-        second.backend.token_limit = 0
-        for expected_status in (200, 429):
-            url = f"{gateways[next_index].url}/v1/responses"
-            await read_json(session.post(url, json=body), expected_status)
-
-
-async def test_request_whose_slot_was_taken_during_a_partition_waits(start_gateway, store):
-    secret = await ApiKeys(store).create_key("ana", max_concurrent_requests=2)
-    first, second = gateways = [await start_gateway() for _ in range(2)]
-    first.backend.token_limit = second.backend.token_limit = 2
-    async with create_session(secret) as session:
-
-        def post_stream(gateway):
-            return session.post(f"{gateway.url}/v1/completions", json=STREAM | {"seed": 1})
-
-        responses = [await post_stream(first), await post_stream(first)]
-        await first.store.expire_leases()
-        responses.append(await post_stream(second))
-        assert count_open_streams(gateways) == 3
-        first.store.is_down = False
-        await wait_for_stored_text(store, '"waiting_key_ids":["')
-        assert count_open_streams(gateways) == 2
-        first.backend.token_limit = second.backend.token_limit = 5
-        for response in responses:
-            assert join_text(await read_events(response)) == get_expected_text(1, 5)
-
-
 async def test_keys_without_usage_read_no_usage(gateway, admin_session, monkeypatch):
     url = f"{gateway.url}/admin/keys"
     created = await read_json(admin_session.post(url, json={"name": "ana"}))
-    monkeypatch.delattr("layerpool.gateway.keys.usage.UsageCounters.read_usage")
+    monkeypatch.delattr("layerpool.gateway.keys.usage.read_usage")
     rows = (await read_json(admin_session.get(url, params={"usage": "false"})))["keys"]
     [row] = [row for row in rows if row["id"] == created["id"]]
     assert row["name"] == "ana"
     assert "today_token_count" not in row
+
+
+async def test_concurrency_limit_holds_over_gateways(gateways, create_client):
+    client = await create_client(max_concurrent_requests=3)
+    for _ in range(3):  # a slot is free as soon as a client has seen its request end
+        set_token_limit(0, *gateways)
+        requests = [client.post_completion(x, stream=True, max_tokens=5) for x in gateways * 6]
+        responses = await asyncio.gather(*requests)
+        assert sorted(response.status for response in responses) == [200] * 3 + [429] * 9
+        codes = {await read_error_code(x) for x in responses if x.status == 429}
+        assert codes == {"concurrency_limit_exceeded"}
+        set_token_limit(5, *gateways)
+        await asyncio.gather(*(read_events(x) for x in responses if x.status == 200))
+
+
+async def test_each_choice_counts_towards_the_concurrency_limit(gateways, create_client):
+    client = await create_client(max_concurrent_requests=3)
+    for fields in ({"n": 4}, {"prompt": ["a", "b"], "n": 2}):
+        answer = await read_json(client.post_completion(gateways[0], **fields), 400)
+        assert "limited to 3" in answer["error"]["message"]
+    responses = [
+        await client.post_completion(gateways[index], stream=True, n=choice_count)
+        for index, choice_count in [(0, 2), (0, 2), (1, 2), (1, 1)]
+    ]
+    assert [response.status for response in responses] == [200, 429, 429, 200]
+
+
+@pytest.mark.parametrize("resume_index", [0, 1])
+@pytest.mark.parametrize("kind", ["stream", "response", "response stream"])
+async def test_resume_waits_for_the_concurrency_limit(
+    gateways, create_client, store, kind, resume_index
+):
+    client = await create_client(max_concurrent_requests=1)
+    first, gateway = gateways[0], gateways[resume_index]
+    if kind == "stream":
+        stream = await client.open_stream(first, max_tokens=5)
+    else:
+        stream = await client.post_response(first, stream=True, max_output_tokens=5)
+    await client.close_stream(first, stream)
+    running, request_id = await client.open_stream(first), get_request_id(stream)
+
+    async def read_resumed_request():
+        if kind == "stream":
+            request = client.resume_stream(gateway, stream)
+        else:
+            query = {"stream": str(kind == "response stream")}
+            request = client.session.get(f"{gateway.url}/v1/responses/{request_id}", params=query)
+        async with request as response:
+            return response.status, await response.text()
+
+    resume = asyncio.create_task(read_resumed_request())
+    await wait_for_waiting_requests(store, 1)
+    assert count_open_streams(*gateways) == 1
+    await client.close_stream(first, running)
+    for other in gateways:  # the resume precedes these
+        await read_json(client.post_completion(other), 429)
+    set_token_limit(5, *gateways)
+    status, text = await resume
+    assert status == 200
+    assert "[DONE]" in text or '"output_tokens":5' in text
+
+
+@pytest.mark.parametrize("index", [0, 1])
+async def test_request_above_the_limit_does_not_continue_its_previous_response(
+    gateways, create_client, index
+):
+    client, first = await create_client(max_concurrent_requests=1), gateways[0]
+    stream = await client.post_response(first, stream=True, max_output_tokens=5)
+    await client.close_stream(first, stream)
+    running = await client.open_stream(first)
+    fields = {"previous_response_id": get_request_id(stream), "max_output_tokens": 5}
+    await read_json(client.post_response(gateways[index], **fields), 429)
+    assert sum(len(gateway.backend.streams) for gateway in gateways) == 2
+    await client.close_stream(first, running)
+    set_token_limit(5, *gateways)
+    await read_json(client.post_response(gateways[index], **fields))
+    assert (await client.read_usage(first))[2] == 10
+
+
+async def test_resume_does_not_wait_for_its_own_slot(gateways, create_client):
+    client, (first, second) = await create_client(max_concurrent_requests=1), gateways
+    stream = await client.open_stream(first, max_tokens=5)
+    second.backend.token_limit = 5
+    events = await read_events(client.resume_stream(second, stream))
+    assert join_text(events) == get_expected_text(1, 5)
+
+
+async def test_resume_of_a_key_with_a_concurrency_limit_needs_no_store(gateway, create_client):
+    client = await create_client(max_concurrent_requests=1)
+    stream = await client.create_closed_stream(gateway, max_tokens=5)
+    gateway.store.is_down, gateway.backend.token_limit = True, 5
+    events = await read_events(client.resume_stream(gateway, stream))
+    assert join_text(events) == get_expected_text(1, 5)
+
+
+async def test_abandoned_resume_blocks_no_new_request(gateway, create_client, store):
+    client = await create_client(max_concurrent_requests=1)
+    stream = await client.create_closed_stream(gateway)
+    running = await client.open_stream(gateway)
+    async with client.resume_stream(gateway, stream):
+        await wait_for_waiting_requests(store, 1)
+    await wait_for_waiting_requests(store, 0)
+    await client.close_stream(gateway, running)
+    await client.open_stream(gateway)
+    assert len(gateway.backend.streams) == 3
+
+
+@pytest.mark.parametrize("resume_index", [0, 1])
+@pytest.mark.parametrize("api", ["streams", "responses"])
+async def test_false_cursor_gives_no_priority_and_no_free_tokens(
+    gateways, create_client, api, resume_index
+):
+    client, gateway, query = await create_client(), gateways[resume_index], "starting_after=40"
+    if api == "streams":
+        stream = await client.open_stream(gateways[0], max_tokens=50)
+    else:
+        stream = await client.post_response(gateways[0], stream=True, max_output_tokens=50)
+        query += "&stream=true"
+    await client.close_stream(gateways[0], stream)
+    gateway.backend.token_limit = 50
+    url = f"{gateway.url}/v1/{api}/{get_request_id(stream)}?{query}"
+    await read_events(client.session.get(url))
+    assert not gateway.backend.streams[-1].request.is_resumed
+    assert (await client.read_usage(gateway))[2] == 50
+
+
+@pytest.mark.parametrize("next_index", [0, 1])
+@pytest.mark.parametrize("ending", ["completed", "cancelled", "deleted"])
+async def test_response_that_ended_through_another_gateway_holds_no_slot(
+    gateways, create_client, ending, next_index
+):
+    client, (first, second) = await create_client(max_concurrent_requests=1), gateways
+    url = second.url + await client.create_background_response(first, max_output_tokens=5)
+    if ending == "completed":
+        first.backend.token_limit = 5
+        await read_events(client.session.get(url, params={"stream": "true"}))
+        first.backend.token_limit = 0
+    elif ending == "cancelled":
+        await read_json(client.session.post(f"{url}/cancel"))
+    else:
+        await read_json(client.session.delete(url))
+    for status in (200, 429):
+        await read_json(client.post_response(gateways[next_index], background=True), status)
+
+
+@pytest.mark.parametrize("stopped_index", [0, 1])
+async def test_stop_frees_the_concurrency_slots(gateways, create_client, stopped_index):
+    client = await create_client(max_concurrent_requests=1)
+    await client.open_stream(gateways[stopped_index])
+    await gateways[stopped_index].stop()
+    await client.open_stream(gateways[1 - stopped_index])
+
+
+async def test_request_whose_slot_was_taken_during_a_partition_waits(
+    gateways, create_client, store, short_gateway_timeout
+):
+    client, (first, second) = await create_client(max_concurrent_requests=2), gateways
+    streams = [await client.open_stream(second, max_tokens=5) for _ in range(2)]
+    await second.ledger_host.disconnect_gateway(second)
+    await client.wait_for_usage(first, 2, 6, 10)  # the ledger has charged the lost grants
+    streams.append(await client.open_stream(first, max_tokens=5))
+    assert count_open_streams(*gateways) == 3
+    second.ledger_host.reconnect_gateway(second)
+    await wait_for_waiting_requests(store, 1)
+    await wait_until(lambda: count_open_streams(*gateways) == 2)
+    set_token_limit(5, *gateways)
+    for stream in streams:
+        assert join_text(await read_events(stream)) == get_expected_text(1, 5)
+    assert await client.read_usage(first) == (3, 9, 15)
+
+
+@pytest.mark.parametrize("admin_index", [0, 1])
+@pytest.mark.parametrize("limit", [{"max_tokens_per_day": 100}, {"max_concurrent_requests": 1}])
+async def test_new_limit_counts_a_request_on_another_gateway(
+    gateways, create_client, limit, admin_index
+):
+    client = await create_client()
+    await client.open_stream(gateways[0])
+    await client.set_limits(gateways[admin_index], **limit)
+    await read_json(client.post_completion(gateways[1]), 429)
+
+
+@pytest.mark.parametrize("old_limit", [None, 4])
+async def test_requests_above_a_lowered_concurrency_limit_wait(gateways, create_client, old_limit):
+    client = await create_client(max_concurrent_requests=old_limit)
+    streams = [await client.open_stream(x, 2, max_tokens=5) for x in gateways * 2]
+    await client.set_limits(gateways[0], max_concurrent_requests=1)
+    await wait_until(lambda: count_open_streams(*gateways) == 1)
+    set_token_limit(5, *gateways)
+    for stream in streams:
+        assert join_text(await read_events(stream)) == get_expected_text(1, 5)[2:]
+
+
+@pytest.mark.parametrize("limit", [1, 3])
+async def test_lowered_concurrency_limit_applies_to_background_responses(
+    gateways, create_client, limit
+):
+    client = await create_client(max_concurrent_requests=4)
+    paths = [await client.create_background_response(x, max_output_tokens=20) for x in gateways * 2]
+    await client.set_limits(gateways[1], max_concurrent_requests=limit)
+    await wait_until(lambda: count_open_streams(*gateways) == limit)
+    set_token_limit(20, *gateways)
+    for path in paths:
+        events = await read_events(client.session.get(f"{gateways[1].url}{path}?stream=true"))
+        assert events[-1]["response"]["usage"]["output_tokens"] == 20

@@ -1,29 +1,19 @@
 """Requests and their metrics, with several gateways in one pool."""
 
 import asyncio
-import re
 
 import pytest
-from layerpool.gateway.requests.request_store import RequestStore
 
 from layerpool.gateway.router import UNREACHABLE_LEADER_TIMEOUT_S, Router
-from layerpool.protocol.messages import CoordinatorReport, TokenRun
+from layerpool.protocol.messages import CoordinatorReport
 from tests.gateway.conftest import create_session
 from tests.gateway.events import read_event, read_events, read_json
 from tests.gateway.fakes import wait_until
+from tests.gateway.key_client import sum_metric
 from tests.gateway.test_prefix_affinity import report_loads
-from tests.gateway.test_resume import create_stream, resume_stream
-from tests.gateway.test_usage import start_stream, wait_for_output_usage
 from tests.scheduler.pipeline import MANIFEST
 
-
-async def sum_metric(session, urls, name):
-    total = 0.0
-    for url in urls:
-        async with session.get(f"{url}/metrics") as response:
-            values = re.findall(rf"^layerpool_{name}_total\S* (\S+)", await response.text(), re.M)
-        total += sum(map(float, values))
-    return total
+USAGE_FIELDS = {"max_tokens": 200, "stream_options": {"include_usage": True}}
 
 
 async def open_streams(session, urls, token_count):
@@ -55,17 +45,17 @@ async def test_metrics_count_once_and_a_cancellation_ends_every_stream(start_poo
 
 
 async def test_metrics_count_the_tokens_that_a_cut_off_gateway_never_received(
-    start_gateway, session
+    start_gateway, create_client, session
 ):
-    first, second = await start_gateway(), await start_gateway()
-    _, request_id = await start_stream(session, first, 10)
+    first, second, client = await start_gateway(), await start_gateway(), await create_client()
+    stream = await client.open_stream(first, 10, max_tokens=50)
     second.backend.token_limit = 0
-    resume = await session.get(f"{second.url}/v1/streams/{request_id}")
+    resume = await client.resume_stream(second, stream)
     await wait_until(lambda: second.backend.streams)
     second.backend.streams[0].repeated_token_count = 50  # the leader has sent these to `first`
     second.backend.token_limit = 50
     await read_events(resume)
-    await read_events(await session.get(f"{first.url}/v1/streams/{request_id}"))
+    await read_events(client.resume_stream(first, stream))
     urls, names = [first.url, second.url], ("generation_tokens", "request_success")
     assert [await sum_metric(session, urls, name) for name in names] == [50, 1]
 
@@ -81,53 +71,63 @@ async def test_refusals_by_key_limits_are_counted(gateway, admin_session):
         assert await sum_metric(session, [gateway.url], "admission_rejections") == 1
 
 
-async def test_stored_request_names_the_pipeline_of_its_prefix(gateway, session, store):
-    gateway.backend.follow_prefix = lambda request, pipeline_id: 9
-    chunk, _ = await read_events(create_stream(session, gateway, max_tokens=1))
-    record = await RequestStore(store).load_record(chunk["id"])
-    assert record.pipeline_id == gateway.backend.streams[0].pipeline_id == 9
+async def test_resume_goes_to_the_pipeline_of_the_prefix(start_gateway, create_client):
+    first, second, client = await start_gateway(), await start_gateway(), await create_client()
+    first.backend.follow_prefix = lambda request, pipeline_id: 9
+    stream = await client.open_stream(first, max_tokens=1)
+    await first.kill()
+    await read_events(client.resume_stream(second, stream))
+    assert first.backend.streams[0].pipeline_id == second.backend.streams[0].pipeline_id == 9
 
 
 @pytest.mark.parametrize("cached_counts", [(32, 0), (0, 32)])
 async def test_cached_tokens_survive_a_failure_right_after_the_answer(
-    start_gateway, session, monkeypatch, cached_counts
+    start_gateway, create_client, cached_counts
 ):
-    monkeypatch.setattr("layerpool.gateway.requests.registry.SUPERVISION_INTERVAL_S", 3600)
-    monkeypatch.setattr("layerpool.gateway.requests.recent_tokens.MIN_WRITE_INTERVAL_S", 3600)
-    first, second = await start_gateway(), await start_gateway()
+    first, second, client = await start_gateway(), await start_gateway(), await create_client()
     first.backend.cached_token_count, second.backend.cached_token_count = cached_counts
-    stream = await create_stream(session, first, stream_options={"include_usage": True})
+    stream = await client.post_completion(first, stream=True, **USAGE_FIELDS)
     expected = await read_events(stream)
-    await first.stop()
-    assert await read_events(resume_stream(session, second, expected[0]["id"])) == expected
+    await first.kill()
+    assert await read_events(client.resume_stream(second, stream)) == expected
+    assert (await client.read_key(second))["cached_token_count"] == cached_counts[0]
 
 
-@pytest.mark.parametrize("cached_counts", [(32, 0), (0, 32)])
 @pytest.mark.parametrize("options", [{}, {"logprobs": 1}])
-async def test_cached_tokens_survive_in_the_usage_of_an_orphaned_output(
-    start_gateway, store, session, api_key, cached_counts, options
+async def test_zero_cached_tokens_survive_a_failure_during_a_store_outage(
+    start_gateway, create_client, options
 ):
-    first, second = await start_gateway(), await start_gateway()
-    first.backend.cached_token_count, second.backend.cached_token_count = cached_counts
-    first.backend.token_limit = 0
-    stream = await create_stream(session, first, stream_options={"include_usage": True}, **options)
+    first, second, client = await start_gateway(), await start_gateway(), await create_client()
+    second.backend.cached_token_count = 32
+    stream = await client.open_stream(first, **USAGE_FIELDS, **options)
     first.store.is_down, first.backend.token_limit = True, 200
     expected = await read_events(stream)
-    token_ids = first.backend.streams[0].token_ids
-    second.backend.orphaned_outputs = [TokenRun(expected[0]["id"], 0, token_ids, cached_counts[0])]
-    await wait_for_output_usage(store, api_key)
-    assert await read_events(resume_stream(session, second, expected[0]["id"])) == expected
+    assert expected[-2]["usage"]["prompt_tokens_details"]["cached_tokens"] == 0
+    await first.kill()
+    assert await read_events(client.resume_stream(second, stream)) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no copy of the first count survives")
-async def test_cached_tokens_survive_the_failure_of_gateway_and_leader(start_gateway, session):
-    """The first gateway does not return, and the workers' log has lost the output."""
-    first, second = await start_gateway(), await start_gateway()
-    first.backend.cached_token_count, first.backend.token_limit = 32, 0
-    stream = await create_stream(session, first, stream_options={"include_usage": True})
+@pytest.mark.parametrize("has_store_returned", [False, True])
+async def test_usage_with_cached_tokens_waits_for_the_store(
+    start_gateway, create_client, has_store_returned
+):
+    """So no client has a count that the failure of its gateway and its leader can change."""
+    first, second, client = await start_gateway(), await start_gateway(), await create_client()
+    first.backend.cached_token_count = 32
+    stream = await client.open_stream(first, **USAGE_FIELDS)
     first.store.is_down, first.backend.token_limit = True, 200
-    expected = await read_events(stream)
-    assert await read_events(resume_stream(session, second, expected[0]["id"])) == expected
+    expected = [await read_event(stream) for _ in range(200)]
+    ending = asyncio.create_task(read_events(stream))
+    assert not (await asyncio.wait([ending], timeout=2))[0]
+    if has_store_returned:
+        first.store.is_down = False
+        expected += await ending
+        assert expected[-2]["usage"]["prompt_tokens_details"]["cached_tokens"] == 32
+    await first.kill()
+    await asyncio.gather(ending, return_exceptions=True)
+    events = await read_events(client.resume_stream(second, stream))
+    assert (events[: len(expected)], events[-1]) == (expected, "[DONE]")
+    assert await read_events(client.resume_stream(await start_gateway(), stream)) == events
 
 
 @pytest.mark.parametrize("reaches_leader", [False, True])

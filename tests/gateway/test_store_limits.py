@@ -3,21 +3,18 @@
 import asyncio
 
 import pytest
-from layerpool.gateway.requests.request_store import (
-    Checkpoint,
-    RequestStore,
-    get_write_index_key,
-)
 
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.models.interface import TokenLogprobs
 from layerpool.store.etcd import EtcdStore
 from tests.coordinator.cluster import Cluster
 from tests.gateway.conftest import create_session
-from tests.gateway.events import read_json
-from tests.gateway.fakes import FakeModel, wait_until
+from tests.gateway.events import read_events, read_json
+from tests.gateway.fakes import FakeModel, get_expected_text, wait_until
 
 ETCD_DEFAULTS = {"max-request-bytes": 1536 * 1024, "max-txn-ops": 128}
+
+pytestmark = pytest.mark.filterwarnings("ignore:Sending a large body")
 
 
 @pytest.fixture
@@ -30,91 +27,62 @@ async def etcd_store(tmp_path):
         await cluster.close()
 
 
-async def check_refusal(gateway, api_key, token_count):
+async def check_requests(start_gateway, store, prompt_token_counts):
+    """Send the prompts at once, and resume the first request on another gateway."""
+    model = FakeModel(max_context_tokens=10**7)
+    first, second = await start_gateway(store, model=model), await start_gateway(store, model=model)
+    bodies = [{"prompt": "a" * n, "seed": 1, "max_tokens": 1} for n in prompt_token_counts]
+    async with create_session(await ApiKeys(store).create_key("user")) as session:
+        requests = [session.post(f"{first.url}/v1/completions", json=body) for body in bodies]
+        answers = await asyncio.gather(*map(read_json, requests))
+        assert [answer["usage"]["prompt_tokens"] for answer in answers] == prompt_token_counts
+        await first.kill()
+        events = await read_events(session.get(f"{second.url}/v1/streams/{answers[0]['id']}"))
+        assert events[0]["choices"][0]["text"] == get_expected_text(1, 1)
+    await second.stop()
+
+
+async def test_etcd_with_default_limits(etcd_store, start_gateway):
+    """The first prompt exceeds gRPC's limit, and the second one etcd's."""
+    await check_requests(start_gateway, etcd_store, [2_200_000, 1_600_000, *[1] * 300])
+
+
+async def test_store_with_a_limit_below_the_ledgers_batches(store, start_gateway, monkeypatch):
+    monkeypatch.setattr("layerpool.store.validation.MAX_COMMIT_BYTES", 100_000)
+    await check_requests(start_gateway, store, [700_000, 700_000, *[30_000] * 20, 1])
+
+
+async def test_record_above_the_limit_is_refused(start_gateway, session, monkeypatch):
+    monkeypatch.setattr("layerpool.gateway.requests.admission.MAX_RECORD_BYTES", 600_000)
+    gateway = await start_gateway(model=FakeModel(max_context_tokens=10**6))
     url = f"{gateway.url}/v1/completions"
-    async with create_session(api_key) as session:
-        refusal, completion = await asyncio.gather(
-            read_json(session.post(url, json={"prompt": "a" * token_count, "max_tokens": 1}), 400),
-            read_json(session.post(url, json={"prompt": "a", "max_tokens": 1})),
-        )
+    refusal, completion = await asyncio.gather(
+        read_json(session.post(url, json={"prompt": "a" * 700_000, "max_tokens": 1}), 400),
+        read_json(session.post(url, json={"prompt": "a", "max_tokens": 1})),
+    )
     assert refusal["error"]["code"] == "request_too_large"
     assert "state store" in refusal["error"]["message"]
     assert completion["usage"]["completion_tokens"] == 1
 
 
-@pytest.mark.filterwarnings("ignore:Sending a large body")
-async def test_etcd_with_default_limits(etcd_store, start_gateway):
-    api_key = await ApiKeys(etcd_store).create_key("user")
-    gateway = await start_gateway(etcd_store, model=FakeModel(max_context_tokens=10**7))
-    await check_refusal(gateway, api_key, 1_600_000)  # etcd's check
-    await check_refusal(gateway, api_key, 2_200_000)  # gRPC's check
-    await gateway.stop()
-
-    requests = RequestStore(etcd_store)
-    writer = asyncio.create_task(requests.write_forever())
-    assert all(
-        await asyncio.gather(*(requests.save_request(f"cmpl-{index}") for index in range(300)))
-    )
-    writer.cancel()
-
-
-async def test_sqlite_at_its_size_limit(store, api_key, start_gateway, monkeypatch):
-    monkeypatch.setattr("layerpool.store.validation.MAX_COMMIT_BYTES", 600_000)
-    gateway = await start_gateway(model=FakeModel(max_context_tokens=10**6))
-    await check_refusal(gateway, api_key, 700_000)
-
-    requests = RequestStore(store)
-    writer = asyncio.create_task(requests.write_forever())
-    checkpoint = Checkpoint(token_ids=[1] * 700_000, pipeline_id=0)
-    assert await requests.save_request("cmpl-00", checkpoint=checkpoint)
-    assert (await requests.load_checkpoint("cmpl-00")).token_ids == []
-    assert await store.get(get_write_index_key("cmpl-00"))
-    writer.cancel()
-
-
-@pytest.mark.parametrize("fields", [{}, {"max_output_tokens": 1900}])
-async def test_background_response_ends_where_its_outcome_fits(
-    gateway, session, monkeypatch, fields
+@pytest.mark.parametrize("action", ["poll", "cancel"])
+async def test_background_output_above_the_limit_of_the_store_is_readable(
+    start_gateway, session, monkeypatch, action
 ):
-    max_commit_bytes = 200_000
-    monkeypatch.setattr("layerpool.store.validation.MAX_COMMIT_BYTES", max_commit_bytes)
-    monkeypatch.setattr(
-        "layerpool.gateway.requests.request_store.MAX_COMMIT_BYTES", max_commit_bytes
-    )
-    logprobs = TokenLogprobs(-0.1, [255] * 20, [-0.1] * 20)
-    monkeypatch.setattr("tests.gateway.fakes.TokenLogprobs", lambda *_: logprobs)
-    gateway.backend.tokens_per_step = 100
-    body = {"input": "a", "background": True, "top_logprobs": 20} | fields
-    url = f"{gateway.url}/v1/responses"
-    created = await read_json(session.post(url, json=body))
-    await wait_until(lambda: gateway.backend.streams[0].is_finished)
-    response = await read_json(session.get(f"{url}/{created['id']}"))
-    assert response["incomplete_details"] == {"reason": "max_output_tokens"}
-    assert response["usage"]["output_tokens"] == created["max_output_tokens"] > 750
-
-
-class UnreadableResponseError(Exception):
-    pass
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=UnreadableResponseError,
-    reason="journal/bug-background-output-exceeds-the-store.md",
-)
-async def test_background_response_is_readable_if_the_store_has_a_lower_limit(
-    gateway, session, monkeypatch
-):
-    """Admission does not know the limit, as with an existing etcd's `--max-request-bytes`."""
+    """The gateway does not know the limit, as with an existing etcd's `--max-request-bytes`."""
     monkeypatch.setattr("layerpool.store.validation.MAX_COMMIT_BYTES", 200_000)
     logprobs = TokenLogprobs(-0.1, [255] * 20, [-0.1] * 20)
     monkeypatch.setattr("tests.gateway.fakes.TokenLogprobs", lambda *_: logprobs)
-    gateway.backend.tokens_per_step = 100
-    body = {"input": "a", "background": True, "top_logprobs": 20, "max_output_tokens": 1900}
-    url = f"{gateway.url}/v1/responses"
-    created = await read_json(session.post(url, json=body))
-    await wait_until(lambda: gateway.backend.streams[0].is_finished)
-    async with session.get(f"{url}/{created['id']}") as response:
-        if response.status == 400 and "request_too_large" in await response.text():
-            raise UnreadableResponseError
-        assert response.status == 200
+    first, second = await start_gateway(), await start_gateway()
+    first.backend.tokens_per_step, first.backend.token_limit = 100, 1900
+    body = {"input": "a", "seed": 1, "background": True, "top_logprobs": 20}
+    body["max_output_tokens"] = 1900 + (action == "cancel")
+    created = await read_json(session.post(f"{first.url}/v1/responses", json=body))
+    await wait_until(lambda: len(first.backend.streams[0].token_ids) == 1900)
+    url = f"{second.url}/v1/responses/{created['id']}"
+    response = await read_json(
+        session.post(f"{url}/cancel") if action == "cancel" else session.get(url)
+    )
+    assert response["status"] == ("cancelled" if action == "cancel" else "incomplete")
+    [part] = response["output"][0]["content"]
+    assert (part["text"], len(part["logprobs"])) == (get_expected_text(1, 1900), 1900)

@@ -1,105 +1,167 @@
-"""The Responses API on a gateway that has lost the store."""
+"""Requests while the store or the ledger is unavailable."""
 
 import asyncio
-import re
 import time
 
 import pytest
 
-from layerpool.coordinator.lease import LEASE_TTL_S
-from layerpool.gateway.keys.api_keys import ApiKeys
-from layerpool.gateway.requests.registry import SUPERVISION_INTERVAL_S
+from layerpool.ledger.reading import read_usage
+from layerpool.protocol.ledger import GRANT_TOKEN_COUNT, Usage
 from layerpool.store.interface import StoreUnavailableError
-from tests.gateway.events import read_events, read_json
-from tests.gateway.test_resume import create_stream, wait_for_checkpoint
-from tests.gateway.test_sent_tokens import open_background_stream, read_deltas
-from tests.gateway.test_several_gateways import sum_metric
+from tests.gateway.events import join_text, read_event, read_events, read_json
+from tests.gateway.fakes import get_expected_text
+from tests.gateway.key_client import read_error_code, sum_metric, wait_for_result
 
 STORE_TIMEOUT_S = 1.0
+TOKEN_COUNT = 3 * GRANT_TOKEN_COUNT
 
 
-async def test_leader_that_is_cut_off_sends_no_unsaved_token(gateway, session):
-    gateway.backend.token_limit = 2
-    stream, _ = await open_background_stream(session, gateway)
-    await read_deltas(stream, 2)
-    gateway.store.is_down, gateway.backend.token_limit = True, 4
-    await asyncio.sleep(LEASE_TTL_S - 0.3)
-    gateway.backend.token_limit = 6  # its last tokens before the lease ends
-    with pytest.raises(TimeoutError):
-        await asyncio.wait_for(read_deltas(stream, 3), 2)
-    gateway.store.is_down = False
-    await read_deltas(stream, 6)
-
-
-async def send_chained_requests(session, gateway, request_count):
-    async def send_request(index):
-        body = {"input": "a", "previous_response_id": f"resp_{index:032x}"}
-        async with session.post(f"{gateway.url}/v1/responses", json=body) as response:
-            if response.status != 503:
-                raise RuntimeError(await response.text())
-
-    await asyncio.gather(*map(send_request, range(request_count)))
-
-
-@pytest.fixture
-async def slow_gateway(gateway, session, monkeypatch):
-    async def time_out(*arguments):
+def make_store_time_out(gateway, *method_names):
+    async def time_out(*arguments, **options):
         await asyncio.sleep(STORE_TIMEOUT_S)
         raise StoreUnavailableError("no majority")
 
-    await session.get(f"{gateway.url}/v1/models")  # caches the API key
-    monkeypatch.setattr(gateway.store, "get", time_out)
-    return gateway
+    for name in method_names:
+        setattr(gateway.store, name, time_out)
 
 
-async def test_chained_requests_share_one_store_timeout(slow_gateway, session):
-    start_s = time.monotonic()
-    await send_chained_requests(session, slow_gateway, 100)
-    assert time.monotonic() - start_s < 3 * STORE_TIMEOUT_S
+async def read_one_grant(stream):
+    """Return a task that reads the remaining events, once it is clear that none arrives."""
+    events = [await read_event(stream) for _ in range(GRANT_TOKEN_COUNT)]
+    assert join_text(events) == get_expected_text(1, GRANT_TOKEN_COUNT)
+    next_event = asyncio.create_task(read_event(stream))
+    assert not (await asyncio.wait([next_event], timeout=1))[0]
+    return next_event
 
 
-async def test_resumes_share_one_store_timeout(slow_gateway, session):
-    urls = [f"{slow_gateway.url}/v1/streams/cmpl-{index:032x}" for index in range(100)]
-    start_s = time.monotonic()
-    await asyncio.gather(*(read_json(session.get(url), 503) for url in urls))
-    assert time.monotonic() - start_s < 3 * STORE_TIMEOUT_S
+async def read_remaining_tokens(stream, next_event):
+    *events, last = [await next_event, *await read_events(stream)]
+    assert join_text(events) == get_expected_text(1, TOKEN_COUNT)[GRANT_TOKEN_COUNT:]
+    assert last == "[DONE]"
 
 
-async def test_cached_previous_response_adds_no_store_timeout(gateway, session, monkeypatch):
-    url = f"{gateway.url}/v1/responses"
-    response = await read_json(session.post(url, json={"input": "a", "max_output_tokens": 1}))
-
-    async def fail_read(key):
-        raise StoreUnavailableError("no majority")
-
-    monkeypatch.setattr(gateway.store, "get", fail_read)
-    gateway.store.commits_allowed.clear()  # an admission would wait for a second timeout
-    async with asyncio.timeout(5):
-        body = {"input": "b", "previous_response_id": response["id"]}
-        await read_json(session.post(url, json=body), 503)
-
-
-async def test_only_refusals_count_as_rejections(gateway, session, store):
-    gateway.backend.token_limit, gateway.backend.failure = 1, "no memory"
-    url = f"{gateway.url}/v1/completions"
-    await read_json(session.post(url, json={"prompt": "a"}), 503)
-    gateway.store.is_down = True
-    headers = {"Authorization": f"Bearer {await ApiKeys(store).create_key('new')}"}
-    await read_json(session.post(url, json={"prompt": "a"}, headers=headers), 503)
-    assert await sum_metric(session, [gateway.url], "admission_rejections") == 1
-
-
-async def test_refused_chained_request_counts_as_a_rejection(slow_gateway, session):
-    await send_chained_requests(session, slow_gateway, 1)
-    text = await (await session.get(f"{slow_gateway.url}/metrics")).text()
-    assert float(re.search(r"(?m)^layerpool_admission_rejections_total\S* (\S+)", text)[1]) == 1
-
-
-async def test_last_checkpoint_is_repeated_after_a_store_outage(gateway, session, store):
-    gateway.backend.token_limit = 0
-    stream = await create_stream(session, gateway, max_tokens=9)
-    gateway.store.is_down, gateway.backend.token_limit = True, 9
-    await read_events(stream)
-    await asyncio.sleep(3 * SUPERVISION_INTERVAL_S)  # the request becomes idle
+async def test_stream_without_a_daily_limit_needs_no_store(gateway, create_client, store):
+    client = await create_client()
+    stream = await client.open_stream(gateway, max_tokens=TOKEN_COUNT)
+    gateway.store.is_down, gateway.backend.token_limit = True, TOKEN_COUNT
+    *events, last = await read_events(stream)
+    assert (join_text(events), last) == (get_expected_text(1, TOKEN_COUNT), "[DONE]")
+    await asyncio.sleep(1.5)  # the request would become idle
     gateway.store.is_down = False
-    await wait_for_checkpoint(store, stream.headers["X-Request-Id"], 9)
+    await wait_for_result(lambda: read_usage(store), {client.key_id: Usage(1, 3, 0, TOKEN_COUNT)})
+
+
+async def test_stream_with_a_daily_limit_waits_for_the_store_after_its_grant(
+    gateway, create_client
+):
+    client = await create_client(max_tokens_per_day=10**6)
+    stream = await client.open_stream(gateway, max_tokens=TOKEN_COUNT)
+    gateway.store.is_down, gateway.backend.token_limit = True, TOKEN_COUNT
+    next_event = await read_one_grant(stream)
+    gateway.store.is_down = False
+    await read_remaining_tokens(stream, next_event)
+
+
+@pytest.mark.parametrize("fault", ["no ledger", "no lease"])
+async def test_streams_use_their_grants_and_new_requests_wait_for_the_next_ledger(
+    start_gateway, create_client, fault
+):
+    first, second = await start_gateway(), await start_gateway()
+    client, host = await create_client(max_tokens_per_day=10**6), first.ledger_host
+    stream = await client.open_stream(first, max_tokens=TOKEN_COUNT)
+    if fault == "no ledger":
+        await host.stop_ledger()
+    else:
+        host.is_lease_valid = False
+    first.backend.token_limit = TOKEN_COUNT
+    answer = asyncio.create_task(read_json(client.post_completion(second, max_tokens=5)))
+    next_event = await read_one_grant(stream)
+    assert not answer.done()
+    await host.stop_ledger()
+    host.is_lease_valid = True
+    host.start_ledger(second)
+    await read_remaining_tokens(stream, next_event)
+    assert (await answer)["choices"][0]["text"] == get_expected_text(1, 5)
+    assert await client.read_usage(second) == (2, 6, TOKEN_COUNT + 5)
+
+
+async def test_coordinator_that_is_cut_off_does_not_wait_for_a_ledger(gateway, create_client):
+    client = await create_client()
+    await gateway.ledger_host.stop_ledger()
+    gateway.backend.is_cut_off = True
+    async with asyncio.timeout(5):
+        assert await read_error_code(client.post_completion(gateway), 503) == "store_unavailable"
+
+
+async def test_output_that_a_failed_ledger_did_not_store_reaches_the_next_one(
+    start_gateway, create_client
+):
+    first, second, third = [await start_gateway() for _ in range(3)]
+    client = await create_client()
+    stream = await client.open_stream(second, max_tokens=TOKEN_COUNT)
+    first.store.is_down, second.backend.token_limit = True, TOKEN_COUNT
+    expected = await read_events(stream)
+    await first.kill()
+    await client.wait_for_usage(third, 1, 3, TOKEN_COUNT)
+    assert await read_events(client.resume_stream(third, stream)) == expected
+    assert not third.backend.streams
+
+
+@pytest.mark.parametrize("limit", [{"max_concurrent_requests": 1}, {"max_tokens_per_day": 200}])
+async def test_unsaved_end_and_refused_request_cause_no_429(gateway, create_client, limit):
+    client = await create_client(**limit)
+    stream = await client.open_stream(gateway)
+    gateway.store.is_down, gateway.backend.script, gateway.backend.token_limit = True, "short", 9
+    await read_events(stream)
+    for _ in range(3):
+        assert await read_error_code(client.post_completion(gateway), 503) == "store_unavailable"
+    gateway.store.is_down = False
+    for _ in range(3):
+        await read_json(client.post_completion(gateway))
+    assert await client.read_usage(gateway) == (4, 4 * 3, 4 * 6)
+
+
+@pytest.mark.parametrize("limit", [{"max_concurrent_requests": 1}, {"max_tokens_per_day": 200}])
+async def test_failed_admission_frees_its_reservation(gateway, create_client, limit):
+    client = await create_client(**limit)
+    await read_json(client.session.get(f"{gateway.url}/v1/models"))  # caches the key
+    gateway.store.is_down = True
+    assert await read_error_code(client.post_completion(gateway), 503) == "store_unavailable"
+    gateway.store.is_down = False
+    answer = await read_json(client.post_completion(gateway, max_tokens=197))
+    assert answer["usage"]["total_tokens"] == 200
+    assert await client.read_usage(gateway) == (1, 3, 197)
+
+
+@pytest.mark.parametrize("key_count", [1, 10])
+@pytest.mark.parametrize("kind", ["new", "chained", "chained to a cached one", "resume"])
+async def test_requests_share_one_store_timeout(gateway, create_client, kind, key_count):
+    async def send_request(index):
+        client = clients[index % key_count]
+        if kind == "resume":
+            request = client.session.get(f"{gateway.url}/v1/streams/cmpl-{index:032x}")
+        elif kind == "new":
+            request = client.post_completion(gateway, max_tokens=1)
+        else:
+            response_id = f"resp_{index:032x}" if kind == "chained" else responses[client]["id"]
+            request = client.post_response(gateway, previous_response_id=response_id)
+        await read_json(request, 503)
+
+    limits = {"max_concurrent_requests": 999, "max_tokens_per_day": 10**6}
+    clients = [await create_client(**limits) for _ in range(key_count)]
+    responses = {x: await read_json(x.post_response(gateway, max_output_tokens=1)) for x in clients}
+    make_store_time_out(gateway, "get", "get_prefix", "commit")
+    start_s = time.monotonic()
+    await asyncio.gather(*map(send_request, range(100)))
+    assert time.monotonic() - start_s < 3 * STORE_TIMEOUT_S
+
+
+async def test_only_refusals_count_as_rejections(gateway, session, create_client):
+    gateway.backend.token_limit, gateway.backend.failure = 1, "no memory"
+    await read_json(session.post(f"{gateway.url}/v1/completions", json={"prompt": "a"}), 503)
+    gateway.store.is_down = True
+    await read_json((await create_client()).post_completion(gateway), 503)  # an uncached key
+    assert await sum_metric(session, [gateway.url], "admission_rejections") == 1
+    body = {"input": "a", "previous_response_id": f"resp_{0:032x}"}
+    await read_json(session.post(f"{gateway.url}/v1/responses", json=body), 503)
+    assert await sum_metric(session, [gateway.url], "admission_rejections") == 2

@@ -2,253 +2,62 @@
 
 import asyncio
 
-import msgspec
 import pytest
-from layerpool.gateway.keys.reservations import RESERVATION_PREFIX, decode_reservations
-from layerpool.gateway.keys.usage_file import USAGE_FILE_NAME
-from layerpool.gateway.requests.request_store import (
-    CHECKPOINT_PREFIX,
-    DELETION_PREFIX,
-    REQUEST_PREFIX,
-    Checkpoint,
-    RequestStore,
-    get_write_index_key,
-)
 
 from layerpool.environment import get_boot_time_s
-from layerpool.gateway.keys import usage
-from layerpool.gateway.keys.api_keys import ApiKeys
-from layerpool.gateway.requests import registry
-from layerpool.protocol.messages import TokenRun
-from layerpool.security.key_digests import get_key_id
+from layerpool.ledger import layout
+from layerpool.ledger.reading import read_usage
+from layerpool.protocol.ledger import GRANT_TOKEN_COUNT, Usage
 from layerpool.store.interface import StoreUnavailableError
-from tests.gateway.conftest import create_session
 from tests.gateway.events import read_event, read_events, read_json
-from tests.gateway.fakes import wait_until
+from tests.gateway.fakes import FakeModel, wait_until
+from tests.gateway.key_client import (
+    RESPONSE_PROMPT_TOKEN_COUNT,
+    count_open_streams,
+    get_request_id,
+    wait_for_result,
+)
 
-BODY = {"prompt": "abc", "max_tokens": 50}
-EXPECTED_USAGE = {"request_count": 1, "prompt_token_count": 3, "completion_token_count": 50}
-
-
-async def read_final_usage(store, api_key, *gateways):
-    """Stop `gateways`, which saves their usage in that order."""
-    for gateway in gateways:
-        await gateway.stop()
-    return (await usage.UsageCounters(store).read_usage())[get_key_id(api_key)]
+pytestmark = pytest.mark.usefixtures("short_gateway_timeout")
 
 
-async def wait_for_output_usage(store, api_key):
-    async with asyncio.timeout(15):
-        while not (await read_final_usage(store, api_key))["completion_token_count"]:
-            await asyncio.sleep(0.05)
+@pytest.fixture
+async def client(create_client):
+    return await create_client()
 
 
-async def start_stream(session, gateway, token_count):
-    """Return a stream that pauses after `token_count` tokens."""
-    gateway.backend.token_limit = token_count
-    response = await session.post(f"{gateway.url}/v1/completions", json=BODY | {"stream": True})
-    await wait_until(lambda: len(gateway.backend.streams[0].token_ids) == token_count)
-    return response, response.headers["X-Request-Id"]
+async def list_request_keys(store):
+    return [key for key in await store.get_prefix("ledger/") if key != layout.HEAD_KEY]
 
 
-@pytest.mark.parametrize("save_order", [1, -1])
-async def test_tokens_that_two_gateways_serve_count_once(
-    start_gateway, store, session, api_key, save_order
-):
-    first, second = gateways = [await start_gateway(), await start_gateway()]
-    first.backend.cached_token_count = second.backend.cached_token_count = 2
-    response, request_id = await start_stream(session, first, 0)
-    await read_events(await session.get(f"{second.url}/v1/streams/{request_id}"))
-    first.backend.token_limit = 50
-    await read_events(response)
-    actual = await read_final_usage(store, api_key, *gateways[::save_order])
-    assert actual == EXPECTED_USAGE | {"cached_token_count": 2}
-
-
-async def test_resume_restores_usage_that_a_failed_gateway_did_not_save(
-    start_gateway, store, session, api_key
-):
+async def test_tokens_that_two_gateways_serve_count_once(start_gateway, client, store):
     first, second = await start_gateway(), await start_gateway()
-    response, request_id = await start_stream(session, first, 20)
-    first.store.is_down = True
-    response.close()
-    await read_events(await session.get(f"{second.url}/v1/streams/{request_id}"))
-    assert await read_final_usage(store, api_key, first, second) == EXPECTED_USAGE
+    first.backend.cached_token_count = second.backend.cached_token_count = 2
+    stream = await client.open_stream(first, 1, max_tokens=50)
+    await read_events(client.resume_stream(second, stream))
+    first.backend.token_limit = 50
+    await read_events(stream)
+    assert await read_usage(store) == {client.key_id: Usage(1, 3, 2, 50)}
 
 
-async def test_save_whose_reply_is_lost_counts_once(
-    start_gateway, store, session, api_key, monkeypatch
-):
-    monkeypatch.setattr(usage, "SAVE_INTERVAL_S", 0.05)
-    gateway, lost_revisions = await start_gateway(), []
-
-    async def commit_and_lose_reply(puts, *arguments, **options):
-        revision = await store.commit(puts, *arguments, **options)
-        if usage.TOTAL_PREFIX + get_key_id(api_key) in puts and not lost_revisions:
-            lost_revisions.append(revision)
-            raise StoreUnavailableError("the reply was lost")
-        return revision
-
-    gateway.store.commit = commit_and_lose_reply
-    await read_json(session.post(f"{gateway.url}/v1/completions", json=BODY))
-    await wait_until(lambda: lost_revisions)
-    assert await read_final_usage(store, api_key, gateway) == EXPECTED_USAGE
-
-
-async def test_concurrent_saves_of_many_requests(
-    start_gateway, store, session, api_key, monkeypatch
-):
-    monkeypatch.setattr(usage, "SAVE_INTERVAL_S", 0.01)
+async def test_many_requests_that_all_gateways_serve_count_once(start_gateway, client, store):
     gateways, request_count = [await start_gateway() for _ in range(3)], 150
 
     async def read_on_all_gateways():
-        url = f"{gateways[0].url}/v1/completions"
-        responses = [await session.post(url, json=BODY | {"stream": True})]
-        path = f"/v1/streams/{responses[0].headers['X-Request-Id']}"
-        responses += [await session.get(gateway.url + path) for gateway in gateways[1:]]
-        await asyncio.gather(*map(read_events, responses))
+        stream = await client.post_completion(gateways[0], stream=True, max_tokens=50)
+        resumes = [await client.resume_stream(gateway, stream) for gateway in gateways[1:]]
+        await asyncio.gather(*map(read_events, [stream, *resumes]))
 
     await asyncio.gather(*(read_on_all_gateways() for _ in range(request_count)))
-    expected = {name: request_count * count for name, count in EXPECTED_USAGE.items()}
-    assert await read_final_usage(store, api_key, *gateways) == expected
+    expected = request_count, 3 * request_count, 50 * request_count
+    assert await client.read_usage(gateways[0]) == expected
 
 
-async def test_request_of_release_0_2_is_not_counted_again(start_gateway, store, session, api_key):
-    first, second = await start_gateway(), await start_gateway()
-    response, request_id = await start_stream(session, first, 20)
-    response.close()
-    async with asyncio.timeout(15):
-        while len((await RequestStore(store).load_checkpoint(request_id)).token_ids) < 20:
-            await asyncio.sleep(0.05)
-    await first.stop()
-    record = msgspec.msgpack.decode((await store.get(REQUEST_PREFIX + request_id)).value)
-    puts = {REQUEST_PREFIX + request_id: msgspec.msgpack.encode(record | {"format_version": 2})}
-    await store.commit(puts, deletes=[f"requests/usage/{request_id}"])
-    await read_events(await session.get(f"{second.url}/v1/streams/{request_id}"))
-    assert await read_final_usage(store, api_key, second) == EXPECTED_USAGE
-
-
-async def test_answer_is_counted_in_the_store_before_it_ends(
-    gateway, store, session, api_key, monkeypatch
-):
-    monkeypatch.setattr(usage, "SAVE_TIMEOUT_S", 30, raising=False)
-    await read_json(session.post(f"{gateway.url}/v1/completions", json=BODY))
-    gateway.store.is_down = True
-    assert await read_final_usage(store, api_key, gateway) == EXPECTED_USAGE
-
-
-@pytest.mark.parametrize("has_expired", [False, True])
-async def test_usage_survives_a_stop_without_the_store_and_counts_once(
-    start_gateway, store, session, api_key, tmp_path, has_expired
-):
-    gateway = await start_gateway(data_directory=tmp_path)
-    response, request_id = await start_stream(session, gateway, 0)
-    gateway.store.is_down, gateway.backend.token_limit = True, 50
-    await read_events(response)
-    await gateway.stop()
-    content = (tmp_path / USAGE_FILE_NAME).read_bytes()
-    for _ in range(2):  # the second start finds an outdated file, as after a crash
-        (tmp_path / USAGE_FILE_NAME).write_bytes(content)
-        gateway = await start_gateway(data_directory=tmp_path)
-        assert await read_final_usage(store, api_key, gateway) == EXPECTED_USAGE
-        if has_expired:
-            keys = [f"requests/usage/{request_id}", get_write_index_key(request_id)]
-            await store.commit(deletes=keys)
-
-
-async def test_damaged_usage_file_is_reported(start_gateway, session, tmp_path, caplog):
-    (tmp_path / USAGE_FILE_NAME).write_bytes(b"[{\xff")
-    gateway = await start_gateway(data_directory=tmp_path)
-    await read_json(session.post(f"{gateway.url}/v1/completions", json=BODY))
-    assert USAGE_FILE_NAME in caplog.text
-
-
-@pytest.mark.parametrize(("stop", "expected_count"), [([], 20), (["bc"], 3)])
-async def test_orphaned_output_counts_up_to_its_stop_string(
-    start_gateway, store, session, api_key, stop, expected_count
-):
-    first, second = await start_gateway(), await start_gateway()
-    first.backend.token_limit = 0
-    body = BODY | {"stream": True, "stop": stop}
-    async with session.post(f"{first.url}/v1/completions", json=body) as response:
-        first.store.is_down = True
-    request_id = response.headers["X-Request-Id"]
-    second.store.is_down = True
-    second.backend.orphaned_outputs = [
-        TokenRun(name, 0, list(b"abcd" * 5)) for name in (request_id, request_id, "cmpl-expired")
-    ]
-    await wait_until(lambda: not second.backend.orphaned_outputs)
-    second.store.is_down = False
-    await wait_for_output_usage(store, api_key)
-    actual = await read_final_usage(store, api_key, first, second)
-    assert actual == EXPECTED_USAGE | {"completion_token_count": expected_count}
-
-
-async def test_orphaned_output_counts_after_its_deletion(start_gateway, store, session, api_key):
-    first, second = await start_gateway(), await start_gateway()
-    first.backend.token_limit = 0
-    body = {"input": "abc", "stream": True}
-    async with session.post(f"{first.url}/v1/responses", json=body) as response:
-        first.store.is_down = True
-    request_id = response.headers["X-Request-Id"]
-    await read_json(session.delete(f"{second.url}/v1/responses/{request_id}"))
-    await store.commit({DELETION_PREFIX + "resp_0": b"1"})  # as 0.3.0 wrote it
-    second.backend.orphaned_outputs = [
-        TokenRun(name, 0, list(b"abcd"), 2) for name in (request_id, request_id, "resp_0")
-    ]
-    await wait_for_output_usage(store, api_key)
-    assert await read_final_usage(store, api_key, first, second) == {
-        "request_count": 1,
-        "prompt_token_count": len("user: abc\n"),
-        "cached_token_count": 2,
-        "completion_token_count": 4,
-    }
-
-
-@pytest.mark.parametrize("is_saved", [False, True])
-async def test_request_that_expires_during_a_suspension_counts_once(
-    start_gateway, store, session, api_key, monkeypatch, is_saved
-):
-    monkeypatch.setattr(usage, "MIN_SAVE_INTERVAL_S", 10)
-    first, second = await start_gateway(), await start_gateway()
-    response, request_id = await start_stream(session, first, 10)
-    if is_saved:
-        await first.api_keys.usage.save_usage()
-    first.store.is_down, first.backend.token_limit = True, 20
-    await wait_until(lambda: len(first.backend.streams[0].token_ids) == 20)
-    response.close()
-    await wait_until(lambda: first.backend.streams[0].is_closed)
-    await read_events(await session.get(f"{second.url}/v1/streams/{request_id}"))
-    await second.stop()
-    # The index stays, because the first gateway's next checkpoint would write it again.
-    await store.commit(deletes=[f"requests/usage/{request_id}", REQUEST_PREFIX + request_id])
-    wake_time_s = get_boot_time_s() + 7200
-    monkeypatch.setattr(usage, "get_boot_time_s", lambda: wake_time_s, raising=False)
-    first.store.is_down = False
-    assert await read_final_usage(store, api_key, first) == EXPECTED_USAGE
-
-
-async def test_request_leaves_the_memory_during_a_suspension(gateway, store, session, monkeypatch):
-    request_id = (await read_json(session.post(f"{gateway.url}/v1/completions", json=BODY)))["id"]
-    await asyncio.sleep(3 * registry.SUPERVISION_INTERVAL_S)  # it is idle
-    await store.commit(deletes=[REQUEST_PREFIX + request_id])
-    wake_time_s = get_boot_time_s() + 7200
-    monkeypatch.setattr(registry, "get_boot_time_s", lambda: wake_time_s, raising=False)
-    await asyncio.sleep(3 * registry.SUPERVISION_INTERVAL_S)
-    await read_json(session.get(f"{gateway.url}/v1/streams/{request_id}"), 404)
-
-
-async def test_gateway_deletes_old_days_repeatedly(start_gateway, store, monkeypatch):
-    monkeypatch.setattr(usage, "RETENTION_INTERVAL_S", 0.05)
-    await start_gateway()
-    day_count = usage.RETENTION_DAY_COUNT + usage.RETENTION_MARGIN_DAY_COUNT
-    prefixes = [usage.get_daily_prefix(usage.get_day_index() - i) for i in range(day_count + 3)]
-    for _ in range(2):
-        await store.commit({f"{prefix}key": b"{}" for prefix in prefixes})
-        async with asyncio.timeout(15):
-            while await store.get_prefix(prefixes[-1]):
-                await asyncio.sleep(0.05)
-        assert await store.get_prefix(prefixes[usage.RETENTION_DAY_COUNT])
+async def test_answer_is_counted_in_the_store_before_it_ends(gateway, client, store, monkeypatch):
+    monkeypatch.setattr("layerpool.gateway.requests.readers.END_TIMEOUT_S", 30)
+    await read_json(client.post_completion(gateway, max_tokens=50))
+    await gateway.kill()
+    assert await read_usage(store) == {client.key_id: Usage(1, 3, 0, 50)}
 
 
 @pytest.mark.parametrize(
@@ -261,75 +70,174 @@ async def test_gateway_deletes_old_days_repeatedly(start_gateway, store, monkeyp
     ],
 )
 async def test_prompt_counts_after_a_crash_before_its_first_token(
-    gateway, store, session, api_key, monkeypatch, path, body, expected_count
+    gateway, client, store, path, body, expected_count
 ):
-    async def skip_save(self):
-        """Stands for a crash before the next periodic save."""
-
-    monkeypatch.setattr(usage.UsageCounters, "save_usage", skip_save)
-    monkeypatch.setattr(usage, "SAVE_TIMEOUT_S", 30)
     gateway.backend.token_limit = 0
-    async with session.post(f"{gateway.url}/v1/{path}", json=body):
-        gateway.store.is_down = True
-    assert (await read_final_usage(store, api_key, gateway))["prompt_token_count"] == expected_count
+    async with client.session.post(f"{gateway.url}/v1/{path}", json=body):
+        await gateway.kill()
+    assert await read_usage(store) == {client.key_id: Usage(1, expected_count)}
 
 
-def block_commits_after_admission(gateway, monkeypatch):
-    open_stream = gateway.backend.open_stream
-
-    def block_and_open_stream(*arguments):
-        gateway.store.commits_allowed.clear()
-        return open_stream(*arguments)
-
-    monkeypatch.setattr(usage, "SAVE_TIMEOUT_S", 30)
-    monkeypatch.setattr(gateway.backend, "open_stream", block_and_open_stream)
-
-
-async def test_first_token_does_not_wait_for_the_usage_of_its_prompt(gateway, session, monkeypatch):
-    block_commits_after_admission(gateway, monkeypatch)
+async def test_tokens_do_not_wait_for_a_commit(gateway, client):
+    stream = await client.open_stream(gateway)
+    gateway.store.commits_allowed.clear()
+    gateway.backend.token_limit = GRANT_TOKEN_COUNT
     async with asyncio.timeout(15):
-        response, _ = await start_stream(session, gateway, 1)
-        assert (await read_event(response))["choices"][0]["token_index"] == 0
+        for token_index in range(GRANT_TOKEN_COUNT):
+            assert (await read_event(stream))["choices"][0]["token_index"] == token_index
     gateway.store.commits_allowed.set()
 
 
-async def test_stream_that_is_closed_before_its_status_is_released(gateway, store, monkeypatch):
-    block_commits_after_admission(gateway, monkeypatch)
-    secret = await ApiKeys(store).create_key("ana", max_tokens_per_day=100)
-    async with create_session(secret) as session:
-        start = asyncio.create_task(start_stream(session, gateway, 0))
-        await wait_until(lambda: gateway.backend.streams)
-        start.cancel()
-        await wait_until(lambda: gateway.backend.streams[0].is_closed)
-    gateway.store.commits_allowed.set()
-    await gateway.stop()
-    assert not decode_reservations(await store.get(RESERVATION_PREFIX + get_key_id(secret)))
-
-
-@pytest.mark.parametrize("is_polled", [False, True])
-async def test_response_stays_deleted_after_a_suspension_that_outlasts_its_marker(
-    start_gateway, store, session, api_key, monkeypatch, is_polled
+@pytest.mark.parametrize("killed_index", [0, 1])
+@pytest.mark.parametrize(("stop", "expected_count"), [([], 500), (["0"], 401)])
+async def test_crash_charges_at_most_a_grant_too_much_until_the_resume(
+    start_gateway, client, killed_index, stop, expected_count
 ):
-    monkeypatch.setattr(registry, "CANCELLATION_INTERVAL_S", 3600 if is_polled else 0.1)
+    gateways = [await start_gateway(), await start_gateway()]
+    killed, other = gateways[killed_index], gateways[1 - killed_index]
+    for gateway in gateways:
+        gateway.backend.script, gateway.backend.tokens_per_step = "a" * 400 + "0" + "a" * 600, 20
+    stream = await client.open_stream(killed, 200, max_tokens=500, stop=stop)
+    await killed.kill()
+
+    async def is_grant_charged():
+        return (await client.read_usage(other))[2] > 200
+
+    await wait_for_result(is_grant_charged, True)
+    assert (await client.read_usage(other))[2] <= 200 + GRANT_TOKEN_COUNT
+    await read_events(client.resume_stream(other, stream))
+    assert await client.read_usage(other) == (1, 3, expected_count)
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+async def test_return_of_a_lost_gateway_corrects_its_charge(start_gateway, client, is_closed):
     first, second = await start_gateway(), await start_gateway()
-    first.backend.token_limit = 10
-    body = {"input": "abc", "background": True, "ignore_eos": True}
-    request_id = (await read_json(session.post(f"{first.url}/v1/responses", json=body)))["id"]
-    await wait_until(lambda: len(first.backend.streams[0].token_ids) == 10)
-    await first.api_keys.usage.save_usage()
-    first.store.is_down = True
-    await read_json(session.delete(f"{second.url}/v1/responses/{request_id}"))
-    await second.stop()
-    await store.commit(deletes=[x for x in await store.get_prefix("requests/") if request_id in x])
-    checkpoint = Checkpoint(token_ids=[97], pipeline_id=0)  # the first write after the suspension
-    await store.commit({CHECKPOINT_PREFIX + request_id: msgspec.msgpack.encode(checkpoint)})
+    stream = await client.open_stream(second, 20)
+    await second.ledger_host.disconnect_gateway(second)
+    await client.wait_for_usage(first, 1, 3, GRANT_TOKEN_COUNT)
+    if is_closed:
+        await client.close_stream(second, stream)
+    second.ledger_host.reconnect_gateway(second)
+    await client.wait_for_usage(first, 1, 3, 20)
+
+
+@pytest.mark.parametrize("digest", ["digest-1", "digest-2"])
+async def test_answer_that_ended_without_the_store_counts_after_a_restart(
+    start_gateway, client, digest
+):
+    first = await start_gateway()
+    stream = await client.open_stream(first, max_tokens=50)
+    first.store.is_down, first.backend.token_limit = True, 50
+    assert (await read_events(stream))[-1] == "[DONE]"
+    await first.kill()
+    for _ in range(2):
+        gateway = await start_gateway(model=FakeModel(digest))
+        await client.wait_for_usage(gateway, 1, 3, 50)
+        await gateway.kill()
+
+
+async def test_lost_output_counts_after_its_deletion(start_gateway, client, store):
+    first, second = await start_gateway(), await start_gateway()
+    second.backend.token_limit = 0
+    stream = await client.post_response(second, stream=True, max_output_tokens=4)
+    await second.ledger_host.disconnect_gateway(second)
+    second.backend.token_limit = 4
+    await read_events(stream)
+    await second.kill()
+    await read_json(client.session.delete(f"{first.url}/v1/responses/{get_request_id(stream)}"))
+    await client.wait_for_usage(first, 1, RESPONSE_PROMPT_TOKEN_COUNT, 4)
+    await wait_for_result(lambda: list_request_keys(store), [])
+
+
+@pytest.mark.parametrize("lost_reply_index", range(3))
+async def test_commit_whose_reply_is_lost_counts_once(gateway, client, store, lost_reply_index):
+    """The admission gets a 503 if the reply to its own commit is lost."""
+    revisions = []
+
+    async def commit_and_lose_reply(*arguments):
+        revisions.append(await store.commit(*arguments))
+        if len(revisions) == lost_reply_index + 1:
+            raise StoreUnavailableError("the reply was lost")
+        return revisions[-1]
+
+    gateway.store.commit = commit_and_lose_reply
+    is_admitted = lost_reply_index > 0
+    await read_json(client.post_completion(gateway, max_tokens=400), 200 if is_admitted else 503)
+    await client.wait_for_usage(gateway, *((1, 3, 400) if is_admitted else (0, 0, 0)))
+    assert len(revisions) > lost_reply_index + 1
+    assert bool(await list_request_keys(store)) == is_admitted
+
+
+@pytest.mark.parametrize("prompt_token_count", [3, 200_000])
+async def test_request_that_is_closed_before_its_status_is_undone(
+    start_gateway, create_client, store, prompt_token_count
+):
+    gateway = await start_gateway(model=FakeModel(max_context_tokens=10**6))
+    client = await create_client(max_tokens_per_day=prompt_token_count + 100)
+    gateway.store.commits_allowed.clear()
+    prompt = "a" * prompt_token_count
+    task = asyncio.ensure_future(client.post_completion(gateway, prompt=prompt, stream=True))
+    await wait_until(lambda: gateway.ledger_host.service.ledger.writer.log)
+    task.cancel()
+    await asyncio.sleep(0.2)
+    gateway.store.commits_allowed.set()
+    assert await client.read_usage(gateway) == (0, 0, 0)
+    assert await list_request_keys(store) == []
+    answer = await read_json(client.post_completion(gateway, prompt=prompt))
+    assert answer["usage"]["completion_tokens"] == 100
+
+
+async def test_request_that_expires_during_a_suspension_counts_once(start_gateway, client, store):
+    first, second = await start_gateway(request_retention_s=1), await start_gateway()
+    stream = await client.open_stream(second, 10, max_tokens=50)
+    await second.ledger_host.disconnect_gateway(second)
+    await read_events(client.resume_stream(first, stream))
+    await wait_for_result(lambda: list_request_keys(store), [])
+    second.backend.token_limit = 20
+    await wait_until(lambda: len(second.backend.streams[0].token_ids) == 20)
+    second.ledger_host.reconnect_gateway(second)
+    await wait_until(lambda: not count_open_streams(second))
+    assert await client.read_usage(first) == (1, 3, 50)
+    assert await list_request_keys(store) == []
+
+
+async def test_request_leaves_the_memory_during_a_suspension(gateway, client, monkeypatch):
+    async def read_status():
+        await asyncio.sleep(1)  # each resume restarts the idle time
+        async with client.resume_stream(gateway, stream) as response:
+            return response.status
+
+    stream = await client.open_stream(gateway, 5, max_tokens=5)
+    await read_events(stream)
+    gateway.backend.is_cut_off = True
+    await gateway.ledger_host.stop_ledger()
+    assert await read_status() == 200
+    await asyncio.sleep(1.5)
     wake_time_s = get_boot_time_s() + 7200
-    for module in usage, registry:
-        monkeypatch.setattr(module, "get_boot_time_s", lambda: wake_time_s)
-    first.store.is_down = False
-    if is_polled:
-        await read_json(session.get(f"{first.url}/v1/responses/{request_id}"), 404)
-    await wait_until(lambda: first.backend.streams[0].is_closed, 5)
-    counts = await read_final_usage(store, api_key, first)
-    assert (counts["request_count"], counts["prompt_token_count"]) == (1, 10)
-    assert not (await RequestStore(store).load_checkpoint(request_id)).token_ids
+    monkeypatch.setattr("layerpool.gateway.requests.table.get_boot_time_s", lambda: wake_time_s)
+    assert await read_status() == 503
+
+
+async def test_response_stays_deleted_after_a_suspension(start_gateway, client, store):
+    first, second = await start_gateway(), await start_gateway()
+    first.backend.token_limit = second.backend.token_limit = 10
+    path = await client.create_background_response(second)
+    await client.wait_for_usage(first, 1, RESPONSE_PROMPT_TOKEN_COUNT, 10)
+    await second.ledger_host.disconnect_gateway(second)
+    await read_json(client.session.delete(first.url + path))
+    await first.kill()  # the next ledger has never known the response
+    second.ledger_host.reconnect_gateway(second)
+    await wait_until(lambda: not count_open_streams(second))
+    await read_json(client.session.get(second.url + path), 404)
+    assert await client.read_usage(second) == (1, RESPONSE_PROMPT_TOKEN_COUNT, 10)
+    assert await list_request_keys(store) == []
+
+
+async def test_ledger_deletes_old_days_repeatedly(start_gateway, store):
+    gateway = await start_gateway(request_retention_s=1)
+    today_index = gateway.backend.get_day_index()
+    prefixes = [layout.get_daily_usage_prefix(today_index - age) for age in range(103)]
+    for _ in range(2):
+        await store.commit({f"{prefix}key": b"{}" for prefix in prefixes})
+        await wait_for_result(lambda: store.get_prefix(prefixes[-1]), {})
+        assert await store.get_prefix(prefixes[92])

@@ -7,10 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPException
 
 import pytest
-from layerpool.gateway.keys.usage_file import USAGE_FILE_NAME
-from layerpool.gateway.keys.usage_log import USAGE_LOG_NAME
 
-from layerpool.leader.sequence_state import NEW_LOG_COPY_DELAY_S
+from layerpool.ledger.ledger import GATEWAY_TIMEOUT_S
+from layerpool.protocol.ledger import GRANT_TOKEN_COUNT
 from layerpool.security.key_digests import get_key_id
 from tests.coordinator.command_pool import TIMEOUT_S, CommandPool, read_events
 
@@ -39,11 +38,9 @@ class ReplicatedPool(CommandPool):
             return x.status == 200
 
     def read_usage(self):
-        """Each running coordinator saves its counts before it answers."""
         indexes = [index for index in range(COORDINATOR_COUNT) if f"c{index}" in self.processes]
         self.wait_until(lambda: all(map(self.is_healthy, indexes)))
-        for index in indexes:
-            rows = self.send_request("/admin/keys", self.access["admin_key"], index=index)["keys"]
+        rows = self.send_request("/admin/keys", self.access["admin_key"], index=indexes[0])["keys"]
         [row] = [row for row in rows if row["id"] == get_key_id(self.access["api_key"])]
         return row["request_count"], row["prompt_token_count"], row["completion_token_count"]
 
@@ -107,10 +104,9 @@ def test_simultaneous_stop_keeps_usage_exact(pool, executor):
 
 @pytest.mark.parametrize("case", ["follower", "leader", "both"])
 def test_unfinished_stream_counts_after_the_loss_of_its_gateway(pool, case):
-    """Nobody resumes it before the first check. With "both", they return without a usage file."""
+    """Nobody resumes it before the first check."""
     api_key = pool.access["api_key"]
     assert pool.read_usage() == (0, 0, 0)
-    time.sleep(NEW_LOG_COPY_DELAY_S)
     [pipeline] = pool.wait_for_status(pool.access["admin_key"])["pipelines"]
     leader_index = int(pipeline["leader"][1:])
     index = (leader_index + (case != "leader")) % COORDINATOR_COUNT
@@ -125,15 +121,13 @@ def test_unfinished_stream_counts_after_the_loss_of_its_gateway(pool, case):
                 pool.kill_nodes(*(f"c{killed_index}" for killed_index in killed_indexes))
     assert 50 <= received_count < MAX_TOKENS
     for killed_index in killed_indexes if case == "both" else ():
-        for name in USAGE_FILE_NAME, USAGE_LOG_NAME:
-            (pool.directory / f"c{killed_index}" / name).unlink(missing_ok=True)
         pool.restart_coordinator(killed_index)
     pool.read_usage()  # waits for the failover
-    deadline_s = time.monotonic() + 15
+    deadline_s = time.monotonic() + GATEWAY_TIMEOUT_S + 7
     pool.wait_until(lambda: pool.read_usage()[2] >= received_count or time.monotonic() > deadline_s)
     request_count, prompt_token_count, token_count = pool.read_usage()
     assert (request_count, prompt_token_count) == (1, 2)
-    assert received_count <= token_count < MAX_TOKENS
+    assert received_count <= token_count <= received_count + GRANT_TOKEN_COUNT
     path = f"/v1/streams/{response.headers['X-Request-Id']}"
     with pool.open_request(path, api_key, index=(index + 1) % COORDINATOR_COUNT) as response:
         assert len(list(read_events(response))) == MAX_TOKENS
