@@ -90,7 +90,7 @@ async def test_state_survives_backup_and_restore_across_stores(start_coordinator
         assert process.wait() == 0
         shutil.rmtree(directory)
         directory = tmp_path / name
-        run_command("restore", backup_path, "--data-directory", directory)
+        run_command("restore", "--replace", backup_path, "--data-directory", directory)
         process, restored_access = await start_coordinator(directory, *arguments)
         assert (directory / "store.sqlite").exists() == (name == "embedded")
         assert restored_access["worker_token"] == access["worker_token"]

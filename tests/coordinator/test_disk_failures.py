@@ -1,22 +1,16 @@
 """A coordinator whose files or disk fail names the cause and the remedy, with no stack trace."""
 
 import contextlib
-import itertools
 import json
-import os
-import shutil
 import subprocess
 import sys
-from types import SimpleNamespace
 
 import pytest
 
-from layerpool.coordinator import mount_record
 from layerpool.coordinator.etcd.process import parse_error_line
-from layerpool.desktop.disk import DiskError
 from layerpool.security.authority import create_identity, create_pool_authority
 from layerpool.security.credentials import issue_credentials
-from tests.coordinator.command_pool import COMMAND, CommandPool
+from tests.coordinator.command_pool import CommandPool
 
 TRACE_MARKERS = ("Traceback", "goroutine", ".go:", "stacktrace")
 CHANGE_ADDRESS_WITHOUT_DISK = """
@@ -35,28 +29,9 @@ main()
 
 
 @pytest.fixture
-def pool(tmp_path, monkeypatch):
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
-    monkeypatch.delenv("SYSTEMD_EXEC_PID", raising=False)
+def pool(tmp_path):
     with CommandPool(tmp_path) as pool:
         yield pool
-
-
-@pytest.fixture
-def mount_disk(pool):
-    """Return a function that mounts a small file system as a node's data directory."""
-    with contextlib.ExitStack() as stack:
-
-        def mount_disk(name, size_mb):
-            path = pool.directory / name
-            path.mkdir()
-            command = ["mount", "-t", "tmpfs", "-o", f"size={size_mb}m", "tmpfs", path]
-            if shutil.which("mount") is None or subprocess.run(command).returncode:
-                pytest.skip("needs permission to mount a tmpfs")
-            stack.callback(subprocess.run, ["umount", "--lazy", path], check=True)
-            return path
-
-        yield mount_disk
 
 
 def fill_disk(directory):
@@ -136,168 +111,11 @@ def test_pool_under_the_mount_point_of_an_absent_disk_is_not_used(tmp_path, tiny
         for *arguments, name in [
             ("backup", tmp_path / "outdated", "c0"),
             ("change-model", tiny_model_path, "c0"),
-            ("restore", tmp_path / "backup", "c1"),
+            ("restore", tmp_path / "backup", "--replace", "c1"),
         ]:
             arguments += ["--data-directory", tmp_path / name]
             assert "is not mounted" in pool.run_command(*arguments, expected_status=1)
         check_failed_start(pool, tiny_model_path, "is not mounted")
-
-
-def copy_pool_to_disk(pool, mount_disk, model_path):
-    """Leave a stopped pool on a disk at c0, which hides an earlier copy of that pool."""
-    pool.start_coordinator(0, model_path)
-    pool.wait_for_log("c0", "Serving at")
-    pool.kill_nodes("c0")
-    disk, directory = mount_disk("disk", 100), pool.directory / "c0"
-    shutil.copytree(directory, disk, dirs_exist_ok=True)
-    subprocess.run(["mount", "--bind", disk, directory], check=True)
-    try:
-        pool.start_coordinator(0, model_path)
-        pool.wait_for_log("c0", "Serving at")
-        pool.run_command("backup", pool.directory / "backup", "--data-directory", directory)
-    finally:
-        pool.kill_nodes("c0")
-        subprocess.run(["umount", "--lazy", directory], check=True)
-    return disk, directory
-
-
-def test_older_pool_is_not_used_without_a_disk_that_fstab_lacks(pool, mount_disk, tiny_model_path):
-    _, directory = copy_pool_to_disk(pool, mount_disk, tiny_model_path)
-    arguments = ("backup", pool.directory / "outdated", "--data-directory", directory)
-    assert "is not mounted" in pool.run_command(*arguments, expected_status=1)
-    [record_path] = pool.directory.glob("state/layerpool/*/*")
-    check_failed_start(pool, tiny_model_path, "is not mounted", f"delete {record_path}")
-    record_path.unlink()
-    pool.start_coordinator(0, tiny_model_path)
-    pool.wait_for_log("c0", "Serving at")
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-absent-disk-exposes-older-pool.md"
-)
-def test_older_pool_is_not_used_if_its_record_is_absent_too(pool, mount_disk, tiny_model_path):
-    """The state directory was on the same disk, or only release 0.3.0 has run on that disk."""
-    copy_pool_to_disk(pool, mount_disk, tiny_model_path)
-    shutil.rmtree(pool.directory / "state")
-    pool.start_coordinator(0, tiny_model_path)
-    pool.wait_until(lambda: pool.processes["c0"].poll() or "Serving at" in pool.read_log("c0"))
-    assert "Serving at" not in pool.read_log("c0")
-
-
-@pytest.mark.parametrize("source", ["disk", "backup"])
-def test_pool_leaves_its_disk_by_a_copy_or_a_restore(pool, mount_disk, tiny_model_path, source):
-    disk, directory = copy_pool_to_disk(pool, mount_disk, tiny_model_path)
-    shutil.rmtree(directory)
-    if source == "disk":
-        shutil.copytree(disk, directory)
-    else:
-        pool.run_command("restore", pool.directory / "backup", "--data-directory", directory)
-    for _ in range(2):
-        pool.start_coordinator(0, tiny_model_path)
-        pool.wait_for_log("c0", "Serving at")
-        pool.kill_nodes("c0")
-
-
-def test_pool_that_another_account_restored_starts_without_the_disk(
-    pool, mount_disk, tiny_model_path, monkeypatch
-):
-    _, directory = copy_pool_to_disk(pool, mount_disk, tiny_model_path)
-    shutil.rmtree(directory)
-    with monkeypatch.context() as patch:
-        patch.setenv("XDG_STATE_HOME", str(pool.directory / "other-state"))
-        pool.run_command("restore", pool.directory / "backup", "--data-directory", directory)
-    pool.start_coordinator(0, tiny_model_path)
-    pool.wait_for_log("c0", "Serving at")
-
-
-@pytest.mark.parametrize("clock_step_ns", [10**9, -(10**17)])
-def test_only_a_copy_from_before_the_last_start_is_refused(
-    pool, mount_disk, monkeypatch, clock_step_ns
-):
-    """The first copy is a restore, and another account makes the last start."""
-    clock = SimpleNamespace(time_ns=itertools.count(10**18, clock_step_ns).__next__)
-    monkeypatch.setattr(mount_record, "time", clock)
-    directory, restored, current = (pool.directory / x for x in ("c0", "restored", "current"))
-    restored.mkdir()
-    mount_record.save_mount_record(restored, is_restore=True)
-    directory.symlink_to(disk := mount_disk("disk", 1))
-    shutil.copytree(restored, disk, dirs_exist_ok=True)
-    mount_record.save_mount_record(directory)
-    with monkeypatch.context() as patch:
-        patch.setenv("XDG_STATE_HOME", str(pool.directory / "other-state"))
-        mount_record.save_mount_record(directory)
-    shutil.copytree(disk, current)
-
-    monkeypatch.setattr(os.path, "ismount", lambda path: False)
-    directory.unlink()
-    directory.symlink_to(restored)
-    with pytest.raises(DiskError, match="this copy is older"):
-        mount_record.check_mount_record(directory)
-    directory.unlink()
-    directory.symlink_to(current)
-    mount_record.check_mount_record(directory)
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bug-older-restore-has-later-time.md",
-)
-def test_older_pool_that_was_restored_with_a_clock_ahead_is_refused(pool, mount_disk, monkeypatch):
-    directory, older = pool.directory / "c0", pool.directory / "older"
-    older.mkdir()
-    for target, time_ns in [(older, 2 * 10**18), (mount_disk("disk", 1), 10**18)]:
-        monkeypatch.setattr(mount_record, "time", SimpleNamespace(time_ns=lambda t=time_ns: t))
-        directory.symlink_to(target)
-        mount_record.save_mount_record(directory, is_restore=True)
-        directory.unlink()
-
-    monkeypatch.setattr(os.path, "ismount", lambda path: False)
-    directory.symlink_to(older)
-    with pytest.raises(DiskError, match="this copy is older"):
-        mount_record.check_mount_record(directory)
-
-
-def test_earlier_service_creates_no_pool_without_a_disk_that_fstab_lacks(pool, tiny_model_path):
-    def run_service():
-        """Like a unit of release 0.3.0, which has no --require-pool."""
-        pool.start_coordinator(0, tiny_model_path, environment={"INVOCATION_ID": "1" * 32})
-        process = pool.processes["c0"]
-        pool.wait_until(lambda: process.poll() or "Serving at" in pool.read_log("c0"))
-        pool.kill_nodes("c0")
-
-    run_service()
-    (pool.directory / "c0").rename(pool.directory / "unmounted")
-    run_service()
-    assert not (pool.directory / "c0/coordinator.json").exists()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a first start")
-def test_earlier_service_creates_no_pool_at_its_first_start_after_an_upgrade(pool, tiny_model_path):
-    """Release 0.3.0 wrote nothing outside the data directory, whose disk is absent."""
-    pool.start_coordinator(0, tiny_model_path, environment={"INVOCATION_ID": "1" * 32})
-    pool.wait_until(lambda: pool.processes["c0"].poll() or "Serving at" in pool.read_log("c0"))
-    assert not (pool.directory / "c0/coordinator.json").exists()
-
-
-@pytest.mark.parametrize("remedy", ["terminal", "deleted_record"])
-def test_operator_replaces_the_deleted_pool_of_a_service(pool, tiny_model_path, remedy):
-    """The definitions for all three service managers pass -P to the interpreter."""
-    pool.command = (sys.executable, "-P", "-m", "layerpool")
-    pool.start_coordinator(0, tiny_model_path)
-    pool.wait_for_log("c0", "Serving at")
-    pool.kill_nodes("c0")
-    shutil.rmtree(pool.directory / "c0")
-    [record_path] = pool.directory.glob("state/layerpool/*/*")
-    check_failed_start(pool, tiny_model_path, "had a pool", f"delete {record_path}")
-    if remedy == "terminal":
-        pool.command = COMMAND
-    else:
-        record_path.unlink()
-    # A terminal can inherit these from its desktop's unit.
-    environment = {"INVOCATION_ID": "1" * 32, "SYSTEMD_EXEC_PID": "1"}
-    pool.start_coordinator(0, tiny_model_path, environment=environment)
-    pool.wait_for_log("c0", "Serving at")
 
 
 def test_address_change_creates_no_pool_on_an_empty_mount_point(tmp_path, tiny_model_path):
@@ -363,7 +181,9 @@ def test_store_on_a_failed_disk_is_backed_up(pool, mount_disk, tiny_model_path):
     pool.run_command("backup", pool.directory / "c2.backup", "--data-directory", directory)
     for index in (1, 2):
         path = pool.directory / f"c{index}"
-        pool.run_command("restore", path.with_suffix(".backup"), "--data-directory", path)
+        pool.run_command(
+            "restore", "--replace", path.with_suffix(".backup"), "--data-directory", path
+        )
         pool.start_coordinator(index, tiny_model_path)
         pool.wait_for_log(path.name, "Serving at")
         pool.send_request("/admin/keys", admin_key, index=index)

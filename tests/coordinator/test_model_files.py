@@ -174,7 +174,7 @@ def test_restored_pool_imports_a_checkpoint_that_new_pools_refuse(tmp_path, monk
         expected = get_answer()
         pool.run_command("backup", tmp_path / "backup", "--data-directory", directory)
         shutil.rmtree(directory)
-        pool.run_command("restore", tmp_path / "backup", "--data-directory", directory)
+        pool.run_command("restore", "--replace", tmp_path / "backup", "--data-directory", directory)
         assert get_answer() == expected
         options = ("--model", source, "--data-directory", tmp_path / "new")
         assert "the id 399" in pool.run_command("coordinator", *options, expected_status=1)

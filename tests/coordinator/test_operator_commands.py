@@ -53,7 +53,8 @@ def test_files_that_root_creates_belong_to_the_coordinators_account(tmp_path, co
         argument = create_model(pool, "second", 4)
     for path in (directory, *directory.rglob("*")):
         os.chown(path, ACCOUNT_ID, ACCOUNT_ID)
-    pool.run_command(command, argument, "--data-directory", directory)
+    options = ["--replace"] if command == "restore" else []
+    pool.run_command(command, argument, *options, "--data-directory", directory)
     assert [path.name for path in directory.rglob("*") if path.stat().st_uid != ACCOUNT_ID] == []
 
 

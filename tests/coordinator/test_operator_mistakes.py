@@ -78,7 +78,7 @@ def test_only_a_running_up_pool_precedes_the_coordinator(tmp_path, monkeypatch):
         (("coordinator", "--advertise-host", "0.0.0.0"), "another machine can connect"),
         (("worker", "--config", "user.toml"), "unknown ~user"),
         (("worker", "--config", "nul.toml"), "NUL character"),
-        (("restore", "text.txt"), "is not a valid backup"),
+        (("restore", "--replace", "text.txt"), "is not a valid backup"),
     ],
 )
 def test_invalid_argument_gets_one_line(tmp_path, monkeypatch, arguments, expected_text):

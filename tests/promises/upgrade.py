@@ -217,7 +217,11 @@ class UpgradeCheck:
         print("restoring the release's backup")
         (pool.directory / "c0").rename(pool.directory / "c0-upgraded")
         pool.run_command(
-            "restore", pool.directory / "backup", "--data-directory", pool.directory / "c0"
+            "restore",
+            "--replace",
+            pool.directory / "backup",
+            "--data-directory",
+            pool.directory / "c0",
         )
         self.start_coordinator(0)
         self.check_stored_state(1, self.backup_stream_count)

@@ -10,6 +10,7 @@ from datetime import UTC, datetime, timedelta
 import pytest
 from msgspec.structs import replace
 
+from layerpool import __version__
 from layerpool.coordinator.access import (
     CreateToken,
     EnrollCoordinator,
@@ -23,6 +24,7 @@ from layerpool.coordinator.node import open_node
 from layerpool.coordinator.policy import ModelIdentity
 from layerpool.errors import LayerpoolError
 from layerpool.migrations.schema import SCHEMA_KEY
+from layerpool.protocol.messages import PROTOCOL_VERSION
 from layerpool.security import certificates
 from layerpool.security.authority import create_identity, create_pool_authority
 from layerpool.security.credentials import create_tls_context, issue_credentials
@@ -85,7 +87,17 @@ async def test_worker_cannot_obtain_a_coordinators_role(config, tmp_path):
         token = parse_join_token(text)
         worker = await load_or_enroll(tmp_path / "desk", "desk", text)
         for request in (
-            EnrollCoordinator("c1", token.token_id, token.secret, node.address, "digest"),
+            EnrollCoordinator(
+                "c1",
+                token.token_id,
+                token.secret,
+                node.address,
+                "digest",
+                "",
+                False,
+                __version__,
+                PROTOCOL_VERSION,
+            ),
             CreateToken("coordinator", ""),
             RevokeNode("desk"),
         ):
@@ -198,7 +210,9 @@ async def test_coordinator_of_release_0_1_0_is_refused_by_name_and_version(confi
     async with open_pool(config) as (node, _):
         token_id = node.policies.current.tokens[1].token_id
         secret = node.state.authority.derive_token_secret("coordinator", token_id)
-        request = EnrollCoordinator("c1", token_id, secret, Address("127.0.0.1", 1), "digest")
+        request = EnrollCoordinator(
+            "c1", token_id, secret, Address("127.0.0.1", 1), "digest", "", False, "0.1.0", 1
+        )
         with pytest.raises(RequestRefusedError, match=r"'c1' runs layerpool 0\.1\.0 .* 'c0' runs"):
             await call_as_administrator(node, request)
     assert "'c1' runs layerpool 0.1.0" in caplog.text

@@ -1,4 +1,4 @@
-"""The commands that run on a coordinator's machine: coordinator, token, backup and restore."""
+"""The commands on a coordinator's machine: coordinator, token, backup, restore, confirm."""
 
 import asyncio
 import logging
@@ -346,15 +346,50 @@ def restore_pool(
     backup_path: Annotated[Path, typer.Argument(metavar="FILE", exists=True, dir_okay=False)],
     config_path: ConfigOption = None,
     data_directory: DataDirectoryOption = None,
+    is_replacement: Annotated[
+        bool,
+        typer.Option("--replace", help="Keep the pool's identity, and take its workers."),
+    ] = False,
+    is_trial: Annotated[
+        bool, typer.Option("--trial", help="Create another pool, which takes none of its workers.")
+    ] = False,
 ) -> None:
-    """Restore a backup into an empty data directory. Stop all coordinators first."""
+    """Restore a backup into an empty data directory, with --replace or --trial."""
     from layerpool.coordinator.backup import restore_backup
     from layerpool.coordinator.ownership import inherit_directory_owner
 
+    if is_replacement == is_trial:
+        raise LayerpoolError(
+            "pass either --replace, which takes the pool's workers and stops its coordinators, or "
+            "--trial, which creates another pool with the same API keys and requests"
+        )
     path = _get_data_directory(config_path, data_directory)
     with inherit_directory_owner(path):
-        policy = asyncio.run(restore_backup(backup_path, path))
+        policy = asyncio.run(restore_backup(backup_path, path, is_trial))
     typer.echo(f"Restored into {path}. Start a coordinator there with model {policy.model_name}.")
+    if is_trial:
+        typer.echo("It is another pool, with its own join tokens and authority.pem, and no worker.")
+
+
+def confirm_store(
+    config_path: ConfigOption = None,
+    data_directory: DataDirectoryOption = None,
+    cluster: LocalClusterOption = None,
+    is_replacement: Annotated[
+        bool,
+        typer.Option("--replace", help="Even if it is outdated; discards what other copies hold."),
+    ] = False,
+) -> None:
+    """Confirm that the running coordinator's store is current, while no worker can."""
+    from layerpool.coordinator.commands import call_local_coordinator
+    from layerpool.coordinator.store_guard import ConfirmStore
+
+    path = _find_data_directory(config_path, data_directory, cluster)
+    asyncio.run(call_local_coordinator(path, ConfirmStore(is_replacement), object))
+    if is_replacement:
+        typer.echo("This store replaces every other copy, and takes the pool's workers.")
+    else:
+        typer.echo("The coordinator serves, unless a worker shows that its store is outdated.")
 
 
 def change_model(
@@ -384,3 +419,4 @@ def register_commands(app: typer.Typer) -> None:
     app.command("change-model")(change_model)
     app.command("backup")(back_up_pool)
     app.command("restore")(restore_pool)
+    app.command("confirm")(confirm_store)

@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterable, Iterator
 import msgspec
 
 from layerpool import __version__
-from layerpool.coordinator.node_directory import NodeDirectory
+from layerpool.coordinator.node_directory import ENROLLED_WORKER_PREFIX, load_workers
 from layerpool.coordinator.policy import (
     ModelIdentity,
     PolicyCache,
@@ -25,6 +25,7 @@ from layerpool.coordinator.policy import (
 )
 from layerpool.coordinator.rpc_server import RpcServer
 from layerpool.coordinator.state import CoordinatorState, StoreKind
+from layerpool.coordinator.store_guard import StoreGuard
 from layerpool.errors import LayerpoolError, UnknownNodeError
 from layerpool.protocol.messages import PROTOCOL_VERSION
 from layerpool.security.authority import PoolAuthority, create_identity, read_token_expiry
@@ -37,8 +38,7 @@ from layerpool.security.tokens import format_join_token
 from layerpool.settings import Address
 from layerpool.store.interface import Store, StoreUnavailableError
 
-NODE_PREFIX = "security/nodes/"
-COORDINATOR_PREFIX = "security/coordinators/"  # includes those that never finished their join
+ENROLLED_COORDINATOR_PREFIX = "security/coordinators/"  # also those with an unfinished join
 RESTORE_KEY = "security/restored"  # present if valid certificates may lack a record
 PROBE_TIMEOUT_S = 1.0
 
@@ -53,10 +53,10 @@ class EnrollCoordinator(Request):
     secret: bytes
     address: Address
     model_digest: str
-    tokenizer_digest: str = ""
-    is_name_flexible: bool = False  # if the name is taken, the coordinator adds a suffix
-    version: str = "0.1.0"  # that release sends neither this field nor the next
-    protocol_version: int = 1
+    tokenizer_digest: str
+    is_name_flexible: bool  # if the name is taken, the coordinator adds a suffix
+    version: str
+    protocol_version: int
     original_tokenizer_digest: str = ""
 
 
@@ -134,6 +134,7 @@ class AccessService:
         credentials: NodeCredentials,
         store: Store,
         policies: PolicyCache,
+        guard: StoreGuard,
         list_etcd_peer_names: Callable[[], Iterable[str]] = tuple,
     ) -> None:
         self._authority = state.authority
@@ -141,6 +142,7 @@ class AccessService:
         self._credentials = credentials
         self._store = store
         self._policies = policies
+        self._guard = guard
         self._list_etcd_peer_names = list_etcd_peer_names
         self._granted_addresses: dict[str, Address] = {}  # the policy has them only after the join
 
@@ -162,9 +164,9 @@ class AccessService:
         identity, policy = await self._authorize_enrollment(request, "worker")
         if identity.name in policy.coordinators and not request.is_name_flexible:
             raise LayerpoolError(f"{identity.name} is a coordinator's name; pass another --name")
-        workers = await self._load_workers(request.name)
+        workers = await load_workers(self._store, request.name)
         for name in _generate_names(request.name):
-            key, identity = NODE_PREFIX + name, identity._replace(name=name)
+            key, identity = ENROLLED_WORKER_PREFIX + name, identity._replace(name=name)
             is_taken = name in workers or name in policy.coordinators
             if request.is_name_flexible and (is_taken or policy.is_revoked(identity)):
                 continue
@@ -174,6 +176,7 @@ class AccessService:
             conditions = {key: 0} if request.is_name_flexible else {}
             if await self._store.commit({key: msgspec.json.encode(identity)}, (), conditions):
                 break
+        await self._guard.record_access_change()
         logger.info("enrolled worker %s with token %s", identity.name, request.token_id)
         return certificate_pem
 
@@ -222,7 +225,7 @@ class AccessService:
         with contextlib.suppress(StoreUnavailableError, TimeoutError):
             async with asyncio.timeout(2 * PROBE_TIMEOUT_S):
                 value = msgspec.json.encode(identity)
-                await self._store.commit({COORDINATOR_PREFIX + identity.name: value})
+                await self._store.commit({ENROLLED_COORDINATOR_PREFIX + identity.name: value})
         addresses = list(policy.coordinators.values())
         return CoordinatorGrant(self._authority, identity, self._store_kind, addresses)
 
@@ -234,7 +237,7 @@ class AccessService:
         if policy.coordinators.get(request.name) != request.address:
             with contextlib.suppress(StoreUnavailableError, TimeoutError):
                 async with asyncio.timeout(PROBE_TIMEOUT_S):
-                    workers = await self._load_workers(request.name)
+                    workers = await load_workers(self._store, request.name)
         names = {name for name, identity in workers.items() if not policy.is_revoked(identity)}
         return names - policy.coordinators.keys()
 
@@ -270,6 +273,8 @@ class AccessService:
             if role == "worker" or self._policies.current is None:
                 raise StoreUnavailableError("the store is unavailable") from error
             policy = self._policies.current
+        if role == "worker" or len({*policy.coordinators, *self._list_etcd_peer_names()}) < 2:
+            await self._guard.require_current_store()  # an old copy may lack a revocation
         record = policy.find_token(request.token_id)
         if record is None or record.is_revoked:
             raise LayerpoolError(f"join token {request.token_id} is revoked")
@@ -288,30 +293,22 @@ class AccessService:
     async def _renew_certificate(self, request: RenewCertificate, peer: PeerIdentity) -> str:
         return self._authority.issue_node_certificate(peer, request.public_key_pem)
 
+    async def _update_policy(self, modify: Callable[[PoolPolicy], None]) -> PoolPolicy:
+        policy = await self._policies.update_policy(self._store, modify)
+        await self._guard.record_access_change()
+        return policy
+
     async def _create_token(self, request: CreateToken, peer: object) -> str:
         record = create_token_record(request.role, request.label[:200], request.validity_s)
-        policy = await self._policies.update_policy(
-            self._store, lambda policy: policy.tokens.append(record)
-        )
+        policy = await self._update_policy(lambda policy: policy.tokens.append(record))
         return format_pool_token(self._authority, policy, record)
 
-    async def _load_workers(self, name_prefix: str = "") -> dict[str, PeerIdentity]:
-        """A worker that enrolled after a restored backup is known only once it has connected."""
-        names = await NodeDirectory(self._store).load_names()
-        workers = {n: PeerIdentity(n, "worker", "") for n in names if n.startswith(name_prefix)}
-        for value, _ in (await self._store.get_prefix(NODE_PREFIX + name_prefix)).values():
-            identity = msgspec.json.decode(value, type=PeerIdentity)
-            workers[identity.name] = identity
-        return workers
-
     async def _list_access(self, _: Request, peer: object) -> AccessListing:
-        workers = sorted((await self._load_workers()).values())
+        workers = sorted((await load_workers(self._store)).values())
         return AccessListing(await self._policies.refresh_policy(self._store), workers)
 
     async def _change_model(self, request: ChangeModel, peer: object) -> None:
-        await self._policies.update_policy(
-            self._store, lambda policy: policy.change_model(request.model, request.source)
-        )
+        await self._update_policy(lambda policy: policy.change_model(request.model, request.source))
 
     async def _revoke_token(self, request: RevokeToken, peer: object) -> None:
         def mark_revoked(policy: PoolPolicy) -> None:
@@ -320,7 +317,7 @@ class AccessService:
                 raise LayerpoolError(f"the pool has no join token with id {request.token_id!r}")
             record.is_revoked = True
 
-        await self._policies.update_policy(self._store, mark_revoked)
+        await self._update_policy(mark_revoked)
 
     async def _revoke_node(self, request: RevokeNode, peer: object) -> bool:
         name = request.name
@@ -336,7 +333,7 @@ class AccessService:
             policy.https_hosts.pop(name, None)
             policy.revoked_nodes[name] = len(policy.tokens)
 
-        await self._policies.update_policy(self._store, mark_revoked)
+        await self._update_policy(mark_revoked)
         return is_known
 
     async def _is_known_node(self, name: str) -> bool:
@@ -344,6 +341,6 @@ class AccessService:
         return (
             name in {*policy.coordinators, *policy.revoked_nodes, *self._granted_addresses}
             or name in self._list_etcd_peer_names()
-            or name in await self._load_workers(name)
-            or await self._store.get(COORDINATOR_PREFIX + name) is not None
+            or name in await load_workers(self._store, name)
+            or await self._store.get(ENROLLED_COORDINATOR_PREFIX + name) is not None
         )

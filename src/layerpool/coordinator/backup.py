@@ -11,20 +11,21 @@ import shutil
 import ssl
 import sys
 import tempfile
+import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import BinaryIO, ClassVar
 
 import msgspec
 
-from layerpool.coordinator.access import PROBE_TIMEOUT_S, RESTORE_KEY
+from layerpool.coordinator.access import ENROLLED_COORDINATOR_PREFIX, PROBE_TIMEOUT_S, RESTORE_KEY
 from layerpool.coordinator.commands import call_local_coordinator
-from layerpool.coordinator.control_state import COORDINATOR_PREFIX
+from layerpool.coordinator.control_state import CONTROL_PREFIX, COORDINATOR_PREFIX, PLAN_PREFIX
 from layerpool.coordinator.etcd.peer_list import MEMBER_FILE_NAME
 from layerpool.coordinator.lease import LAPSE_MARGIN_S, LEASE_TTL_S
 from layerpool.coordinator.migration import copy_entries
-from layerpool.coordinator.mount_record import save_mount_record
-from layerpool.coordinator.policy import POLICY_KEY, PoolPolicy
+from layerpool.coordinator.node_directory import ENROLLED_WORKER_PREFIX, NODES_KEY
+from layerpool.coordinator.policy import POLICY_KEY, PoolPolicy, create_initial_tokens
 from layerpool.coordinator.pool_store import (
     NEW_STORE_FILE_NAME,
     RESTORED_STORE_FILE_NAME,
@@ -40,11 +41,12 @@ from layerpool.coordinator.state import (
     CoordinatorState,
     read_coordinator_state,
 )
+from layerpool.coordinator.store_history import HISTORY_KEY, read_history
 from layerpool.desktop.disk import DiskError, check_directory
 from layerpool.desktop.mounts import check_mounts
 from layerpool.desktop.operating_system import lock_data_directory
 from layerpool.errors import LayerpoolError
-from layerpool.security.authority import PoolAuthority
+from layerpool.security.authority import PoolAuthority, create_pool_authority
 from layerpool.security.enrollment import GetAuthorityCertificate
 from layerpool.security.files import decode_document, sync_directory, write_private_file
 from layerpool.security.rpc import (
@@ -57,6 +59,7 @@ from layerpool.store.etcd import EtcdStore
 from layerpool.store.etcd_client import CorruptValueError
 from layerpool.store.interface import StoreUnavailableError
 from layerpool.store.sqlite import RESTORE_REMEDY, SqliteStore, copy_database_files, delete_database
+from layerpool.store.validation import MAX_OPERATION_COUNT
 
 AUTHORITY_KEY = "backup/authority"
 REFUSAL_FILE_NAME = "restore-refused.v1"
@@ -113,6 +116,11 @@ async def release_etcd_for_restore(
         raise LayerpoolError(f"{error}; {_format_manual_deletion(target)}") from error
     if policy_entry is None or (entry and entry.value == restore_entry.value):
         return
+    if (await read_history(target))[0].era > (await read_history(source))[0].era:
+        raise LayerpoolError(
+            f"etcd holds a later restore of this pool than {data_directory}; restore the backup "
+            f"again, or, {_format_manual_deletion(target)}"
+        )
     if (refusal_path := data_directory / REFUSAL_FILE_NAME).exists():
         raise LayerpoolError(
             "the pool ran on this etcd at an earlier start; to restore it, stop all coordinators "
@@ -182,8 +190,13 @@ async def write_backup(data_directory: Path, backup_path: Path) -> None:
         raise LayerpoolError(f"cannot write {backup_path}: {error}") from error
 
 
-async def restore_backup(backup_path: Path, data_directory: Path) -> PoolPolicy:
-    """Make `data_directory` the first coordinator of the pool in `backup_path`."""
+async def restore_backup(
+    backup_path: Path, data_directory: Path, is_trial: bool = False
+) -> PoolPolicy:
+    """Make `data_directory` the first coordinator of the pool in `backup_path`.
+
+    A trial gets a new authority, so no node of that pool accepts it.
+    """
     check_mounts(data_directory)
     with lock_data_directory(data_directory):
         staged_path = data_directory / RESTORED_STORE_FILE_NAME
@@ -207,9 +220,15 @@ async def restore_backup(backup_path: Path, data_directory: Path) -> PoolPolicy:
             async with SqliteStore(staged_path) as store:
                 authority, policy = await _verify_backup(store)
                 policy.coordinators = {}
-                policy.restore_ids.append(secrets.token_hex(8))
-                restore_id = policy.restore_ids[-1].encode()
-                puts = {POLICY_KEY: msgspec.json.encode(policy), RESTORE_KEY: restore_id}
+                history = (await read_history(store))[0].start_era(time.time())
+                if is_trial:
+                    authority = create_pool_authority()
+                    await _remove_nodes(store, policy)
+                puts = {
+                    POLICY_KEY: msgspec.json.encode(policy),
+                    HISTORY_KEY: msgspec.json.encode(history),
+                    RESTORE_KEY: secrets.token_hex(8).encode(),
+                }
                 await store.commit(puts, [AUTHORITY_KEY])
                 await store.checkpoint_wal()
         except (LayerpoolError, OSError) as error:
@@ -218,9 +237,22 @@ async def restore_backup(backup_path: Path, data_directory: Path) -> PoolPolicy:
                 raise LayerpoolError(f"cannot restore into {data_directory}: {error}") from error
             cause = str(error).removesuffix(f"; {RESTORE_REMEDY}")
             raise LayerpoolError(f"{backup_path} is not a valid backup: {cause}") from error
-        save_mount_record(data_directory, is_restore=True)
         commit_staged_store(data_directory, CoordinatorState(authority, "sqlite", is_creator=True))
     return policy
+
+
+async def _remove_nodes(store: SqliteStore, policy: PoolPolicy) -> None:
+    """Remove the nodes, their plans and the join tokens, which belong to the previous authority."""
+    policy.tokens, policy.revoked_nodes, policy.https_hosts = create_initial_tokens(), {}, {}
+    await store.commit({}, [NODES_KEY])
+    for prefix in (
+        ENROLLED_WORKER_PREFIX,
+        ENROLLED_COORDINATOR_PREFIX,
+        CONTROL_PREFIX,
+        PLAN_PREFIX,
+    ):
+        while keys := list(await store.get_prefix(prefix, MAX_OPERATION_COUNT)):
+            await store.commit({}, keys)
 
 
 async def _request_snapshot(data_directory: Path, backup_directory: Path) -> Path:

@@ -12,11 +12,11 @@ from layerpool.coordinator.beacon import Beacon
 from layerpool.coordinator.config import CoordinatorConfig
 from layerpool.coordinator.etcd.peer_list import MEMBER_FILE_NAME
 from layerpool.coordinator.policy import (
-    INITIAL_TOKEN_LABEL,
     POLICY_KEY,
     ModelIdentity,
     PolicyCache,
     PoolPolicy,
+    create_initial_tokens,
     create_token_record,
 )
 from layerpool.coordinator.pool_store import (
@@ -150,8 +150,7 @@ async def _create_pool(
             f"the coordinator at {senders[0]} has this address in its pool; pass --join with a "
             "coordinator token to rejoin, or stop that coordinator to create a new pool"
         )
-    tokens = [create_token_record(role, INITIAL_TOKEN_LABEL) for role in ("worker", "coordinator")]
-    policy = PoolPolicy(model.name, model.digest, tokens)
+    policy = PoolPolicy(model.name, model.digest, create_initial_tokens())
     policy.set_model(model)
     data_directory = Path(config.data_directory)
     async with SqliteStore(data_directory / NEW_STORE_FILE_NAME) as store:

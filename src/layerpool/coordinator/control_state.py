@@ -19,6 +19,7 @@ COORDINATOR_PREFIX = "control/coordinators/"
 LEADER_PREFIX = "control/leaders/"
 LEDGER_KEY = "control/ledger"
 DRAINED_PREFIX = "control/drained/"
+PLAN_PREFIX = "plans/"
 
 
 def get_leader_key(pipeline_id: int) -> str:
@@ -26,7 +27,7 @@ def get_leader_key(pipeline_id: int) -> str:
 
 
 def get_plan_prefix(pipeline_id: int) -> str:
-    return f"plans/{pipeline_id}/"
+    return f"{PLAN_PREFIX}{pipeline_id}/"
 
 
 def get_plan_key(pipeline_id: int) -> str:

@@ -30,6 +30,7 @@ from layerpool.coordinator.etcd.rollback import RollbackDetector
 from layerpool.coordinator.https import list_declared_hosts
 from layerpool.coordinator.migration import copy_to_etcd
 from layerpool.coordinator.name_holder import NameRegistration
+from layerpool.coordinator.node_directory import load_workers
 from layerpool.coordinator.policy import (
     ModelIdentity,
     PolicyCache,
@@ -44,6 +45,7 @@ from layerpool.coordinator.state import (
     CoordinatorState,
     StoreKind,
 )
+from layerpool.coordinator.store_guard import ConfirmStore, StoreGuard
 from layerpool.desktop.disk import DiskError, check_directory
 from layerpool.errors import LayerpoolError
 from layerpool.migrations.etcd_history import convert_member_files
@@ -78,6 +80,7 @@ class CoordinatorNode:
     policies: PolicyCache
     member: EtcdMember | None
     rollback_detector: RollbackDetector
+    guard: StoreGuard
     registration: NameRegistration | None = None  # on an existing etcd
 
 
@@ -139,6 +142,14 @@ async def open_node(
             registration = NameRegistration(store, state.identity.name, address)
         write_document(data_directory / STATE_FILE_NAME, state)
         stack.push_async_callback(store.close)
+        guard = StoreGuard(
+            state.authority,
+            store,
+            policies,
+            data_directory,
+            store_kind,
+            lambda: load_workers(store),
+        )
         node = CoordinatorNode(
             state,
             address,
@@ -147,6 +158,7 @@ async def open_node(
             policies,
             member,
             rollback_detector,
+            guard,
             registration,
         )
 
@@ -156,7 +168,9 @@ async def open_node(
         if isinstance(store, EtcdStore) and sqlite_store is not None:
             await _move_to_etcd(node, sqlite_store, store, store_kind, data_directory)
         _register_local_handlers(server, node, data_directory)
-        access = AccessService(state, credentials, store, policies, lambda: peer_list.file.peers)
+        access = AccessService(
+            state, credentials, store, policies, guard, lambda: peer_list.file.peers
+        )
         access.register_handlers(server)
         stack.callback((await server.start_listener(listen_address)).close)
 
@@ -180,7 +194,12 @@ async def open_node(
             await register_node()
             if member is not None:
                 await member.wait_until_voting()
-        tasks = [maintain_node(), credentials.renew_forever(), _monitor_disk(data_directory)]
+        tasks = [
+            maintain_node(),
+            guard.synchronize_forever(),
+            credentials.renew_forever(),
+            _monitor_disk(data_directory),
+        ]
         if isinstance(store, EtcdStore):
             tasks.append(store.measure_capacity_forever())
         if member is not None:
@@ -212,6 +231,7 @@ def _register_local_handlers(
 
     server.add_handler(GetDirectoryId, "coordinator", handle_id_request)
     server.add_handler(PrepareBackup, "coordinator", handle_backup_request)
+    server.add_handler(ConfirmStore, "coordinator", node.guard.confirm_store)
 
 
 async def _monitor_disk(data_directory: Path) -> None:

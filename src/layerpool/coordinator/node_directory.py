@@ -11,10 +11,12 @@ from layerpool.coordinator.control_state import DRAINED_PREFIX
 from layerpool.coordinator.workers import WorkerRegistry, WorkerSession
 from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.errors import LayerpoolError
+from layerpool.security.interface import PeerIdentity
 from layerpool.settings import PauseReason
 from layerpool.store.interface import Store
 
 NODES_KEY = "nodes"
+ENROLLED_WORKER_PREFIX = "security/nodes/"
 LAST_SEEN_RESOLUTION_S = 60.0
 """While a node is connected, the stored time is renewed this often, for a loss of the pool."""
 
@@ -133,6 +135,16 @@ class NodeDirectory:
         if revision:
             self._stored, self._revision = records, revision
         return bool(revision)
+
+
+async def load_workers(store: Store, name_prefix: str = "") -> dict[str, PeerIdentity]:
+    """One that enrolled after a restored backup has no certificate id, once it has connected."""
+    names = await NodeDirectory(store).load_names()
+    workers = {n: PeerIdentity(n, "worker", "") for n in names if n.startswith(name_prefix)}
+    for value, _ in (await store.get_prefix(ENROLLED_WORKER_PREFIX + name_prefix)).values():
+        identity = msgspec.json.decode(value, type=PeerIdentity)
+        workers[identity.name] = identity
+    return workers
 
 
 def _get_age_s(record: NodeRecord) -> float:

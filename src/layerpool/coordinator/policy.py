@@ -74,7 +74,6 @@ class PoolPolicy(Document):
     # Set by `layerpool change-model`. Until then, each --model gives the name and the context.
     model_context_tokens: int = 0
     model_config_json: str = ""
-    restore_ids: list[str] = msgspec.field(default_factory=list)  # that led here, oldest first
 
     @property
     def model(self) -> ModelIdentity:
@@ -142,6 +141,10 @@ def create_token_record(role: Role, label: str, validity_s: int | None = None) -
     now_s = int(time.time())
     expires_at_s = None if validity_s is None else now_s + validity_s
     return TokenRecord(secrets.token_hex(4), role, label, now_s, expires_at_s=expires_at_s)
+
+
+def create_initial_tokens() -> list[TokenRecord]:
+    return [create_token_record(role, INITIAL_TOKEN_LABEL) for role in ("worker", "coordinator")]
 
 
 def get_rolling_expiry_s() -> int:

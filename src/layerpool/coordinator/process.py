@@ -27,20 +27,19 @@ from layerpool.coordinator.model_change import (
     wait_for_model_change,
 )
 from layerpool.coordinator.model_source import open_or_import_model
-from layerpool.coordinator.mount_record import check_mount_record, save_mount_record
 from layerpool.coordinator.node import (
     CoordinatorNode,
     open_node,
     retry_until_available,
 )
 from layerpool.coordinator.service import Coordinator
-from layerpool.coordinator.service_record import check_service_record, save_service_record
 from layerpool.coordinator.state import (
     ACCESS_FILE_NAME,
     STATE_FILE_NAME,
     AccessFile,
     read_access_file,
 )
+from layerpool.coordinator.witnesses import WitnessService
 from layerpool.desktop.discovery import announce_coordinator
 from layerpool.desktop.disk import describe_disk_error
 from layerpool.desktop.mounts import check_mounts
@@ -78,13 +77,7 @@ def run_coordinator_process(config: CoordinatorConfig, report_ready: ReadyCallba
     data_directory = Path(config.data_directory)
     check_mounts(data_directory)
     has_state = os.path.exists(data_directory / STATE_FILE_NAME)
-    if has_state:
-        check_mount_record(data_directory)
-        save_service_record(data_directory)
-    elif config.join is None:
-        check_service_record(data_directory)
     with lock_data_directory(data_directory):
-        save_mount_record(data_directory)
         model = open_or_import_model(
             config.model,
             data_directory,
@@ -123,7 +116,6 @@ async def serve_pool(
     data_directory = Path(config.data_directory)
     while True:
         async with open_node(config, identify_model(model)) as node:
-            save_service_record(data_directory)
             host, authority = node.address.host, node.state.authority
             https = HttpsPort(config, office_context, authority, node.policies, host)
             tasks = [serve_models(node, https.settings), https.follow_hosts_forever()]
@@ -139,7 +131,6 @@ async def serve_pool(
                 )
         (data_directory / STATE_FILE_NAME).stat()  # without it, `open_node` would create a pool
         check_mounts(data_directory)
-        check_mount_record(data_directory)
 
 
 async def _serve_model(
@@ -149,7 +140,7 @@ async def _serve_model(
     https: HttpsSettings,
     report_ready: ReadyCallback,
 ) -> None:
-    """Return when the pool's model has changed."""
+    """Return when the pool's model has changed, or the store has proved to be outdated."""
     pool_settings = config.get_pool_settings()
     settings = CoordinatorSettings(
         node.credentials.identity.name,
@@ -166,7 +157,7 @@ async def _serve_model(
         node.member.is_voting if node.member else None,
         lambda: _read_lease_condition(node, model),
         lambda: node.policies.current.coordinators.values() if node.policies.current else (),
-        node.rollback_detector,
+        WitnessService(node.guard, node.rollback_detector),
     )
     api_keys = coordinator.api_keys
     model_changed = asyncio.Event()
@@ -180,14 +171,23 @@ async def _serve_model(
         pool_settings,
         model_changed=model_changed,
         has_pool_model=lambda: has_pool_model(config, node.store, node.policies, model),
+        store_gate=node.guard,
         get_worker_token=lambda: _format_token(node, "worker"),
     )
-    access_file = _maintain_access_file(config, node, api_keys, report_ready)
-    # The gateway stops first, so that the ledger gets its last reports.
-    async with run_in_background(coordinator.run()), run_in_background(gateway, access_file):
+
+    async def follow_model_change() -> None:
         await wait_for_model_change(config, node.policies, model)
         model_changed.set()
         await asyncio.sleep(MODEL_CHANGE_DELAY_S)
+
+    access_file = _maintain_access_file(config, node, api_keys, report_ready)
+    # The gateway stops first, so that the ledger gets its last reports.
+    async with run_in_background(coordinator.run()), run_in_background(gateway, access_file):
+        await run_concurrently(
+            follow_model_change(),
+            node.guard.wait_until_newly_outdated(),
+            return_when=asyncio.FIRST_COMPLETED,
+        )
 
 
 async def _read_lease_condition(node: CoordinatorNode, model: Model) -> dict[str, int] | None:
@@ -195,7 +195,7 @@ async def _read_lease_condition(node: CoordinatorNode, model: Model) -> dict[str
         return None
     name_condition = await node.registration.read_lease_condition() if node.registration else {}
     model_condition = await read_lease_condition(node.store, model)
-    if name_condition is None or model_condition is None:
+    if name_condition is None or model_condition is None or not node.guard.is_current:
         return None
     return name_condition | model_condition
 

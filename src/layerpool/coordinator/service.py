@@ -31,7 +31,8 @@ from layerpool.coordinator.risks import add_risks
 from layerpool.coordinator.samplers.pool import SamplerPool
 from layerpool.coordinator.search_budget import SearchBudget
 from layerpool.coordinator.silence import WORKER_RECONNECT_S, SilenceFilter
-from layerpool.coordinator.workers import SignedPeerLists, WorkerRegistry, WorkerSession
+from layerpool.coordinator.witnesses import WitnessService
+from layerpool.coordinator.workers import WorkerRegistry, WorkerSession
 from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.errors import (
     NodeConnectedError,
@@ -105,7 +106,7 @@ class Coordinator:
         is_voting: Callable[[], bool] | None = None,
         read_lease_condition: LeaseCondition | None = None,
         list_enrolled_addresses: Callable[[], Iterable[Address]] = tuple,
-        peer_lists: SignedPeerLists | None = None,
+        witnesses: WitnessService | None = None,
     ) -> None:
         """`is_voting` is for a coordinator that runs a member of the store."""
         self.api_keys = ApiKeys(store)
@@ -135,7 +136,7 @@ class Coordinator:
             self._handle_disconnect,
             self._directory.record_incompatibility,
             lambda: self._lease.is_valid(self._lease.lease_id),
-            peer_lists,
+            witnesses,
         )
         self._silence = SilenceFilter(
             model.manifest, settings.pool.failure_timeout_s, self._workers, lambda: self._state
@@ -456,7 +457,6 @@ class Coordinator:
             self._broadcast_report()
             self._router.update_routing(self._state.layout)
             self._apply_revoked_certificates()
-            self._workers.announce_restore_status()
             await asyncio.sleep(REPORT_INTERVAL_S)
 
     # Leadership.

@@ -7,7 +7,6 @@ from typing import Literal
 
 import msgspec
 
-from layerpool.coordinator.mount_record import check_mount_record
 from layerpool.desktop.mounts import check_mounts
 from layerpool.errors import LayerpoolError
 from layerpool.security.authority import PoolAuthority
@@ -22,7 +21,7 @@ SQLITE_FILE_NAME = "store.sqlite"
 
 RESTORE_REMEDY = (
     "move the data directory away, then pass --join if other coordinators run, or else run "
-    "`layerpool restore` with a backup"
+    "`layerpool restore --replace` with a backup"
 )
 
 StoreKind = Literal["sqlite", "replicated", "external"]
@@ -77,5 +76,4 @@ def read_coordinator_state(data_directory: Path) -> CoordinatorState:
             f"{data_directory} is not a coordinator's data directory; run this command on a "
             "coordinator's machine, with its --data-directory or --config"
         )
-    check_mount_record(data_directory)
     return state

@@ -2,16 +2,15 @@
 
 from __future__ import annotations
 
-import asyncio
+import contextlib
 import logging
 import math
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
-from typing import Protocol
 
 from msgspec.structs import replace
 
-from layerpool.coordinator.restore_fence import TAKEOVER_DELAY_S
+from layerpool.coordinator.witnesses import WitnessService, WitnessSession
 from layerpool.environment import get_random, get_time_s
 from layerpool.models.interface import ModelManifest
 from layerpool.protocol.messages import (
@@ -19,13 +18,12 @@ from layerpool.protocol.messages import (
     CoordinatorList,
     Message,
     OriginReport,
-    PeerListReport,
     Registration,
     ReportInterval,
-    RestoreStatus,
     RevokedCertificates,
     WeightSources,
     Welcome,
+    WitnessReport,
     WorkerReport,
 )
 from layerpool.settings import Address
@@ -50,7 +48,6 @@ class WorkerSession:
     origin_sent_bytes: int = 0
     report_interval_s: float = MIN_REPORT_INTERVAL_S  # as last requested
     expected_s: float = 0.0  # of the first report after a change of the interval
-    restore_status: RestoreStatus | None = None  # as last sent
 
     @property
     def deadline_s(self) -> float:
@@ -74,16 +71,6 @@ class WorkerSession:
             self.connection.send(ReportInterval(interval_s))
 
 
-class SignedPeerLists(Protocol):
-    def sign_peer_list(self) -> bytes: ...
-
-    def merge_signed_peer_list(self, signed_list: bytes) -> bool: ...
-
-    def get_restore_status(self, has_lease: bool) -> RestoreStatus: ...
-
-    def check_restores(self, report: PeerListReport) -> bool: ...
-
-
 class WorkerRegistry:
     def __init__(
         self,
@@ -92,7 +79,7 @@ class WorkerRegistry:
         on_disconnect: Callable[[WorkerSession], None],
         on_incompatibility: Callable[[str, str], None],
         has_lease: Callable[[], bool],
-        peer_lists: SignedPeerLists | None = None,
+        witnesses: WitnessService | None = None,
     ) -> None:
         self.sessions: dict[str, WorkerSession] = {}
         self._manifest = manifest
@@ -100,7 +87,7 @@ class WorkerRegistry:
         self._on_disconnect = on_disconnect
         self._on_incompatibility = on_incompatibility
         self._has_lease = has_lease
-        self._peer_lists = peer_lists
+        self._witnesses = witnesses
         self._coordinator_list = CoordinatorList([])
 
     def count_responsive_sessions(self) -> int:
@@ -112,15 +99,8 @@ class WorkerRegistry:
             self._broadcast_list(replace(self._coordinator_list, addresses=sorted(addresses)))
         self._announce_peer_list()
 
-    def announce_restore_status(self) -> None:
-        status = self._peer_lists and self._peer_lists.get_restore_status(self._has_lease())
-        for session in self.sessions.values():
-            if status and status != session.restore_status:
-                session.restore_status = status
-                session.connection.send(status)
-
     def _announce_peer_list(self) -> None:
-        signed_list = self._peer_lists.sign_peer_list() if self._peer_lists else b""
+        signed_list = self._witnesses.peer_lists.sign_peer_list() if self._witnesses else b""
         if signed_list != self._coordinator_list.signed_peer_list:
             self._broadcast_list(replace(self._coordinator_list, signed_peer_list=signed_list))
 
@@ -162,44 +142,40 @@ class WorkerRegistry:
     async def serve_worker(self, connection: Connection) -> None:
         name = connection.peer.name
         # First, because a `Welcome` can change the worker's model.
-        if self._peer_lists and await self._check_peer_list(connection, self._peer_lists):
-            await asyncio.sleep(TAKEOVER_DELAY_S)
-            await self._check_peer_list(connection, self._peer_lists)
+        witness = await self._witnesses.open_session(connection) if self._witnesses else None
         connection.send(Welcome(self._manifest, self._has_lease()))
         registration, _ = await connection.receive_expected(Registration)
+        if witness and registration.witness_report:
+            await witness.verify_report(registration.witness_report)
         self._validate_registration(connection, registration)
         if previous := self.sessions.get(name):
             self.remove_session(previous)
-        if self._coordinator_list.signed_peer_list:
-            self._announce_peer_list()  # with the replaced restores of the list that it overwrites
         session = WorkerSession(name, connection, registration, get_time_s())
         self.sessions[name] = session
         connection.send(self._coordinator_list)
         logger.info("worker %r connected from %s", name, registration.address)
         try:
-            while True:
-                message, _ = await connection.receive()
-                if connection.is_closed and self.sessions.get(name) is not session:
-                    return
-                if isinstance(message, PeerListReport) and self._peer_lists:
-                    self._peer_lists.check_restores(message)
-                    continue
-                session.last_report_s, session.expected_s = get_time_s(), 0.0
-                if isinstance(message, WorkerReport):
-                    session.report = message
-                elif isinstance(message, OriginReport):
-                    session.origin_sent_bytes = message.sent_bytes
-                self._on_message(session, message)
+            with witness.send_updates() if witness else contextlib.nullcontext():
+                await self._receive_messages(session, witness)
         finally:
             self.remove_session(session)
 
-    async def _check_peer_list(self, connection: Connection, peer_lists: SignedPeerLists) -> bool:
-        """Request the worker's list, and return whether it is of another pool."""
-        connection.send(peer_lists.get_restore_status(self._has_lease()))
-        report, _ = await connection.receive_expected(PeerListReport)
-        is_takeover = peer_lists.check_restores(report)
-        self._check_rollback(report.signed_peer_list)
-        return is_takeover
+    async def _receive_messages(
+        self, session: WorkerSession, witness: WitnessSession | None
+    ) -> None:
+        while True:
+            message, _ = await session.connection.receive()
+            if session.connection.is_closed and self.sessions.get(session.name) is not session:
+                return
+            if isinstance(message, WitnessReport) and witness:
+                witness.handle_report(message)
+                continue
+            session.last_report_s, session.expected_s = get_time_s(), 0.0
+            if isinstance(message, WorkerReport):
+                session.report = message
+            elif isinstance(message, OriginReport):
+                session.origin_sent_bytes = message.sent_bytes
+            self._on_message(session, message)
 
     def _find_incompatibility(self, name: str, registration: Registration) -> str | None:
         manifest = self._manifest
@@ -211,15 +187,8 @@ class WorkerRegistry:
             return f"{name!r} fails the known-answer test of {manifest.name!r}"
         return None
 
-    def _check_rollback(self, signed_list: bytes) -> None:
-        if self._peer_lists and self._peer_lists.merge_signed_peer_list(signed_list):
-            raise PeerRefusedError("this coordinator's disk is old; it waits for the others")
-
     def _validate_registration(self, connection: Connection, registration: Registration) -> None:
         name = connection.peer.name
-        if self._peer_lists:  # the worker's list may have changed since the `Welcome`
-            self._peer_lists.check_restores(PeerListReport(registration.signed_peer_list, False))
-        self._check_rollback(registration.signed_peer_list)
         if reason := self._find_incompatibility(name, registration):
             self._on_incompatibility(name, reason)
             raise PeerRefusedError(reason)

@@ -1,7 +1,7 @@
 """Small JSON files in a worker's data directory."""
 
 import logging
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
@@ -38,9 +38,9 @@ def write_state(path: Path, state: object) -> None:
         raise LayerpoolError(f"cannot write {path}: {error.strerror}") from error
 
 
-def write_state_in_background(path: Path, state: object) -> None:
+def write_state_in_background(path: Path, state: object) -> Future[None]:
     """Return at once, since a disk can hang. Writes keep their order, and failures are logged."""
-    _WRITER.submit(_write_changed_state, path, state)
+    return _WRITER.submit(_write_changed_state, path, state)
 
 
 def _write_changed_state(path: Path, state: object) -> None:

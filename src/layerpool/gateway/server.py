@@ -39,6 +39,7 @@ from layerpool.gateway.openai.responses import ResponsesApi
 from layerpool.gateway.rejections import create_rejection_counter
 from layerpool.gateway.requests.admission import Admissions
 from layerpool.gateway.requests.registry import GenerationRegistry
+from layerpool.gateway.store_gate import StoreGate, create_store_gate
 from layerpool.models.interface import Model, ModelManifest
 from layerpool.settings import Address, PoolSettings
 from layerpool.store.interface import Store
@@ -59,6 +60,7 @@ async def serve_gateway(
     *,
     model_changed: asyncio.Event | None = None,
     has_pool_model: ModelCheck | None = None,
+    store_gate: StoreGate | None = None,
     get_worker_token: Callable[[], str | None] = lambda: None,
 ) -> None:
     """Serve until cancelled."""
@@ -83,6 +85,7 @@ async def serve_gateway(
             convert_errors,
             *([] if https.allows_plain_http else [require_https]),
             answer_preflight,
+            *([create_store_gate(store_gate, public_paths)] if store_gate else []),
             create_authentication(api_keys, public_paths, connections),
             *([create_model_check(has_pool_model)] if has_pool_model else []),
         ],

@@ -18,7 +18,7 @@ from layerpool.protocol.routes import Route
 from layerpool.protocol.status import PipelineLoad, PipelineStatus, Transfer
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, Address, PauseReason
 
-PROTOCOL_VERSION = 4
+PROTOCOL_VERSION = 5
 
 MAX_SEQUENCE_COUNT = 8192
 """Sequences that one pipeline's workers can hold cache for."""
@@ -85,12 +85,15 @@ class Refusal(Message, frozen=True):
 # Coordinator to worker.
 
 
-class RestoreStatus(Message, frozen=True):
-    """Precedes `Welcome`, which then waits for a `PeerListReport`. Each change is sent too."""
+class WitnessRequest(Message, frozen=True):
+    """Precedes `Welcome`, which then waits for a `WitnessReport`."""
 
-    restore_id: str  # of the latest restore that led to the coordinator's state; or empty
-    is_active: bool  # it has a lease
-    successor_ids: frozenset[str]  # restores that have replaced it, and may take its workers
+
+class GenerationUpdate(Message, frozen=True):
+    """The store's history contains `previous`. A worker that has another one ignores this."""
+
+    previous: bytes  # from the worker's last `WitnessReport`
+    signed_generation: bytes
 
 
 class Welcome(Message, frozen=True):
@@ -249,11 +252,11 @@ class WeightSources(Message, frozen=True):
 # Worker to coordinator.
 
 
-class PeerListReport(Message, frozen=True):
-    """Answers each `RestoreStatus` before `Welcome`, and follows each change of the list."""
+class WitnessReport(Message, frozen=True):
+    """What shows a coordinator that its store is outdated. It follows each new generation too."""
 
+    signed_generation: bytes
     signed_peer_list: bytes
-    has_other_pool: bool  # an active coordinator of another `restore_id` has sent a `Welcome`
 
 
 class Registration(Message, frozen=True):
@@ -262,7 +265,7 @@ class Registration(Message, frozen=True):
     model_digest: str
     known_answer: str
     error: str = ""  # why it cannot run the model; it then exits
-    signed_peer_list: bytes = b""  # shows a coordinator that its disk was rolled back
+    witness_report: WitnessReport | None = None  # which may have changed since the `Welcome`
     switch: str = ""  # the administrator's label; empty: unknown
 
 

@@ -56,7 +56,7 @@ PRAGMA user_version = 2;
 COMMIT;
 """
 
-RESTORE_REMEDY = "move the data directory away, and run `layerpool restore` with a backup"
+RESTORE_REMEDY = "move the data directory away, and run `layerpool restore --replace` with a backup"
 _REMEDIES = {  # by primary result code
     sqlite3.SQLITE_BUSY: "another process is using it",
     sqlite3.SQLITE_FULL: "free space on that disk",
@@ -375,7 +375,7 @@ class SqliteStore:
                 return
         raise sqlite3.OperationalError(
             "the file was deleted, moved or replaced; move it back, or stop the coordinator and "
-            "run `layerpool restore` with a backup"
+            "run `layerpool restore --replace` with a backup"
         )
 
     def _truncate_wal(self) -> None:

@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import logging
 
+from layerpool.desktop.generation_file import GenerationFile
 from layerpool.desktop.state_files import read_state
 from layerpool.environment import get_random
 from layerpool.errors import LayerpoolError, ModelChangedError
@@ -13,20 +14,21 @@ from layerpool.models.interface import Backend, ByteArray, Model, ModelManifest
 from layerpool.protocol.messages import (
     MIN_REPORT_INTERVAL_S,
     CoordinatorList,
+    GenerationUpdate,
     LocateWeights,
     LogRequest,
     Message,
     OriginReport,
-    PeerListReport,
     PeerTestRequest,
     ProbeRequest,
     Registration,
     Release,
     ReportInterval,
-    RestoreStatus,
     RevokedCertificates,
     WeightSources,
     Welcome,
+    WitnessReport,
+    WitnessRequest,
 )
 from layerpool.security.interface import Credentials
 from layerpool.settings import Address, WorkerLimits, WorkerSettings
@@ -47,6 +49,7 @@ HEARTBEATS_PER_FOLLOWER_REPORT = round(MIN_REPORT_INTERVAL_S / HEARTBEAT_INTERVA
 RECONNECT_DELAY_S = 0.4
 REFUSED_RECONNECT_DELAY_S = 2.0
 LOCATE_TIMEOUT_S = 2.0
+GENERATION_SAVE_TIMEOUT_S = 0.5  # after which a worker with a hanging disk reports it unsaved
 ADDRESS_FILE_NAME = "coordinators.v1.json"
 PEER_LIST_FILE_NAME = "signed-peer-list.v1.json"
 
@@ -87,6 +90,7 @@ class Worker:
         self._cache_expiry = CacheExpiry()
         self._addresses = dict.fromkeys(settings.coordinator_addresses)
         self._reachable_addresses: set[Address] = set()
+        self._generation_file = GenerationFile(settings.data_directory)
         self._signed_peer_list = b""
         try:
             self._signed_peer_list = read_state(
@@ -96,7 +100,6 @@ class Worker:
             logger.warning("ignoring the saved peer list: %s", error)
         self._connections: dict[int, Connection] = {}  # by the coordinator's incarnation
         self._registered_incarnations: dict[int, FollowerSchedule] = {}
-        self._restore_statuses: dict[int, RestoreStatus] = {}  # by incarnation, after Welcome
         self._revoked_certificates: dict[str, RevokedCertificates] = {}  # by coordinator name
         self._weight_sources: asyncio.Queue[WeightSources] = asyncio.Queue()
 
@@ -181,27 +184,23 @@ class Worker:
 
     def _save_peer_list(self, signed_list: bytes) -> None:
         if signed_list:
-            is_changed, self._signed_peer_list = signed_list != self._signed_peer_list, signed_list
+            self._signed_peer_list = signed_list
             self._host.write_state(self._settings.data_directory / PEER_LIST_FILE_NAME, signed_list)
-            for incarnation in self._registered_incarnations if is_changed else ():
-                self._send_peer_list(incarnation, self._restore_statuses[incarnation].restore_id)
 
-    def _send_peer_list(self, incarnation: int, restore_id: str) -> None:
-        has_other_pool = any(
-            status.is_active and restore_id not in (status.restore_id, *status.successor_ids)
-            for status in self._restore_statuses.values()
-        )
-        self._connections[incarnation].send(PeerListReport(self._signed_peer_list, has_other_pool))
+    def _create_witness_report(self) -> WitnessReport:
+        return WitnessReport(self._generation_file.content, self._signed_peer_list)
+
+    async def _report_generation(self, write: asyncio.Future[None]) -> None:
+        """Acknowledge it to the coordinator that sent it, and stop those whose store lacks it."""
+        await asyncio.wait([write], timeout=GENERATION_SAVE_TIMEOUT_S)
+        for incarnation in self._registered_incarnations:
+            self._connections[incarnation].send(self._create_witness_report())
 
     async def _receive_welcome(self, connection: Connection) -> Welcome:
-        status = None
-        while isinstance(message := (await connection.receive())[0], RestoreStatus):
-            status = message
-            self._send_peer_list(connection.peer_incarnation, status.restore_id)
+        while isinstance(message := (await connection.receive())[0], WitnessRequest):
+            connection.send(self._create_witness_report())
         if not isinstance(message, Welcome):
             raise ProtocolError(f"expected Welcome, got {type(message).__name__}")
-        if status:
-            self._restore_statuses[connection.peer_incarnation] = status
         return message
 
     async def _maintain_connection(self, address: Address) -> None:
@@ -246,7 +245,7 @@ class Worker:
                     is_origin,
                     self._model_digest,
                     self._known_answer,
-                    signed_peer_list=self._signed_peer_list,
+                    witness_report=self._create_witness_report(),
                     switch=self._settings.switch,
                 )
             )
@@ -257,7 +256,6 @@ class Worker:
         finally:
             del self._connections[connection.peer_incarnation]
             self._registered_incarnations.pop(connection.peer_incarnation, None)
-            self._restore_statuses.pop(connection.peer_incarnation, None)
 
     def _check_model(self, connection: Connection, welcome: Welcome) -> None:
         """Only a coordinator with a lease changes the model: any other may have a stale policy."""
@@ -308,8 +306,10 @@ class Worker:
             self._update_revoked_certificates(connection.peer.name, message.revoked_certificates)
             self._save_addresses(message.addresses)
             self._save_peer_list(message.signed_peer_list)
-        elif isinstance(message, RestoreStatus):
-            self._restore_statuses[connection.peer_incarnation] = message
+        elif isinstance(message, GenerationUpdate):
+            if message.previous == self._generation_file.content:
+                write = self._generation_file.save_content(message.signed_generation)
+                self._tasks.start_task(self._report_generation(write))
         elif isinstance(message, WeightSources):
             self._weight_sources.put_nowait(message)
         elif isinstance(message, ReportInterval):

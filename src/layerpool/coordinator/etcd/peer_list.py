@@ -116,9 +116,6 @@ class PeerList:
             own = self.file.revoked_certificates
         return reported if is_later_revocation_list(reported, own) else own
 
-    def get_restore_ids(self) -> list[str]:
-        return self._policies.current.restore_ids if self._policies.current else []
-
     def merge_revocations(self, certificates: RevokedCertificates) -> None:
         own = self.get_revoked_certificates()
         if is_later_revocation_list(certificates, own):
@@ -232,10 +229,7 @@ class PeerList:
         except CoordinatorUnavailableError:
             return None
         except RequestRefusedError as error:
-            cause = str(error)
-            if type(request).__name__ in cause:
-                cause = "it runs a release before layerpool 0.4.0; upgrade it"
-            self.warnings.log_warning(f"the coordinator at {address} refuses this one: {cause}")
+            self.warnings.log_warning(f"the coordinator at {address} refuses this one: {error}")
             return None
 
     async def poll_peers(self, own: MemberReport) -> dict[str, MemberReport]:

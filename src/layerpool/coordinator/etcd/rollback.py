@@ -2,8 +2,8 @@
 
 Such a disk is identical to that of a pool with one coordinator, so the evidence is elsewhere:
 in the peer lists of the other coordinators, and in the signed peer list that each worker keeps.
-A restored coordinator has a new certificate id, and is therefore in neither. A worker's list
-also shows a restore to the coordinators that it has replaced; see `RestoreFence`.
+A restored coordinator has a new certificate id, and is therefore in neither. Unlike a generation,
+which only stops the coordinator, this evidence lets it rejoin.
 """
 
 from __future__ import annotations
@@ -18,9 +18,8 @@ import msgspec
 from layerpool.coordinator.beacon import Beacon
 from layerpool.coordinator.etcd.peer_list import GetCopyReport, PeerList
 from layerpool.coordinator.etcd.recovery import MemberReport, PeerEntry
-from layerpool.coordinator.restore_fence import RestoreFence
 from layerpool.coordinator.state import ACCESS_FILE_NAME, SQLITE_FILE_NAME, CoordinatorState
-from layerpool.protocol.messages import PeerListReport, RestoreStatus, RevokedCertificates
+from layerpool.protocol.messages import RevokedCertificates
 from layerpool.security.files import sync_directory
 from layerpool.transport.tasks import wait_for_event
 
@@ -34,8 +33,6 @@ class SignedPeerList(msgspec.Struct):
     peers: dict[str, PeerEntry]
     revoked_certificates: RevokedCertificates  # shows which of two certificates of a name is valid
     has_external_store: bool
-    restore_ids: list[str] = []
-    replaced_restore_ids: list[str] = []  # of other restores, whose workers this pool has taken
 
 
 class RollbackDetector:
@@ -44,37 +41,21 @@ class RollbackDetector:
         self._peer_list = peer_list
         self._beacon = beacon
         self._peers_added = asyncio.Event()
-        self._fence = RestoreFence(peer_list.get_restore_ids, peer_list.warnings.log_warning)
 
     def sign_peer_list(self) -> bytes:
         """Return what a worker keeps. It is empty if it would prove no rollback."""
         peer_list = self._peer_list
         # Only the creator's disk has ever held the store of a pool on an existing etcd cluster.
         has_external_store = self._state.store_kind == "external" and self._state.is_creator
-        restore_ids = peer_list.get_restore_ids()
-        if not (has_external_store or peer_list.get_peers() or restore_ids):
+        if not (has_external_store or peer_list.get_peers()):
             return b""
         document = SignedPeerList(
             {**peer_list.get_entries(), peer_list.entry.identity.name: peer_list.entry},
             peer_list.get_revoked_certificates(),
             has_external_store,
-            restore_ids,
-            sorted(self._fence.replaced_ids),
         )
         content = msgspec.json.encode(document, order="deterministic")
         return self._compute_signature(content) + content
-
-    def get_restore_status(self, has_lease: bool) -> RestoreStatus:
-        return self._fence.get_status(has_lease)
-
-    def check_restores(self, report: PeerListReport) -> bool:
-        """Apply `RestoreFence.check_worker` to the worker's list."""
-        document = self._decode_peer_list(report.signed_peer_list)
-        return self._fence.check_worker(
-            document.restore_ids if document else [],
-            document.replaced_restore_ids if document else [],
-            report.has_other_pool,
-        )
 
     def _decode_peer_list(self, signed_list: bytes) -> SignedPeerList | None:
         signature, content = signed_list[:SIGNATURE_BYTES], signed_list[SIGNATURE_BYTES:]
