@@ -297,7 +297,10 @@ def cut_power(injection):
 
 
 def roll_back_store(injection):
-    """The only coordinator returns with an old disk, while the workers are in later epochs."""
+    """The only coordinator returns with an old disk, while the workers are in later epochs.
+
+    Its operator keeps that store, without which it would stay outdated.
+    """
     host = injection.claim_host("leader")
     with injection.record_window("rollback"):
         injection.pool.snapshot_disk(host)
@@ -306,6 +309,7 @@ def roll_back_store(injection):
         time.sleep(2)
         injection.pool.kill_host(host, "old")
     injection.pool.start_host(host)
+    injection.pool.confirm_store("--replace")
 
 
 OPTIONAL_FAULTS = {  # run alone, and only if `--kinds` names them

@@ -5,6 +5,8 @@ from __future__ import annotations
 import contextlib
 import os
 import shutil
+import subprocess
+import sys
 import threading
 import time
 import zlib
@@ -20,6 +22,7 @@ from layerpool.desktop.state_files import read_state, write_state
 from layerpool.errors import LayerpoolError
 from layerpool.models.directory import ModelDirectory, open_model
 from layerpool.models.synthetic.cost import PROFILE_VARIABLE, SpeedProfile
+from layerpool.security.credentials import CREDENTIALS_FILE_NAME
 from layerpool.testbed.admin import AdminClient, AdminError, Cluster, CoordinatorEntry, WorkerEntry
 from layerpool.testbed.faults.throttle import select_throttle_method
 from layerpool.testbed.hosts.cleanup import CleanupProcess
@@ -75,6 +78,7 @@ class LocalPool(Pool):
         self._external_access = access
         self._workers = {worker.name: worker for worker in spec.workers}
         self._lock = threading.Lock()
+        self._rolled_back_hosts: set[str] = set()
         self._resources = contextlib.ExitStack()
 
     def __enter__(self) -> Self:
@@ -101,7 +105,10 @@ class LocalPool(Pool):
             )
             self.set_cost_scale(1.0)
             self.set_prefetch_enabled(True)
+            is_restart = bool(self._state.joined_coordinators)
             self._start_coordinators()
+            if is_restart and not self._has_enrolled_worker():
+                self.confirm_store()
             self.admin = AdminClient(self.urls, self.admin_key)
             for host in self.local_hosts:
                 if host == ORIGIN or (host in self._workers and self._workers[host].is_online):
@@ -177,6 +184,22 @@ class LocalPool(Pool):
                 self._state.joined_coordinators.add(host)
                 self._save_state()
 
+    def _has_enrolled_worker(self) -> bool:
+        hosts = [host for host, worker in self._workers.items() if worker.is_online]
+        return any((self.get_data_directory(h) / CREDENTIALS_FILE_NAME).exists() for h in hosts)
+
+    def confirm_store(self, *options: str) -> None:
+        """Run `layerpool confirm` as the operator of a pool with one coordinator."""
+        host, *peers = self.spec.coordinator_names
+        if peers:
+            return
+        command = [*self.network.get_command_prefix(host), sys.executable, "-m", "layerpool"]
+        command += ["confirm", *options, "--data-directory", str(self.get_data_directory(host))]
+        self.wait_until(
+            lambda: subprocess.run(command, capture_output=True).returncode == 0,
+            f"{host} to accept `layerpool confirm`",
+        )
+
     def start_host(self, host: str) -> None:
         if host in self.spec.coordinator_names:
             arguments = self._get_coordinator_arguments(host)
@@ -186,6 +209,9 @@ class LocalPool(Pool):
         self._supervisor.start_process(
             host, command, self.get_log_path(host), self._get_environment(host)
         )
+        if host in self._rolled_back_hosts.intersection(self.spec.coordinator_names):
+            self._rolled_back_hosts.remove(host)
+            self.confirm_store("--replace")
 
     def _get_coordinator_arguments(self, host: str) -> list[str]:
         """The first coordinator needs a join token only after it has lost its disk."""
@@ -356,6 +382,7 @@ class LocalPool(Pool):
         if disk != "keep":
             shutil.rmtree(self.get_data_directory(host), ignore_errors=True)
         if disk == "old":
+            self._rolled_back_hosts.add(host)
             _copy_disk(self.state_directory / "snapshots" / host, self.get_data_directory(host))
 
     def snapshot_disk(self, host: str) -> None:
