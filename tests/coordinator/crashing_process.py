@@ -1,6 +1,6 @@
 """Runs a procedure, and kills itself after a given number of durable steps.
 
-Arguments: STEP_COUNT start CONFIG_JSON, or STEP_COUNT backup|restore DATA_DIRECTORY BACKUP_PATH.
+Arguments: STEP_COUNT start CONFIG_JSON, or STEP_COUNT backup|restore|trial DIRECTORY BACKUP_PATH.
 """
 
 import asyncio
@@ -53,7 +53,7 @@ async def run_procedure(procedure, *arguments):
     if procedure == "backup":
         await write_backup(data_directory, backup_path)
     else:
-        await restore_backup(backup_path, data_directory)
+        await restore_backup(backup_path, data_directory, is_trial=procedure == "trial")
 
 
 if __name__ == "__main__":

@@ -94,6 +94,8 @@ async def test_state_survives_backup_and_restore_across_stores(start_coordinator
         process, restored_access = await start_coordinator(directory, *arguments)
         assert (directory / "store.sqlite").exists() == (name == "embedded")
         assert restored_access["worker_token"] == access["worker_token"]
+        assert await get_admin_status_code(access["url"], access["admin_key"]) == 503
+        run_command("confirm", "--data-directory", directory)  # the enrolled worker does not run
         assert await get_admin_status_code(access["url"], access["admin_key"]) == 200
         await worker.renew_certificate()
 

@@ -127,6 +127,8 @@ async def test_worker_stops_an_image_from_before_an_existing_etcd(
         assert "pass --etcd-endpoints" in pool.read_log("c0")
         pool.kill_nodes("w0")
         pool.start_coordinator(0, tiny_model_path, *etcd_options)
+        pool.wait_for_log("c0", "layerpool confirm")
+        pool.run_command("confirm", "--data-directory", pool.directory / "c0")
         pool.wait_until(lambda: get_key_status(pool, new_key) == 200)
         assert (pool.directory / "c0/retained-store.sqlite").exists()
 

@@ -12,6 +12,8 @@ import pytest
 
 from layerpool.coordinator import backup
 from layerpool.coordinator.backup import restore_backup, write_backup
+from layerpool.coordinator.state import read_coordinator_state
+from layerpool.coordinator.store_history import read_history
 from layerpool.errors import LayerpoolError
 from tests.coordinator.cluster import wait_until
 from tests.coordinator.local_node import PROMPT, LocalNode, list_files_containing
@@ -56,18 +58,23 @@ async def test_move_to_etcd_survives_kills(local, tmp_path):
         shutil.copytree(image, local.directory)
 
 
-async def test_restore_survives_kills(local, tmp_path):
-    backup_path = tmp_path / "pool.backup"
+@pytest.mark.parametrize("procedure", ["restore", "trial"])
+async def test_restore_survives_kills(local, tmp_path, procedure):
+    backup_path, is_trial = tmp_path / "pool.backup", procedure == "trial"
     await local.create_pool()
     await write_backup(local.directory, backup_path)
+    pool_id = read_coordinator_state(local.directory).authority.pool_id
     shutil.rmtree(local.directory)
-    async for _ in kill_after_each_step("restore", local.directory, backup_path):
+    async for _ in kill_after_each_step(procedure, local.directory, backup_path):
         try:
             await local.check_entries()
         except LayerpoolError as error:
             assert "run `layerpool restore` again" in str(error)
-            await restore_backup(backup_path, local.directory)
+            await restore_backup(backup_path, local.directory, is_trial)
             await local.check_entries()
+        async with local.open_node() as node:
+            assert (node.state.authority.pool_id != pool_id) == is_trial
+            assert (await read_history(node.store))[0].era > 0
         assert list_files_containing(local.directory, PROMPT) == ["store.sqlite"]
         shutil.rmtree(local.directory)
 

@@ -28,6 +28,8 @@ from layerpool.coordinator.lease import Lease
 from layerpool.coordinator.node import open_node
 from layerpool.coordinator.policy import ModelIdentity
 from layerpool.coordinator.state import read_coordinator_state
+from layerpool.coordinator.store_history import HISTORY_KEY
+from layerpool.desktop.state_files import write_state_in_background
 from layerpool.errors import LayerpoolError
 from layerpool.migrations.runner import has_current_schema
 from layerpool.migrations.schema import SCHEMA_KEY
@@ -35,6 +37,7 @@ from layerpool.security.enrollment import load_or_enroll
 from layerpool.security.files import write_document
 from layerpool.store.etcd import EtcdStore
 from layerpool.store.etcd_client import encode_base64
+from layerpool.store.interface import StoreUnavailableError
 from layerpool.store.validation import get_prefix_end
 from layerpool.transport.tasks import run_in_background
 from tests.coordinator.cluster import wait_until
@@ -169,6 +172,28 @@ async def test_restore_into_own_etcd_replaces_only_a_stopped_pool(local, etcd_op
     await replace_with_backup(local, retained_path)
     async with local.open_node() as node:
         assert await node.store.get("test/later") is not None
+
+
+async def test_earlier_restore_replaces_no_later_one_in_etcd(local, etcd_options, tmp_path):
+    await write_backup(local.directory, tmp_path / "pool.backup")
+    earlier, later = LocalNode(tmp_path / "earlier"), LocalNode(tmp_path / "later")
+    for restored in (earlier, later):
+        await restore_backup(tmp_path / "pool.backup", restored.directory)
+    await later.check_entries(**etcd_options)
+    with pytest.raises(LayerpoolError, match="holds a later restore"):
+        await earlier.check_entries(**etcd_options)
+
+
+async def test_coordinator_notices_that_an_existing_etcd_was_rolled_back(local, etcd_options):
+    async with local.open_node(**etcd_options) as node:
+        await node.guard.require_current_store()
+        entry = await node.store.get(HISTORY_KEY)
+        await node.guard.record_access_change()
+        await node.store.commit({HISTORY_KEY: entry.value})
+    await asyncio.wrap_future(write_state_in_background(local.directory / "last-write", 0))
+    async with local.open_node(**etcd_options) as node:
+        with pytest.raises(StoreUnavailableError, match="outdated"):
+            await node.guard.require_current_store()
 
 
 async def test_restore_replaces_no_pool_whose_coordinator_runs_without_a_lease(

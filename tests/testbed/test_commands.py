@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -58,8 +59,11 @@ async def test_up_survives_a_killed_worker_and_keeps_its_state(tmp_path):
         assert psutil.pid_exists(first["workers"]["desk-01"]["pid"])
     hosts = [*first["coordinators"].values(), *first["workers"].values()]
     assert not any(psutil.pid_exists(host["pid"]) for host in hosts)
-    with run_up(tmp_path / "state"):
-        assert await generate_tokens(url, first["api_key"], first["model"]) == expected
+    for deleted_workers in ([], first["workers"].values()):  # then none can confirm the store
+        for worker in deleted_workers:
+            shutil.rmtree(worker["data_directory"])
+        with run_up(tmp_path / "state"):
+            assert await generate_tokens(url, first["api_key"], first["model"]) == expected
 
 
 async def test_local_pool_fixture_serves_reference_tokens(local_pool, tiny_model_path):

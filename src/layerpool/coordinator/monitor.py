@@ -100,6 +100,8 @@ class PoolMonitor:
 
     def log_outage(self, outage: Diagnosis | None) -> None:
         """Call this periodically; it logs each cause that lasts, and its end."""
+        if self._workers.is_store_refused:  # which `StoreGuard` logs, with its remedy
+            return
         if outage != self._outage:
             self._outage, self._changed_s = outage, get_time_s()
         elif outage != self._logged_outage and get_time_s() - self._changed_s >= LOG_DELAY_S:

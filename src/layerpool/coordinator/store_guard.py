@@ -115,6 +115,10 @@ class StoreGuard:
         """Whether the store is current by every report so far, as a new lease requires."""
         return self.state is StoreState.CURRENT and not self._unverified_generations
 
+    @property
+    def is_refusing(self) -> bool:
+        return self.state in (StoreState.UNCONFIRMED, StoreState.OUTDATED)
+
     async def require_current_store(self) -> None:
         """Raise `StoreUnavailableError` unless the store may answer."""
         if self.state is not StoreState.CURRENT:

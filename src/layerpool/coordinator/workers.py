@@ -90,6 +90,11 @@ class WorkerRegistry:
         self._witnesses = witnesses
         self._coordinator_list = CoordinatorList([])
 
+    @property
+    def is_store_refused(self) -> bool:
+        """Whether the store is available, but unconfirmed or outdated."""
+        return self._witnesses is not None and self._witnesses.guard.is_refusing
+
     def count_responsive_sessions(self) -> int:
         now_s = get_time_s()
         return sum(now_s < session.deadline_s for session in self.sessions.values())

@@ -1,0 +1,66 @@
+# A store is used only while it is known to be current
+
+## Problem
+
+Release 0.4.0 had eight known issues of one kind: an old copy of a coordinator's store answered, with revoked keys, or a restore took
+or blocked workers against its operator's intent. Three mechanisms guessed: a restore fence with timeouts of 2, 5 and 15 s, a record
+of the last start's mount point and time, and a record of services. Their journal entries (`bug-trial-*`, `bug-replaced-*`,
+`bug-absent-disk-*`, `bug-older-restore-*`) call the remaining cases undecidable. They are, from what those mechanisms observed: a trial
+and a real restore produce the same events, and an image is identical to the disk that it was made of. The missing inputs are the
+operator's intent, and the memory of another machine.
+
+## Options for the generation
+
+The first three were rejected by a counterexample, before any code. Each counterexample is now a test.
+
+| Option | Fails when |
+| --- | --- |
+| A counter that rises at each start | An image that is restarted three times passes a store that was restarted twice. |
+| A counter that rises only at a confirmed start | The same, with an operator or a worker that was off confirming each start. |
+| A list of the starts' random ids | A snapshot of a running coordinator has the same last start as the store that went on to revoke a key. |
+| **A version vector: the last number of each coordinator process** | Chosen. |
+
+A generation is (era, number, process id). The store keeps the last number of each process, and a node keeps one generation. The test is
+containment, never order: a copy's new generations carry new process ids, so no number of restarts gives it one that it lacks.
+`test_copy_contains_exactly_the_generations_of_its_ancestors` checks that on a random tree of 600 copies.
+
+A start is not the only event worth witnessing, as the third row shows. Changes of access raise the generation before they are
+acknowledged. Requests and usage raise it at most once in 10 s for the whole pool, because each raise is a durable write on every desktop,
+and a report from each to each coordinator. An idle pool raises none.
+
+## Restores
+
+A restore must be followed although it lacks generations, so it starts an era, which contains all earlier ones. Counting eras fails twice:
+two restores of one backup tie, and a restore of an old backup loses to a pool that was restored since. The era is therefore the time of
+the command, but above each era that the store knows. A wrong clock makes the later restore outdated, which is safe, and `confirm --replace`
+then starts an era above the one that the worker showed.
+
+A restore that takes whatever era the workers report, plus one, needs no clock. But each copy of that unstarted directory would then take the pool
+at any later time, which is the old image again.
+
+A trial gets a new certificate authority. TLS then keeps it from the pool's nodes, and no rule is needed.
+
+## Smaller decisions
+
+- **`confirm` and `confirm --replace` are separate.** The 503 tells an operator to run the first. If that started an era, an operator
+  who had booted an old image by mistake would discard the real store with it.
+- **Diverged copies both stop.** Each has acknowledged writes that the other lacks. Choosing by time would let an image with an old clock win.
+- **The coordinator compares, and the worker swaps.** An update names the generation that it was checked against, and a worker with another
+  one ignores it. So two copies that run at once cannot both advance a worker, and the history never crosses the network.
+- **Outdated is stored.** Otherwise a restart and a worker that was off revive the image.
+- **Enrollment is gated.** Otherwise a new desktop, with a token that the image does not know to be revoked, confirms the image.
+- **A managed member is not its own witness.** A coordinator that once ran on an image, and then rejoined the real cluster, would stop it.
+  etcd's recovery already compares those logs.
+- **Any known worker confirms**, also one that has missed generations. Accepting only those of the last generation would be stricter, but
+  desktops go off one by one, and the pool would then wait for the last one's owner.
+
+## What failed
+
+The first version compared the reports that preceded a read with that read, and then served. With images of two coordinators, the read
+took seconds while etcd recovered, and the worker's report arrived during it: the pool answered for 17 ms. A store now becomes current
+only with no report left to compare.
+
+## Still undetected
+
+A copy that no node with a later generation reaches: an image from before the first worker, one that a worker which was off ever since confirms,
+and the images of all coordinators at once. An image that lacks only the last 10 s of requests has the current generation.
