@@ -22,6 +22,7 @@ from layerpool.coordinator.access import (
 from layerpool.coordinator.config import CoordinatorConfig
 from layerpool.coordinator.node import open_node
 from layerpool.coordinator.policy import ModelIdentity
+from layerpool.coordinator.store_guard import ConfirmStore
 from layerpool.errors import LayerpoolError
 from layerpool.migrations.schema import SCHEMA_KEY
 from layerpool.protocol.messages import PROTOCOL_VERSION
@@ -44,6 +45,7 @@ def config(tmp_path):
 @contextlib.asynccontextmanager
 async def open_pool(config):
     async with open_node(config, ModelIdentity("model", "digest")) as node:
+        await node.guard.confirm_store(ConfirmStore(False), None)  # no worker process runs
         policy = node.policies.current
         yield node, format_pool_token(node.state.authority, policy, policy.tokens[0])
 

@@ -55,7 +55,9 @@ def start_stored_coordinators(pool, expected, is_restored):
     if is_restored:
         shutil.rmtree(pool.directory / "c0")
         backup_path = pool.directory / "pool.backup"
-        pool.run_command("restore", backup_path, "--data-directory", pool.directory / "c0")
+        pool.run_command(
+            "restore", "--replace", backup_path, "--data-directory", pool.directory / "c0"
+        )
     for index in range(1 if is_restored else len(expected["ports"])):
         pool.start_coordinator(index, pool.directory / "model")
     pool.wait_for_status(expected["access"]["admin_key"], lambda status: True)

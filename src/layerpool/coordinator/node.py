@@ -181,7 +181,9 @@ async def open_node(
         async def maintain_node() -> None:
             await register_node()
             await run_concurrently(
-                _clean_up_store(store, data_directory), policies.refresh_forever(store)
+                guard.synchronize_forever(),
+                _clean_up_store(store, data_directory),
+                policies.refresh_forever(store),
             )
 
         if registration is not None:
@@ -194,12 +196,7 @@ async def open_node(
             await register_node()
             if member is not None:
                 await member.wait_until_voting()
-        tasks = [
-            maintain_node(),
-            guard.synchronize_forever(),
-            credentials.renew_forever(),
-            _monitor_disk(data_directory),
-        ]
+        tasks = [maintain_node(), credentials.renew_forever(), _monitor_disk(data_directory)]
         if isinstance(store, EtcdStore):
             tasks.append(store.measure_capacity_forever())
         if member is not None:
