@@ -190,9 +190,10 @@ async def open_node(
             with contextlib.suppress(StoreUnavailableError):
                 await registration.wait_until_free()
         # Only the store can refuse a model: the copy of the policy may predate a change.
-        if store_kind == "sqlite" or not (
-            policies.current and policies.current.is_known_model(model)
-        ):
+        # A new or restored pool has no address for its join tokens before the registration.
+        policy = policies.current
+        is_registered = policy and policy.coordinators and policy.is_known_model(model)
+        if store_kind == "sqlite" or not is_registered:
             await register_node()
             if member is not None:
                 await member.wait_until_voting()
