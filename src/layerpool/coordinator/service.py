@@ -286,6 +286,7 @@ class Coordinator:
             outage=outage,
             warnings=warnings,
             is_admitting=self.is_admitting(),
+            ledger=self._state.ledger[0].rpartition(" ")[0] if self._state.ledger else None,
         )
         return add_risks(self._model.manifest, status)
 

@@ -166,6 +166,7 @@ class PoolStatus(msgspec.Struct, kw_only=True):
     outage: Diagnosis | None = None  # why no pipeline serves
     warnings: list[Diagnosis] = []  # faults that the pool serves in spite of, and risks
     is_admitting: bool = False  # new requests are accepted; without `is_ready`, they wait
+    ledger: str | None = None  # the coordinator that has claimed the request ledger
 
 
 def format_layers(layers: Iterable[int]) -> str:
