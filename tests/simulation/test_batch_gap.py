@@ -1,6 +1,7 @@
 """Batch requests beside an interactive stream, with the timing that the planner predicts."""
 
 from layerpool.protocol.measurements import LayerCost
+from layerpool.simulation.clients import create_api_key
 from tests.simulation import test_planned_moves
 from tests.simulation.test_planned_moves import start_pool  # noqa: F401
 
@@ -23,8 +24,9 @@ def test_batch_streams_at_most_double_a_short_gap(start_pool, monkeypatch):  # n
     pool = start_pool([400] * 4)
     idle_gap_s = measure_gap_s(pool)
     batch_clients = [pool.start_stream(2, 118) for _ in range(100)]
+    key = create_api_key(pool.store, "bulk", priority="batch")
     for client in batch_clients:
-        client._key.id, client._key.priority = "bulk", "batch"
+        client._key = key
     pool.run_for(1)
     token_count = sum(client.token_count for client in batch_clients)
     assert measure_gap_s(pool) <= 2 * idle_gap_s
