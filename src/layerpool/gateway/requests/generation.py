@@ -278,6 +278,7 @@ class Generation:
         """Ignore a state that is older than the known one."""
         if self.state is None:
             self.output.set_max_tokens(state.max_tokens)
+            self.progress_s = get_time_s()  # the wait for its admission is no stall
         is_current = self.state is None or state.token_count >= self.state.token_count
         if not self.has_ended and (is_current or state.phase in FINAL_PHASES):
             self.state = state
