@@ -3,10 +3,14 @@
 import math
 from collections import Counter
 
+from tests.promises.api_checker import DAILY_LIMIT_CODES
 from tests.promises.checker import is_rolled_back, list_received_chunks, list_windows
 from tests.promises.history import Violation
+from tests.promises.recorder import ANSWER_TIMEOUT_S, SILENCE_TIMEOUT_S
 
-RELEASE_TIME_S = 12.0  # a lease of 10 s, and etcd's delay in ending it
+GRANT_TOKEN_COUNT = 256
+KILL_KINDS = "kill_", "restart_", "stop_coordinators"  # prefixes
+RELEASE_TIME_S = 12.0  # a failover of the ledger, and its timeout of 8 s for a gateway
 ELECTION_TIME_S = 5.0  # a new etcd leader restarts all leases
 DISCONNECTION_TIME_S = 2.0  # until a closed stream's reservation is released
 
@@ -17,7 +21,9 @@ def check_accounting_history(history):
         start_s = usage.requests[0].exchanges[0].sent_s
         end_s = max(item.ended_s for request in usage.requests for item in request.exchanges)
         if not is_rolled_back(history, start_s - RELEASE_TIME_S, end_s + RELEASE_TIME_S):
-            for check in (check_stored_usage, check_daily_limit, check_reservation_release):
+            for check in (check_stored_usage, check_daily_limit):
+                violations += check(history, usage)
+            for check in (check_kept_reservation, check_reservation_release):
                 violations += check(history, usage)
     return violations
 
@@ -34,16 +40,15 @@ def sum_counts(counts):
     return tuple(map(sum, zip((0, 0, 0), *counts, strict=True)))
 
 
-def may_lose_usage(history, request):
-    """The last tokens of an unfinished stream need its gateway, its leader or the workers' log."""
+def may_have_unstored_grant(history, request):
+    """A charge is lost only if the store refused a later grant, and the gateway then failed."""
     last = request.exchanges[-1]
     if last.ending == "done":
         return False
-    if not last.chunks:
-        return True
-    faults = list_faults(history, last.chunks[-1].time_s - 1, last.ended_s + RELEASE_TIME_S)
-    hosts = {host for fault in faults for host in fault.hosts}
-    return len(faults) > 1 or not hosts.issubset(history.coordinator_names)
+    last_token_s = max((x.time_s for x in list_received_chunks(request)), default=last.ended_s)
+    faults = list_faults(history, last_token_s - 1, last.ended_s + RELEASE_TIME_S)
+    hosts = [host for fault in faults for host in fault.hosts if host in history.coordinator_names]
+    return len(hosts) > 1 and (len(faults) > 1 or faults[0].kind == "no_majority")
 
 
 def check_stored_usage(history, usage):
@@ -51,8 +56,10 @@ def check_stored_usage(history, usage):
     min_counts, max_counts = [], []
     for request in usage.requests:
         received_count, last = len(list_received_chunks(request)), request.exchanges[-1]
-        if request.request_id and not may_lose_usage(history, request):
-            min_counts.append(count_usage(request, received_count))
+        if request.request_id:
+            is_partial = not usage.daily_limit and may_have_unstored_grant(history, request)
+            min_count = min(received_count, GRANT_TOKEN_COUNT) if is_partial else received_count
+            min_counts.append(count_usage(request, min_count))
         if request.exchanges[0].status in (None, 200):
             token_count = received_count if last.ending == "done" else request.body["max_tokens"]
             max_counts.append(count_usage(request, token_count))
@@ -66,29 +73,59 @@ def check_stored_usage(history, usage):
 
 
 def check_daily_limit(history, usage):
-    """Only resumes may exceed it, and the recorder resumes no request of such a key."""
+    """Neither the received nor the charged tokens exceed it, with or without resumes."""
     admitted = [request for request in usage.requests if request.request_id]
     times_s = [x.ended_s or x.sent_s for request in admitted for x in request.exchanges]
     if usage.daily_limit and admitted:
         is_one_day = admitted[0].exchanges[0].sent_s // 86400 == max(times_s) // 86400
         count = sum(len(x.body["prompt"]) + len(list_received_chunks(x)) for x in admitted)
+        count = max(count, sum((usage.stored_counts or ())[1:]))
         if is_one_day and count > usage.daily_limit:
-            message = f"{usage.key_id} has received {count} of {usage.daily_limit} tokens a day"
+            message = f"{usage.key_id} has used {count} of {usage.daily_limit} tokens a day"
             yield Violation("limit", max(times_s), message)
 
 
+def check_kept_reservation(history, usage):
+    """A stream that only the death of a coordinator has interrupted is never refused its resume."""
+    for request in usage.requests:
+        *earlier, last = request.exchanges
+        faults = list_faults(history, request.exchanges[0].sent_s, last.ended_s)
+        is_interrupted = all(fault.kind.startswith(KILL_KINDS) for fault in faults) and not any(
+            item.ending == "closed" or has_timed_out(request, item) for item in earlier
+        )
+        if earlier and last.error_code in DAILY_LIMIT_CODES and is_interrupted:
+            message = f"{request.request_id} was interrupted, and its resume got {last.error_code}"
+            yield Violation("limit", last.sent_s, message)
+
+
+def has_timed_out(request, exchange):
+    """The gateway takes the client's timeout as a closed connection."""
+    last_s = exchange.chunks[-1].time_s if exchange.chunks else exchange.sent_s
+    timeout_s = request.silence_timeout_s if exchange.status else ANSWER_TIMEOUT_S
+    return exchange.ended_s - last_s >= (timeout_s or SILENCE_TIMEOUT_S)
+
+
+def may_hold_reservation(request, refusal, window):
+    """An interrupted stream keeps it until its release. Without a status it may be interrupted."""
+    first, last = request.exchanges[0], request.exchanges[-1]
+    if first.status not in (None, 200) or first.sent_s > refusal.ended_s:
+        return False
+    if first.url == window.url and first.sent_s > window.start_s:
+        return False
+    if request.released_s is not None:
+        return request.released_s > refusal.sent_s
+    is_interrupted = last.ending not in ("done", "closed") or len(request.exchanges) > 1
+    return is_interrupted or last.ended_s > refusal.sent_s - DISCONNECTION_TIME_S
+
+
 def check_reservation_release(history, usage):
-    """After a power loss, only requests on the other coordinators may cause a 429."""
+    """After a power loss, a released or finished request causes no 429."""
     exchanges = [request.exchanges[0] for request in usage.requests]
     for window in list_windows(history, "power_loss"):
         for refusal in (x for x in exchanges if x.error_code == "daily_tokens_reserved"):
             is_due = refusal.sent_s > window.start_s + RELEASE_TIME_S + ELECTION_TIME_S
             has_other_request = any(
-                x.url != window.url
-                and x.status in (None, 200)
-                and x.sent_s < refusal.ended_s
-                and x.ended_s > refusal.sent_s - DISCONNECTION_TIME_S
-                for x in exchanges
+                may_hold_reservation(x, refusal, window) for x in usage.requests
             )
             if is_due and refusal.ended_s < window.end_s and not has_other_request:
                 delay_s = refusal.sent_s - window.start_s

@@ -11,7 +11,7 @@ from tests.promises.history import Deletion, Exchange, KeyUsage, get_time_s
 from tests.promises.recorder import AUDIT_TIMEOUT_S, create_token_request
 
 PROMPT_TOKEN_COUNT = 8
-MAX_ACCOUNTED_KEY_COUNT = 300  # then the load ends, because the store keeps each key
+MAX_ACCOUNTED_KEY_COUNT = 400  # then the load ends, because the store keeps each key
 REQUESTS_PER_KEY = 10
 LONG_SILENCE_TIMEOUT_S = 30.0  # exceeds the longest outage of a coordinator
 USAGE_FIELDS = "request_count", "prompt_token_count", "completion_token_count"
@@ -33,6 +33,7 @@ class AccountingRecorder(FeatureRecorder):
         await super()._start()
         functions = [self._finish_streams, self._delete_response]
         functions += [self._abandon_broken_stream, self._exhaust_daily_limit] * 3
+        functions += [self._resume_within_daily_limit, self._release_broken_stream] * 3
         for index, function in enumerate(functions if self._has_accounting else ()):
             generator = random.Random(f"{self._seed}/accounting/{index}")
             url = self._cluster.urls[index // 2 % len(self._cluster.urls)]
@@ -49,11 +50,15 @@ class AccountingRecorder(FeatureRecorder):
         self._history.key_usages.append(usage := KeyUsage(key_id, key_index, daily_limit))
         return usage
 
-    async def _send_stream(self, generator, usage, url, max_chunk_count=None):
+    async def _send_stream(
+        self, generator, usage, url, max_chunk_count=None, has_short_timeout=False
+    ):
         max_tokens = usage.daily_limit or self._max_output_tokens
         request = create_token_request(generator, PROMPT_TOKEN_COUNT, max_tokens)
         request.key_index = usage.key_index
-        if usage.daily_limit:  # a frozen coordinator continues its streams
+        if (
+            usage.daily_limit and not has_short_timeout
+        ):  # a frozen coordinator continues its streams
             request.silence_timeout_s = LONG_SILENCE_TIMEOUT_S
         request.exchanges.append(exchange := Exchange(url, get_time_s()))
         usage.requests.append(request)
@@ -90,6 +95,37 @@ class AccountingRecorder(FeatureRecorder):
                     self._send_stream(random.Random(generator.random()), usage, other_url)
                 )
         await asyncio.sleep(POLL_INTERVAL_S if first.result().request_id else 3)
+
+    async def _resume_within_daily_limit(self, generator, url):
+        """Another request tries to take the reservation of a closed or broken stream first."""
+        usage, urls = await self._add_accounted_key(2 * self._max_output_tokens), self._cluster.urls
+        chunk_count = generator.choice([None, generator.randrange(self._max_output_tokens)])
+        first = await self._send_stream(generator, usage, url, chunk_count)
+        if first.request_id:
+            chunk_count = generator.randrange(self._max_output_tokens)
+            await self._send_stream(generator, usage, generator.choice(urls), chunk_count)
+            await self._resume_until_end(first, urls, generator)
+        await asyncio.sleep(POLL_INTERVAL_S if first.request_id else 3)
+
+    async def _release_broken_stream(self, generator, url):
+        """Release it on another coordinator, and then wait there for its tokens."""
+        usage = await self._add_accounted_key(2 * self._max_output_tokens)
+        request = await self._send_stream(generator, usage, url, has_short_timeout=True)
+        if not request.request_id or request.exchanges[0].ending == "done":
+            await asyncio.sleep(POLL_INTERVAL_S if request.request_id else 3)
+            return
+        urls = [other for other in self._cluster.urls if other != url] or [url]
+        path, key = f"/v1/streams/{request.request_id}/release", self._api_keys[usage.key_index]
+        while (await self._call_api("POST", generator.choice(urls) + path, key))[0] in (None, 503):
+            await asyncio.sleep(POLL_INTERVAL_S)
+        request.released_s = get_time_s()
+        while self._is_sending:
+            [probe] = (
+                await self._send_stream(generator, usage, generator.choice(urls), 1)
+            ).exchanges
+            if probe.status != 503 and probe.error_code != "daily_tokens_reserved":
+                return
+            await asyncio.sleep(1)
 
     async def _delete_response(self, generator, url):
         """Delete a background response that runs, or has just ended, on any coordinator."""

@@ -12,6 +12,7 @@ from tests.promises.driver import RECOVERY_TIMEOUT_S
 from tests.promises.history import STATUS_BY_REASON, Violation
 
 DAILY_LIMIT_CODES = "daily_token_limit_exceeded", "daily_tokens_reserved"
+PARTIAL_STATUSES = "queued", "in_progress", "failed", "cancelled"
 QUEUE_TOLERANCE_S = 1.0  # between a change of the queue and the client's observation of it
 
 
@@ -35,7 +36,7 @@ def check_api_history(history, model_path):
         checks += [check_exchanges(request), check_events(request, model)]
         checks += [check_results(request, model), check_outcome(history, request)]
         checks += [check_later_views(history, request), check_polled_stall(history, request)]
-        checks.append(check_failed_views(history, request))
+        checks.append(check_view_statuses(history, request))
     return list(itertools.chain(*checks))
 
 
@@ -88,8 +89,8 @@ def check_results(request, model):
         final_count, reason, text = checker.compute_expected_output(request.body, chunks, model)
         metadata = request.body.get("metadata", {})
         expected = replace(result, text=text, token_count=len(chunks), metadata=metadata)
-        may_be_partial = request.body.get("background") and exchange.action != "retrieve_final"
-        if not (may_be_partial and result.status in ("in_progress", "failed", "cancelled")):
+        may_be_partial = request.is_background and exchange.action != "retrieve_final"
+        if not (may_be_partial and result.status in PARTIAL_STATUSES):
             expected = replace(expected, status=STATUS_BY_REASON[reason], token_count=final_count)
         if result != expected or len(chunks) != result.token_count:
             message = (
@@ -118,7 +119,7 @@ def check_outcome(history, request):
 def check_later_views(history, request):
     """A received token is in every later view of a background response, and in its cancellation."""
     exchanges = request.exchanges + request.audit
-    if not request.body.get("background"):
+    if not request.is_background:
         return
     for view in (item for item in exchanges if item.result):
         end_s = math.inf if view.result.is_final else view.sent_s
@@ -135,7 +136,7 @@ def check_later_views(history, request):
 
 
 def check_polled_stall(history, request):
-    """Polls show `failed` after `stall_timeout_s`. A coordinator's fault restarts that time."""
+    """Polls show `queued` after `stall_timeout_s`. A coordinator's fault restarts that time."""
     names = set(history.coordinator_names)
     faults = [fault for fault in history.faults if names.intersection(fault.hosts)]
     polls = (item for item in request.exchanges if item.action == "retrieve")
@@ -148,25 +149,23 @@ def check_polled_stall(history, request):
             and duration_s > history.stall_timeout_s + checker.STALL_TOLERANCE_S
             and not any(x.start_s <= last.ended_s and x.end_s >= first.sent_s for x in faults)
         ):
-            message = f"{request.request_id}: polls show no token or failure for {duration_s:.0f} s"
+            message = (
+                f"{request.request_id}: polls show no token, nor `queued`, for {duration_s:.0f} s"
+            )
             yield Violation("P4", first.sent_s, message)
 
 
-def check_failed_views(history, request):
-    """`failed` needs a fault during the request or shortly before, or `stall_timeout_s` to pass."""
-    start_s = request.exchanges[0].sent_s
-    for view in request.exchanges + request.audit:
-        if (
-            view.result
-            and view.result.status == "failed"
-            and view.ended_s - start_s < history.stall_timeout_s
-            and not any(
-                x.start_s <= view.ended_s and x.end_s + RECOVERY_TIMEOUT_S >= start_s
-                for x in history.faults
-            )
-        ):
-            yield Violation("result", view.sent_s, f"{request.request_id} failed without a fault")
+def check_view_statuses(history, request):
+    """No fault fails a background response. It is `queued` only after `stall_timeout_s` of one."""
+    for view in (item for item in request.exchanges + request.audit if item.result):
+        may_be_queued = any(
+            x.start_s <= view.ended_s - history.stall_timeout_s for x in history.faults
+        ) and any(x.start_s <= view.ended_s <= x.end_s + RECOVERY_TIMEOUT_S for x in history.faults)
+        if view.result.status == "failed" or (view.result.status == "queued" and not may_be_queued):
+            yield Violation("result", view.sent_s, f"{request.request_id} is {view.result.status}")
             return
+    if any(event.type == "response.failed" for item in request.exchanges for event in item.events):
+        yield Violation("result", request.exchanges[0].sent_s, f"{request.request_id} has failed")
 
 
 def get_dequeue_time_s(exchange):
@@ -183,7 +182,7 @@ def list_waiting_intervals(exchange):
 def list_polled_intervals(requests):
     """A background response also waits between its polls, until one shows output or an ending."""
     for request in requests:
-        if request.request_id and request.body.get("background") and not request.body.get("stream"):
+        if request.request_id and request.is_background and not request.body.get("stream"):
             first, last = request.exchanges[0], request.exchanges[-1]
             results = ((item.ended_s, item.result) for item in request.exchanges if item.result)
             end_times_s = (time_s for time_s, result in results if result.text or result.is_final)

@@ -15,7 +15,7 @@ STALL_TOLERANCE_S = 4.0  # a frozen gateway sends no error, and the client leave
 MAX_FAILOVER_PAUSE_S = 15.0
 PLAN_PROPAGATION_S = 1.0  # until a plan that was stored before a fault appears in the status
 KEY_LIMIT_CODE = "concurrency_limit_exceeded"
-MAX_RETENTION_FACTOR = 2.0  # 1.5 as documented, plus the time in which the store was unavailable
+MAX_RETENTION_FACTOR = 2.0  # 7/6 as documented, plus the time in which the pool did not serve
 
 
 def check_history(history, model_path):
@@ -154,10 +154,15 @@ def get_idle_time_s(request, resume):
     return resume.answered_s - (last.chunks[-1].time_s if last.chunks else last.answered_s)
 
 
+def may_have_expired(history, request, resume):
+    """A background response is kept for days, which no run lasts."""
+    return not request.is_background and get_idle_time_s(request, resume) > history.retention_s
+
+
 def check_expiry(history):
     for request in list_admitted(history):
         resume = next((item for item in request.audit if item.status not in (None, 503)), None)
-        if resume and resume.status == 200:
+        if resume and resume.status == 200 and not request.is_background:
             idle_time_s = request.audit[0].sent_s - request.exchanges[-1].ended_s
             if idle_time_s > MAX_RETENTION_FACTOR * history.retention_s:
                 message = f"{request.request_id} is stored {idle_time_s:.0f} s after its last use"
@@ -188,7 +193,7 @@ def check_durability(history):
         for exchange in request.exchanges[1:] + request.audit:
             if exchange.status == 404 and (
                 is_rolled_back(history, first.sent_s, first.answered_s)
-                or get_idle_time_s(request, exchange) > history.retention_s
+                or may_have_expired(history, request, exchange)
             ):
                 break
             if exchange.status not in (None, 200, 503):

@@ -97,7 +97,8 @@ class Injection:
         return self.generator.choice([*methods, *partition])
 
     def list_hosts(self, role):
-        pipelines = get_newest_status(self._driver.recorder)["pipelines"]
+        status = get_newest_status(self._driver.recorder)
+        pipelines = status["pipelines"]
         return {
             "owner": [
                 x["node"] for item in pipelines for x in item["stages"] + item["prompt_stages"]
@@ -106,6 +107,7 @@ class Injection:
                 x["node"] for item in pipelines for x in item["prompt_stages"] or item["stages"]
             ],
             "leader": [item["leader"] for item in pipelines],
+            "ledger": [status["ledger"]] if status["ledger"] else [],
             "worker": self.workers,
             "gateway": self.coordinators,
         }.get(role, [role])
@@ -120,7 +122,7 @@ class Injection:
         return [x["name"] for x in nodes if layer in x["owned_layers"] + x["standby_layers"]]
 
     def claim_host(self, role):
-        """`role` is owner, prompt_owner, leader, worker, gateway or a host's name."""
+        """`role` is owner, prompt_owner, leader, ledger, worker, gateway or a host's name."""
         excluded_hosts = self._driver.excluded_hosts.get(self._fault.kind, set())
         with self._driver.lock:
             if not (hosts := sorted(set(self.list_hosts(role)) - self._claims - excluded_hosts)):

@@ -15,7 +15,7 @@ MEMORY_RELEASE_TIMEOUT_S = 10.0
 DRAIN_TIMEOUT_S = 60.0
 FAILOVER_TIMEOUT_S = 30.0
 MAX_REPLICATION_LAG_S = 0.1
-LONG_OUTAGE_S = 22.0  # exceeds the leases of reservations and concurrency slots
+LONG_OUTAGE_S = 22.0  # exceeds the ledger's failover and its timeout for a gateway
 STOP_TIMEOUT_S = 30.0
 
 
@@ -323,7 +323,7 @@ OPTIONAL_FAULTS = {  # run alone, and only if `--kinds` names them
 def list_faults(pool):
     """Return the faults that may overlap and those that run alone, each by name."""
     is_replicated = pool.spec.coordinator_count > 1
-    roles = ["owner", "leader", *(["gateway"] if is_replicated else [])]
+    roles = ["owner", "leader", *(["gateway", "ledger"] if is_replicated else [])]
     shared = {
         "throttle": throttle_host,
         "drain": drain_worker,
@@ -335,7 +335,7 @@ def list_faults(pool):
         shared[f"freeze_{role}"] = partial(disable_host, role=role, method="freeze")
         for disk in ["keep", "empty", "old"] if role == "owner" or is_replicated else ["keep"]:
             shared[f"kill_{role}_{disk}"] = partial(disable_host, role=role, method=disk)
-    for role in ("owner", "leader") if pool.disk_bytes else ():
+    for role in (role for role in roles if pool.disk_bytes and role != "gateway"):
         shared[f"full_disk_{role}"] = partial(fill_disk, role=role)
     exclusive = {
         "planned_drain": partial(move_layers, is_drain=True),
@@ -357,7 +357,7 @@ def list_faults(pool):
         exclusive["store_rollback"] = roll_back_store
     if pool.network.has_link_control:
         shared |= {"slow_link": limit_link, "duplicate_name": duplicate_worker}
-        for role in ("owner", "leader"):
+        for role in (role for role in roles if role != "gateway"):
             cut = partial(cut_links, role=role)
             shared[f"partition_{role}"] = partial(cut, is_partial=False, is_one_way=False)
             shared[f"one_way_{role}"] = partial(cut, is_partial=False, is_one_way=True)

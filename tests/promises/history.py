@@ -43,8 +43,7 @@ class Result(msgspec.Struct):
 
     @property
     def is_final(self):
-        """The next `GET` continues a failed background response."""
-        return self.status not in ("in_progress", "failed")
+        return self.status not in ("queued", "in_progress")
 
 
 class Exchange(msgspec.Struct):
@@ -80,10 +79,15 @@ class Request(msgspec.Struct):
     max_concurrency: int | None = None  # the limit of its key
     cache_group: str = ""  # of a conversation's key; a key without a group has its own name here
     silence_timeout_s: float | None = None  # instead of the recorder's
+    released_s: float | None = None  # when the release of its reservation got a 200
 
     @property
     def is_response(self):
         return "background" in self.body
+
+    @property
+    def is_background(self):
+        return bool(self.body.get("background"))
 
 
 class KeyRecord(msgspec.Struct):

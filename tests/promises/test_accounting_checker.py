@@ -36,7 +36,7 @@ def list_broken_promises(**fields):
         ("broken", ["coordinator"], (1, 2, 8), []),
         ("broken", ["coordinator"], (1, 2, 5), ["usage"]),
         ("broken", ["coordinator"], (1, 2, 11), ["usage"]),
-        ("broken", ["coordinator", "desk"], (1, 2, 5), []),
+        ("broken", ["coordinator", "desk"], (1, 2, 5), ["usage"]),
     ],
 )
 def test_stored_usage(ending, hosts, stored_counts, expected):
@@ -52,12 +52,51 @@ def test_daily_limit(daily_limit, expected):
     assert list_broken_promises(key_usages=[usage]) == expected
 
 
+def test_charge_above_the_daily_limit():
+    usage = KeyUsage("key", 1, 10, [create_stream(6, "broken")], (1, 2, 9))
+    assert list_broken_promises(key_usages=[usage]) == ["limit"]
+
+
 @pytest.mark.parametrize(
-    "url, sent_s, expected", [("a", 110.0, []), ("a", 120.0, ["limit"]), ("b", 120.0, [])]
+    "daily_limit, kind, token_count, expected",
+    [
+        (None, "no_majority", 256, []),
+        (None, "no_majority", 255, ["usage"]),
+        (None, "restart_pool", 256, ["usage"]),
+        (1000, "no_majority", 256, ["usage"]),
+    ],
 )
-def test_reservation_after_a_power_loss(url, sent_s, expected):
-    stream = create_stream(6, "broken", url)
-    stream.exchanges[0].ended_s = 130.0
+def test_only_an_unstored_grant_loses_a_charge(daily_limit, kind, token_count, expected):
+    stream = create_stream(300, "broken")
+    stream.body["max_tokens"] = 400
+    usage = KeyUsage("key", 1, daily_limit, [stream], (1, 2, token_count))
+    faults = [Fault(kind, 101.0, 105.0, ["coordinator", "coordinator"])]
+    assert list_broken_promises(key_usages=[usage], faults=faults) == expected
+
+
+@pytest.mark.parametrize(
+    "ending, kind, expected",
+    [
+        ("broken", "kill_ledger_keep", ["limit"]),
+        ("closed", "kill_ledger_keep", []),
+        ("broken", "partition_ledger", []),
+    ],
+)
+def test_refused_resume(ending, kind, expected):
+    stream = create_stream(6, ending)
+    resume = Exchange("b", 110.0, 5, 200, error_code="daily_tokens_reserved", ended_s=111.0)
+    stream.exchanges.append(resume)
+    usage = KeyUsage("key", 1, 12, [stream], (1, 2, 6))
+    assert list_broken_promises(key_usages=[usage], faults=[Fault(kind, 101.0, 105.0)]) == expected
+
+
+@pytest.mark.parametrize(
+    "released_s, sent_s, expected",
+    [(105.0, 110.0, []), (105.0, 120.0, ["limit"]), (121.0, 120.0, []), (None, 120.0, [])],
+)
+def test_reservation_after_a_power_loss(released_s, sent_s, expected):
+    stream = create_stream(6, "broken")
+    stream.released_s = released_s
     refusal = Exchange("b", sent_s, status=429, error_code="daily_tokens_reserved", ended_s=sent_s)
     usage = KeyUsage("key", 1, 12, [stream, Request(stream.body, None, [refusal])], (1, 2, 6))
     windows = [Window("power_loss", 101.0, 123.0, "a")]

@@ -384,7 +384,7 @@ def test_view_without_a_streamed_token(history, response, status, token_count, e
     assert len(list(check_later_views(history, response))) == expected_count
 
 
-@pytest.mark.parametrize("status, expected_count", [("failed", 0), ("in_progress", 1)])
+@pytest.mark.parametrize("status, expected_count", [("queued", 0), ("in_progress", 1)])
 def test_polls_that_hide_a_stall(history, response, status, expected_count):
     response.exchanges[1:] = [
         Exchange("url", time_s, ended_s=time_s, action="retrieve", result=Result(name, "", 3))
@@ -394,12 +394,27 @@ def test_polls_that_hide_a_stall(history, response, status, expected_count):
 
 
 @pytest.mark.parametrize(
-    "start_s, end_s, expected",
-    [(5.0, 6.0, set()), (10.0, 11.0, {"result"}), (-99, -98, {"result"})],
+    "status, start_s, end_s, expected",
+    [
+        ("failed", 5.0, 6.0, {"result", "outcome"}),
+        ("queued", -700.0, 6.0, set()),
+        ("queued", 5.0, 6.0, {"result"}),
+        ("queued", -700.0, -98.0, {"result"}),
+    ],
 )
-def test_failed_view_needs_a_fault(
-    history, response, list_broken_api_promises, start_s, end_s, expected
+def test_status_of_a_view_during_a_fault(
+    history, response, list_broken_api_promises, status, start_s, end_s, expected
 ):
-    response.exchanges[1].result.status = "failed"
-    history.faults = [Fault("kill", start_s, end_s)]
+    response.exchanges[1].result.status = status
+    history.faults = [Fault("shrink", start_s, end_s)]
     assert list_broken_api_promises() == expected
+
+
+def test_background_response_outlasts_the_retention_of_streams(
+    history, response, list_broken_api_promises
+):
+    audit = response.audit[0]
+    audit.sent_s = audit.answered_s = audit.ended_s = 3 * history.retention_s
+    assert list_broken_api_promises() == set()
+    audit.status, audit.result, audit.chunks = 404, None, []
+    assert list_broken_api_promises() == {"durability"}
