@@ -1,6 +1,7 @@
 """Runs many seeds, or prints the events of one: `python -m tests.simulation --help`."""
 
 import argparse
+import functools
 import gc
 import multiprocessing
 import sys
@@ -11,25 +12,28 @@ from collections import Counter
 import pytest
 
 from layerpool.simulation.clock import InvariantError
+from tests.simulation.ledger_pool import LedgerPool
 from tests.simulation.pool import SimulatedPool
 from tests.simulation.test_routes import randomize_routes
 
 
-def create_pool(seed):
+def create_pool(seed, has_limits=False):
+    if has_limits:
+        return LedgerPool(seed)
     return SimulatedPool(seed, is_scattered=seed % 4 == 1)
 
 
 def run_pool(pool):
     """Odd seeds override the planner's routes, which in pools this small are seldom two."""
     with pytest.MonkeyPatch.context() as monkeypatch:
-        if pool.seed % 2:
+        if pool.seed % 2 and not isinstance(pool, LedgerPool):
             randomize_routes(monkeypatch, pool)
         pool.run()
 
 
-def run_seed(seed):
+def run_seed(seed, has_limits=False):
     """Return the seed, its failure or None, and its counters."""
-    pool, failure = create_pool(seed), None
+    pool, failure = create_pool(seed, has_limits), None
     try:
         run_pool(pool)
     except InvariantError as error:
@@ -41,8 +45,8 @@ def run_seed(seed):
     return seed, failure, pool.counts
 
 
-def print_events(seed):
-    pool = create_pool(seed)
+def print_events(seed, has_limits):
+    pool = create_pool(seed, has_limits)
     try:
         run_pool(pool)
     finally:
@@ -55,15 +59,21 @@ def main():
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--jobs", type=int, default=1, help="number of processes")
     parser.add_argument("--replay", type=int, metavar="SEED", help="print the events of one seed")
+    parser.add_argument(
+        "--limits",
+        action="store_true",
+        help="add keys with limits, background responses, and faults of the request ledger",
+    )
     arguments = parser.parse_args()
     if arguments.replay is not None:
-        print_events(arguments.replay)
+        print_events(arguments.replay, arguments.limits)
         return 0
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
     totals, failure_count, start_s = Counter(), 0, time.monotonic()
     gc.freeze()
     with multiprocessing.get_context("fork").Pool(arguments.jobs) as processes:
-        for seed, failure, counts in processes.imap_unordered(run_seed, seeds):
+        run = functools.partial(run_seed, has_limits=arguments.limits)
+        for seed, failure, counts in processes.imap_unordered(run, seeds):
             totals.update(counts)
             if failure:
                 failure_count += 1

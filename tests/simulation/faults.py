@@ -149,7 +149,7 @@ class FaultInjector:
             pool.record_event(f"restore revision {backup[1]}")
             entries = {k: v for k, v in backup[0].items() if not k.startswith(DRAINED_PREFIX)}
             pool.store.restore_backup((entries, backup[1]))
-            pool.checker.record_restoration()
+            pool.record_restoration()
             for client in pool.clients:
                 client.may_be_unknown |= get_record_key(client.request_id, 0) not in entries
             start_store()

@@ -87,6 +87,8 @@ class Model:
         end_token_ids=(),
         stop_strings=[],
         special_token_ids={},
+        encode_chat=lambda messages, *options: list(map(int, messages[-1]["content"].split())),
+        detect_reasoning=lambda prompt_token_ids: None,
         create_detokenizer=lambda prompt_token_ids=(): SimpleNamespace(
             decode_next=lambda token_id: "", decode_pending=lambda: ""
         ),

@@ -31,6 +31,8 @@ FINAL_RETENTION_S = 2.0  # of unused blocks; simulating the real ten minutes wou
 
 
 class SimulatedPool:
+    fault_injector_type = FaultInjector
+
     def __init__(self, seed, is_scattered=False):
         """With `is_scattered`, each worker keeps memory for the whole model and all requests."""
         self.seed = seed
@@ -108,6 +110,9 @@ class SimulatedPool:
     def record_event(self, description):
         self.events.append(f"{self.clock.now_s:8.3f} {description}")
 
+    def record_restoration(self):
+        self.checker.record_restoration()
+
     def run(self):
         """Raise `InvariantError`, or the exception with which a process crashed."""
         self.record_event(f"{self.settings} {self.model.manifest.layer_count} layers")
@@ -132,7 +137,7 @@ class SimulatedPool:
 
     def _inject_faults(self):
         generator, clock = self._random, self.clock
-        faults = self.faults = FaultInjector(self, generator)
+        faults = self.faults = self.fault_injector_type(self, generator)
         self.network.spike_probability = generator.choice([0, 0, 0.002, 0.02])
         self.store.lost_answer_probability = generator.choice([0, 0, 0, 0.03])
         time_s = clock.now_s
@@ -164,7 +169,7 @@ class SimulatedPool:
             self.change_settings(min_worker_count=min_worker_count)
 
     def _check_recovery(self):
-        self.clients.append(Client(self, random.Random(self._random.random()), 3))
+        self._add_last_client()
         healed_s = self.clock.now_s
         self._wait_until("liveness", LIVENESS_TIMEOUT_S, self._find_unfinished_stream)
         self.recovery_duration_s = self.clock.now_s - healed_s
@@ -189,7 +194,14 @@ class SimulatedPool:
     def _add_clients(self):
         for _ in range(self._client_count - sum(not client.is_done for client in self.clients)):
             max_tokens = self._random.randint(1, self._random.choice([5, 20, 40]))
-            self.clients.append(Client(self, random.Random(self._random.random()), max_tokens))
+            generator = random.Random(self._random.random())
+            self.clients.append(self._create_client(generator, max_tokens))
+
+    def _add_last_client(self):
+        self.clients.append(Client(self, random.Random(self._random.random()), 3))
+
+    def _create_client(self, generator, max_tokens):
+        return Client(self, generator, max_tokens)
 
     def _advance_clock(self):
         self.clock.run_until(self.clock.now_s + STEP_S)
