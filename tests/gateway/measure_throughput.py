@@ -15,6 +15,7 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+from unittest import mock
 
 import psutil
 import uvloop
@@ -24,8 +25,9 @@ from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.server import serve_gateway
 from layerpool.models.directory import open_model
 from layerpool.models.synthetic import SyntheticConfig, create_model
-from layerpool.settings import Address
+from layerpool.settings import Address, PoolSettings
 from layerpool.store.sqlite import SqliteStore
+from tests.gateway.fake_ledger_host import FakeLedgerHost
 from tests.gateway.fakes import FakeBackend, find_free_port, wait_until
 from tests.gateway.test_trust import create_settings
 
@@ -92,11 +94,15 @@ async def measure(directory, connection_count, tokens_per_s, scheme):
     address = Address("127.0.0.1", find_free_port())
     model = open_model(directory / "model")
     https = create_settings(directory)
+    settings = PoolSettings()
     server = asyncio.create_task(
-        serve_gateway(
-            backend, store, model, api_keys, address, https, 600, data_directory=directory
-        )
+        serve_gateway(backend, store, model, api_keys, address, https, settings)
     )
+    ledger_host = FakeLedgerHost()
+    gateway = mock.Mock(
+        backend=backend, store=store, model=model, api_keys=api_keys, settings=settings
+    )
+    ledger_host.add_gateway(gateway)
     token_count = DURATION_S * tokens_per_s // connection_count
     arguments = (
         f"{scheme}://{address}",
@@ -131,6 +137,7 @@ async def measure(directory, connection_count, tokens_per_s, scheme):
     assert client.exitcode == 0
     server.cancel()
     await asyncio.wait([server])
+    await ledger_host.stop_ledger()
     await store.close()
 
 

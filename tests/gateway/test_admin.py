@@ -10,11 +10,13 @@ from prometheus_client.parser import text_string_to_metric_families
 from layerpool.errors import LayerpoolError, PoolUnavailableError
 from layerpool.gateway import server
 from layerpool.gateway.keys.api_keys import ApiKeys
+from layerpool.ledger.reading import read_usage
+from layerpool.protocol.ledger import Usage
 from layerpool.security.key_digests import get_key_id
 from layerpool.settings import Address
 from tests.gateway.events import read_event, read_json
 from tests.gateway.fakes import MARKUP_NODE_NAME, wait_until
-from tests.gateway.test_resume import wait_for_checkpoint
+from tests.gateway.stored_requests import wait_for_stored_tokens
 
 
 def create_headers(key):
@@ -99,15 +101,14 @@ async def test_usage_adds_up_over_gateways(start_gateway, session, store):
     for gateway in gateways:
         body = {"prompt": "abc", "max_tokens": 5}
         completion = await read_json(session.post(f"{gateway.url}/v1/completions", json=body))
-    await wait_for_checkpoint(store, completion["id"], 5)
+    await wait_for_stored_tokens(store, completion["id"], 5)
     await (
         await session.get(f"{gateways[0].url}/v1/streams/{completion['id']}?starting_after=4")
     ).read()
     await asyncio.gather(*(gateway.stop() for gateway in gateways))
     [key] = await ApiKeys(store).list_keys()
     assert "digest" not in key
-    assert (key["request_count"], key["prompt_token_count"]) == (2, 6)
-    assert key["completion_token_count"] == 10
+    assert await read_usage(store) == {key["id"]: Usage(2, 6, 0, 10)}
 
 
 async def test_drain_rebalancing_and_health(gateway, admin_session):
@@ -167,7 +168,7 @@ async def test_port_in_use_is_reported(gateway, store):
             ApiKeys(store),
             address,
             server.HttpsSettings(),
-            1,
+            gateway.settings,
         )
 
 

@@ -8,7 +8,6 @@ import msgspec
 import openai
 import pydantic
 import pytest
-from layerpool.gateway.requests.request_store import MODEL_CHANGE_KEY, REQUEST_PREFIX
 from openai.types.responses import ResponseStreamEvent
 
 from layerpool.cli.chat import run_chat
@@ -16,6 +15,7 @@ from layerpool.gateway.keys.api_keys import ApiKeys
 from tests.gateway.conftest import create_session
 from tests.gateway.events import join_text, read_event, read_events, read_json
 from tests.gateway.fakes import END_TOKEN_ID, FakeModel, get_expected_text, wait_until
+from tests.gateway.stored_requests import wait_for_stored_tokens
 from tests.models.tokenizer_files import CHATML, create_document, write_tokenizer
 
 MESSAGES = [{"role": "user", "content": "hi"}]
@@ -90,33 +90,6 @@ async def test_answer_ends_where_it_is_told_to(start_scripted, session, config, 
     gateway = await start_scripted("a<s>b<|turn|>c<s>d<|im_end|>e", **config)
     choice = (await read_json(post_body(session, gateway, prompt="x", **body)))["choices"][0]
     assert (choice["text"], choice["finish_reason"]) == (expected, "stop")
-
-
-async def test_record_of_version_1_keeps_its_tokens_and_text(
-    start_scripted, session, store, api_key
-):
-    gateway = await start_scripted("a<|im_end|>b")
-    request_id = "cmpl-" + "0" * 32
-    request = {"request_id": request_id, "prompt_token_ids": [9], "max_tokens": 4}
-    request |= {"api_key_id": (await ApiKeys(store).authenticate_key(api_key)).id}
-    record = {
-        "format_version": 1,
-        "api": "completion",
-        "request": request | {"ignore_eos": False, "sampling": [1, 1.0, 1.0, 0]},
-        "model_name": "fake",
-        "model_digest": "digest-1",
-        "pipeline_id": 7,
-        "created_unix_s": 0,
-        "stop_strings": ["<|im_end|>"],
-        **dict.fromkeys(["includes_usage", "returns_token_ids", "is_background"], False),
-        "metadata": {},
-    }
-    await store.commit({REQUEST_PREFIX + request_id: msgspec.msgpack.encode(record)})
-    chunks = await read_events(session.get(f"{gateway.url}/v1/streams/{request_id}"))
-    assert join_text(chunks[:-1]) == "a b"
-    await store.commit({MODEL_CHANGE_KEY: b"1"})
-    restarted = await start_scripted("a<|im_end|>b")
-    await read_json(session.get(f"{restarted.url}/v1/streams/{request_id}"), 410)
 
 
 async def test_request_does_not_resume_with_another_tokenizer(start_gateway, session):
@@ -225,26 +198,6 @@ async def test_special_token_starts_a_call_and_stays_out_of_the_text(start_scrip
         )
 
 
-async def test_record_of_version_2_keeps_its_chunks(start_scripted, session, store):
-    """Release 0.2.0 found a call in any text, and sent no opening chunk and no reasoning."""
-    answer = '<think>a</think> [{"name": "add", "arguments": {"a": 1}}, '
-    answer += '{"name": "add", "arguments": {}}]'
-    gateway = await start_scripted(answer, "byte_level", chat_template=REASONING_TEMPLATE)
-    completion = await read_json(post_body(session, gateway, messages=MESSAGES, logprobs=True))
-    record = msgspec.msgpack.decode((await store.get(REQUEST_PREFIX + completion["id"])).value)
-    del record["answer_syntax"], record["tokenizer_digest"]
-    record |= {"format_version": 2, "call_heads": {' [{"name": "add", "arguments": ': "add"}}
-    record["request"]["request_id"] = request_id = "chatcmpl-" + "0" * 32
-    await store.commit({REQUEST_PREFIX + request_id: msgspec.msgpack.encode(record)})
-    chunks = await read_events(session.get(f"{gateway.url}/v1/streams/{request_id}"))
-    deltas = [chunk["choices"][0]["delta"] for chunk in chunks[:-1]]
-    assert deltas[0] == {"content": "<", "role": "assistant"}
-    assert "".join(delta["content"] for delta in deltas) == "<think>a</think>"
-    calls = [(i, call) for i, delta in enumerate(deltas) for call in delta.get("tool_calls", ())]
-    assert [index for index, call in calls if "id" in call] == [46, 86]
-    assert "".join(call["function"]["arguments"] for _, call in calls) == '{"a": 1}{}'
-
-
 async def test_previous_response_continues_on_another_gateway(
     start_gateway, session, admin_session
 ):
@@ -321,12 +274,8 @@ async def test_resume_after_a_crash_prefills_recent_tokens(start_gateway, sessio
     async with post_body(session, first, **body) as response:
         request_id = (await read_event(response))["id"]
         await wait_until(lambda: len(first.backend.streams[0].token_ids) == 20)
-        async with asyncio.timeout(15):
-            while get_expected_text(1, 20).encode() not in b"".join(
-                entry.value for entry in (await store.get_prefix("requests/recent/")).values()
-            ):
-                await asyncio.sleep(0.05)
-        await first.stop()
+        await wait_for_stored_tokens(store, request_id, 20)
+        await first.kill()
     second = await start_gateway()
     url = f"{second.url}/v1/streams/{request_id}?starting_after=19"
     assert join_text((await read_events(session.get(url)))[:-1]) == get_expected_text(1, 30)[20:]

@@ -9,6 +9,9 @@ from layerpool.errors import PoolOverloadedError, PoolUnavailableError
 from layerpool.gateway.bodies import MAX_BODY_BYTES
 from tests.gateway.events import join_text, read_event, read_events, read_json
 from tests.gateway.fakes import END_TOKEN_ID, FakeModel, get_expected_text, wait_until
+from tests.gateway.stored_requests import (
+    read_state,
+)
 
 MESSAGES = [{"role": "user", "content": "hi"}]
 
@@ -180,7 +183,7 @@ async def test_request_is_durable_before_its_status(gateway, post, store):
     assert not gateway.backend.streams
     gateway.store.commits_allowed.set()
     async with await pending as response:
-        assert await store.get(f"requests/{response.headers['X-Request-Id']}")
+        assert await read_state(store, response.headers["X-Request-Id"])
     assert gateway.backend.streams[0].pipeline_id == 7
 
 

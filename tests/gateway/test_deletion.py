@@ -1,25 +1,12 @@
 """`DELETE /v1/responses/{id}`, with two gateways on one store."""
 
-import asyncio
-
 import openai
 import pytest
-from layerpool.gateway.requests.request_store import (
-    CHECKPOINT_PREFIX,
-    OUTCOME_PREFIX,
-    REQUEST_PREFIX,
-)
 
 from tests.gateway.events import read_event, read_json
 from tests.gateway.fakes import FakeModel, wait_until
+from tests.gateway.stored_requests import list_request_keys, wait_until_removed
 from tests.gateway.test_answers import create_client, post_body
-
-
-async def wait_until_removed(store, response_id):
-    keys = [prefix + response_id for prefix in (REQUEST_PREFIX, CHECKPOINT_PREFIX, OUTCOME_PREFIX)]
-    async with asyncio.timeout(15):
-        while any([await store.get(key) for key in keys]):
-            await asyncio.sleep(0.05)
 
 
 @pytest.mark.parametrize("is_background", [False, True])
@@ -74,8 +61,9 @@ async def test_only_its_key_deletes_a_response(start_gateway, session, admin_ses
     url = f"{changed.url}/v1/responses/"
     await read_json(admin_session.delete(url + response["id"]), 404)
     await read_json(session.delete(url + completion["id"]), 404)
-    changed.store.is_down = True
+    first.store.is_down = True
     await read_json(session.delete(url + response["id"]), 503)
-    changed.store.is_down = False
-    await read_json(session.delete(url + response["id"]))
-    assert await store.get(REQUEST_PREFIX + response["id"]) is None
+    first.store.is_down = False
+    async with session.delete(url + response["id"]) as repetition:
+        assert repetition.status in (200, 404)  # the first deletion may have taken effect
+    assert not await list_request_keys(store, response["id"])

@@ -7,7 +7,9 @@ import pytest
 from layerpool.store.interface import StoreUnavailableError
 from tests.gateway.events import read_event, read_events, read_json
 from tests.gateway.fakes import wait_until
-from tests.gateway.test_resume import wait_for_checkpoint
+from tests.gateway.stored_requests import (
+    wait_until_removed,
+)
 
 TOKEN_COUNT = 10
 PAUSE_TOKEN_COUNT = 3
@@ -32,11 +34,6 @@ class BackgroundResponse:
         return self._session.get(self._get_url(gateway), params={"stream": "true"})
 
 
-@pytest.fixture(autouse=True)
-def disable_cancellation_polling(monkeypatch):
-    monkeypatch.setattr("layerpool.gateway.requests.registry.CANCELLATION_INTERVAL_S", 3600)
-
-
 @pytest.fixture
 async def gateways(start_gateway):
     return [await start_gateway() for _ in range(3)]
@@ -50,6 +47,18 @@ async def start_paused_response(session, gateway, token_count=TOKEN_COUNT):
     return BackgroundResponse(session, response["id"])
 
 
+async def open_background_stream(session, gateway, **fields):
+    body = {"input": "a", "seed": 1, "background": True, "stream": True} | fields
+    stream = await session.post(f"{gateway.url}/v1/responses", json=body)
+    return stream, BackgroundResponse(session, stream.headers["X-Request-Id"])
+
+
+async def read_deltas(stream, token_count):
+    async with asyncio.timeout(30):
+        while (await read_event(stream)).get("token_index") != token_count - 1:
+            pass
+
+
 async def finish_computation(gateway):
     gateway.backend.token_limit = 10**9
     await wait_until(lambda: gateway.backend.streams[-1].is_finished)
@@ -58,11 +67,19 @@ async def finish_computation(gateway):
 @pytest.mark.parametrize("is_computed", [False, True])
 async def test_cancellation_is_final(gateways, session, is_computed):
     response = await start_paused_response(session, gateways[0])
+    host, gateways[1].backend.token_limit, gateways[2].backend.token_limit = (
+        gateways[0].ledger_host,
+        0,
+        0,
+    )
+    if is_computed:
+        await host.disconnect_gateway(gateways[0])
     expected = await response.send_cancellation(gateways[1])
     assert expected["status"] == "cancelled"
-    if is_computed:
+    if is_computed:  # by a gateway that has missed the cancellation
         await finish_computation(gateways[0])
-        await wait_for_checkpoint(gateways[0].store, response.id, TOKEN_COUNT)
+        host.reconnect_gateway(gateways[0])
+        await wait_until(lambda: gateways[0].backend.ledger.is_connected)
     for gateway in gateways * 2:
         assert await response.get_body(gateway) == expected
         assert await response.send_cancellation(gateway) == expected
@@ -111,29 +128,30 @@ async def test_concurrent_proposals_have_one_outcome(gateways, session):
     assert first == second == third
 
 
-async def test_stream_adopts_the_tokens_of_a_stored_outcome(gateways, session):
-    response = await start_paused_response(session, gateways[0])
-    paused_stream = await response.open_stream(gateways[0])
-    expected = await read_events(response.open_stream(gateways[1]))
-    assert await response.get_body(gateways[0]) == expected[-1]["response"]
-    assert await read_events(paused_stream) == expected
+async def test_streams_on_all_gateways_have_the_same_events(gateways, session):
+    response = await start_paused_response(session, gateways[0], token_count=1000)
+    streams = [await response.open_stream(gateway) for gateway in gateways]
+    await finish_computation(gateways[0])
+    expected, *others = await asyncio.gather(*map(read_events, streams))
+    assert others == [expected, expected]
+    assert await response.get_body(gateways[1]) == expected[-1]["response"]
+    assert not gateways[1].backend.streams
 
 
-async def test_store_outage_delays_only_the_closing_events(start_only_gateway, session):
-    gateway = await start_only_gateway()
+async def test_store_outage_delays_the_unsaved_events(gateway, session):
     response = await start_paused_response(session, gateway)
-    gateway.store.is_down = True
-    await response.get_body(gateway, 503)
-    await response.send_cancellation(gateway, 503)
     stream = await response.open_stream(gateway)
-    await finish_computation(gateway)
-    while (await read_event(stream)).get("token_index") != TOKEN_COUNT - 1:
+    while (await read_event(stream)).get("token_index") != PAUSE_TOKEN_COUNT - 1:
         pass
-    closing_events = asyncio.create_task(read_events(stream))
-    await response.get_body(gateway, 503)
-    assert not closing_events.done()
+    gateway.store.is_down = True
+    await finish_computation(gateway)
+    later_events = asyncio.create_task(read_events(stream))
+    assert (await response.get_body(gateway))["status"] == "in_progress"
+    await response.send_cancellation(gateway, 503)
+    assert not later_events.done()
     gateway.store.is_down = False
-    expected = (await closing_events)[-1]["response"]
+    expected = (await later_events)[-1]["response"]
+    assert expected["usage"]["output_tokens"] == TOKEN_COUNT
     gateway.store.is_down = True
     assert await response.get_body(gateway) == expected
 
@@ -141,8 +159,8 @@ async def test_store_outage_delays_only_the_closing_events(start_only_gateway, s
 async def test_store_outage_ends_the_stream_after_the_stall_timeout(start_gateway, session):
     gateway = await start_gateway(stall_timeout_s=2)
     response = await start_paused_response(session, gateway)
-    await finish_computation(gateway)
     gateway.store.is_down = True
+    await finish_computation(gateway)
     assert (await read_events(response.open_stream(gateway)))[-1]["code"] == "store_unavailable"
     gateway.store.is_down = False
     assert (await response.get_body(gateway))["status"] == "incomplete"
@@ -164,19 +182,19 @@ async def test_unacknowledged_commit_decides_the_outcome(gateways, session, stor
 
 
 async def test_expiry_deletes_the_outcome_and_permits_no_other(start_gateway, session, store):
-    first, second = await start_gateway(), await start_gateway(retention_s=2.4)
+    first, second = [await start_gateway(result_retention_days=2.4 / 86400) for _ in range(2)]
     response = await start_paused_response(session, first)
     await response.send_cancellation(second)
-    async with asyncio.timeout(30):
-        while [key for key in await store.get_prefix("") if response.id in key]:
-            await asyncio.sleep(0.1)
+    await wait_until_removed(store, response.id)
     await finish_computation(first)
     await response.get_body(first, 404)
 
 
-async def test_outcome_above_the_commit_size_limit(gateway, session, monkeypatch):
-    gateway.backend.tokens_per_step = 100
-    response = await start_paused_response(session, gateway, token_count=1500)
-    monkeypatch.setattr("layerpool.store.validation.MAX_COMMIT_BYTES", 1000)
-    await finish_computation(gateway)
-    assert (await response.get_body(gateway, 400))["error"]["code"] == "request_too_large"
+async def test_output_above_the_commit_size_limit(gateways, session, monkeypatch):
+    gateways[0].backend.tokens_per_step = 100
+    response = await start_paused_response(session, gateways[0], token_count=1500)
+    monkeypatch.setattr("layerpool.store.validation.MAX_COMMIT_BYTES", 1400)
+    await finish_computation(gateways[0])
+    for gateway in gateways:
+        body = await response.get_body(gateway)
+        assert (body["status"], body["usage"]["output_tokens"]) == ("incomplete", 1500)

@@ -45,12 +45,12 @@ def test_next_turn_follows_its_prefix_unless_that_pipeline_is_overloaded(
     router = Router(MANIFEST, 100)
     report_loads(router, (0, 20))
     first = create_request("first", prompt_length=100, cache_group="group")
-    assert router.follow_prefix(first, router.select_pipeline("key")) == 0
+    assert router.follow_prefix(first, router.select_pipeline()) == 0
     report_loads(router, running_counts)
     second = msgspec.structs.replace(
         first, request_id="second", prompt_token_ids=list(range(200)), cache_group=cache_group
     )
-    assert router.follow_prefix(second, router.select_pipeline("key")) == expected_pipeline_id
+    assert router.follow_prefix(second, router.select_pipeline()) == expected_pipeline_id
 
 
 def test_long_prompt_goes_to_a_pipeline_that_holds_it():
@@ -59,11 +59,11 @@ def test_long_prompt_goes_to_a_pipeline_that_holds_it():
     for leader, token_count in zip(router.leaders.values(), (128, 256), strict=True):
         leader.load = msgspec.structs.replace(leader.load, max_prompt_token_count=token_count)
     first = create_request("first", prompt_length=128, cache_group="group")
-    assert router.follow_prefix(first, router.select_pipeline("key", (), 128)) == 0
+    assert router.follow_prefix(first, router.select_pipeline(128)) == 0
     second = msgspec.structs.replace(first, request_id="second", prompt_token_ids=list(range(129)))
-    assert router.follow_prefix(second, router.select_pipeline("key", (), 129)) == 1
+    assert router.follow_prefix(second, router.select_pipeline(129)) == 1
     with pytest.raises(PromptTooLargeError, match=r"has 257 tokens.* the cache of 256"):
-        router.select_pipeline("key", (), 257)
+        router.select_pipeline(257)
 
 
 async def test_gateway_opens_each_choice_on_the_pipeline_of_its_prefix(gateway, session):

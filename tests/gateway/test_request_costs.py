@@ -7,11 +7,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from layerpool.errors import PoolOverloadedError
 from layerpool.gateway import event_stream
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.loop_share import ITERATION_BUDGET, LoopShares
-from layerpool.gateway.requests import admission, generation, registry
+from layerpool.gateway.requests import admission, output, preparation, registry, table
 from tests.gateway.conftest import create_session
 from tests.gateway.events import read_events, read_json
 
@@ -41,34 +40,31 @@ async def test_backlog_of_one_key_delays_no_validation_of_another(gateway, sessi
 
     gateway.model.tokenizer.encode = encode_slowly
     try:
-        for _ in range(2 * registry.ADMISSION_THREAD_COUNT):  # a disconnect frees no thread
+        for _ in range(2 * admission.ADMISSION_THREAD_COUNT):  # a disconnect frees no thread
             with pytest.raises(TimeoutError):
                 await asyncio.wait_for(post_completion(session, gateway), 0.1)
         async with create_session(await ApiKeys(store).create_key("other")) as other_session:
             await read_json(post_completion(other_session, gateway, prompt="other", max_tokens=1))
-        assert started_texts.count("a") <= registry.KEY_ADMISSION_THREAD_COUNT
+        assert started_texts.count("a") <= admission.KEY_ADMISSION_THREAD_COUNT
     finally:
         is_released.set()
 
 
-async def test_limits_are_checked_before_the_prompt_is_tokenized(gateway, store, monkeypatch):
-    gateway.backend.token_limit = 0
-    key = await ApiKeys(store).create_key("limited", max_concurrent_requests=2)
+@pytest.mark.parametrize("code", ["concurrency_limit_exceeded", "pool_overloaded"])
+async def test_retry_at_a_limit_is_refused_before_its_prompt_is_tokenized(gateway, store, code):
+    gateway.backend.token_limit, gateway.backend.queue_limit = 0, 2
+    limit = 1 if code == "concurrency_limit_exceeded" else None
+    key = await ApiKeys(store).create_key("limited", max_concurrent_requests=limit)
     async with create_session(key) as session, post_completion(session, gateway, stream=True):
-        gateway.model.tokenizer.encode = None  # a call would give a 500
-        error = (await read_json(post_completion(session, gateway, n=2), 429))["error"]
-        assert error["code"] == "concurrency_limit_exceeded"
-
-        def refuse_request(*_):
-            raise PoolOverloadedError("the queue is full")
-
-        monkeypatch.setattr(gateway.backend, "check_queue", refuse_request)
-        error = (await read_json(post_completion(session, gateway), 429))["error"]
-        assert error["code"] == "pool_overloaded"
+        for _ in range(3):
+            assert (await read_json(post_completion(session, gateway), 429))["error"][
+                "code"
+            ] == code
+            gateway.model.tokenizer.encode = None  # a call would give a 500
 
 
 async def test_output_of_all_choices_is_limited(gateway, session, monkeypatch):
-    monkeypatch.setattr(admission, "MAX_OUTPUT_VALUE_COUNT", 200)
+    monkeypatch.setattr(preparation, "MAX_OUTPUT_VALUE_COUNT", 200)
     body = {"n": 4, "logprobs": 3}
     error = (await read_json(post_completion(session, gateway, max_tokens=11, **body), 400))[
         "error"
@@ -79,7 +75,7 @@ async def test_output_of_all_choices_is_limited(gateway, session, monkeypatch):
 
 
 async def test_key_that_holds_too_much_memory_is_refused(gateway, session, store, monkeypatch):
-    monkeypatch.setattr(registry, "MAX_KEY_VALUE_COUNT", 100)
+    monkeypatch.setattr(table, "MAX_KEY_VALUE_COUNT", 100)
     gateway.backend.token_limit = 1
     async with post_completion(session, gateway, prompt="a" * 101, stream=True):
         error = (await read_json(post_completion(session, gateway), 429))["error"]
@@ -89,7 +85,7 @@ async def test_key_that_holds_too_much_memory_is_refused(gateway, session, store
 
 
 async def test_simultaneous_requests_of_a_key_share_its_memory_limit(gateway, session, monkeypatch):
-    monkeypatch.setattr(registry, "MAX_KEY_VALUE_COUNT", 100)
+    monkeypatch.setattr(table, "MAX_KEY_VALUE_COUNT", 100)
     gateway.backend.token_limit = 1
     gateway.store.commits_allowed.clear()
     asyncio.get_running_loop().call_later(1, gateway.store.commits_allowed.set)
@@ -109,7 +105,7 @@ async def test_request_that_begins_during_a_recount_keeps_its_memory(gateway, se
 
     patched_asyncio = SimpleNamespace(**vars(asyncio) | {"sleep": suspend_after_batch})
     monkeypatch.setattr(registry, "asyncio", patched_asyncio)
-    monkeypatch.setattr(registry, "MAX_KEY_VALUE_COUNT", 100)
+    monkeypatch.setattr(table, "MAX_KEY_VALUE_COUNT", 100)
     monkeypatch.setattr(registry, "SUPERVISION_BATCH_SIZE", 1)
     gateway.backend.token_limit, body = 1, {"prompt": "a" * 60, "stream": True}
     async with post_completion(session, gateway, **body) as first:
@@ -152,7 +148,7 @@ async def test_keep_alive_never_splits_a_large_event(gateway, session, monkeypat
 
     monkeypatch.setattr(event_stream, "KEEP_ALIVE_INTERVAL_S", 0.0)
     monkeypatch.setattr(event_stream, "CHECK_INTERVAL_S", 0.005)
-    monkeypatch.setattr(generation.Generation, "_wait_for_loop_time", wait_for_keep_alive_check)
+    monkeypatch.setattr(output.Output, "_wait_for_loop_time", wait_for_keep_alive_check)
     body = {"input": "a", "top_logprobs": 20, "max_output_tokens": 100, "stream": True}
     async with session.post(f"{gateway.url}/v1/responses", json=body) as response:
         lines = (await response.read()).splitlines()

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import gc
 import json
 import socket
 import time
@@ -10,13 +9,11 @@ import time
 import aiohttp
 import openai
 import pytest
-from layerpool.gateway.requests.recent_tokens import RecentTokens
 
 from layerpool.errors import PoolUnavailableError
 from layerpool.gateway.delayed_response import UNKNOWN_TIMEOUT_SILENCE_S
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.openai.text import OutputDecoder
-from layerpool.store.interface import StoreUnavailableError
 from tests.gateway.conftest import create_session
 from tests.gateway.events import read_event, read_json
 from tests.gateway.fakes import ByteDetokenizer, wait_until
@@ -148,20 +145,6 @@ async def test_malformed_requests_are_logged_without_their_text(gateway, api_key
     for text in (api_key, "confidential", "Traceback"):
         assert text not in caplog.text
     assert caplog.text.count("malformed HTTP request") == 2
-
-
-async def test_failed_read_without_a_waiting_resume_is_not_logged(store, monkeypatch, caplog):
-    async def fail_after_cancellation(prefix):
-        resume.cancel()
-        await asyncio.sleep(0.01)
-        raise StoreUnavailableError("the store is down")
-
-    monkeypatch.setattr(store, "get_prefix", fail_after_cancellation)
-    resume = asyncio.create_task(RecentTokens(store).load_runs("a"))
-    await asyncio.sleep(0.2)
-    resume = None
-    gc.collect()
-    assert "the store is down" not in caplog.text
 
 
 async def test_only_a_refusal_has_the_status_that_the_proxy_retries(gateway, session):

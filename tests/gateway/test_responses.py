@@ -80,13 +80,12 @@ async def test_background_response_runs_without_a_connection(start_client):
     assert len(gateway.backend.streams) == 1
 
 
-async def test_polling_restarts_the_response_of_a_failed_gateway(start_client):
+async def test_response_of_a_failed_gateway_continues_without_a_poll(start_client):
     (first, first_responses), (second, responses) = await start_client(), await start_client()
     first.backend.token_limit = 0
     response = await first_responses.create(model="fake", input="hi", background=True)
-    await first.stop()
-    assert (await responses.retrieve(response.id)).status == "in_progress"
-    await wait_until(lambda: second.backend.streams[0].is_finished)
+    await first.kill()
+    await wait_until(lambda: second.backend.streams and second.backend.streams[0].is_finished)
     assert (await responses.retrieve(response.id)).output_text == ANSWER
 
 

@@ -2,12 +2,16 @@ import asyncio
 import time
 
 import pytest
-from layerpool.gateway.requests.request_store import RequestStore
 
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.store.sqlite import SqliteStore
 from tests.gateway.events import join_text, read_event, read_events, read_json
 from tests.gateway.fakes import FakeModel, get_expected_text, wait_until
+from tests.gateway.stored_requests import (
+    wait_for_state,
+    wait_for_stored_tokens,
+    wait_until_removed,
+)
 
 
 def create_stream(session, gateway, **body):
@@ -23,15 +27,6 @@ def resume_stream(session, gateway, request_id, cursor=None, **options):
 async def create_and_disconnect(session, gateway, **body):
     async with create_stream(session, gateway, **body) as response:
         return response.headers["X-Request-Id"]
-
-
-async def wait_for_checkpoint(store, request_id, token_count):
-    async with asyncio.timeout(15):
-        while True:
-            checkpoint = await RequestStore(store).load_checkpoint(request_id)
-            if checkpoint and len(checkpoint.token_ids) >= token_count:
-                return
-            await asyncio.sleep(0.05)
 
 
 async def test_every_cursor_continues_exactly(start_gateway, session):
@@ -54,7 +49,7 @@ async def test_cursor_ahead_of_the_checkpoint(start_gateway, session, store):
     first.backend.token_limit = 150
     async with create_stream(session, first) as response:
         request_id = response.headers["X-Request-Id"]
-        await wait_for_checkpoint(store, request_id, 128)
+        await wait_for_stored_tokens(store, request_id, 128)
         await first.stop()
     events = await read_events(resume_stream(session, second, request_id, 169))
     assert join_text(events) == get_expected_text(1, 200)[170:]
@@ -67,7 +62,7 @@ async def test_relocated_request_resumes_on_its_new_pipeline(start_gateway, sess
     async with create_stream(session, first) as response:
         request_id = response.headers["X-Request-Id"]
         first.backend.streams[0].pipeline_id = 9
-        await wait_for_checkpoint(store, request_id, 1)
+        await wait_for_state(store, request_id, lambda state: state.pipeline_id == 9)
         await read_events(resume_stream(session, second, request_id, 0))
     assert second.backend.streams[0].pipeline_id == 9
 
@@ -75,7 +70,7 @@ async def test_relocated_request_resumes_on_its_new_pipeline(start_gateway, sess
 async def test_finished_request_needs_no_computation(start_gateway, session, store):
     first, second = await start_gateway(), await start_gateway()
     expected = await read_events(create_stream(session, first, max_tokens=5))
-    await wait_for_checkpoint(store, expected[0]["id"], 5)
+    await wait_for_stored_tokens(store, expected[0]["id"], 5)
     assert await read_events(resume_stream(session, second, expected[0]["id"])) == expected
     assert not second.backend.streams
 
@@ -152,21 +147,16 @@ async def test_another_model_does_not_continue_a_request(start_gateway, session)
 
 
 async def test_only_inactive_requests_expire(start_gateway, session, store, monkeypatch):
-    first, second = [await start_gateway(retention_s=2.4) for _ in range(2)]
+    first, second = [await start_gateway(request_retention_s=2.4) for _ in range(2)]
     first.backend.token_limit = 3
     async with create_stream(session, first) as response:
         active_id = response.headers["X-Request-Id"]
         start_s = time.monotonic()
         finished_id = (await read_events(create_stream(session, first, max_tokens=2)))[0]["id"]
         monkeypatch.setattr(time, "time", lambda: 4e9)
-        async with asyncio.timeout(30):
-            while await store.get(f"requests/{finished_id}"):
-                await asyncio.sleep(0.1)
+        await wait_until_removed(store, finished_id)
         assert time.monotonic() - start_s >= 2.4
-        await asyncio.sleep(1)
-        keys = await store.get_prefix("")
-        assert not [key for key in keys if finished_id in key]
-        assert len([key for key in keys if key.startswith("requests/marks/")]) == 7
+        await asyncio.sleep(3)
         for gateway in (first, second):
             await read_json(resume_stream(session, gateway, finished_id), 404)
         events = await read_events(resume_stream(session, second, active_id))

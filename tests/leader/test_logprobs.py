@@ -48,7 +48,7 @@ class Leader(Pipeline):
     def receive_runs(self, runs):
         self.runs += runs
         for run in runs:
-            if run.request_id == "a":
+            if run.request_id == "a" and run.token_ids:
                 assert run.logprobs == [TokenLogprobs(-index, [], []) for index in run.token_ids]
                 for reader in self.readers:
                     if (offset := len(reader) - run.first_token_index) >= 0:

@@ -79,4 +79,4 @@ def test_only_the_request_beyond_the_memory_fails():
     requests.fail_longer_requests(0.0, 64)
     assert list(scheduler.sequences) == ["fitting"]
     reason = "the request has reached 65 tokens, but the pool's memory holds the cache of 64"
-    assert failures == [RequestFailure("longer", reason)]
+    assert failures == [RequestFailure("longer", reason, is_memory_shortage=True)]

@@ -34,6 +34,7 @@ class Admissions:
         self._registry = registry
         self._context = registry.context
         self._backend = registry.context.backend
+        self._refused_key_ids: set[str] = set()  # whose last request has reached a limit
         self._threads = FairExecutor(
             ADMISSION_THREAD_COUNT, "admission", KEY_ADMISSION_THREAD_COUNT
         )
@@ -58,6 +59,10 @@ class Admissions:
             echoed_fields=echoed_fields or {},
         )
         self._check_choice_count(body.count_choices(), key)
+        if (
+            key.id in self._refused_key_ids
+        ):  # a client that retries at a limit costs no tokenization
+            await self.check_admission(key)
         encoded_records = await self._create_records(admission)
         await self._backend.wait_for_silent_workers()
         self._registry.check_model()
@@ -102,7 +107,9 @@ class Admissions:
                 self._registry.table.activate_generation(generation)
                 generation.set_status("abandoned")
             raise
+        self._refused_key_ids.discard(admit.key_id)
         if refusal:
+            self._refused_key_ids.add(admit.key_id)
             for generation in generations:
                 self._registry.table.remove_generation(generation.request_id)
             raise convert_failure(refusal)

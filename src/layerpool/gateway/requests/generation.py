@@ -199,6 +199,9 @@ class Generation:
     def supervise_stream(self) -> None:
         if self._stream is None and self._granted_count:
             self._synchronize_stream()
+        elif self._stream is not None and self._stream.pipeline_id != self._pipeline_id:
+            self._pipeline_id = self._stream.pipeline_id  # a resume finds its cache there
+            self._context.schedule_report(self, Urgency.PERIODIC)
 
     def close(self) -> None:
         self._close_stream()

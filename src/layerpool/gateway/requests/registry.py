@@ -119,10 +119,8 @@ class GenerationRegistry:
         """Return the stored state. This needs no record, so it works after a model change too."""
         self._check_id(request_id, apis)
         state = await self._call_ledger(Access(action, request_id, key.id))
-        if action == "delete" and (generation := self.table.find_generation(request_id)):
-            generation.mark_deleted()
-            if request_id not in self.table.active:
-                self.table.remove_generation(request_id)
+        if action == "delete":
+            self._forget_request(request_id, key.id)
         return state
 
     async def release_stream(self, request_id: str, key: ApiKey) -> None:
@@ -189,6 +187,13 @@ class GenerationRegistry:
         if change and generation.watcher_count == max(change, 0) and not generation.has_ended:
             generation.set_status(generation.status)
 
+    def _forget_request(self, request_id: str, key_id: str) -> None:
+        generation = self.table.find_generation(request_id)
+        if generation and generation.state and generation.state.key_id == key_id:
+            generation.mark_deleted()
+            if request_id not in self.table.active:
+                self.table.remove_generation(request_id)
+
     def _check_id(self, request_id: str, apis: tuple[Api, ...]) -> None:
         has_prefix = request_id.startswith(tuple(ID_PREFIXES[api] for api in apis))
         if not (has_prefix and _ID_PATTERN.fullmatch(request_id)):
@@ -203,6 +208,7 @@ class GenerationRegistry:
         if reply.refusal.code == "store_unavailable":
             raise StoreUnavailableError(reply.refusal.message)
         if reply.refusal.code == "request_not_found":
+            self._forget_request(access.request_id, access.key_id)
             raise RequestNotFoundError(access.request_id)
         raise convert_failure(reply.refusal)
 
@@ -241,7 +247,9 @@ class GenerationRegistry:
         if known and known.state and known.state.key_id == key.id and is_streamed:
             state: RequestState | None = known.state
             with contextlib.suppress(StoreUnavailableError):
-                if self._ledger.is_connected:
+                if known.record.api == "response":  # it may have been deleted
+                    state = await self._call_ledger(access)
+                elif self._ledger.is_connected:
                     state = await self._call_ledger(access, OPTIONAL_READ_TIMEOUT_S)
         else:
             state = await self._call_ledger(access)
