@@ -30,6 +30,7 @@ class ScriptedPipeline:
                 "is_paused": False,
                 "is_stopped": False,
                 "memory_fault_count": 0,
+                "sleep_s": 0.0,
             }
             for name in names
         }

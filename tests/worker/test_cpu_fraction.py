@@ -42,3 +42,19 @@ async def test_freeze_during_a_job_causes_no_sleep(monkeypatch):
     executor.stop_thread()
     executor._process_queue()
     assert sum(durations_s) == pytest.approx(0.3)
+
+
+async def test_lowered_cpu_fraction_extends_no_sleep(monkeypatch):
+    durations_s = []
+
+    def record_sleep(duration_s):
+        durations_s.append(duration_s)
+        executor.cpu_fraction = 0.001
+
+    monkeypatch.setattr(executor_module, "sleep", record_sleep)
+    monkeypatch.setattr(executor_module, "start_thread", mock.Mock())
+    monkeypatch.setattr(executor_module.sys, "setswitchinterval", mock.Mock())
+    executor = executor_module.Executor(*[mock.Mock()] * 4)
+    executor.cpu_fraction = 0.5
+    executor._yield_cpu(1.0)
+    assert sum(durations_s) == pytest.approx(1.0)

@@ -35,7 +35,7 @@ class ComputeThread:
         self.now_s = self.cpu_s = 0.0
         self.timers = []  # (time_s, function), sorted
         self.on_job_finished = lambda job: None
-        loop = SimpleNamespace(call_soon_threadsafe=lambda function, job: function(job))
+        loop = SimpleNamespace(call_soon_threadsafe=lambda function, *values: function(*values))
         replacements = {
             "asyncio": SimpleNamespace(get_running_loop=lambda: loop),
             "sys": mock.Mock(),
@@ -197,3 +197,16 @@ def test_long_probe_steps_delay_different_token_gaps(thread, monkeypatch, idle_s
     assert np.diff(step_times_s).min() > 3
     assert executor.probe_result.cost.token_s == pytest.approx(token_s)
     assert executor.probe_result.sustained_ratio == pytest.approx(0.3, rel=0.15)
+
+
+def test_outdated_job_ends_before_its_sleep_and_the_sleep_is_not_lost(thread):
+    end_times_s = []
+    thread.on_job_finished = lambda job: end_times_s.append(thread.now_s)
+    thread.executor.cpu_fraction = 0.001
+    job = thread.start_job([0.08], MIN_PROMPT_SHARE)
+    thread.timers.append((1.0, lambda: setattr(job, "is_outdated", True)))
+    withdrawn_job = thread.start_job([0.01])
+    withdrawn_job.try_claim()
+    thread.run_until_idle()
+    assert end_times_s == [pytest.approx(1.1, abs=0.3)]
+    assert thread.cpu_s == pytest.approx(0.08) and thread.now_s == pytest.approx(80, abs=0.5)

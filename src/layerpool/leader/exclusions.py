@@ -8,7 +8,7 @@ from collections import deque
 from collections.abc import Callable, Collection
 
 from layerpool.leader.detours import DetourPolicy, OwnerSearch
-from layerpool.leader.members import Exclusion, FailureRecord, Member, MemberTable
+from layerpool.leader.members import MAX_PAUSE_S, Exclusion, FailureRecord, Member, MemberTable
 from layerpool.leader.peer_tests import ConnectivityFault, PeerTest
 from layerpool.leader.stalls import is_in_transit
 from layerpool.planner.cut_links import Link
@@ -111,14 +111,15 @@ class ExclusionPolicy:
         if not repeated:
             return f"a microbatch was lost at {suspects[-1]}"
         explanation = f"microbatches keep stalling at {repeated[-1]}"
-        self._members.exclude_node(now_s, repeated[-1], Exclusion.STALLED, explanation)
+        self._members.exclude_node(now_s, repeated[-1], Exclusion.STALLED, explanation, min_count=2)
         return explanation
 
     def _update_return_tests(self, now_s: float, healthy: dict[str, Member]) -> None:
         """Test each node whose exclusion has lasted long enough, until it passes."""
         previous_tests, self._return_tests = self._return_tests, {}
         for member, record in self._members.list_excluded_members():
-            if now_s < record.exclusion_end_s or member.last_silence_s >= now_s:
+            is_absent = member.last_silence_s >= now_s or member.sleep_s > MAX_PAUSE_S
+            if now_s < record.exclusion_end_s or is_absent:
                 continue
             test = previous_tests.get(member.name)
             if test is None or not test.has_valid_subjects(self._members.connected):

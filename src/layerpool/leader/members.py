@@ -71,6 +71,7 @@ class Member:
     sent_revocation_epoch: int = 0
     probe_index: int = 0
     last_freeze_s: float = -math.inf  # when it reported the end of one
+    sleep_s: float = 0.0  # of its last report; a higher value is another sleep
     sent_replicas: frozenset[int] = frozenset()  # layers assigned with weights and cache
     sent_weights: frozenset[int] = frozenset()
     eviction_serials: dict[int, int] = field(default_factory=dict)  # that last reduced a holding
@@ -114,7 +115,7 @@ class Exclusion(Enum):
     """Why a node gets no layers. It keeps its copies, and is tested before it returns."""
 
     NONE = "none"
-    INTERRUPTED = "interrupted"  # froze or disconnected; may run the layers that it still owns
+    INTERRUPTED = "interrupted"  # froze, slept or disconnected; may run the layers that it owns
     STALLED = "stalled"  # microbatches keep stopping there, although it passes its peer tests
     ISOLATED = "isolated"  # failed a peer test
     FAULTY_MEMORY = "faulty_memory"  # reports repeated memory faults
@@ -163,7 +164,18 @@ class MemberTable:
         member.report, member.last_report_s = report, now_s
         if report.memory_fault_count > 1:  # the next fault may hit the cache, which has no checksum
             explanation = f"{member.name} has faulty memory; test it, and then restart the worker"
-            self.exclude_node(now_s, member.name, Exclusion.FAULTY_MEMORY, explanation)
+            self.exclude_node(now_s, member.name, Exclusion.FAULTY_MEMORY, explanation, min_count=2)
+        if report.sleep_s > max(member.sleep_s, MAX_PAUSE_S) and self.is_healthy(member):
+            self._record_long_sleep(now_s, member)
+        member.sleep_s = report.sleep_s
+
+    def _record_long_sleep(self, now_s: float, member: Member) -> None:
+        """The member hands its layers over. Its samples are too rare for the planner to notice."""
+        others = (other for other in self.connected.values() if other is not member)
+        if self.can_hold_model(filter(self.is_healthy, others)):
+            sleep_s = member.report.sleep_s
+            explanation = f"{member.name} sleeps for {sleep_s:.0f} s because of its CPU fraction"
+            self.exclude_node(now_s, member.name, Exclusion.INTERRUPTED, explanation, min_count=2)
 
     def remove_member(self, now_s: float, name: str) -> bool:
         """Return whether the node was connected."""
@@ -246,12 +258,13 @@ class MemberTable:
 
     # Exclusions.
 
-    def exclude_node(self, now_s: float, name: str, exclusion: Exclusion, explanation: str) -> None:
+    def exclude_node(
+        self, now_s: float, name: str, exclusion: Exclusion, explanation: str, min_count: int = 1
+    ) -> None:
+        """`min_count` is 2 for a failure that has recurred, or that is certain to."""
         failure_count = self._count_failures(now_s, name)
         record = self.records.setdefault(name, FailureRecord())
-        record.failure_count = failure_count + (record.exclusion is Exclusion.NONE)
-        if exclusion in (Exclusion.STALLED, Exclusion.FAULTY_MEMORY):  # the first excludes no node
-            record.failure_count = max(record.failure_count, 2)
+        record.failure_count = max(failure_count + (record.exclusion is Exclusion.NONE), min_count)
         index = min(record.failure_count, len(EXCLUSION_DURATIONS_S)) - 1
         duration_s = EXCLUSION_DURATIONS_S[index]
         if record.exclusion is not exclusion and (index or exclusion is not Exclusion.INTERRUPTED):

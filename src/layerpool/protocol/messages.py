@@ -333,6 +333,7 @@ class WorkerReport(Message, frozen=True):
     received_microbatch_counts: dict[str, int] = msgspec.field(default_factory=dict)
     memory_fault_count: int = 0  # recent times that loaded weights have changed
     needs_fence: bool = False  # since its last fence, a memory fault has cost it an owned layer
+    sleep_s: float = 0.0  # the rest of the compute thread's sleep for `cpu_fraction`
 
     @property
     def has_hung_job(self) -> bool:

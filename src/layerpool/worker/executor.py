@@ -24,7 +24,7 @@ from layerpool.worker.jobs import Job, run_job
 from layerpool.worker.probes.speed import SpeedProbe
 
 GIL_SWITCH_INTERVAL_S = 0.0005
-MAX_SLEEP_S = 0.25  # after which a raised `cpu_fraction` takes effect
+MAX_SLEEP_S = 0.25  # after which a raised `cpu_fraction` or a new plan takes effect
 MAX_PREEMPTION_S = 0.3
 """A preemptible job that has had more than its share may then wait for this long at a time."""
 MAX_PREEMPTION_DEBT_S = 0.6
@@ -53,6 +53,9 @@ class Executor:
     ) -> None:
         self.cpu_fraction = 1.0
         self.probe_result: ProbeResult | None = None
+        self.remaining_sleep_s = 0.0
+        self.on_long_sleep: Callable[[], None] = lambda: None  # runs on the event loop
+        self._unpaid_busy_s = 0.0  # of a sleep that an outdated job has interrupted
         self._backend = backend
         self._manifest = manifest
         self._on_job_finished = on_job_finished
@@ -117,6 +120,8 @@ class Executor:
         """A preemptible job's wait in the queue counts as preemption."""
         if job.is_preemptible:
             self._is_preemptible_job_queued = False
+        if not job.try_claim():
+            return 0.0
         duration_s, busy_s = self._run_timed_job(job)
         if job.is_preemptible:
             self._add_preemption_credit(job, duration_s)
@@ -136,9 +141,9 @@ class Executor:
             nonlocal stopwatch, duration_s, preempted_cpu_s
             (elapsed_s, busy_s), start_cpu_s = stopwatch.read_times_s(), get_thread_time_s()
             duration_s += elapsed_s + self._compute_sleep_s(busy_s)
-            self._yield_cpu(busy_s)
+            self._yield_cpu(busy_s, job)
             self._add_preemption_credit(job, elapsed_s)
-            self._run_preempting_jobs()
+            self._run_preempting_jobs(job)
             preempted_cpu_s += get_thread_time_s() - start_cpu_s
             stopwatch = _Stopwatch()
 
@@ -163,22 +168,35 @@ class Executor:
         credit_s = self._preemption_credit_s - duration_s
         self._preemption_credit_s = max(credit_s, -MAX_PREEMPTION_DEBT_S)
 
-    def _run_preempting_jobs(self) -> None:
-        while self._preemption_credit_s > 0 and not self._queue.empty():
+    def _run_preempting_jobs(self, job: Job) -> None:
+        while self._preemption_credit_s > 0 and not self._unpaid_busy_s and not self._queue.empty():
             item = self._queue.get()
-            if isinstance(item, Job) and not item.is_preemptible:
+            if not isinstance(item, Job) or item.is_preemptible:
+                self._postponed.append(item)
+            elif item.try_claim():
                 duration_s, busy_s = self._run_timed_job(item)
                 del item
-                self._yield_cpu(busy_s)
+                self._yield_cpu(busy_s, job)
                 self._spend_preemption_credit(duration_s)
-            else:
-                self._postponed.append(item)
 
     def _compute_sleep_s(self, busy_s: float) -> float:
         return busy_s * (1 / self.cpu_fraction - 1)
 
-    def _yield_cpu(self, busy_s: float) -> None:
-        slept_s = 0.0
-        while (remaining_s := self._compute_sleep_s(busy_s) - slept_s) > 0:
+    def _yield_cpu(self, busy_s: float, running_job: Job | None = None) -> None:
+        """Sleep for `cpu_fraction`, without delaying a new plan by more than `MAX_SLEEP_S`.
+
+        An outdated `running_job` ends first, and waiting jobs are withdrawn by `on_long_sleep`.
+        A lower `cpu_fraction` extends no sleep, since the leader knows only the reported one.
+        """
+        busy_s, self._unpaid_busy_s = busy_s + self._unpaid_busy_s, 0.0
+        total_s, slept_s = self._compute_sleep_s(busy_s), 0.0
+        while (remaining_s := min(self._compute_sleep_s(busy_s), total_s) - slept_s) > 0:
+            if remaining_s > MAX_SLEEP_S and running_job and running_job.is_outdated:
+                self._unpaid_busy_s = busy_s * remaining_s / (remaining_s + slept_s)
+                break
+            self.remaining_sleep_s = remaining_s
+            if slept_s:
+                self._loop.call_soon_threadsafe(self.on_long_sleep)
             sleep(min(remaining_s, MAX_SLEEP_S))
             slept_s += MAX_SLEEP_S
+        self.remaining_sleep_s = 0.0

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import threading
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -36,11 +37,17 @@ class Job:
     # them; the lengths of a `LayerCache` do not.
     prefix_lengths: IndexArray | int = 0
     is_cancelled: bool = False
+    is_outdated: bool = False  # a newer plan has arrived, which may wait for the job's end
     corrupt_layer: int | None = None  # the job ended there, and has no result
     min_thread_share: float = 1.0  # below 1, later jobs with a share of 1 preempt this one
     token_ids: list[int] = field(default_factory=list)
     logprobs: dict[int, TokenLogprobs] = field(default_factory=dict)  # by index in `token_ids`
     layer_durations_s: list[float] = field(default_factory=list)
+    _claim: threading.Lock = field(default_factory=threading.Lock)
+
+    def try_claim(self) -> bool:
+        """Only the first caller succeeds: the compute thread, or the node that withdraws it."""
+        return self._claim.acquire(blocking=False)
 
     @property
     def is_preemptible(self) -> bool:

@@ -178,6 +178,8 @@ class WorkerNode:
         if previous and previous.pipeline_id != plan.pipeline_id:
             previous = None
         is_revocation = previous is None or previous.revocation_epoch != plan.revocation_epoch
+        for job in self.jobs:
+            job.is_outdated |= previous is None or previous.epoch != plan.epoch
         if is_revocation and self.jobs:
             # A job still writes to the cache, so truncation must wait for its end.
             for job in self.jobs:
@@ -378,9 +380,7 @@ class WorkerNode:
             if (cache := self.caches.find_cache(layer)) and cache.layers[layer].is_corrupt:
                 self.discard_corrupt_layer(layer)
         if job.is_cancelled:
-            messages, self._deferred_messages = self._deferred_messages, deque()
-            for message in messages:
-                self.handle_leader_message(message)
+            self._handle_deferred_messages()
         elif is_microbatch_void(self.plans[-1], job.microbatch.microbatch_id, job.microbatch.route):
             self._free_void_entries()
         elif job.corrupt_layer is None:
@@ -403,6 +403,26 @@ class WorkerNode:
             self._slowdown.record_job(job)
             self._sharing.record_job(job, queued, self._slowdown.estimate_backlog_s(queued))
         self._process_queue()
+
+    def withdraw_outdated_jobs(self) -> None:
+        """Take back the jobs that have not started, so that the newest plan routes them.
+
+        The last goes first, because a job may need the entries of those before it.
+        """
+        if not any(job.is_outdated for job in self.jobs):
+            return
+        while self.jobs and self.jobs[-1].try_claim():
+            job = self.jobs.pop()
+            job.layers = []  # the compute thread's queue would keep their memory resident
+            if not job.is_cancelled:
+                self._queue[job.microbatch.microbatch_id] = (job.microbatch, job.activations)
+        self._handle_deferred_messages()
+        self._process_queue()
+
+    def _handle_deferred_messages(self) -> None:
+        messages, self._deferred_messages = self._deferred_messages, deque()
+        for message in messages:
+            self.handle_leader_message(message)
 
     def _validate_microbatch(self, microbatch: Microbatch) -> Verdict:
         sender_layer = microbatch.next_layer - (0 if microbatch.is_relayed else 1)

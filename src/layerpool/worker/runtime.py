@@ -66,6 +66,7 @@ class WorkerRuntime:
             endpoint.pool_id, endpoint.name, endpoint.incarnation, manifest, cache, self
         )
         self.executor = Executor(backend, manifest, self._finish_job, tasks.report_error)
+        self.executor.on_long_sleep = self.node.withdraw_outdated_jobs
         self.publisher = CachePublisher(self.node, endpoint.link)
         self._follower = CacheFollower(self.node, endpoint, tasks)
         self.files = WeightFiles(host, settings.data_directory / "layers", manifest)
@@ -190,6 +191,7 @@ class WorkerRuntime:
             received_microbatch_counts={c.peer.name: n for c, n in self._received_counts.items()},
             memory_fault_count=self.loader.scrubber.count_faults(),
             needs_fence=node.needs_fence,
+            sleep_s=self.executor.remaining_sleep_s,
         )
 
     async def receive_activations(self, connection: Connection) -> None:
