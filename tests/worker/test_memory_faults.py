@@ -85,3 +85,20 @@ async def test_changed_weights_never_become_a_file(pool):
     await wait_until(worker.get_path(3).exists)
     assert worker.get_path(3).read_bytes() == pool.read_layer(3)
     assert worker.create_report().memory_fault_count == 1
+
+
+async def test_flip_during_a_read_keeps_the_intact_file(pool):
+    worker = pool.peers[0]
+    worker.store_layers([3])
+    files = worker.runtime.files
+
+    def read_changed_range(layer, offset, destination):
+        del files.read_range
+        is_read = files.read_range(layer, offset, destination)
+        destination[0] ^= 1
+        return is_read
+
+    files.read_range = read_changed_range
+    await load_layer(worker, 3)
+    assert worker.create_report().memory_fault_count == 1
+    assert pool.origin.server.sent_bytes == 0

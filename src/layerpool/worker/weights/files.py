@@ -92,18 +92,22 @@ class WeightFiles:
                 file.seek(offset)
                 if sum(map(file.readinto, _split_chunks(destination))) == len(destination):
                     return True
-            self.delete_corrupt_layer(layer)
+            self._delete_corrupt_layer(layer)
         except OSError as error:
             self._handle_read_error(layer, error)
         return False
 
-    def verify_layer(self, layer: int) -> None:
-        """Delete the file of `layer`, if there is one and it fails its digest."""
+    def verify_layer(self, layer: int) -> bool:
+        """Return whether `layer` has a valid file. Any other file is deleted."""
+        if layer not in self.layers:
+            return False
         try:
-            if layer in self.layers and not self.verify_file(layer, self.get_name(layer)):
-                self.delete_corrupt_layer(layer)
+            if self.verify_file(layer, self.get_name(layer)):
+                return True
+            self._delete_corrupt_layer(layer)
         except OSError as error:
             self._handle_read_error(layer, error)
+        return False
 
     def verify_file(self, layer: int, name: str) -> bool:
         """Synced data has left the page cache, so this also measures the disk."""
@@ -120,7 +124,7 @@ class WeightFiles:
             self.record_error(f"read the weights of layer {layer}", error)
         self.delete_layer(layer)
 
-    def delete_corrupt_layer(self, layer: int) -> None:
+    def _delete_corrupt_layer(self, layer: int) -> None:
         path = self.directory.path / self.get_name(layer)
         logger.warning("weight file of layer %d is corrupt: %s", layer, path)
         self.delete_layer(layer)

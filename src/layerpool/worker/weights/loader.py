@@ -189,8 +189,9 @@ class WeightLoader:
             if await download.finish():
                 self._files.record_read(layer, get_time_s() - start_s)
                 self._add_layer(layer, download)
-            else:
-                await asyncio.to_thread(self._files.delete_corrupt_layer, layer)
+            elif await asyncio.to_thread(self._files.verify_layer, layer):  # so the memory is wrong
+                self._node.discard_corrupt_layer(layer)
+                await asyncio.sleep(MAX_RETRY_DELAY_S)  # the next attempt may get the same pages
         if self.downloads.get(layer) is download:
             del self.downloads[layer]
             self._download_event.set()
