@@ -133,6 +133,19 @@ async def test_resume_that_reaches_the_limit_continues_on_the_next_day(
     assert await client.read_usage(gateway) == (3, 9, 125)
 
 
+@pytest.mark.parametrize("choice_count", [2, 16])
+async def test_resumed_choices_share_the_remaining_tokens(gateway, create_client, choice_count):
+    """One choice alone could reserve all of them."""
+    client = await create_client(max_tokens_per_day=500 * choice_count)
+    stream = await client.create_closed_stream(gateway, n=choice_count)
+    await client.open_stream(gateway, n=choice_count, max_tokens=475)
+    gateway.backend.script, gateway.backend.token_limit = "a", 2
+    for other in gateway.backend.streams:
+        other.is_finished = True  # so the second request keeps its reservation
+    *events, last = await read_events(client.resume_stream(gateway, stream))
+    assert (join_text(events), last) == ("a" * choice_count, "[DONE]")
+
+
 @pytest.mark.parametrize("is_released", [False, True])
 @pytest.mark.parametrize("stream_count", [3, 30])
 async def test_closed_streams_lower_no_later_answer(gateway, client, stream_count, is_released):

@@ -9,6 +9,7 @@ Invariants (journal/ledger.md):
 
 from __future__ import annotations
 
+import math
 from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -202,7 +203,7 @@ class RequestLedger:
         needs_update = bool(request.watcher_ids) and not added_count
         if report.status != "partial":
             needs_update |= request.serials.get(gateway_id) != report.serial
-            request.serials[gateway_id] = report.serial
+            request.serials[gateway_id], request.choice_count = report.serial, report.choice_count
             request.watcher_ids.discard(gateway_id)
             if report.is_watched:
                 request.watcher_ids.add(gateway_id)
@@ -289,7 +290,8 @@ class RequestLedger:
         granted_count = min(state.token_count + GRANT_TOKEN_COUNT, state.max_tokens)
         if reserved_count < granted_count:  # a closed request has resumed
             free_count = self.accounts.count_free_tokens(state.key_id)
-            reserved_count = int(min(reserved_count + free_count, state.max_tokens))
+            share = free_count / request.choice_count
+            reserved_count = math.ceil(min(reserved_count + share, state.max_tokens))
             granted_count = min(granted_count, reserved_count)
             request.update_state(reserved_count=reserved_count)
             self._index_request(request)

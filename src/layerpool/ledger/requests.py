@@ -43,6 +43,7 @@ class Request:
     pending_save_count: int = 0
     used_s: float = 0.0  # of its last load or save
     refusal: Failure | None = None
+    choice_count: int = 1  # of its last report
     # The gateways that get its updates, with the serial of each one's last report.
     serials: dict[str, int] = field(default_factory=dict)
     watcher_ids: set[str] = field(default_factory=set)

@@ -108,6 +108,7 @@ class Report(Record, frozen=True):
     pipeline_id: int | None = None
     is_watched: bool = False  # a client streams this background request from the gateway
     failure: Failure | None = None
+    choice_count: int = 1  # they resume together, and share the key's remaining tokens
 
 
 class Reports(Message, frozen=True):

@@ -245,6 +245,7 @@ class Generation:
                 self._stream.pipeline_id if self._stream else None,
                 self.watcher_count > 0,
                 self._failure,
+                self.record.choice_count,
             )
             for index in range(start, max(end, start + 1), step)
         ]
