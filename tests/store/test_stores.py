@@ -160,13 +160,14 @@ async def test_etcd_log_tolerates_a_torn_tail_but_not_corruption(cluster):
         read_log_position(directory)
 
 
-async def test_write_to_another_etcd_cluster_is_not_acknowledged(monkeypatch):
+async def test_write_is_not_sent_to_another_etcd_cluster(monkeypatch):
     first_url, second_url = "http://127.0.0.1:1", "http://127.0.0.1:2"
     cluster_ids = {first_url: "1", second_url: "2"}
 
-    async def post(self, endpoint, *arguments):
+    async def post(self, endpoint, path, *arguments):
         if endpoint not in cluster_ids:
             raise EtcdError("connection refused")
+        assert endpoint == first_url or path == "cluster/member/list"
         return {"header": {"cluster_id": cluster_ids[endpoint]}}
 
     monkeypatch.setattr(EtcdClient, "post", post)

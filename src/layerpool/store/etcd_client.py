@@ -16,6 +16,7 @@ from urllib.parse import urlsplit
 import aiohttp
 import msgspec
 
+from layerpool.environment import get_boot_time_s
 from layerpool.errors import LayerpoolError
 from layerpool.security.https import describe_connection_error
 from layerpool.store.interface import StoreUnavailableError
@@ -29,6 +30,7 @@ READ_HEDGE_DELAYS_S = (0.25, 0.25, 0.25, 0.25, 0.25, 0.5, 1.0)
 WRITE_HEDGE_DELAYS_S = (0.6, 0.6, 2.0)
 # A member that is still sending a large response would only be slowed by a second request for it.
 VALUE_READ_REPEAT_DELAY_S = 2.0
+VERIFICATION_VALIDITY_S = 1.0  # less than another cluster needs to start at an endpoint
 
 _HEADERS = {"Grpc-Metadata-hasleader": "true"}  # a member without a leader fails at once
 _QUOTA_PATTERN = re.compile(rb"^etcd_server_quota_backend_bytes ([1-9]\S*)$", re.MULTILINE)
@@ -223,10 +225,22 @@ class EtcdClient:
         raise StoreUnavailableError(f"etcd did not answer within {CALL_TIMEOUT_S} s: {causes}")
 
 
-class _SingleClusterClient(EtcdClient):
-    """Accepts responses only from the cluster that answered first."""
+class SingleClusterClient(EtcdClient):
+    """Neither sends a request to another cluster than the expected one, nor accepts its response.
 
-    _cluster_id: str | None = None
+    An error has no cluster id, so a check of the response alone would not be enough.
+    """
+
+    def __init__(
+        self, get_endpoints: Callable[[], Sequence[str]], context: ssl.SSLContext | None
+    ) -> None:
+        super().__init__(get_endpoints, context)
+        self._first_cluster_id: str | None = None
+        self._verification_times_s: dict[tuple[str, str | None], float] = {}  # by endpoint and id
+
+    def get_cluster_id(self) -> str | None:
+        """Return the expected id: that of the cluster that has answered first."""
+        return self._first_cluster_id
 
     async def post(
         self,
@@ -236,15 +250,25 @@ class _SingleClusterClient(EtcdClient):
         timeout_s: float = CALL_TIMEOUT_S,
         requires_leader: bool = True,
     ) -> Json:
+        cluster_id = self.get_cluster_id()
+        verified_s = self._verification_times_s.get((endpoint, cluster_id))
+        if verified_s is None or get_boot_time_s() - verified_s > VERIFICATION_VALIDITY_S:
+            response = await super().post(endpoint, "cluster/member/list", {}, timeout_s, False)
+            self._first_cluster_id = self._first_cluster_id or response["header"]["cluster_id"]
+            cluster_id = cluster_id or self._first_cluster_id
+            self.verify_cluster(endpoint, cluster_id, response)
         response = await super().post(endpoint, path, body, timeout_s, requires_leader)
-        cluster_id = response.get("result", response).get("header", {}).get("cluster_id")
-        self._cluster_id = self._cluster_id or cluster_id
-        if cluster_id not in (None, self._cluster_id):
-            raise EtcdError(
-                f"{endpoint} is in etcd cluster {cluster_id}, not in {self._cluster_id}; correct "
-                "--etcd-endpoints, or restart the coordinator if the cluster was replaced"
-            )
+        self.verify_cluster(endpoint, cluster_id, response.get("result", response))
         return response
+
+    def verify_cluster(self, endpoint: str, cluster_id: str | None, response: Json) -> None:
+        if (actual_id := response.get("header", {}).get("cluster_id")) == cluster_id:
+            self._verification_times_s[endpoint, cluster_id] = get_boot_time_s()
+        elif actual_id is not None:  # some maintenance responses have no header
+            raise EtcdError(
+                f"{endpoint} is in etcd cluster {actual_id}, not in {cluster_id}; with "
+                "--etcd-endpoints, correct them, or restart if the cluster was replaced"
+            )
 
 
 def create_external_client(
@@ -268,7 +292,7 @@ def create_external_client(
             f"cannot load --etcd-authority, --etcd-certificate or --etcd-key: {error}"
         ) from error
     urls = [endpoint.rstrip("/") for endpoint in endpoints]
-    return _SingleClusterClient(lambda: urls, context)
+    return SingleClusterClient(lambda: urls, context)
 
 
 def _is_secure_endpoint(endpoint: str) -> bool:

@@ -12,17 +12,14 @@ from collections.abc import Awaitable, Callable, Collection, Sequence
 from typing import NamedTuple, TypeVar
 
 from layerpool.coordinator.etcd.recovery import is_majority
-from layerpool.environment import get_boot_time_s
 from layerpool.store.etcd_client import (
-    CALL_TIMEOUT_S,
     READ_HEDGE_DELAYS_S,
     EtcdClient,
     EtcdError,
-    Json,
+    SingleClusterClient,
 )
 
 CONFIRMATION_TIMEOUT_S = 1.5
-VERIFICATION_VALIDITY_S = 1.0  # less than another cluster needs to start at an endpoint
 
 T = TypeVar("T")
 
@@ -37,7 +34,7 @@ class Membership(NamedTuple):
     voters: dict[str, Voter]  # by coordinator name
 
 
-class MajorityClient(EtcdClient):
+class MajorityClient(SingleClusterClient):
     def __init__(
         self,
         get_endpoints: Callable[[], Sequence[str]],
@@ -48,7 +45,6 @@ class MajorityClient(EtcdClient):
         super().__init__(get_endpoints, context)
         self._get_membership = get_membership
         self._get_enrolled_names = get_enrolled_names
-        self._verification_times_s: dict[tuple[str, str], float] = {}  # by endpoint and cluster id
         self._read_locks: dict[str, asyncio.Lock] = {}  # by coordinator name
         self._queued_reads: dict[Voter, asyncio.Task[str | None]] = {}
         self._read_tasks: set[asyncio.Task[str | None]] = set()
@@ -58,23 +54,8 @@ class MajorityClient(EtcdClient):
             task.cancel()
         await super().close()
 
-    async def post(
-        self,
-        endpoint: str,
-        path: str,
-        body: Json,
-        timeout_s: float = CALL_TIMEOUT_S,
-        requires_leader: bool = True,
-    ) -> Json:
-        """Neither send `body` to another cluster, nor accept its response."""
-        cluster_id = self._require_membership().cluster_id
-        verified_s = self._verification_times_s.get((endpoint, cluster_id))
-        if verified_s is None or get_boot_time_s() - verified_s > VERIFICATION_VALIDITY_S:
-            response = await super().post(endpoint, "cluster/member/list", {}, timeout_s, False)
-            self._verify_cluster(endpoint, cluster_id, response)
-        response = await super().post(endpoint, path, body, timeout_s, requires_leader)
-        self._verify_cluster(endpoint, cluster_id, response.get("result", response))
-        return response
+    def get_cluster_id(self) -> str:
+        return self._require_membership().cluster_id
 
     async def run_attempts(
         self,
@@ -95,12 +76,6 @@ class MajorityClient(EtcdClient):
         if membership is None or not is_majority(membership.voters, self._get_enrolled_names()):
             raise EtcdError("no majority of the coordinators votes in etcd")
         return membership
-
-    def _verify_cluster(self, endpoint: str, cluster_id: str, response: Json) -> None:
-        if (actual_id := response.get("header", {}).get("cluster_id")) == cluster_id:
-            self._verification_times_s[endpoint, cluster_id] = get_boot_time_s()
-        elif actual_id is not None:  # some maintenance responses have no header
-            raise EtcdError(f"{endpoint} is in etcd cluster {actual_id}, not in {cluster_id}")
 
     async def _confirm_majority(self, membership: Membership) -> None:
         """Return once a majority of the enrolled coordinators has every committed entry."""
@@ -133,7 +108,7 @@ class MajorityClient(EtcdClient):
                     response = await EtcdClient.post(
                         self, voter.client_url, "kv/range", {"key": "AA=="}, CONFIRMATION_TIMEOUT_S
                     )
-                    self._verify_cluster(voter.client_url, membership.cluster_id, response)
+                    self.verify_cluster(voter.client_url, membership.cluster_id, response)
                 except EtcdError:
                     return None
             return name if response["header"]["member_id"] == voter.member_id else None
