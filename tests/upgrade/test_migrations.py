@@ -2,12 +2,15 @@
 
 import asyncio
 import itertools
+import re
 import shutil
 import tarfile
+from pathlib import Path
 
 import msgspec
 import pytest
 
+import layerpool
 from layerpool.coordinator.policy import POLICY_KEY, PoolPolicy
 from layerpool.errors import LayerpoolError
 from layerpool.migrations.runner import (
@@ -140,3 +143,11 @@ async def test_store_of_a_later_release_is_refused(tmp_path):
         with pytest.raises(LayerpoolError, match="upgrade this coordinator"):
             await migrate_store(store, TOKENIZER_DIGEST)
         assert not await has_current_schema(store)
+
+
+def test_only_migrations_name_a_release():
+    package = Path(layerpool.__file__).parent
+    pattern = re.compile("|".join(rf"\b{re.escape(release)}\b" for release in RELEASES))
+    paths = [path for path in package.rglob("*.py") if pattern.search(path.read_text())]
+    names = {path.relative_to(package).parts[0] for path in paths}
+    assert names - {"__init__.py"} == {"migrations"}  # that file has `__version__`
