@@ -1,5 +1,7 @@
 # Limits of API keys
 
+The accounting below was replaced by the request ledger: see `ledger.md`.
+
 ## Problem
 
 One key's batch could fill the pool, and an administrator could neither cap a key nor see on which day

@@ -59,9 +59,7 @@ class Admissions:
             echoed_fields=echoed_fields or {},
         )
         self._check_choice_count(body.count_choices(), key)
-        if (
-            key.id in self._refused_key_ids
-        ):  # a client that retries at a limit costs no tokenization
+        if key.id in self._refused_key_ids:  # a retry at a limit costs no tokenization
             await self.check_admission(key)
         encoded_records = await self._create_records(admission)
         await self._backend.wait_for_silent_workers()
