@@ -60,6 +60,11 @@ The first version compared the reports that preceded a read with that read, and 
 took seconds while etcd recovered, and the worker's report arrived during it: the pool answered for 17 ms. A store now becomes current
 only with no report left to compare.
 
+The first version also let an image of an idle pool stop its running original: the image lacked no generation, so the workers confirmed it, and
+advanced to a generation that the original lacked. A worker that is asked for a confirmation now has its running coordinators raise the
+generation first. The confirmation was immediate once all known workers had reported, so a worker that started beside both copies chose one at random.
+It now always takes 1 s.
+
 ## Still undetected
 
 A copy that no node with a later generation reaches: an image from before the first worker, one that a worker which was off ever since confirms,

@@ -99,6 +99,24 @@ def test_worker_that_missed_the_change_does_not_revive_an_image(pool):
     pool.check_refusal(OUTDATED_TEXT)
 
 
+@pytest.mark.parametrize("is_worker_running", [True, False])
+def test_image_that_starts_beside_its_original_takes_no_worker(pool, is_worker_running):
+    """The image lacks no generation that the worker has seen."""
+    pool.create_pool("w0")
+    pool.save_image("c1")
+    if not is_worker_running:
+        pool.kill_nodes("w0")
+        pool.create_key("later")
+    ports = ("--port", pool.get_port(1), "--http-port", pool.get_port(1) + 4)
+    pool.start_node("coordinator", "c1", "--model", pool.model_path, *ports)
+    if not is_worker_running:
+        pool.check_refusal(UNCONFIRMED_TEXT, index=1)
+        pool.start_witness("w0")
+    pool.check_refusal(OUTDATED_TEXT, index=1)
+    pool.check_service()
+    assert OUTDATED_TEXT not in pool.read_log("c0")
+
+
 def test_new_node_cannot_confirm_an_image(pool):
     pool.create_pool("w0", options=["--replicated"])
     pool.kill_nodes("c0", "w0")

@@ -39,7 +39,7 @@ from layerpool.transport.tasks import wait_for_event
 
 POLL_INTERVAL_S = 1.0
 START_POLL_INTERVAL_S = 0.1
-CONFIRMATION_DELAY_S = 1.0  # after the first witness; in which every running worker reconnects
+CONFIRMATION_DELAY_S = 1.0  # after the first witness; in which any running node can object
 START_TIMEOUT_S = 3.0  # until which a request waits for the confirmation
 SYNCHRONIZATION_TIMEOUT_S = 1.0
 CONFIRMATION_TIMEOUT_S = 10.0
@@ -119,6 +119,12 @@ class StoreGuard:
     def is_refusing(self) -> bool:
         return self.state in (StoreState.UNCONFIRMED, StoreState.OUTDATED)
 
+    @property
+    def needs_confirmation(self) -> bool:
+        policy = self._policies.current
+        has_peers = policy is not None and len(policy.coordinators) > 1
+        return not (self._is_confirmed or has_peers or self.state is StoreState.OUTDATED)
+
     async def require_current_store(self) -> None:
         """Raise `StoreUnavailableError` unless the store may answer."""
         if self.state is not StoreState.CURRENT:
@@ -137,13 +143,18 @@ class StoreGuard:
         """Raise the generation within `MIN_RAISE_INTERVAL_S`."""
         self._change_count += 1
 
+    def request_generation(self) -> None:
+        """Raise the generation now."""
+        self._urgent_change_count = self._change_count = self._change_count + 1
+        self._has_work.set()
+
     async def record_access_change(self) -> None:
         """Raise the generation now, and return once a worker, if any is connected, has saved it.
 
         From then on, a copy of the store from before the caller's write is outdated.
         """
-        self._urgent_change_count = self._change_count = change_count = self._change_count + 1
-        self._has_work.set()
+        self.request_generation()
+        change_count = self._change_count
 
         def is_witnessed() -> bool:
             if self._history is None or self.state is not StoreState.CURRENT:
@@ -257,8 +268,8 @@ class StoreGuard:
         # Without a generation, only its enrollment shows that a worker belongs to this store.
         enrolled_names = {name for name in names if workers[name].certificate_id}
         if any(reporters.values()) or enrolled_names & reporters.keys():
-            delay_s = CONFIRMATION_DELAY_S if names - reporters.keys() else 0
-            self._confirmation_time_s = min(self._confirmation_time_s, time.monotonic() + delay_s)
+            time_s = time.monotonic() + CONFIRMATION_DELAY_S
+            self._confirmation_time_s = min(self._confirmation_time_s, time_s)
         has_peers = len(policy.coordinators) > 1
         self._is_confirmed = has_peers or not names or time.monotonic() >= self._confirmation_time_s
         return self._is_confirmed

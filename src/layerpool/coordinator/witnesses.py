@@ -9,7 +9,12 @@ from typing import Protocol
 
 from layerpool.coordinator.store_guard import StoreGuard, StoreState
 from layerpool.coordinator.store_history import Generation
-from layerpool.protocol.messages import GenerationUpdate, WitnessReport, WitnessRequest
+from layerpool.protocol.messages import (
+    GenerationRenewal,
+    GenerationUpdate,
+    WitnessReport,
+    WitnessRequest,
+)
 from layerpool.transport.connection import Connection, PeerRefusedError
 
 
@@ -33,7 +38,7 @@ class WitnessSession:
         self._last_update: GenerationUpdate | None = None
 
     async def request_report(self) -> None:
-        self._connection.send(WitnessRequest())
+        self._connection.send(WitnessRequest(self._guard.needs_confirmation))
         report, _ = await self._connection.receive_expected(WitnessReport)
         await self.verify_report(report)
 
@@ -45,9 +50,12 @@ class WitnessSession:
         await self._guard.wait_until_verified(self.generation)
         self._check_store()
 
-    def handle_report(self, report: WitnessReport) -> None:
+    def handle_message(self, message: WitnessReport | GenerationRenewal) -> None:
         """Does not wait for the store, since heartbeats share the connection."""
-        self._record_generation(report)
+        if isinstance(message, GenerationRenewal):
+            self._guard.request_generation()
+            return
+        self._record_generation(message)
         self._check_store()
         self.send_update()
 

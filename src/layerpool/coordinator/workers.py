@@ -16,6 +16,7 @@ from layerpool.models.interface import ModelManifest
 from layerpool.protocol.messages import (
     MIN_REPORT_INTERVAL_S,
     CoordinatorList,
+    GenerationRenewal,
     Message,
     OriginReport,
     Registration,
@@ -172,8 +173,8 @@ class WorkerRegistry:
             message, _ = await session.connection.receive()
             if session.connection.is_closed and self.sessions.get(session.name) is not session:
                 return
-            if isinstance(message, WitnessReport) and witness:
-                witness.handle_report(message)
+            if isinstance(message, WitnessReport | GenerationRenewal) and witness:
+                witness.handle_message(message)
                 continue
             session.last_report_s, session.expected_s = get_time_s(), 0.0
             if isinstance(message, WorkerReport):

@@ -88,6 +88,8 @@ class Refusal(Message, frozen=True):
 class WitnessRequest(Message, frozen=True):
     """Precedes `Welcome`, which then waits for a `WitnessReport`."""
 
+    needs_confirmation: bool  # the worker first sends a `GenerationRenewal` to its coordinators
+
 
 class GenerationUpdate(Message, frozen=True):
     """The store's history contains `previous`. A worker that has another one ignores this."""
@@ -250,6 +252,10 @@ class WeightSources(Message, frozen=True):
 
 
 # Worker to coordinator.
+
+
+class GenerationRenewal(Message, frozen=True):
+    """Asks for a new generation, which shows a starting copy of the store that this one runs."""
 
 
 class WitnessReport(Message, frozen=True):

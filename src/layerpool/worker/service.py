@@ -8,12 +8,13 @@ import logging
 
 from layerpool.desktop.generation_file import GenerationFile
 from layerpool.desktop.state_files import read_state
-from layerpool.environment import get_random
+from layerpool.environment import get_random, get_time_s
 from layerpool.errors import LayerpoolError, ModelChangedError
 from layerpool.models.interface import Backend, ByteArray, Model, ModelManifest
 from layerpool.protocol.messages import (
     MIN_REPORT_INTERVAL_S,
     CoordinatorList,
+    GenerationRenewal,
     GenerationUpdate,
     LocateWeights,
     LogRequest,
@@ -49,6 +50,7 @@ HEARTBEATS_PER_FOLLOWER_REPORT = round(MIN_REPORT_INTERVAL_S / HEARTBEAT_INTERVA
 RECONNECT_DELAY_S = 0.4
 REFUSED_RECONNECT_DELAY_S = 2.0
 LOCATE_TIMEOUT_S = 2.0
+RENEWAL_TIMEOUT_S = 1.0
 GENERATION_SAVE_TIMEOUT_S = 0.5  # after which a worker with a hanging disk reports it unsaved
 ADDRESS_FILE_NAME = "coordinators.v1.json"
 PEER_LIST_FILE_NAME = "signed-peer-list.v1.json"
@@ -196,8 +198,19 @@ class Worker:
         for incarnation in self._registered_incarnations:
             self._connections[incarnation].send(self._create_witness_report())
 
+    async def _renew_generation(self) -> None:
+        content, deadline_s = self._generation_file.content, get_time_s() + RENEWAL_TIMEOUT_S
+        for incarnation in self._registered_incarnations:
+            self._connections[incarnation].send(GenerationRenewal())
+        while self._registered_incarnations and self._generation_file.content == content:
+            if get_time_s() > deadline_s:
+                return
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
     async def _receive_welcome(self, connection: Connection) -> Welcome:
         while isinstance(message := (await connection.receive())[0], WitnessRequest):
+            if message.needs_confirmation:
+                await self._renew_generation()
             connection.send(self._create_witness_report())
         if not isinstance(message, Welcome):
             raise ProtocolError(f"expected Welcome, got {type(message).__name__}")
