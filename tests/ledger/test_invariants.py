@@ -11,6 +11,7 @@ from msgspec.structs import astuple
 
 from layerpool.ledger import layout
 from layerpool.ledger.accounts import KeyLimits
+from layerpool.ledger.client import CALL_TIMEOUT_S
 from layerpool.protocol.ledger import (
     FINAL_PHASES,
     GRANT_TOKEN_COUNT,
@@ -43,6 +44,7 @@ class RequestFacts:
     admit: Admit
     length: int  # of its output, unless `max_tokens` is lower
     logprob_bytes: int
+    created_s: float
     is_acknowledged: bool = False
     is_abandoned: bool = False
     computed_count: int = 0
@@ -190,11 +192,8 @@ class History:
             if generation.status == "running":
                 return self.set_status(gateway_id, request_id, "closed")
         elif generation.status != "abandoned":
-            generation.admit, generation.max_tokens, facts.is_acknowledged = (
-                None,
-                state.max_tokens,
-                True,
-            )
+            facts.is_acknowledged |= generation.admit is not None
+            generation.admit, generation.max_tokens = None, state.max_tokens
             generation.stored_count = state.token_count
             generation.token_count = max(generation.token_count, state.token_count)
             generation.reported_count = max(generation.reported_count, state.token_count)
@@ -228,7 +227,9 @@ class History:
             is_id_sent=self.random.random() < 0.8,
         )
         length, logprob_bytes = self.random.randint(1, 800), self.random.choice([0, LOGPROB_BYTES])
-        self.requests[request_id] = RequestFacts(admit, length, logprob_bytes)
+        self.requests[request_id] = RequestFacts(
+            admit, length, logprob_bytes, self.ledger.clock.uptime_s
+        )
         self.gateways[gateway_id][request_id] = ModelGeneration("running", admit.serial, admit)
         self.send_admission(gateway_id, admit)
 
@@ -260,8 +261,14 @@ class History:
             "failed" if facts.admit.is_background else self.random.choice(["closed", "interrupted"])
         )
         if generation.admit:
-            status, generation.admit, facts.is_abandoned = "abandoned", None, True
-        self.set_status(gateway_id, request_id, status)
+            self.abandon_admission(gateway_id, request_id)
+        else:
+            self.set_status(gateway_id, request_id, status)
+
+    def abandon_admission(self, gateway_id, request_id):
+        self.gateways[gateway_id][request_id].admit = None
+        self.requests[request_id].is_abandoned = True
+        self.set_status(gateway_id, request_id, "abandoned")
 
     def select_request(self):
         """Return one of the newest requests whose id a client has."""
@@ -301,6 +308,11 @@ class History:
     def advance_time(self):
         self.ledger.handle_tick(self.random.choice([0.1, 1, 5, 10]), self.random.random() < 0.9)
         self.harness.expire_requests()
+        oldest_s = self.ledger.clock.uptime_s - CALL_TIMEOUT_S
+        for gateway_id, generations in self.gateways.items():
+            for request_id, generation in generations.items():
+                if generation.admit and self.requests[request_id].created_s < oldest_s:
+                    self.abandon_admission(gateway_id, request_id)
 
     def advance_day(self):
         self.harness.advance_day()
