@@ -1,21 +1,36 @@
-# A large write stops the store if a needed follower has a slow link
+# A large write stopped the store if a needed follower had a slow link
 
-**Found by** an independent tester (a model) of [the reset of append streams](bug-etcd-backlog-after-leader-freeze.md). It is open, and also occurred before that change.
+**Found by** an independent tester (a model) of [the reset of append streams](bug-etcd-backlog-after-leader-freeze.md). One of three coordinators
+is dead, and the link to the follower has 2 to 6 Mbit/s. After a request of 0.8 MB, the store accepted no write for over 90 s.
 
-**Symptom.** One of three coordinators is dead, and the link to the follower has 2 to 6 Mbit/s. After a request of 0.8 MB and a freeze of 1.6 s,
-the store accepted no write for over 90 s in most runs. At 2 Mbit/s, some runs needed no freeze.
+**Cause.** A commit was hedged after 0.6 s whatever its size, and each attempt is a log entry with all values. Once one copy needs over 0.6 s,
+copies arrive faster than the link carries them, and the caller's retry after 5 s adds more. The first guess was that smaller commits alone
+would fix it. They do not: the second row below has four commits of 200 kB.
 
-**Causes.** They come from etcd's metrics and the sockets' counters at 2 Mbit/s, where one copy needs 3.2 s. Their shares of the outage are not known.
+**Fix.** A further attempt first sends an empty write that reads the commit's marker (`store/etcd_commit.py`). It waits in the log behind
+the earlier copy, so the values are sent again only if that copy never arrived. No rate is assumed, and a frozen member still costs 0.6 s and one
+round trip. Hedge delays that grow with the size were rejected: they need a rate, and delay each failover on a fast network.
+The request ledger separately stores a request in parts of 64 KiB, one commit after another, and commits at most 256 KiB.
 
-| Cause | Evidence |
-| --- | --- |
-| A commit is hedged after 0.6 s, whatever its size, and each attempt is a log entry with the whole value. | Behind a proxy, the leader logged up to four copies. The next write was acknowledged after 14 to 21 s, against 3.4 s after a single put. |
-| Attempts at the follower share the link with the append that they wait for. | Two of them were still sending 30 s after their timeout. |
-| The connection of `open_and_close_stream` can stay open after `response.close()`, probably for the TLS shutdown. The leader sends the member's appends to it. | The follower's coordinator received 2 MB on it, while its etcd logged nothing. |
+**Measured** with `tests/store/measure_slow_link.py`: 0.8 MB in all, etcd 3.4.23, `htb` at 2 Mbit/s each way with a queue of 0.1 s, four runs at a time on four
+cores of a busy machine. The figures are the longest time between two acknowledged small writes, in seconds, for each run. "Frozen" adds a freeze
+of the follower for 1.6 s. A run ended after 120 s in the first and third rows, and otherwise after 90 s.
 
-If the link is slow in both directions, the leader also steps down. The follower forwards its attempts, probably ahead of its heartbeat responses.
+| Client | Commits | Writer at the leader | The same, frozen | Writer at the follower | The same, frozen |
+| --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 1 of 800 kB | 120 | 120 | 39, never written | 120 |
+| 0.4.0 | 4 of 200 kB | 41, never written | 78 | 87 | 80 |
+| With the probe | 1 of 800 kB | 3.8 | 120 | 120 | 106 |
+| With the probe | 4 of 200 kB | 1.0, 1.0, 1.0 | 4.9, 3.3, 7.1 | 3.5, 4.9, 5.3 | 4.6, 7.2, 13.4 |
+| With the probe | 12 of 64 KiB | 0.6 | 2.5 | 0.9 | 1.8 |
 
-**No fix was tried.** Candidates are hedge delays that grow with the commit's size, and aborting the transport of an abandoned attempt or a reset.
+At 6 Mbit/s, one commit of 800 kB gave 4.0, 2.6 and 4.8 s in the last three columns.
 
-**Test.** The expected failure `test_store_accepts_writes_after_a_large_one_on_a_slow_link` in `tests/coordinator/test_etcd_backlog.py` shows the first cause,
-with a timeout of 10 s after the large commit. It is not strict, since the number of copies depends on timing.
+**What remains** is in etcd, and needs a commit that occupies the link for several election timeouts. These explanations come from the earlier
+metrics, and were not traced again. A follower forwards a proposal in the stream of its heartbeat responses, so the leader steps down. A new leader
+then repeats the append for each heartbeat response. So both changes are needed, and a new writer must keep its commits small.
+
+**Also changed.** The connection that resets an append stream is now aborted: after a TLS shutdown it had received 2 MB of appends. That alone did not
+end the outage with 800 kB and a freeze, and its own gain was not measured.
+
+**Tests.** `test_values_are_sent_again_only_if_etcd_lacks_them`, and `test_store_accepts_writes_after_a_large_one_on_a_slow_link`, which was an expected failure.

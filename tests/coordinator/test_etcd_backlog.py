@@ -97,10 +97,6 @@ class SlowLinkProxy(LinkProxy):
                 await writer.drain()
 
 
-class StoreOutageError(Exception):
-    pass
-
-
 async def commit_until_acknowledged(store, puts, timeout_s):
     deadline_s = time.monotonic() + timeout_s
     while time.monotonic() < deadline_s:
@@ -142,11 +138,6 @@ async def test_store_returns_if_a_member_fails_as_the_frozen_leader_resumes(clus
         assert (await store.get("key")).value == bytes(900_000)
 
 
-@pytest.mark.xfail(
-    strict=False,  # the number of copies depends on when the etcd leader steps down
-    raises=StoreOutageError,
-    reason="journal/bug-large-write-stops-store-on-slow-link.md",
-)
 async def test_store_accepts_writes_after_a_large_one_on_a_slow_link(cluster):
     cluster.start_node = functools.partial(cluster.start_node, advertise_host=PROXY_HOST)
     proxy = SlowLinkProxy()
@@ -162,5 +153,4 @@ async def test_store_accepts_writes_after_a_large_one_on_a_slow_link(cluster):
         proxy.bytes_per_s = SLOW_LINK_BYTES_PER_S
         with contextlib.suppress(StoreUnavailableError):
             await store.commit({"key": bytes(800_000)})
-        if not await commit_until_acknowledged(store, {"later": b""}, SLOW_LINK_TIMEOUT_S):
-            raise StoreOutageError(f"no write was acknowledged for {SLOW_LINK_TIMEOUT_S} s")
+        assert await commit_until_acknowledged(store, {"later": b""}, SLOW_LINK_TIMEOUT_S)

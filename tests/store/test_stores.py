@@ -132,6 +132,29 @@ async def test_repeated_etcd_attempts_apply_a_commit_once(cluster):
     assert await cluster.store.get("key") is None
 
 
+@pytest.mark.parametrize(("is_request_lost", "expected_count"), [(False, 1), (True, 2)])
+async def test_values_are_sent_again_only_if_etcd_lacks_them(
+    cluster, is_request_lost, expected_count
+):
+    value, copies = bytes(100_000), []
+
+    class SilentClient(EtcdClient):
+        async def post(self, endpoint, path, body):
+            if len(str(body)) > len(value):
+                copies.append(body)
+                if len(copies) == 1:
+                    if not is_request_lost:
+                        await super().post(endpoint, path, body)
+                    await asyncio.Future()
+            return await super().post(endpoint, path, body)
+
+    cluster.clients.append(SilentClient(lambda: [cluster.get_url(0)], cluster.context))
+    store = EtcdStore(cluster.clients[-1], cluster.authority.pool_id)
+    revision = await store.commit({"key": value}, expected_revisions={"key": 0})
+    assert await cluster.store.get("key") == (value, revision)
+    assert len(copies) == expected_count
+
+
 async def test_etcd_restarts_after_the_largest_commit(cluster):
     value = b"x" * (MAX_COMMIT_BYTES - len("key"))
     with pytest.raises(CommitTooLargeError, match=f"limit {MAX_COMMIT_BYTES}"):

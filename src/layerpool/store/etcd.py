@@ -23,6 +23,7 @@ from layerpool.store.etcd_client import (
     create_prefix_range,
     encode_base64,
 )
+from layerpool.store.etcd_commit import MarkedCommit, create_put
 from layerpool.store.etcd_value import decode_value, encode_value
 from layerpool.store.etcd_watch import EtcdWatcher
 from layerpool.store.interface import Entry, Page, StoreUnavailableError
@@ -60,12 +61,7 @@ class _CompactedError(StoreUnavailableError):
 
 
 class EtcdStore:
-    """Implements `Store` under the key prefix `layerpool/<namespace>/`.
-
-    A commit may be attempted several times, and an attempt may arrive long after its caller has
-    returned. Each commit therefore also writes its sequence number and outcome to a marker key,
-    and does nothing if the marker has reached that number. One commit at a time uses a marker.
-    """
+    """Implements `Store` under the key prefix `layerpool/<namespace>/`."""
 
     def __init__(self, client: EtcdClient, namespace: str) -> None:
         self._client = client
@@ -155,7 +151,9 @@ class EtcdStore:
                 f"{MAX_CONCURRENT_COMMITS} commits to etcd are unanswered"
             ) from None
         try:
-            return await self._commit_once(marker, conditions, operations)
+            number = next(self._sequence_numbers)
+            commit = MarkedCommit(self._post_transaction, marker, number, conditions, operations)
+            return await self._client.run_attempts(commit.run_attempt, WRITE_HEDGE_DELAYS_S)
         finally:
             self._free_markers.put_nowait(marker)
             self._watches.invalidate_keys([*puts, *deletes, *expected_revisions])
@@ -349,55 +347,31 @@ class EtcdStore:
             post_request, READ_HEDGE_DELAYS_S, VALUE_READ_REPEAT_DELAY_S
         )
 
-    async def _commit_once(
-        self, marker: str, conditions: list[Json], operations: list[Json]
-    ) -> int | None:
-        number = b"%020d" % next(self._sequence_numbers)
-        applied, conflict = number + b" applied", number + b" conflict"
-        # A comparison of the value of an absent key is false.
-        is_decided = {"target": "VALUE", "result": "GREATER", "value": encode_base64(number)}
-        first_attempt = {
-            "compare": conditions,
-            "success": [*operations, _create_put(marker, applied)],
-            "failure": [_create_put(marker, conflict)],
-        }
-        transaction = {
-            "compare": [{"key": marker, **is_decided}],
-            "success": [{"request_range": {"key": marker}}],
-            "failure": [{"request_txn": first_attempt}],
-        }
-        response = await self._call_accepting("kv/txn", transaction, _LEASE_NOT_FOUND)
-        if response is None:
-            return None  # no attempt was applied, and without the lease none can be
-        [result] = response["responses"]
-        if response.get("succeeded"):
-            [item] = result["response_range"]["kvs"]
-            if item["value"] not in (encode_base64(applied), encode_base64(conflict)):
-                raise CorruptValueError("etcd has returned a corrupt marker of a commit")
-            return int(item["mod_revision"]) if item["value"] == encode_base64(applied) else None
-        is_applied = result["response_txn"].get("succeeded")
-        return int(response["header"]["revision"]) if is_applied else None
+    async def _post_transaction(self, endpoint: str, transaction: Json) -> Json | None:
+        return await self._post_accepting(endpoint, "kv/txn", transaction, _LEASE_NOT_FOUND)
 
-    async def _call_accepting(self, path: str, body: Json, accepted_error: str) -> Json | None:
-        """Return None, without a retry, if etcd's error message contains `accepted_error`."""
+    async def _call_accepting(self, path: str, body: Json, accepted_error: str) -> None:
+        await self._client.run_attempts(
+            lambda endpoint: self._post_accepting(endpoint, path, body, accepted_error),
+            WRITE_HEDGE_DELAYS_S,
+        )
 
-        async def post_request(endpoint: str) -> Json | None:
-            try:
-                return await self._client.post(endpoint, path, body)
-            except EtcdError as error:
-                if accepted_error in str(error):
-                    return None
-                if any(text in str(error) for text in _SIZE_ERRORS):
-                    raise CommitTooLargeError(
-                        "commit exceeds etcd's --max-request-bytes"
-                    ) from error
-                raise
-
-        return await self._client.run_attempts(post_request, WRITE_HEDGE_DELAYS_S)
+    async def _post_accepting(
+        self, endpoint: str, path: str, body: Json, accepted_error: str
+    ) -> Json | None:
+        """Return None if etcd's error message contains `accepted_error`."""
+        try:
+            return await self._client.post(endpoint, path, body)
+        except EtcdError as error:
+            if accepted_error in str(error):
+                return None
+            if any(text in str(error) for text in _SIZE_ERRORS):
+                raise CommitTooLargeError("commit exceeds etcd's --max-request-bytes") from error
+            raise
 
     def _create_value_put(self, key: str, value: bytes, lease_id: int) -> Json:
         stored = encode_value((self._data_prefix + key).encode(), value)
-        return _create_put(self._encode_key(key), stored, lease_id)
+        return create_put(self._encode_key(key), stored, lease_id)
 
     def _encode_key(self, key: str) -> str:
         return encode_base64((self._data_prefix + key).encode())
@@ -426,7 +400,3 @@ def decode_items(endpoint: str, items: list[Json]) -> None:
 
 def _get_parent_key(key: str) -> str:
     return key.rpartition("/")[0]
-
-
-def _create_put(encoded_key: str, value: bytes, lease_id: int = 0) -> Json:
-    return {"request_put": {"key": encoded_key, "value": encode_base64(value), "lease": lease_id}}

@@ -113,7 +113,7 @@ class EtcdClient:
     async def open_and_close_stream(
         self, endpoint: str, path: str, headers: dict[str, str], timeout_s: float
     ) -> None:
-        """Send a GET, and close its connection after the response's headers."""
+        """Send a GET, and abort its connection after the response's headers."""
         try:
             async with (
                 asyncio.timeout(timeout_s),
@@ -121,7 +121,9 @@ class EtcdClient:
                     f"{endpoint}/{path}", headers=headers, allow_redirects=False
                 ) as response,
             ):
-                response.close()
+                # A TLS shutdown would keep the connection open behind the data in its queue.
+                if response.connection and response.connection.transport:
+                    response.connection.transport.abort()
         except (aiohttp.ClientError, OSError) as error:
             raise EtcdError(f"{endpoint}: {describe_connection_error(error)}") from error
         if response.status != 200:
