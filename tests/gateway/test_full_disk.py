@@ -8,7 +8,8 @@ import pytest
 
 from layerpool.protocol.ledger import GRANT_TOKEN_COUNT
 from tests.coordinator.command_pool import read_events
-from tests.coordinator.test_disk_failures import fill_disk, mount_disk, pool  # noqa: F401
+from tests.coordinator.conftest import mount_disk  # noqa: F401
+from tests.coordinator.test_disk_failures import fill_disk, pool  # noqa: F401
 from tests.coordinator.test_model_change import create_model
 
 
