@@ -60,6 +60,9 @@ def start_stored_coordinators(pool, expected, is_restored):
         )
     for index in range(1 if is_restored else len(expected["ports"])):
         pool.start_coordinator(index, pool.directory / "model")
+    if is_restored or len(expected["ports"]) == 1:  # the workers would resume unfinished requests
+        pool.wait_for_log("c0", "layerpool confirm")
+        pool.run_command("confirm", "--data-directory", pool.directory / "c0")
     pool.wait_for_status(expected["access"]["admin_key"], lambda status: True)
 
 

@@ -45,6 +45,16 @@ def test_stored_pool_opens_whole(tmp_path, release, store_name, is_restored):
         pool.wait_for_log("desk-new", "connected to coordinator")
 
 
+@pytest.mark.parametrize("release", RELEASES)
+def test_stored_workers_confirm_their_stored_pool(tmp_path, release):
+    with CommandPool(tmp_path) as pool:
+        expected = extract_fixture(pool, "sqlite", release)
+        pool.start_coordinator(0, tmp_path / "model")
+        pool.wait_for_log("c0", "layerpool confirm")
+        pool.send_request("/v1/models", expected["keys"]["user"], expected_status=503)
+        start_stored_workers(pool, expected)
+
+
 def test_stored_schema_bound_answers_are_unchanged(tmp_path):
     with CommandPool(tmp_path) as pool:
         expected = extract_fixture(pool, "schemas", release="0.2.0")
