@@ -30,6 +30,7 @@ class RandomLoad(Pipeline):
             scheduler.expire_sequences(self.now_s, is_capacity_settled=True)
             scheduler.evict_prefixes(self.now_s, CAPACITIES[1])
             self.run_step()
+            scheduler.validate_state()
 
     def _submit_random_request(self, key_id):
         generator = self._random

@@ -2,12 +2,13 @@
 
 from layerpool.scheduler.prompt_cache import RELEASE_TRANSIT_S, RETENTION_S, PromptCacheLedger
 from layerpool.scheduler.sequences import Sequence
+from layerpool.scheduler.states import SequenceState
 from tests.scheduler.pipeline import MANIFEST
 from tests.scheduler.test_prompt_route import TwoRoutes
 
 
-def create_sequence(sequence_id, length, prefix=(), needs_handover=False):
-    sequence = Sequence("", None, [], length, sequence_id, needs_handover=needs_handover)
+def create_sequence(sequence_id, length, prefix=(), state=SequenceState.WAITING):
+    sequence = Sequence("", None, [], length, sequence_id, state)
     sequence.set_prefix(prefix)
     return sequence
 
@@ -18,7 +19,7 @@ def test_one_sequence_fits_whatever_its_length():
 
 def test_shared_prefix_counts_once_at_its_longest():
     ledger = PromptCacheLedger(640)
-    reader = create_sequence(2, 384, ((1, 320),), needs_handover=True)
+    reader = create_sequence(2, 384, ((1, 320),), SequenceState.PROMPT_ROUTE)
     assert ledger.update_lengths(0, [reader, create_sequence(3, 50)], []) == {1: 320, 2: 64}
     assert ledger.has_capacity_for(create_sequence(0, 576, ((1, 512),)))
     assert not ledger.has_capacity_for(create_sequence(0, 577, ((1, 512),)))

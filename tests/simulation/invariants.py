@@ -19,6 +19,7 @@ from layerpool.protocol.routes import Route, get_all_stages, get_route_stages, i
 from layerpool.scheduler.handover import HANDOVER_TIMEOUT_S
 from layerpool.scheduler.prefixes import PrefixCache
 from layerpool.scheduler.scheduler import Scheduler
+from layerpool.scheduler.states import SequenceStateError
 from layerpool.store.interface import StoreUnavailableError
 from layerpool.worker import memory
 from layerpool.worker.node import WorkerNode
@@ -69,6 +70,7 @@ class InvariantChecker:
         def observe_tick(controller, now_s):
             handle_tick(controller, now_s)
             self._check_ownership(controller)
+            self._check_sequence_states(controller.scheduler)
 
         def observe_eviction(node, layer):
             if layer in node.owned_layers:
@@ -313,6 +315,12 @@ class InvariantChecker:
             if leader.controller.scheduler.sequences or leader.controller.scheduler.in_flight:
                 return f"the leader of pipeline {leader.pipeline_id} has sequences"
         return None
+
+    def _check_sequence_states(self, scheduler):
+        try:
+            scheduler.validate_state()
+        except SequenceStateError as error:
+            self._fail("sequence state", str(error))
 
     def _check_commit(self, scheduler, batch):
         """P3: the lease holder commits what the owners of unrevoked, stored plans computed."""

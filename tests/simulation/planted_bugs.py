@@ -127,8 +127,8 @@ def keep_id_of_interrupted_prompt(monkeypatch):
         monkeypatch,
         SequenceTable,
         "interrupt_prompts",
-        "committed_length, True",
-        "committed_length, False",
+        "SequenceState.INTERRUPTED",
+        "SequenceState.PROMPT_ROUTE",
     )
 
 

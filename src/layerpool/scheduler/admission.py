@@ -9,7 +9,9 @@ from collections.abc import Iterator
 from layerpool.protocol.messages import MAX_SEQUENCE_COUNT
 from layerpool.scheduler.key_shares import DOMINANT_SHARE, KeyShares
 from layerpool.scheduler.prefixes import PrefixCache
-from layerpool.scheduler.sequences import Sequence, ServiceClass
+from layerpool.scheduler.priority import ServiceClass
+from layerpool.scheduler.sequences import Sequence
+from layerpool.scheduler.states import ReaderState
 from layerpool.scheduler.waiting import WaitingQueue
 
 MAX_ADMITTED_COUNT = MAX_SEQUENCE_COUNT * 3 // 4  # the rest is for frees that are under way
@@ -53,7 +55,8 @@ class AdmissionControl:
             self._prefixes.match_prefix(head)
         if head is None or self._has_memory_for(head.reserved_token_count, head, capacity):
             return
-        head.first_overtaker_id = head.first_overtaker_id or next_sequence_id
+        if head.first_overtaker_id is None:
+            head.first_overtaker_id = next_sequence_id
         earlier_count = sum(
             s.reserved_token_count for s in admitted if s.sequence_id < head.first_overtaker_id
         )
@@ -102,7 +105,7 @@ class AdmissionControl:
     def record_admission(self, sequence: Sequence) -> None:
         self.reserved_token_count += sequence.reserved_token_count
         self._blocked_since_s = math.inf
-        sequence.first_overtaker_id = 0
+        sequence.first_overtaker_id = None
 
     def promote_overdue_streams(self, now_s: float, capacity: int) -> bool:
         """Apply the order of `WaitingQueue.promote_overdue_streams` while the head lacks memory.
@@ -182,9 +185,9 @@ class AdmissionControl:
         victims = []
         remaining_readers: dict[int, Counter[int]] = {}
         for sequence in self.iterate_victims():
-            is_cancelled = sequence.is_detached and sequence.request is not None
+            is_cancelled = sequence.reader is ReaderState.DETACHED
             is_new = (
-                sequence.request is not None
+                sequence.reader is not ReaderState.UNCLAIMED
                 and not sequence.has_started
                 and sequence.priority.service_class is not ServiceClass.LOW_USAGE_KEY
             )

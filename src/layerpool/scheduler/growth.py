@@ -109,7 +109,7 @@ class GrowthPredictor:
         for sequence in sequences:
             growth_count = count_growth(sequence)
             is_delayed = sequence.is_batch or sequence.is_detached or not sequence.is_decoding
-            if is_delayed or sequence.sampling_index not in (None, -1):  # it waits for a sampler
+            if is_delayed or sequence.sampling_index is not None:  # it waits for a sampler
                 constant_count += growth_count
             else:
                 shared_count = self._prefixes.extents[sequence.sequence_id].pinned_length

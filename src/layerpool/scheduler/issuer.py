@@ -108,7 +108,7 @@ class MicrobatchIssuer:
         shared = {False: Demand(), True: Demand()}  # either route may start these; by `is_batch`
         backlog = Demand()  # of the prompt route
         for sequence in load.pending:
-            if not sequence.sequence_id:
+            if not sequence.is_admitted:
                 prefixes.match_prefix(sequence)
                 if prefixes.is_prefix_pending(sequence):
                     continue  # another sequence computes its next blocks, and is counted

@@ -26,7 +26,7 @@ class KeyShares:
         self._token_counts = pinned_counts.copy()
         sequence_counts: Counter[str] = Counter()
         for sequence in sequences:
-            if not sequence.is_batch and (sequence.sequence_id or sequence.has_started):
+            if not sequence.is_batch and (sequence.is_admitted or sequence.has_started):
                 self.add_sequence(sequence)
                 sequence_counts[sequence.api_key_id] += 1
         min_token_count = DOMINANT_SHARE * self._token_counts.total()

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-from collections import Counter
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
@@ -19,7 +18,6 @@ class Load:
     interactive: Demand = field(default_factory=Demand)  # only the running streams
     batch: Demand = field(default_factory=Demand)  # only the running streams
     pending: list[Sequence] = field(default_factory=list)  # need prefill; have or can get memory
-    key_waiting_counts: Counter[str] = field(default_factory=Counter)  # of `total`, by API key id
     queued_token_count: int = 0  # that the sequences without cache would reserve
     max_waiting_token_count: int = 0  # the cache that the longest of those needs
     has_blocked_sequences: bool = False  # they wait for memory
@@ -30,17 +28,16 @@ def count_load(table: SequenceTable, fitting: Collection[Sequence]) -> Load:
     """`fitting` are the sequences without cache for which there is memory."""
     load, prefilling = Load(), table.queues.prefilling
     for sequence in table.sequences.values():
-        if sequence.expiry_s is not None:
+        if sequence.is_detached:
             load.has_detached_sequences = True
             continue
-        is_admitted = bool(sequence.sequence_id)
+        is_admitted = sequence.is_admitted
         if is_admitted and sequence.is_decoding and sequence not in prefilling:
             running = load.batch if sequence.is_batch else load.interactive
             running.running_count += 1
             running.running_token_count += sequence.length
             running.prefixed_token_count += sequence.length * bool(sequence.prefix)
             continue
-        load.key_waiting_counts[sequence.api_key_id] += 1
         if is_admitted or sequence in fitting:
             load.pending.append(sequence)
             load.total.add_prefill(sequence, sequence.committed_length)

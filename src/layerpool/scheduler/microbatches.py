@@ -18,6 +18,7 @@ from layerpool.scheduler.prompt_cache import PromptCacheLedger
 from layerpool.scheduler.prompt_route import PromptRoutePolicy
 from layerpool.scheduler.queues import SequenceQueues
 from layerpool.scheduler.sequences import MAX_DECODE_ROW_TOKENS, Sequence
+from layerpool.scheduler.states import SequenceState
 
 MAX_MICROBATCH_BYTES = 8 * 2**20
 MAX_DECODE_ACTIVATION_BYTES = 32 * 2**20
@@ -209,7 +210,7 @@ class MicrobatchBuilder:
             token_count = min(end - sequence.issued_length, max_row_count)
             if token_count == 0:
                 return
-            if not sequence.sequence_id:
+            if not sequence.is_admitted:
                 self._admit_sequence(batch.issued_s, sequence)
             self._add_row(batch, sequence, token_count)
             credit = self._overtaking_token_count + (-token_count if is_overtaking else token_count)
@@ -224,8 +225,8 @@ class MicrobatchBuilder:
         batch.rows.append(row)
         batch.header_bytes += _estimate_header_bytes(row)
         batch.sequences.append(sequence)
-        sequence.needs_handover = batch.route is Route.PROMPT
-        if sequence.needs_handover:
+        if batch.route is Route.PROMPT:
+            sequence.enter_state(SequenceState.PROMPT_ROUTE)
             self.prompt_cache.record_sequence(batch.issued_s, sequence)
         if row.sampling:
             self._queues.dequeue_admitted(sequence)

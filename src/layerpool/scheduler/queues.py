@@ -23,11 +23,11 @@ class SequenceQueues:
 
     def enqueue_sequence(self, now_s: float, sequence: Sequence) -> None:
         """Put `sequence` where its next row comes from."""
-        if sequence.expiry_s is not None or sequence in self.handovers.entries:
+        if sequence.is_detached or sequence in self.handovers.entries:
             return
         if sequence.lacks_parameters:
             self.unprepared[sequence] = None
-        elif not sequence.sequence_id:
+        elif not sequence.is_admitted:
             self.waiting.add_sequence(sequence)
         elif (
             sequence.needs_handover

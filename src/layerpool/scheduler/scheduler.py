@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import math
-from collections import Counter
 from collections.abc import Callable, Mapping
 
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, ModelManifest, SamplingParameters
@@ -30,6 +29,7 @@ from layerpool.scheduler.prompt_route import PromptRoutePolicy
 from layerpool.scheduler.queues import SequenceQueues
 from layerpool.scheduler.sequences import Sequence
 from layerpool.scheduler.table import SequenceTable
+from layerpool.scheduler.validation import validate_table
 
 # Demand is recounted in a pass over all sequences; this keeps that to a few percent of a core.
 REFRESH_INTERVAL_PER_SEQUENCE_S = 0.0002
@@ -60,7 +60,6 @@ class Scheduler:
         self.prefixes = table.prefixes
         self.handovers = self._queues.handovers
         self.progress = ProgressTracker()
-        self.key_waiting_counts: Counter[str] = Counter()  # `demand.waiting_count` by API key id
         self.committed_token_count = 0
         self.generated_token_count = 0
 
@@ -93,6 +92,10 @@ class Scheduler:
     @property
     def preemption_count(self) -> int:
         return self._cache.preemption_count
+
+    def validate_state(self) -> None:
+        """Raise SequenceStateError if any sequence contradicts its state. It visits all of them."""
+        validate_table(self._table, self.in_flight.values())
 
     # Requests.
 
@@ -219,7 +222,6 @@ class Scheduler:
         """Recount memory and demand, preempt if memory has run out, and size the microbatches."""
         elapsed_s, self._refreshed_s = now_s - self._refreshed_s, now_s
         load = self._cache.refresh_demand(now_s, elapsed_s, self.budget.predicted_gap_s)
-        self.key_waiting_counts = load.key_waiting_counts
         self.progress.update_sequences(self._table.admitted, load.pending)
         self._issuer.update_budget(now_s, elapsed_s, load)
 

@@ -2,13 +2,19 @@
 
 from __future__ import annotations
 
+import math
 from dataclasses import dataclass, field
-from enum import IntEnum
-from typing import NamedTuple
 
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, SamplingParameters
 from layerpool.protocol.messages import Prefix, RetainedLengths, Row, TrustedCache
 from layerpool.protocol.requests import GenerationRequest
+from layerpool.scheduler.priority import Priority, ServiceClass
+from layerpool.scheduler.states import (
+    SEQUENCE_TRANSITIONS,
+    ReaderState,
+    SequenceState,
+    SequenceStateError,
+)
 
 MAX_DECODE_ROW_TOKENS = 32
 """A running sequence this close to its end is served as a decode, ahead of all prefill."""
@@ -16,47 +22,27 @@ MAX_DECODE_ROW_TOKENS = 32
 GROWTH_RESERVE_TOKENS = 48
 
 
-class ServiceClass(IntEnum):
-    """Each class is prefilled before the next. A replay has, or may have, sent a token."""
-
-    LOW_USAGE_KEY = (
-        -1
-    )  # an interactive sequence that a dominant API key's streams have kept waiting
-    REPLAY = 0
-    INTERACTIVE = 1
-    BATCH_REPLAY = 2
-    BATCH = 3
-
-
-class Priority(NamedTuple):
-    """Lower values go first."""
-
-    service_class: ServiceClass = ServiceClass.INTERACTIVE
-    tag: float = 0.0
-
-
 @dataclass(eq=False, slots=True)
 class Sequence:
     """Prefill, decode and replay are one operation: compute the tokens past `issued_length`."""
 
     request_id: str
-    request: GenerationRequest | None  # None if adopted from a previous leader and not claimed yet
+    request: GenerationRequest | None  # None while `ReaderState.UNCLAIMED`
     output_token_ids: list[int]
     prompt_length: int = 0
-    sequence_id: int = 0  # 0 until admitted; new after each preemption
+    sequence_id: int = 0  # new at each admission; no cache has the id 0
+    state: SequenceState = SequenceState.WAITING  # changed only by `enter_state`
+    reader: ReaderState = ReaderState.UNCLAIMED
+    expiry_s: float = math.inf  # when it ends, unless a reader attaches before
     committed_length: int = 0  # cache entries that an owner of every layer has
     issued_length: int = 0  # including microbatches in flight
     last_microbatch_id: int = 0  # of its newest token; negative if a previous leader committed it
     retained_lengths: RetainedLengths = ()
     fenced_length: int = 0  # the most entries that a worker kept at the last fence
     priority: Priority = Priority()  # noqa: RUF009
-    needs_handover: bool = False  # only the prompt route is known to have the issued prefix
-    # A revoked prompt route may have written past `committed_length`, so it needs a new id.
-    is_interrupted: bool = False
     arrival_s: float = 0.0
     last_progress_s: float = 0.0  # the time of its newest token, or of its first attachment
-    first_overtaker_id: int = 0  # the next sequence id when it first lacked memory as queue head
-    expiry_s: float | None = None  # set while no client reads it
+    first_overtaker_id: int | None = None  # the next id when it first lacked memory as queue head
     # Other sequences' blocks. All lengths above include them. Tentative until it is admitted.
     prefix: Prefix = ()
     prefix_length: int = 0
@@ -66,7 +52,19 @@ class Sequence:
     block_hashes: list[bytes] = field(default_factory=list)
     # For a request with sampling options: the parameters of one token index, or of all with None.
     sampling: SamplingParameters | None = None
-    sampling_index: int | None = -1
+    sampling_index: int | None = None
+
+    @property
+    def is_admitted(self) -> bool:
+        return self.state is not SequenceState.WAITING and self.state is not SequenceState.ENDED
+
+    @property
+    def needs_handover(self) -> bool:
+        return self.state is SequenceState.PROMPT_ROUTE or self.state is SequenceState.INTERRUPTED
+
+    @property
+    def is_interrupted(self) -> bool:
+        return self.state is SequenceState.INTERRUPTED
 
     @property
     def length(self) -> int:
@@ -94,11 +92,14 @@ class Sequence:
         """Whether a sampler has yet to derive the parameters of its next token."""
         if self.request is None or self.request.sampling_options is None:
             return False
-        return self.sampling_index not in (None, len(self.output_token_ids))
+        return self.sampling is None or self.sampling_index not in (
+            None,
+            len(self.output_token_ids),
+        )
 
     @property
     def is_detached(self) -> bool:
-        return self.expiry_s is not None
+        return self.reader is not ReaderState.ATTACHED
 
     @property
     def has_started(self) -> bool:
@@ -170,6 +171,23 @@ class Sequence:
             lengths = tuple((end, max(n - offset, 0)) for end, n in self.trusted_lengths)
         return TrustedCache(self.sequence_id, self.committed_length - offset, lengths)
 
+    def enter_state(self, state: SequenceState) -> None:
+        if state is not self.state and (self.state, state) not in SEQUENCE_TRANSITIONS:
+            raise SequenceStateError(
+                f"request {self.request_id!r} cannot change from state {self.state.value!r} "
+                f"to {state.value!r}"
+            )
+        self.state = state
+
+    def attach_reader(self, request: GenerationRequest) -> None:
+        self.request, self.prompt_length = request, len(request.prompt_token_ids)
+        self.reader, self.expiry_s = ReaderState.ATTACHED, math.inf
+
+    def detach_reader(self, expiry_s: float) -> None:
+        if self.reader is ReaderState.ATTACHED:
+            self.reader = ReaderState.DETACHED
+        self.expiry_s = expiry_s
+
     def set_prefix(self, prefix: Prefix) -> None:
         self.prefix, self.prefix_length = prefix, sum(length for _, length in prefix)
 
@@ -209,7 +227,7 @@ class Sequence:
     def mark_replay(self) -> None:
         """Replays go before new requests, shortest first, so streams resume one by one."""
         service_class = ServiceClass.BATCH_REPLAY if self.is_batch else ServiceClass.REPLAY
-        self.priority = Priority(service_class, self.length - self.committed_length)
+        self.priority = Priority(service_class, tag=self.length - self.committed_length)
 
     def rewind_cache(self, stage_lengths: list[tuple[int, int]], prompt_route_length: int) -> None:
         """Adopt the `(end_layer, length)` that each decode stage has after a fence.
@@ -217,7 +235,6 @@ class Sequence:
         The sequence continues on the prompt route if that has `prompt_route_length` entries in
         all layers, and the decode route has no more. The arguments exclude `prefix_length`.
         """
-        self.is_interrupted = False
         self.fenced_length = self.prefix_length + self.trusted_cache.max_length
         limit = self.length - 1 if self.request else self.length
         steps: list[tuple[int, int]] = []
@@ -228,12 +245,15 @@ class Sequence:
                 steps.pop()
             steps.append((end_layer, length))
         self.committed_length = min(limit, *(length for _, length in steps))
-        self.needs_handover = (
+        stays_on_prompt_route = (
             min(limit, prompt_route_length) >= max(self.committed_length, self.prefix_length + 1)
             and self.length - self.committed_length > MAX_DECODE_ROW_TOKENS
         )
-        if self.needs_handover:
+        if stays_on_prompt_route:
             self.committed_length = min(limit, prompt_route_length)
+        self.enter_state(
+            SequenceState.PROMPT_ROUTE if stays_on_prompt_route else SequenceState.DECODE_ROUTE
+        )
         self.issued_length = self.committed_length
         has_unequal_lengths = (
             max(n for _, n in steps) > self.committed_length + MAX_DECODE_ROW_TOKENS

@@ -14,6 +14,7 @@ from layerpool.scheduler.growth import GrowthPredictor
 from layerpool.scheduler.prefixes import PrefixCache
 from layerpool.scheduler.queues import SequenceQueues
 from layerpool.scheduler.sequences import Sequence
+from layerpool.scheduler.states import ReaderState, SequenceState
 
 DETACHED_GRACE_S = 5.0
 ADOPTED_GRACE_S = 20.0
@@ -29,6 +30,7 @@ class SequenceTable:
         self.admitted: dict[int, Sequence] = {}  # by sequence id, oldest first
         self.changed_sequences: set[Sequence] = set()  # drained by the sequence log
         self.next_sequence_id = 1
+        self.awaits_fence = False  # rows were discarded, and `rewind_sequences` will requeue them
         self.queues = queues
         self.prefixes = PrefixCache(manifest.max_context_tokens, reuses_prefixes)
         self.growth = GrowthPredictor(self.admitted, self.prefixes, manifest.max_context_tokens)
@@ -43,14 +45,13 @@ class SequenceTable:
         if sequence is None:
             sequence = Sequence(request.request_id, None, [])
             self.sequences[request.request_id] = sequence
-        is_unclaimed = sequence.request is None
-        sequence.request, sequence.prompt_length = request, len(request.prompt_token_ids)
+        is_unclaimed = sequence.reader is ReaderState.UNCLAIMED
+        sequence.attach_reader(request)
         sequence.output_token_ids += known_token_ids[len(sequence.output_token_ids) :]
-        sequence.expiry_s = None
         if is_unclaimed:
             sequence.last_progress_s = now_s
         self.queues.dequeue_sequence(sequence)
-        if not sequence.sequence_id:
+        if not sequence.is_admitted:
             self.prefixes.match_prefix(sequence)
         elif is_unclaimed:
             self.prefixes.index_adopted_sequence(sequence)
@@ -63,7 +64,8 @@ class SequenceTable:
 
     def detach_request(self, now_s: float, request_id: str, is_gateway_lost: bool) -> None:
         if sequence := self.sequences.get(request_id):
-            sequence.expiry_s = now_s + (ADOPTED_GRACE_S if is_gateway_lost else DETACHED_GRACE_S)
+            grace_s = ADOPTED_GRACE_S if is_gateway_lost else DETACHED_GRACE_S
+            sequence.detach_reader(now_s + grace_s)
             self.queues.dequeue_sequence(sequence)
 
     def adopt_sequences(self, now_s: float, entries: list[LogEntry]) -> None:
@@ -81,6 +83,7 @@ class SequenceTable:
                 cached_token_count=entry.cached_token_count,
                 adopted_api_key_id=entry.api_key_id,
             )
+            sequence.enter_state(SequenceState.DECODE_ROUTE)
             sequence.set_prefix(entry.prefix)
             offset, cache = sequence.prefix_length, entry.cache
             sequence.committed_length = sequence.issued_length = offset + cache.committed_length
@@ -92,19 +95,20 @@ class SequenceTable:
 
     def remove_expired_sequences(self, now_s: float) -> None:
         for sequence in list(self.sequences.values()):
-            if sequence.expiry_s is not None and now_s >= sequence.expiry_s:
+            if now_s >= sequence.expiry_s:
                 self.remove_sequence(now_s, sequence)
 
     def expire_revoked_keys(self, is_key_revoked: Callable[[str], bool]) -> None:
         for sequence in self.sequences.values():
             if sequence.is_detached and is_key_revoked(sequence.api_key_id):
-                sequence.expiry_s = -math.inf
+                sequence.detach_reader(expiry_s=-math.inf)
         self.prefixes.expire_revoked_extents(is_key_revoked)
 
     # Cache.
 
     def admit_sequence(self, now_s: float, sequence: Sequence) -> None:
         self.queues.waiting.remove_sequence(sequence)
+        sequence.enter_state(SequenceState.DECODE_ROUTE)
         sequence.sequence_id = self.next_sequence_id
         self.next_sequence_id += 1
         self.admitted[sequence.sequence_id] = sequence
@@ -121,28 +125,30 @@ class SequenceTable:
         sequence.unpinned_token_count = sequence.fenced_length = 0
         sequence.sequence_id = sequence.committed_length = sequence.issued_length = 0
         sequence.retained_lengths = ()
-        sequence.needs_handover = sequence.is_interrupted = False
+        sequence.enter_state(SequenceState.WAITING)
         if sequence.has_started:
             sequence.mark_replay()
         self.queues.enqueue_sequence(now_s, sequence)
 
     def remove_sequence(self, now_s: float, sequence: Sequence) -> None:
         self.queues.dequeue_sequence(sequence)
-        if self.admitted.pop(sequence.sequence_id, None):
+        if sequence.is_admitted:
+            del self.admitted[sequence.sequence_id]
             self.prefixes.release_sequence(now_s, sequence)
             self.growth.record_end(sequence)
         del self.sequences[sequence.request_id]
+        sequence.enter_state(SequenceState.ENDED)
 
     def complete_handover(self, now_s: float, sequence: Sequence, length: int) -> None:
         """Give the decode route a sequence of which all its stages have `length` entries."""
         if length < sequence.committed_length:
             sequence.committed_length = sequence.issued_length = length
             self.changed_sequences.add(sequence)
-        sequence.needs_handover = False
         self.prefixes.publish_blocks(sequence)
         if sequence.is_interrupted:
             self.readmit_sequence(now_s, sequence)
         else:
+            sequence.enter_state(SequenceState.DECODE_ROUTE)
             self.queues.enqueue_sequence(now_s, sequence)
 
     def count_trusted_entries(self) -> list[int]:
@@ -162,6 +168,7 @@ class SequenceTable:
     # Revocation.
 
     def discard_issued_rows(self) -> None:
+        self.awaits_fence = True
         for sequence in self.admitted.values():
             sequence.issued_length = sequence.committed_length
 
@@ -171,12 +178,14 @@ class SequenceTable:
         handovers.shorten_timeouts(now_s)
         for sequence in self.admitted.values():
             if sequence.needs_handover and sequence not in handovers.entries:
-                sequence.issued_length, sequence.is_interrupted = sequence.committed_length, True
+                sequence.enter_state(SequenceState.INTERRUPTED)
+                sequence.issued_length = sequence.committed_length
                 self.queues.enqueue_sequence(now_s, sequence)
 
     def rewind_sequences(
         self, now_s: float, decode_lengths: StageLengths, prompt_lengths: StageLengths
     ) -> None:
+        self.awaits_fence = False
         self.prefixes.truncate_lost_blocks(
             lambda key: min((lengths.get(key, 0) for _, lengths in decode_lengths), default=0)
         )

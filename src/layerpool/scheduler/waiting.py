@@ -6,14 +6,13 @@ import bisect
 from itertools import count
 
 from layerpool.scheduler.key_shares import KeyShares
-from layerpool.scheduler.sequences import Priority, Sequence, ServiceClass
+from layerpool.scheduler.priority import Priority, ServiceClass, Urgency
+from layerpool.scheduler.sequences import Sequence
 
 AGING_TOKENS_PER_S = 600.0
 REQUEST_OVERHEAD_TOKENS = 200
 OVERDUE_S = 15.0
 OTHER_KEY_DEFICIT_DIVISOR = 4
-PROMOTED_TAG = -1.0
-OVERDUE_TAG_OFFSET_S = 1e12  # above any clock value, so that these tags precede all lengths
 LOW_USAGE_KEY_DELAY_S = 1.0
 MAX_LOW_USAGE_CREDIT_TOKENS = 8192
 
@@ -66,7 +65,7 @@ class WaitingQueue:
         tag = self._clocks[service_class].create_tag(
             now_s, api_key_id, sequence.unissued_count, head.priority.tag if head else None
         )
-        sequence.priority, sequence.arrival_s = Priority(service_class, tag), now_s
+        sequence.priority, sequence.arrival_s = Priority(service_class, tag=tag), now_s
 
     def promote_overdue_sequence(self, now_s: float) -> None:
         """Put the oldest request first once it has waited `OVERDUE_S`.
@@ -90,7 +89,7 @@ class WaitingQueue:
             if oldest.request.api_key_id != self._promoted_key_id:
                 self._promotion_deficit //= OTHER_KEY_DEFICIT_DIVISOR
             self._promoted_key_id = oldest.request.api_key_id
-            oldest.priority = Priority(service_class, PROMOTED_TAG)
+            oldest.priority = Priority(service_class, Urgency.OVERDUE)
             self.add_sequence(oldest)
 
     def promote_overdue_streams(self, now_s: float, capacity: int) -> None:
@@ -102,18 +101,18 @@ class WaitingQueue:
         for sequence in self.get_sequences():
             if (
                 sequence.is_replay
-                and sequence.priority.tag >= 0
+                and not sequence.priority.is_overdue
                 and now_s - sequence.last_progress_s > OVERDUE_S
                 and sequence.cache_token_count <= capacity
             ):
-                tag = sequence.last_progress_s - OVERDUE_TAG_OFFSET_S
-                sequence.priority = Priority(ServiceClass.REPLAY, tag)
+                tag = sequence.last_progress_s
+                sequence.priority = Priority(ServiceClass.REPLAY, Urgency.OVERDUE, tag)
                 self.add_sequence(sequence)
 
     def restore_replay_order(self, free_count: int) -> None:
         """Undo `promote_overdue_streams` if all interrupted streams fit in `free_count` entries."""
         replays = [sequence for sequence in self.get_sequences() if sequence.is_replay]
-        promoted = [sequence for sequence in replays if sequence.priority.tag < 0]
+        promoted = [sequence for sequence in replays if sequence.priority.is_overdue]
         if promoted and sum(sequence.reserved_token_count for sequence in replays) <= free_count:
             for sequence in promoted:
                 sequence.mark_replay()
@@ -139,7 +138,8 @@ class WaitingQueue:
                     continue
                 if uses_credit:
                     self._low_usage_credit -= sequence.unissued_count + REQUEST_OVERHEAD_TOKENS
-                sequence.priority = Priority(ServiceClass.LOW_USAGE_KEY, sequence.unissued_count)
+                tag = sequence.unissued_count
+                sequence.priority = Priority(ServiceClass.LOW_USAGE_KEY, tag=tag)
                 self.add_sequence(sequence)
             shares.add_sequence(sequence)
             free_count -= sequence.reserved_token_count
@@ -150,13 +150,13 @@ class WaitingQueue:
         bisect.insort(self._entries, (*sort_key, sequence))
 
     def remove_sequence(self, sequence: Sequence) -> None:
-        service_class, tag = sequence.priority
+        service_class, urgency, tag = sequence.priority
         if service_class is not ServiceClass.LOW_USAGE_KEY and sequence in self._sort_keys:
             credit = self._low_usage_credit + sequence.unissued_count + REQUEST_OVERHEAD_TOKENS
             self._low_usage_credit = min(credit, MAX_LOW_USAGE_CREDIT_TOKENS)
         if service_class in self._clocks and sequence is self._find_class_head(service_class):
             self._clocks[service_class].record_admission(tag, sequence.unissued_count)
-            if tag != PROMOTED_TAG:
+            if urgency is Urgency.REGULAR:
                 cost = sequence.unissued_count + REQUEST_OVERHEAD_TOKENS
                 self._promotion_deficit = max(self._promotion_deficit - cost, 0)
         self._discard_entry(sequence)
