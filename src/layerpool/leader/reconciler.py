@@ -6,6 +6,7 @@ from enum import Enum
 
 from layerpool.leader.epochs import EpochManager
 from layerpool.leader.members import Member, MemberTable
+from layerpool.leader.moves import MoveTable
 from layerpool.leader.views import ViewTable
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.interface import Decision
@@ -37,6 +38,7 @@ class Reconciler:
         members: MemberTable,
         views: ViewTable,
     ) -> None:
+        self.moves = MoveTable(manifest, epochs, views)
         self._manifest = manifest
         self._scheduler = scheduler
         self._epochs = epochs
@@ -67,6 +69,7 @@ class Reconciler:
                 member.holdings = None
             elif name in healthy and self._follows_decision(member, decision):
                 member.holdings = decision.holdings.get(name, ())
+        self.moves.update_moves(self._members.connected.values(), decision.target)
 
     def get_holdings(self, member: Member, is_pinned: bool) -> tuple[Holding, ...]:
         """Return what `member` keeps in memory; with `is_pinned`, all that live plans need too."""

@@ -123,6 +123,7 @@ class Decision:
     prompt_stages: tuple[Stage, ...] = ()  # with `stages`: the new plan's prompt route, if any
     admission_limit: int | None = None  # entries per layer that a pending move leaves for requests
     needs_stop: bool = False  # enter a recovery, in which full nodes can exchange layers
+    target: Routes = field(default_factory=Routes)  # the plan that `holdings` lead to, if any
 
 
 @dataclass(frozen=True)

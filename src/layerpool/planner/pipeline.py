@@ -227,8 +227,12 @@ class PipelinePlanner:
         decision = self._decision
         if is_due or has_result:
             decision = self._limit_admission(self._decide_cutover(now_s))
+            decision = replace(decision, target=self._target.routes)
             self._decision = Decision(
-                True, decision.holdings, admission_limit=decision.admission_limit
+                True,
+                decision.holdings,
+                admission_limit=decision.admission_limit,
+                target=decision.target,
             )
         if view.demand.running_count and view.is_rebalancing_enabled and not view.needs_recovery:
             due_nodes = self._estimator.select_probe_nodes(now_s)

@@ -139,6 +139,16 @@ class PipelineLoad(msgspec.Struct, frozen=True, kw_only=True):
     has_detached_streams: bool = False
 
 
+class MoveCounts(msgspec.Struct):
+    """Cumulative under one leader. A move copies one layer's weights or cache to one node."""
+
+    started_count: int = 0  # to a node that is to own the layer
+    finished_count: int = 0  # of those: the node has become the owner
+    abandoned_count: int = 0  # of those: the node has dropped the copy, or has disconnected
+    copied_bytes: int = 0  # for owners and standbys
+    unused_bytes: int = 0  # of those: dropped before a cutover, or before a standby was complete
+
+
 class PipelineStatus(msgspec.Struct, kw_only=True):
     pipeline_id: int
     epoch: int
