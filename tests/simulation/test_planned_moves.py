@@ -132,6 +132,19 @@ def test_pause_waits_for_running_streams_for_half_of_its_timeout(start_pool, tim
         assert pool.get_status().pipelines[0].preemption_count == 0
 
 
+def test_status_counts_the_moves_of_a_drain(start_pool):
+    pool = start_pool([3.1] * 3, disk_bytes=3 * LAYER_BYTES, standby_mode="off")
+    name = pool.get_status().pipelines[0].stages[0].node
+    before = pool.get_status().pipelines[0].move_counts
+    pool.drain_worker(name)
+    pool.wait_until(lambda: not pool.machines[name].node.owned_layers, 70)
+    after = pool.get_status().pipelines[0].move_counts
+    move_count = after.finished_count - before.finished_count
+    assert move_count == after.started_count - before.started_count > 0
+    assert after.copied_bytes - before.copied_bytes == move_count * LAYER_BYTES
+    assert (after.abandoned_count, after.unused_bytes) == (0, 0)
+
+
 def test_split_waits_for_the_cache_of_running_streams(start_pool):
     pool = start_pool([3.1] * 3, pipeline_count=2, standby_mode="off")
     clients = start_two_streams(pool, 20)

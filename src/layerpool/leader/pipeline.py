@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import math
 from collections.abc import Callable, Collection, Iterable
 
@@ -228,6 +229,7 @@ class PipelineController:
             cutovers=list(self.epochs.cutovers),
             prompt_stages=list(self.epochs.prompt_stages),
             relay_nodes=list(filter(planner.is_only_relay, names)),
+            move_counts=copy.copy(self.term.reconciler.moves.counts),
             drain_obstacles={
                 name: obstacle
                 for name in self.views.leaving_nodes

@@ -163,6 +163,7 @@ class PipelineStatus(msgspec.Struct, kw_only=True):
     single_copy_layers: list[int] = []  # their cache is on one node only
     relay_nodes: list[str] = []  # without one of them, every plan crosses a cut link
     drain_obstacles: dict[str, DrainObstacle] = {}  # by leaving node; other than a lack of memory
+    move_counts: MoveCounts = msgspec.field(default_factory=MoveCounts)
 
 
 class PoolStatus(msgspec.Struct, kw_only=True):
