@@ -42,7 +42,7 @@ def test_sequence_log_fits_in_a_frame_and_catches_up():
 
     for sequence in sequences:
         sequence.output_token_ids += [100_000] * 900_000
-        pipeline.scheduler.changed_sequences.add(sequence)
+        pipeline.scheduler._table.changed_sequences.add(sequence)
         size_bytes = len(encode_frame(update_replica())[0])
         assert size_bytes < MAX_HEADER_BYTES
     for sequence in sequences[:-1]:

@@ -35,8 +35,7 @@ class SequenceLogWriter:
         The first copy does not need `allows_new_copy` once there is a token to log.
         """
         admitted = self._scheduler.admitted
-        changed = [s for s in self._scheduler.changed_sequences if admitted.get(s.sequence_id) is s]
-        self._scheduler.changed_sequences.clear()
+        changed = self._scheduler.take_changed_sequences()
         token_count = sum(len(s.output_token_ids) for s in admitted.values())
         if token_count > MAX_LOG_TOKEN_COUNT:
             self._copies = {}  # the copies go stale, so a new leader replays more

@@ -56,7 +56,6 @@ class Scheduler:
         self._prompt_revocation_s = -math.inf
         self.sequences: Mapping[str, Sequence] = table.sequences  # by request id
         self.admitted: Mapping[int, Sequence] = table.admitted  # by sequence id, oldest first
-        self.changed_sequences = table.changed_sequences  # drained by the sequence log
         self.prefixes = table.prefixes
         self.handovers = self._queues.handovers
         self.progress = ProgressTracker()
@@ -112,7 +111,6 @@ class Scheduler:
     def discard_request(self, now_s: float, request_id: str) -> None:
         if sequence := self.sequences.get(request_id):
             self._table.remove_sequence(now_s, sequence)
-            self.changed_sequences.add(sequence)
 
     def adopt_sequences(self, now_s: float, entries: list[LogEntry]) -> None:
         """Take over a previous leader's sequences. Call this before any other method.
@@ -137,6 +135,12 @@ class Scheduler:
     def expire_revoked_keys(self, is_key_revoked: Callable[[str], bool]) -> None:
         """No client can claim a detached sequence of a revoked key, so its blocks go at once."""
         self._table.expire_revoked_keys(is_key_revoked)
+
+    def take_changed_sequences(self) -> list[Sequence]:
+        """Return the admitted sequences whose tokens or cache have changed since the last call."""
+        sequences = [s for s in self._table.changed_sequences if s.is_admitted]
+        self._table.changed_sequences.clear()
+        return sequences
 
     def take_unprepared_sequences(self) -> list[Sequence]:
         """Return those that lack parameters. Call `requeue_sequence` once a sequence has them."""
@@ -291,7 +295,7 @@ class Scheduler:
             if self.admitted.get(row.sequence_id) is not sequence:
                 continue
             sequence.commit_row(row)
-            self.changed_sequences.add(sequence)
+            self._table.changed_sequences.add(sequence)
             if is_decode and sequence.committed_length % BLOCK_TOKEN_COUNT < row.token_count:
                 self.prefixes.publish_blocks(sequence)  # the row has completed a block
             output = sequence.output_token_ids
