@@ -2,7 +2,7 @@
 
 import pytest
 
-from layerpool.scheduler.scheduler import ADOPTED_GRACE_S
+from layerpool.scheduler.table import ADOPTED_GRACE_S
 from tests.leader.test_logprobs import TOKEN_COUNT, Leader
 from tests.scheduler.pipeline import STEP_S, create_request
 
