@@ -101,6 +101,18 @@ def test_gateway_is_charged_its_grant_only_after_the_timeout():
     assert harness.read_state("request").phase is RequestPhase.INTERRUPTED
 
 
+@pytest.mark.parametrize("is_reported", [False, True])
+def test_connected_gateway_keeps_only_the_slots_that_it_reports(is_reported):
+    harness = start_request()
+    harness.restart_ledger()
+    harness.ledger.connect_gateway("a")
+    if is_reported:
+        harness.send_report("a", "request", "running", 0, 0)
+    harness.ledger.handle_tick(GATEWAY_TIMEOUT_S, is_serving=True)
+    harness.commit_log()
+    assert (harness.read_state("request").phase is RequestPhase.RUNNING) == is_reported
+
+
 @pytest.mark.parametrize("ending", ["completed", "failed", "cancelled"])
 def test_final_state_ignores_later_reports_and_cancellations(ending):
     harness = start_request(is_background=True)

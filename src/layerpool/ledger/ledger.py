@@ -36,7 +36,7 @@ from layerpool.protocol.ledger import (
 from layerpool.store.interface import Page
 
 GATEWAY_TIMEOUT_S = 8.0
-"""A gateway that stays disconnected for this long loses its slots, and is charged its grants."""
+"""After a change of its connection, a gateway loses each grant that it does not report by then."""
 REASSIGNMENT_DELAY_S = 1.0  # in which the gateways connect to a new ledger
 MAINTENANCE_INTERVAL_S = 0.5
 MIN_IDLE_TIME_S = 5.0  # for which an inactive request stays in memory
@@ -44,7 +44,8 @@ MIN_IDLE_TIME_S = 5.0  # for which an inactive request stays in memory
 
 @dataclass
 class _Gateway:
-    disconnected_s: float | None  # None while it is connected
+    is_connected: bool
+    changed_s: float | None  # of its connection; None once its grants were checked
     reaches_leaders: bool = True
 
 
@@ -66,7 +67,7 @@ class RequestLedger:
         request = Request(request_id, state, state, state, used_s=self.clock.uptime_s)
         self.requests[request_id] = request
         for gateway_id in state.grants:
-            self._gateways.setdefault(gateway_id, _Gateway(self.clock.uptime_s))
+            self._gateways.setdefault(gateway_id, _Gateway(False, self.clock.uptime_s))
         self._index_request(request)
         if state.phase is RequestPhase.DELETED:
             self._save_request(request)
@@ -79,11 +80,11 @@ class RequestLedger:
     # Gateways.
 
     def connect_gateway(self, gateway_id: str) -> None:
-        self._gateways[gateway_id] = _Gateway(None)
+        self._gateways[gateway_id] = _Gateway(True, self.clock.uptime_s)
         self._schedule_assignment()
 
     def disconnect_gateway(self, gateway_id: str) -> None:
-        self._gateways[gateway_id] = _Gateway(self.clock.uptime_s)
+        self._gateways[gateway_id] = _Gateway(False, self.clock.uptime_s)
         for request in self.requests.values():
             request.serials.pop(gateway_id, None)
             request.watcher_ids.discard(gateway_id)
@@ -318,7 +319,7 @@ class RequestLedger:
         self.writer.save_new_tokens(elapsed_s)
         if now_s - self._maintenance_s >= MAINTENANCE_INTERVAL_S:
             self._maintenance_s = now_s
-            self._remove_lost_gateways()
+            self._remove_lost_grants()
             self.apply_limits(list(self.accounts.by_key))
             self._evict_idle_requests()
 
@@ -326,14 +327,17 @@ class RequestLedger:
         for key_id in key_ids:
             self._assign_slots(key_id)
 
-    def _remove_lost_gateways(self) -> None:
+    def _remove_lost_grants(self) -> None:
         oldest_s = self.clock.uptime_s - GATEWAY_TIMEOUT_S
         for gateway_id, gateway in list(self._gateways.items()):
-            if gateway.disconnected_s is None or gateway.disconnected_s > oldest_s:
+            if gateway.changed_s is None or gateway.changed_s > oldest_s:
                 continue
-            del self._gateways[gateway_id]
+            gateway.changed_s = None
+            if not gateway.is_connected:
+                del self._gateways[gateway_id]
             for request in list(self.requests.values()):
-                if gateway_id in request.state.grants and not request.state.is_background:
+                is_lost = gateway_id in request.state.grants and gateway_id not in request.serials
+                if is_lost and not request.state.is_background:
                     request.remove_grant(gateway_id, is_lost=True)
                     self._stop_unread_request(request, is_interrupted=True)
                     self._save_request(request)
@@ -343,7 +347,7 @@ class RequestLedger:
 
     def _assign_background_requests(self) -> None:
         """Give each unfinished background request one connected gateway, which computes it."""
-        connected = {k: x for k, x in self._gateways.items() if x.disconnected_s is None}
+        connected = {k: x for k, x in self._gateways.items() if x.is_connected}
         usable_ids = [k for k, x in connected.items() if x.reaches_leaders] or list(connected)
         requests = [
             request
