@@ -1,0 +1,110 @@
+"""The quick set with limits. `python -m tests.simulation --limits --seeds 1000` runs more."""
+
+import pytest
+
+from layerpool.gateway.requests.generation import Generation
+from layerpool.leader.requests import RequestTable
+from layerpool.ledger.committer import HeadWriter
+from layerpool.ledger.ledger import RequestLedger
+from layerpool.ledger.persistence import RequestWriter
+from layerpool.ledger.requests import Request
+from layerpool.ledger.write_log import WriteLog
+from layerpool.protocol.ledger import RequestPhase
+from tests.simulation.__main__ import run_seed
+from tests.simulation.ledger_pool import LedgerPool
+from tests.simulation.planted_bugs import replace_source
+
+QUICK_SEED_COUNT = 20
+REGRESSION_SEEDS = (54,)
+MAX_DETECTION_SEED_COUNT = 200
+
+
+@pytest.mark.parametrize("seed", [*range(QUICK_SEED_COUNT), *REGRESSION_SEEDS])
+def test_invariants_hold(seed):
+    pool = LedgerPool(seed)
+    pool.run()
+    assert pool.counts["token"]
+
+
+def grant_before_commit(monkeypatch):
+    replace_source(monkeypatch, RequestWriter, "save_request", "self.is_store_failing", "True")
+
+
+def compute_beyond_grant(monkeypatch):
+    monkeypatch.setattr(RequestTable, "_get_granted_count", lambda *arguments: 10**9)
+
+
+def drop_lost_grants(monkeypatch):
+    replace_source(monkeypatch, Request, "remove_grant", "if is_lost:", "if False:")
+
+
+def charge_grant_after_end(monkeypatch):
+    replace_source(monkeypatch, Request, "set_phase", "lost_grants={}, ", "")
+
+
+def ignore_reservations(monkeypatch):
+    monkeypatch.setattr(Request, "uncharged_count", 0)
+
+
+def release_interrupted_requests(monkeypatch):
+    old_text = "is_interrupted and state.is_id_sent"
+    replace_source(monkeypatch, RequestLedger, "_stop_unread_request", old_text, "False")
+
+
+def resume_without_slot(monkeypatch):
+    old_text = "len(account.running) < limit"
+    replace_source(monkeypatch, RequestLedger, "_assign_slots", old_text, "True")
+
+
+def cancel_after_end(monkeypatch):
+    def cancel_request(ledger, request):
+        request.update_state(phase=RequestPhase.RUNNING)
+        ledger._end_request(request, RequestPhase.CANCELLED)
+
+    monkeypatch.setattr(RequestLedger, "cancel_request", cancel_request)
+
+
+def show_unstored_tokens(monkeypatch):
+    visible_token_count = property(lambda generation: len(generation.output.token_ids))
+    monkeypatch.setattr(Generation, "visible_token_count", visible_token_count)
+
+
+def never_reassign_background_requests(monkeypatch):
+    monkeypatch.setattr(RequestLedger, "_assign_background_requests", lambda ledger: None)
+
+
+def commit_without_condition(monkeypatch):
+    old_text = "{HEAD_KEY: self._revision, **self._claim}"
+    replace_source(monkeypatch, HeadWriter, "commit_writes", old_text, "{}")
+
+
+def keep_expired_content(monkeypatch):
+    monkeypatch.setattr(WriteLog, "append_deletes", lambda log, store_keys: None)
+
+
+def keep_idle_requests(monkeypatch):
+    monkeypatch.setattr(RequestLedger, "_evict_idle_requests", lambda ledger: None)
+
+
+@pytest.mark.parametrize(
+    ("plant_bug", "invariants"),
+    [
+        (grant_before_commit, "grant:"),
+        (compute_beyond_grant, "grant:"),
+        (drop_lost_grants, "grant:"),
+        (charge_grant_after_end, "charge:"),
+        (ignore_reservations, "daily limit:"),
+        (release_interrupted_requests, "reservation:"),
+        (resume_without_slot, "concurrency:"),
+        (cancel_after_end, "final state:"),
+        (show_unstored_tokens, "retraction:"),
+        (never_reassign_background_requests, "liveness:"),
+        (commit_without_condition, ("retraction:", "final state:", "grant:", "stored state:")),
+        (keep_expired_content, "ledger leak:"),
+        (keep_idle_requests, "ledger leak:"),
+    ],
+)
+def test_planted_bug_is_detected(monkeypatch, plant_bug, invariants):
+    plant_bug(monkeypatch)
+    seeds = range(MAX_DETECTION_SEED_COUNT)
+    assert any((run_seed(seed, has_limits=True)[1] or "").startswith(invariants) for seed in seeds)
