@@ -9,6 +9,7 @@ import msgspec
 from layerpool.coordinator.control_state import LEADER_PREFIX
 from layerpool.coordinator.service import WORKER_RECONNECT_S
 from layerpool.errors import PoolUnavailableError
+from layerpool.gateway.http import ApiError
 from layerpool.gateway.router import LEADERLESS_TIMEOUT_S
 from layerpool.leader.pipeline import PipelineController
 from layerpool.leader.term import Phase
@@ -163,6 +164,7 @@ class InvariantChecker:
     def check_refused_request(self, error):
         """The clients are too few for an overload, and an outage needs a recent fault."""
         is_outage = isinstance(error, PoolUnavailableError | StoreUnavailableError)
+        is_outage |= isinstance(error, ApiError) and error.code == "store_unavailable"
         if not is_outage or self._pool.clock.now_s - self._fault_s > MAX_OUTAGE_AFTER_FAULT_S:
             self._fail("unjustified refusal", repr(error))
 

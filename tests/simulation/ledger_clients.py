@@ -74,11 +74,12 @@ class LedgerClient(Client):
     async def _read_stream(self, machine):
         try:
             await self._send_request(machine)
-        except ApiError as error:
-            self._check_error(error.to_json())
         except LayerpoolError as error:
-            self._pool.checker.check_refused_request(error)
-            self._pool.counts["refusal"] += 1
+            if isinstance(error, ApiError) and error.status != 503:
+                self._check_error(error.to_json())
+            else:
+                self._pool.checker.check_refused_request(error)
+                self._pool.counts["refusal"] += 1
 
     async def _send_request(self, machine):
         generation = await self._open_generation(machine, is_streamed=True)
