@@ -6,14 +6,19 @@ import shutil
 import sys
 from unittest.mock import AsyncMock, Mock
 
+import msgspec
 import pytest
-from layerpool.gateway.requests.expiry import expire_requests_forever
-from layerpool.gateway.requests.request_store import CONTENT_PREFIXES, WRITE_INDEX_PREFIX
 
 from layerpool.coordinator.etcd import maintenance
 from layerpool.coordinator.etcd.directory import REQUIRED_FREE_BYTES
 from layerpool.coordinator.etcd.process import _OPTIONS, get_client_url
 from layerpool.coordinator.node import retry_until_available
+from layerpool.gateway.keys.api_keys import ApiKeys
+from layerpool.ledger import layout
+from layerpool.ledger.retention import Retention
+from layerpool.ledger.service import open_ledger
+from layerpool.protocol.ledger import RequestPhase, RequestState
+from layerpool.store import capacity
 from layerpool.store.interface import StoreUnavailableError
 from layerpool.transport.tasks import run_in_background
 from tests.coordinator.cluster import TIMEOUT_S, wait_until
@@ -87,20 +92,36 @@ async def test_store_recovers_from_above_its_quota(local, monkeypatch):
     await local.check_entries()
 
 
-async def test_requests_expire_above_the_quota(local):
-    request_ids = [f"{index:032x}" for index in range(len(KEYS))]
+async def test_requests_expire_above_the_quota(local, monkeypatch):
+    """An earlier release has raised etcd's alarm. The ledger that deletes them needs a lease."""
     async with local.open_node(replicated=True) as node:
-        for request_id in request_ids:
-            index_key = f"{WRITE_INDEX_PREFIX}00/{request_id}"
-            await node.store.commit({CONTENT_PREFIXES[0] + request_id: VALUE, index_key: b"1"})
+        for index in range(len(KEYS)):
+            request_id = f"resp_{index:032x}"
+            state = RequestState(
+                format_version=layout.STATE_FORMAT_VERSION,
+                key_id="key",
+                phase=RequestPhase.COMPLETED,
+                record_part_count=1,
+                is_background=True,
+            )
+            puts = dict.fromkeys(layout.list_expiry_keys(request_id, state), b"1")
+            puts[layout.get_state_key(request_id, state)] = msgspec.msgpack.encode(state)
+            await node.store.commit(puts | {layout.get_record_key(request_id, 0): VALUE})
         await wait_until(lambda: not has_space(node.store, 0))
         with pytest.raises(StoreUnavailableError, match="space exceeded"):
             await node.store.grant_lease(3)
-        async with run_in_background(expire_requests_forever(node.store, 0.6)):
-            async with asyncio.timeout(TIMEOUT_S):
-                while await node.store.get_prefix(WRITE_INDEX_PREFIX):
-                    await asyncio.sleep(0.1)
-        assert await node.store.get(CONTENT_PREFIXES[0] + request_ids[0]) is None
+    monkeypatch.undo()
+    for module in (capacity, maintenance):
+        monkeypatch.setattr(module, "MAX_QUOTA_BYTES", QUOTA_MB * 10**6)
+    async with local.open_node() as node, asyncio.timeout(TIMEOUT_S):
+        await wait_until(lambda: not has_space(node.store, 0))
+        await retry_until_available(lambda: node.store.grant_lease(3))
+        pool = Mock(get_day_index=lambda: 1, is_serving=lambda: False)
+        keys, retention = ApiKeys(node.store), Retention(0.6, 0.6)
+        service = await open_ledger(node.store, {}, lambda: True, keys, pool, "model", retention)
+        async with run_in_background(service.run()):
+            while await node.store.get_prefix(layout.CONTENT_PREFIX, 1):
+                await asyncio.sleep(0.1)
 
 
 @contextlib.asynccontextmanager

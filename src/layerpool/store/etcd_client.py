@@ -9,6 +9,7 @@ import ipaddress
 import itertools
 import re
 import ssl
+import sys
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
@@ -33,7 +34,7 @@ VALUE_READ_REPEAT_DELAY_S = 2.0
 VERIFICATION_VALIDITY_S = 1.0  # less than another cluster needs to start at an endpoint
 
 _HEADERS = {"Grpc-Metadata-hasleader": "true"}  # a member without a leader fails at once
-_QUOTA_PATTERN = re.compile(rb"^etcd_server_quota_backend_bytes ([1-9]\S*)$", re.MULTILINE)
+_QUOTA_PATTERN = re.compile(rb"^etcd_server_quota_backend_bytes (-?[1-9]\S*)$", re.MULTILINE)
 
 T = TypeVar("T")
 Json = dict[str, Any]
@@ -130,7 +131,7 @@ class EtcdClient:
             raise EtcdError(f"{endpoint}: status {response.status} for {path}")
 
     async def get_quota_bytes(self) -> int | None:
-        """Return `--quota-backend-bytes`, or None if no endpoint's metrics state it."""
+        """Return the quota (`sys.maxsize` if disabled), or None if no endpoint states it."""
         for endpoint in self._get_endpoints():
             with contextlib.suppress(aiohttp.ClientError, OSError):
                 async with (
@@ -138,7 +139,7 @@ class EtcdClient:
                     self._session.get(f"{endpoint}/metrics", allow_redirects=False) as response,
                 ):
                     if match := _QUOTA_PATTERN.search(await response.read()):
-                        return int(float(match[1]))
+                        return sys.maxsize if match[1].startswith(b"-") else int(float(match[1]))
         return None
 
     async def _send_request(

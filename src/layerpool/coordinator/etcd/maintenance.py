@@ -119,10 +119,10 @@ class EtcdMaintenance:
         return False
 
     async def _enforce_quota(self) -> None:
-        """Above its quota, etcd grants no lease until its alarm is cleared."""
+        """Above a quota, etcd grants no lease until its alarm is cleared, also after a restart."""
         self._quota_bytes = self._quota_bytes or await self._client.get_quota_bytes()
         quota_bytes = self._quota_bytes or MAX_QUOTA_BYTES
-        max_bytes = MAX_QUOTA_FRACTION * quota_bytes
+        max_bytes = MAX_QUOTA_FRACTION * min(quota_bytes, MAX_QUOTA_BYTES)
         file_bytes, _ = await self._read_sizes()
         if file_bytes > max_bytes and time.monotonic() >= self._next_compaction_s:
             self._next_compaction_s = time.monotonic() + COMPACTION_INTERVAL_S
@@ -135,7 +135,7 @@ class EtcdMaintenance:
                 file_bytes, _ = await self._read_sizes()
             if file_bytes >= quota_bytes:
                 logger.error(
-                    "etcd holds %d MB, above its quota of %d MB, until stored requests expire",
+                    "etcd holds %d MB, above its quota of %d MB; raise that quota",
                     file_bytes // 10**6,
                     quota_bytes // 10**6,
                 )

@@ -72,7 +72,9 @@ _OPTIONS = {
     "experimental-peer-skip-client-san-verification": "true",
     "auto-compaction-mode": "periodic",
     "auto-compaction-retention": "2m",
-    "quota-backend-bytes": 8 * 2**30,
+    # None: above a quota etcd grants no lease, without which no ledger could delete a request.
+    # `StoreCapacity` bounds the size instead.
+    "quota-backend-bytes": -1,
     # etcd keeps this many Raft entries in memory, plus 5,000 for members that lag.
     "snapshot-count": 1_000,
     "max-snapshots": 2,
