@@ -21,6 +21,11 @@ NODE_OPENAI_VERSION := 6.49.0
 NODE_STAMP := .tools/node/.installed-$(NODE_OPENAI_VERSION)
 export NODE_PATH := $(CURDIR)/.tools/node/node_modules
 
+# LiteLLM requires tokenizers<1, so it has a virtual environment of its own.
+LITELLM_VERSION := 1.116.2
+LITELLM_REQUIREMENTS := tests/gateway/litellm_requirements.txt
+LITELLM_STAMP := .tools/litellm/.installed
+
 .PHONY: install demo test lint constraints
 
 install: .venv/.installed
@@ -28,7 +33,7 @@ install: .venv/.installed
 demo: .venv/.installed
 	$(BIN)/layerpool demo
 
-test: $(TEST_STAMP) $(if $(findstring clients,$(TEST_EXTRAS)),$(NODE_STAMP))
+test: $(TEST_STAMP) $(if $(findstring clients,$(TEST_EXTRAS)),$(NODE_STAMP) $(LITELLM_STAMP))
 	scripts/install-etcd.sh
 	$(BIN)/pytest --numprocesses $(TEST_WORKER_COUNT) --dist worksteal -ra $(PYTEST_ARGUMENTS)
 
@@ -42,6 +47,8 @@ lint: $(TEST_STAMP)
 constraints: $(TEST_STAMP)
 	echo setuptools | $(BIN)/uv pip compile pyproject.toml - --all-extras --universal \
 		--python-version 3.11 --no-annotate --no-header --quiet --output-file constraints.txt
+	echo litellm==$(LITELLM_VERSION) | $(BIN)/uv pip compile - --universal \
+		--python-version 3.11 --no-annotate --no-header --quiet --output-file $(LITELLM_REQUIREMENTS)
 
 $(BIN)/python:
 	@$(PYTHON) -c "import sys; sys.version_info >= (3, 11) or \
@@ -63,4 +70,10 @@ $(NODE_STAMP):
 	@mkdir -p $(@D)
 	@npm install --loglevel error --no-audit --no-fund --prefix $(@D) openai@$(NODE_OPENAI_VERSION)
 	@node --eval "require('openai')"
+	@touch $@
+
+$(LITELLM_STAMP): $(LITELLM_REQUIREMENTS) | $(BIN)/python
+	@echo "Installing LiteLLM into $(@D)"
+	@$(BIN)/python -m venv --clear $(@D)
+	@$(@D)/bin/python -m pip install --quiet --no-compile --no-deps --requirement $<
 	@touch $@

@@ -1,4 +1,4 @@
-"""Clients that discard bytes, ignore errors or do not reveal their timeout."""
+"""Clients thatse timeout is shorter than the wait for a status, or that do not reveal it."""
 
 import asyncio
 import json
@@ -10,54 +10,8 @@ import pytest
 from layerpool.errors import PoolUnavailableError
 from layerpool.gateway.delayed_response import UNKNOWN_TIMEOUT_SILENCE_S
 from layerpool.gateway.http import PROXY_RETRY_HEADER
-from tests.gateway.fakes import get_expected_text, wait_until
+from tests.gateway.fakes import wait_until
 from tests.gateway.test_answers import post_body
-from tests.gateway.test_request_ends import litellm  # noqa: F401
-from tests.gateway.test_third_party_clients import MESSAGES
-
-PROVIDERS = ["openai", "hosted_vllm"]
-
-
-@pytest.fixture
-def open_stream(litellm, gateway, api_key):  # noqa: F811
-    options = {"api_base": f"{gateway.url}/v1", "api_key": api_key, "max_retries": 0, "seed": 1}
-    return lambda provider, **fields: litellm.acompletion(
-        f"{provider}/fake", MESSAGES, stream=True, max_tokens=500, **options, **fields
-    )
-
-
-async def read_text(stream):
-    return "".join([chunk.choices[0].delta.content or "" async for chunk in stream])
-
-
-@pytest.mark.parametrize("provider", PROVIDERS)
-async def test_litellm_reads_a_whole_stream(open_stream, provider):
-    assert await read_text(await open_stream(provider)) == get_expected_text(1, 500)
-
-
-@pytest.mark.parametrize("provider", PROVIDERS)
-async def test_litellm_raises_an_error_for_an_error_event(gateway, open_stream, provider):
-    gateway.backend.token_limit, gateway.backend.failure = 5, "no memory"
-    stream = await open_stream(provider)
-    with pytest.raises(Exception, match="MidStreamFallbackError"):
-        await read_text(stream)
-
-
-@pytest.mark.parametrize("provider", PROVIDERS)
-@pytest.mark.parametrize("fields", [{}, {"logprobs": True, "top_logprobs": 5}])
-async def test_lagging_litellm_raises_an_error_for_a_cut_stream(
-    gateway, open_stream, provider, fields
-):
-    """The client has taken only its first 16 KiB when the connection closes, as after a kill."""
-    gateway.backend.token_limit = 0
-    stream = await open_stream(provider, **fields)
-    gateway.backend.token_limit = 30 if fields else 100
-    await asyncio.sleep(0.5)
-    await anext(stream)
-    await gateway.stop()
-    await asyncio.sleep(0.1)
-    with pytest.raises(Exception, match="APIConnectionError"):
-        await read_text(stream)
 
 
 @pytest.mark.parametrize("is_refused", [False, True])

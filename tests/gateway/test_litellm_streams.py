@@ -1,124 +1,194 @@
-"""The streams that LiteLLM parses itself: `hosted_vllm/` models, and responses."""
+"""LiteLLM reads whole answers, and raises an error for each answer that is cut or has failed."""
 
 import asyncio
-from importlib.metadata import version
 
 import pytest
 
 from layerpool.gateway.event_stream import KEEP_ALIVE_INTERVAL_S
+from tests.gateway.events import read_events
 from tests.gateway.fakes import get_expected_text, get_expected_token, wait_until
-from tests.gateway.test_client_limits import open_stream  # noqa: F401
-from tests.gateway.test_request_ends import litellm  # noqa: F401
+from tests.gateway.litellm_process import (
+    TRANSPORTS,
+    LitellmError,
+    call_litellm,
+    start_litellm_process,
+)
+from tests.gateway.test_answers import post_body
 from tests.gateway.test_third_party_clients import MESSAGES
 
+TOKEN_COUNT = 500
+CHAT_CALL = {"function_name": "completion", "messages": MESSAGES, "max_tokens": TOKEN_COUNT}
+CALLS = {
+    "openai": CHAT_CALL | {"model": "openai/fake"},
+    "hosted_vllm": CHAT_CALL | {"model": "hosted_vllm/fake"},
+    "bridge": CHAT_CALL | {"model": "openai/responses/fake", "uses_router": True},
+    "responses": {
+        "function_name": "responses",
+        "model": "openai/fake",
+        "uses_router": True,
+        "input": "a",
+        "max_output_tokens": TOKEN_COUNT,
+    },
+    "text": {
+        "function_name": "text_completion",
+        "model": "text-completion-openai/fake",
+        "prompt": "a",
+        "max_tokens": TOKEN_COUNT,
+    },
+}
+CALLS["responses_without_router"] = CALLS["responses"] | {"uses_router": False}
+CHAT_APIS = ["openai", "hosted_vllm"]
+CUT_ERROR = r"payload is not completed|incomplete chunked read|Connection error"
 
-async def test_hosted_vllm_gets_the_usage(litellm, gateway, api_key):  # noqa: F811
+
+@pytest.fixture(params=TRANSPORTS)
+def transport(request):
+    start_litellm_process()
+    return request.param
+
+
+@pytest.fixture
+def open_stream(gateway, api_key, transport):
+    options = {"url": f"{gateway.url}/v1", "api_key": api_key, "transport": transport}
+    return lambda api, **fields: call_litellm(**options, **CALLS[api], stream=True, **fields)
+
+
+def join_text(chunks, choice_index=0):
+    choices = [x for chunk in chunks for x in chunk.get("choices", ())]
+    texts = [chunk.get("delta") for chunk in chunks]
+    texts += [
+        choice["delta"]["content"] if "delta" in choice else choice["text"]
+        for choice in choices
+        if choice["index"] == choice_index
+    ]
+    return "".join(filter(None, texts))
+
+
+@pytest.mark.parametrize("api", CALLS)
+async def test_litellm_reads_a_whole_stream(gateway, open_stream, api):
+    async with open_stream(api) as stream:
+        text = join_text(await stream.read_chunks())
+    assert text == get_expected_text(gateway.backend.streams[0].request.sampling.seed, TOKEN_COUNT)
+
+
+@pytest.mark.parametrize("api", CHAT_APIS)
+async def test_litellm_gets_the_usage(gateway, open_stream, api):
     gateway.backend.script = "a" * 39
-    options = {"api_base": f"{gateway.url}/v1", "api_key": api_key, "max_tokens": 50}
-    options |= {"stream": True, "stream_options": {"include_usage": True}}
-    chunks = await asyncio.to_thread(
-        lambda: list(litellm.completion("hosted_vllm/fake", MESSAGES, **options))
-    )
-    assert chunks[-1].usage.completion_tokens == 40
+    async with open_stream(api, stream_options={"include_usage": True}) as stream:
+        assert (await stream.read_chunks())[-1]["usage"]["completion_tokens"] == 40
 
 
-@pytest.mark.parametrize("is_failing", [False, True])
-async def test_hosted_vllm_reads_past_the_first_finished_choice(
-    gateway,
-    open_stream,  # noqa: F811
-    is_failing,
-):
-    gateway.backend.token_limit = 5
-    stream = await open_stream("hosted_vllm", n=2)
-    await wait_until(lambda: [len(item.token_ids) for item in gateway.backend.streams] == [5, 5])
-    first, second = gateway.backend.streams
-    texts = ["", ""]
-
-    async def read_choices():
-        async for chunk in stream:
-            for choice in chunk.choices:
-                texts[choice.index] += choice.delta.content or ""
-
-    reader = asyncio.create_task(read_choices())
-    for index in range(5, 500):
-        first.append(get_expected_token(1, index))
-    await asyncio.sleep(2 * KEEP_ALIVE_INTERVAL_S)
-    if is_failing:
-        second.fail("no memory")
-        with pytest.raises(Exception, match="APIConnectionError"):
-            await reader
-    else:
-        for index in range(5, 500):
-            second.append(get_expected_token(2, index))
-        await reader
-        assert texts == [get_expected_text(seed, 500) for seed in (1, 2)]
+@pytest.mark.parametrize("token_count", [0, 5])
+@pytest.mark.parametrize("api", CALLS)
+async def test_litellm_raises_an_error_for_an_error_event(gateway, open_stream, api, token_count):
+    gateway.backend.token_limit, gateway.backend.failure = token_count, "no memory"
+    with pytest.raises(LitellmError, match="no memory"):
+        async with open_stream(api) as stream:
+            await stream.read_chunks()
 
 
-@pytest.fixture(params=["aresponses", "acompletion"])
-def read_response(request, litellm, gateway, api_key):  # noqa: F811
-    """LiteLLM streams a response only if a router has registered its model, `openai/fake`."""
-    options = {"api_base": f"{gateway.url}/v1", "api_key": api_key}
-    models = {"plain": "openai/fake", "bridge": "openai/responses/fake"}
-    router = litellm.Router(
-        [{"model_name": k, "litellm_params": {"model": v, **options}} for k, v in models.items()],
-        num_retries=0,
-    )
+@pytest.mark.parametrize("token_count", [0, 5])
+@pytest.mark.parametrize("api", CALLS)
+async def test_litellm_raises_an_error_for_a_cut_stream(gateway, open_stream, api, token_count):
+    gateway.backend.token_limit = token_count
+    chunks = []
 
-    async def read_deltas(deltas):
-        if request.param == "aresponses":
-            stream = await router.aresponses(
-                model="plain", input="a", stream=True, max_output_tokens=50
-            )
-            async for event in stream:
-                deltas += getattr(event, "delta", "")
-        else:
-            stream = await router.acompletion("bridge", MESSAGES, stream=True, max_tokens=50)
-            async for chunk in stream:
-                deltas += chunk.choices[0].delta.content or ""
+    async def read_stream():
+        async with open_stream(api) as stream:  # the bridge returns at the first token
+            chunks.extend(await stream.read_chunks(token_count))
+            await stream.read_chunks()
 
-    return read_deltas
-
-
-async def test_litellm_reads_a_whole_response(gateway, read_response):
-    deltas = []
-    await read_response(deltas)
-    seed = gateway.backend.streams[0].request.sampling.seed
-    assert "".join(deltas) == get_expected_text(seed, 50)
-
-
-@pytest.mark.parametrize("fault", ["stop", "error"])
-async def test_litellm_raises_an_error_for_a_cut_response(gateway, read_response, fault):
-    gateway.backend.token_limit = 5
-    deltas = []
-    reader = asyncio.create_task(read_response(deltas))
-    await wait_until(lambda: len(deltas) == 5)
-    if fault == "error":
-        gateway.backend.streams[0].fail("no memory")
-    else:
-        await gateway.stop()
-    await asyncio.wait([reader], timeout=10)
-    assert reader.exception() is not None
-
-
-@pytest.mark.parametrize("is_large", [False, True])
-async def test_litellm_raises_an_error_for_a_cut_inside_a_large_event(
-    request,
-    litellm,  # noqa: F811
-    gateway,
-    api_key,
-    is_large,
-):
-    """Both opening events repeat the `metadata`, so the first 16 KiB end inside the second."""
-    if is_large and version("litellm") == "1.83.0":  # 1.116 reports every cut
-        request.applymarker(pytest.mark.xfail(strict=True, raises=pytest.fail.Exception))
-    options = {"model": "openai/fake", "api_base": f"{gateway.url}/v1", "api_key": api_key}
-    router = litellm.Router([{"model_name": "fake", "litellm_params": options}], num_retries=0)
-    gateway.backend.token_limit = 0
-    metadata = {str(index): "é" * 350 for index in range(16 if is_large else 1)}
-    stream = await router.aresponses(model="fake", input="a", stream=True, metadata=metadata)
-    await asyncio.sleep(0.5)
-    await anext(stream)
+    reader = asyncio.create_task(read_stream())
+    await wait_until(lambda: gateway.backend.streams and len(chunks) == token_count)
+    await asyncio.sleep(0.1)  # until the status is sent
     await gateway.stop()
-    await asyncio.sleep(0.1)
-    with pytest.raises(Exception, match=r"surrogates|payload"):
-        _ = [event async for event in stream]
+    with pytest.raises(LitellmError, match=CUT_ERROR):
+        await reader
+
+
+LOGPROBS = {"logprobs": True, "top_logprobs": 5}
+# Both opening events repeat the `metadata`, so the first 16 KiB end inside the second.
+LARGE_METADATA = {"metadata": {str(index): "é" * 350 for index in range(16)}}
+
+
+@pytest.mark.parametrize(
+    ("api", "fields"),
+    [
+        *(pytest.param(api, {}, id=api) for api in CALLS),
+        *(pytest.param(api, LOGPROBS, id=f"{api}-logprobs") for api in CHAT_APIS),
+        pytest.param("responses", LARGE_METADATA, id="responses-large_event"),
+    ],
+)
+async def test_lagging_litellm_raises_an_error_for_a_cut_stream(gateway, open_stream, api, fields):
+    """The client has read only its first 16 KiB when the connection closes, as after a kill."""
+    gateway.backend.token_limit = int(api == "bridge")
+    async with open_stream(api, **fields) as stream:
+        gateway.backend.token_limit = 30 if fields else 100
+        await asyncio.sleep(0.5)
+        await stream.read_chunks(1)
+        await gateway.stop()
+        await asyncio.sleep(0.1)
+        with pytest.raises(LitellmError, match=CUT_ERROR):
+            await stream.read_chunks()
+
+
+@pytest.mark.parametrize("outcome", ["complete", "error", "cut"])
+@pytest.mark.parametrize("api", [*CHAT_APIS, "text"])
+async def test_litellm_reads_past_the_first_finished_choice(gateway, open_stream, api, outcome):
+    gateway.backend.token_limit = 5
+    async with open_stream(api, n=2, seed=1) as stream:
+        reader = asyncio.create_task(stream.read_chunks())
+        await wait_until(lambda: [len(x.token_ids) for x in gateway.backend.streams] == [5, 5])
+        first, second = gateway.backend.streams
+        for index in range(5, TOKEN_COUNT):
+            first.append(get_expected_token(1, index))
+        await asyncio.sleep(2 * KEEP_ALIVE_INTERVAL_S)
+        if outcome == "complete":
+            gateway.backend.token_limit = TOKEN_COUNT
+            chunks = await reader
+            texts = [join_text(chunks, index) for index in (0, 1)]
+            assert texts == [get_expected_text(seed, TOKEN_COUNT) for seed in (1, 2)]
+            choices = [choice for chunk in chunks for choice in chunk["choices"]]
+            reasons = {x["index"]: x["finish_reason"] for x in choices if x["finish_reason"]}
+            assert reasons == {0: "length", 1: "length"}
+            return
+        if outcome == "error":
+            second.fail("no memory")
+        else:
+            await gateway.stop()
+        with pytest.raises(LitellmError, match="no memory" if outcome == "error" else CUT_ERROR):
+            await reader
+
+
+@pytest.mark.parametrize("api", CALLS)
+async def test_litellm_raises_an_error_after_the_whitespace(start_gateway, api_key, transport, api):
+    gateway = await start_gateway(stall_timeout_s=3)
+    gateway.backend.token_limit = 1
+    options = {"url": f"{gateway.url}/v1", "api_key": api_key, "transport": transport}
+    with pytest.raises(LitellmError, match=f"{CUT_ERROR}|no token"):
+        async with call_litellm(**options, **CALLS[api], timeout=4):
+            pass
+
+
+@pytest.mark.parametrize(
+    ("user_agent", "is_raw", "choice_count", "is_deferred"),
+    [
+        ("litellm/1.116.2", False, 2, True),
+        ("litellm/1.116.2", False, 1, False),
+        ("AsyncOpenAI/Python 2.54.0", True, 2, True),  # as in LiteLLM's `openai/` provider
+        ("AsyncOpenAI/Python 2.54.0", False, 2, False),
+        ("AsyncOpenAI/Python 3.80.0", True, 2, False),
+    ],
+)
+async def test_finish_reasons_are_deferred_only_for_litellm(
+    gateway, session, user_agent, is_raw, choice_count, is_deferred
+):
+    session.headers["User-Agent"] = user_agent
+    session.headers["X-Stainless-Raw-Response"] = str(is_raw).lower()
+    body = {"prompt": "a", "max_tokens": 3, "n": choice_count, "stream": True}
+    *chunks, _ = await read_events(post_body(session, gateway, **body))
+    choices = [(len(x["text"]), x["finish_reason"]) for chunk in chunks for x in chunk["choices"]]
+    if is_deferred:
+        assert choices == [(1, None)] * 6 + [(0, "length")] * 2
+    else:
+        assert (len(choices), choices.count((1, "length"))) == (3 * choice_count, choice_count)

@@ -208,47 +208,8 @@ async def test_isolated_gateway_refuses_a_resume_without_tokens(gateway, session
         assert await read_event(stream) == chunk
 
 
-@pytest.fixture
-def litellm(monkeypatch):
-    monkeypatch.setenv("LITELLM_LOCAL_MODEL_COST_MAP", "True")  # otherwise the import downloads it
-    return pytest.importorskip("litellm")
-
-
-async def test_litellm_raises_an_error_after_the_whitespace(start_gateway, api_key, litellm):
-    gateway = await start_gateway(stall_timeout_s=3)
-    gateway.backend.token_limit = 1
-    options = {"api_base": f"{gateway.url}/v1", "api_key": api_key, "max_retries": 0}
-    with pytest.raises(Exception, match="Extra data"):
-        await litellm.atext_completion(
-            model="text-completion-openai/fake", prompt="a", timeout=4, **options
-        )
-
-
-async def open_litellm_stream(litellm, url, api_key):
-    options = {"api_base": f"{url}/v1", "api_key": api_key, "max_retries": 0, "seed": 1}
-    return await litellm.acompletion("openai/fake", MESSAGES, stream=True, max_tokens=9, **options)
-
-
-@pytest.mark.parametrize("uses_httpx", [True, False])
-@pytest.mark.parametrize("token_count", [0, 5])
-async def test_litellm_raises_an_error_for_a_cut_stream(
-    gateway, api_key, litellm, monkeypatch, uses_httpx, token_count
-):
-    monkeypatch.setattr(litellm, "disable_aiohttp_transport", uses_httpx)
-    gateway.backend.token_limit = token_count
-    stream = await open_litellm_stream(litellm, gateway.url, api_key)
-    if token_count:
-        await anext(stream)
-    stop_task = asyncio.create_task(gateway.stop())
-    try:
-        with pytest.raises(Exception, match="APIConnectionError"):
-            _ = [chunk async for chunk in stream]
-    finally:
-        await stop_task
-
-
 async def test_stop_cuts_a_raw_stream_of_the_asynchronous_package(gateway, api_key):
-    """It has LiteLLM's headers. A program that resumes after a cut may give up after an error."""
+    """A program that resumes after a cut may give up after an error."""
     gateway.backend.token_limit = 1
     async with openai.AsyncOpenAI(base_url=f"{gateway.url}/v1", api_key=api_key) as client:
         response = await client.chat.completions.with_raw_response.create(
@@ -259,16 +220,3 @@ async def test_stop_cuts_a_raw_stream_of_the_asynchronous_package(gateway, api_k
         await gateway.stop()
         with pytest.raises(openai.APIConnectionError):
             await anext(stream)
-
-
-async def test_guarded_stream_has_the_events_of_a_plain_one(gateway, session):
-    gateway.backend.token_limit = 3
-    headers = {"X-Stainless-Async": "async:asyncio", "X-Stainless-Raw-Response": "true"}
-    body = {"prompt": "a", "max_tokens": 9, "stream": True}
-    stream = await session.post(f"{gateway.url}/v1/completions", json=body, headers=headers)
-    content = await stream.content.readuntil(b"keep-alive")
-    gateway.backend.token_limit = 9
-    lines = (content + await stream.content.read()).decode().split("\n")
-    resumed = await session.get(f"{gateway.url}/v1/streams/{stream.headers['X-Request-Id']}")
-    expected_lines = (await resumed.text()).split("\n")
-    assert [x for x in lines if x and x[0] != ":"] == [x for x in expected_lines if x]

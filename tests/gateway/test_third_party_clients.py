@@ -1,9 +1,8 @@
-"""Unmodified clients. Install the `clients` extra, and `openai` from npm on NODE_PATH."""
+"""Unmodified clients. `make test TEST_EXTRAS=test,clients` installs them."""
 
 import asyncio
 import contextlib
 import json
-import os
 import shutil
 import subprocess
 from pathlib import Path
@@ -12,6 +11,7 @@ import openai
 import pytest
 
 from tests.gateway.fakes import wait_until
+from tests.gateway.litellm_process import call_litellm
 
 ANSWER = "né 日本 🙂"
 MESSAGES = [{"role": "user", "content": "hi"}]
@@ -67,17 +67,13 @@ def stream_with_langchain_responses(url, key, model_name, max_tokens):
 
 
 def stream_with_litellm(url, key, model_name, max_tokens):
-    os.environ["LITELLM_LOCAL_MODEL_COST_MAP"] = "True"  # otherwise the import downloads it
-    stream = pytest.importorskip("litellm").completion(
-        f"openai/{model_name}",
-        MESSAGES,
-        api_base=url,
-        api_key=key,
-        max_tokens=max_tokens,
-        max_retries=0,
-        stream=True,
-    )
-    return "".join(chunk.choices[0].delta.content or "" for chunk in stream)
+    async def read_chunks():
+        arguments = {"messages": MESSAGES, "max_tokens": max_tokens, "stream": True}
+        model = f"openai/{model_name}"
+        async with call_litellm(url, key, model, "completion", "synchronous", **arguments) as call:
+            return await call.read_chunks()
+
+    return "".join(x["choices"][0]["delta"]["content"] or "" for x in asyncio.run(read_chunks()))
 
 
 def run_node_script(file_name, *arguments):

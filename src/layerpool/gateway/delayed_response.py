@@ -45,9 +45,8 @@ async def end_started_response(request: web.Request, handler: Handler) -> web.St
         if _STARTED_RESPONSE not in request or request[_STARTED_RESPONSE] is response:
             return response
         # A complete body would be taken for an answer; a cut one raises an exception.
-        # LiteLLM ignores the cut, so the body is not valid JSON either.
         assert isinstance(response, web.Response) and isinstance(response.body, bytes)
-        await _write_data(request, response.body + b"\n{")
+        await _write_data(request, response.body)
         if request.transport is not None:
             request.transport.close()
     except ConnectionError:

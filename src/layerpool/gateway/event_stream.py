@@ -9,7 +9,6 @@ from collections.abc import AsyncGenerator, Callable
 from aiohttp import web
 
 from layerpool.environment import get_time_s
-from layerpool.gateway.stream_guards import StreamGuard
 
 KEEP_ALIVE_INTERVAL_S = 1.0
 CHECK_INTERVAL_S = 0.25
@@ -25,14 +24,11 @@ _HEADERS = {
 
 
 class _Connection:
-    __slots__ = ("guard", "is_inside_event", "last_write_s", "response", "transport")
+    __slots__ = ("is_inside_event", "last_write_s", "response", "transport")
 
-    def __init__(
-        self, response: web.StreamResponse, transport: asyncio.Transport, guard: StreamGuard | None
-    ) -> None:
+    def __init__(self, response: web.StreamResponse, transport: asyncio.Transport) -> None:
         self.response = response
         self.transport = transport
-        self.guard = guard
         self.is_inside_event = False  # a large event is written in pieces
         self.last_write_s = get_time_s()
 
@@ -41,13 +37,10 @@ class _Connection:
         """Whether a small event can be written now, and without a suspension."""
         return self.transport.get_write_buffer_size() == 0 and not self.is_inside_event
 
-    def add_guard(self, data: bytes) -> bytes:
-        return self.guard.wrap_events(data) if self.guard else data
-
     async def write_events(self, events: AsyncGenerator[bytes]) -> None:
         async for data in events:
             self.last_write_s, self.is_inside_event = get_time_s(), data[-1] != _LINE_FEED
-            await self.response.write(self.add_guard(data))
+            await self.response.write(data)
 
 
 class EventStreams:
@@ -57,22 +50,16 @@ class EventStreams:
         self._connections: set[_Connection] = set()
 
     async def send(
-        self,
-        request: web.Request,
-        request_id: str,
-        events: AsyncGenerator[bytes],
-        guard: StreamGuard | None = None,
+        self, request: web.Request, request_id: str, events: AsyncGenerator[bytes]
     ) -> web.StreamResponse:
         """Send the headers at once, then `events`. A full socket buffer suspends the iteration."""
         response = web.StreamResponse(headers={**_HEADERS, "X-Request-Id": request_id})
         transport = request.transport
         if transport is None:
             return response
-        connection = _Connection(response, transport, guard)
+        connection = _Connection(response, transport)
         try:
             await response.prepare(request)
-            if guard:
-                await response.write(guard.open_line())
             self._connections.add(connection)
             # In the handler's task, each token would resume the coroutines of all middlewares.
             await asyncio.create_task(connection.write_events(events))
@@ -101,6 +88,6 @@ class EventStreams:
         if connection.is_idle:
             connection.last_write_s = now_s
             with contextlib.suppress(ConnectionError):
-                await connection.response.write(connection.add_guard(KEEP_ALIVE_COMMENT))
+                await connection.response.write(KEEP_ALIVE_COMMENT)
         elif now_s - connection.last_write_s > self._write_timeout_s:
             connection.transport.abort()

@@ -32,7 +32,6 @@ from layerpool.gateway.requests.generation import Generation
 from layerpool.gateway.requests.readers import OutputToken, read_tokens, wait_for_stored_end
 from layerpool.gateway.requests.records import Api, RequestRecord
 from layerpool.gateway.requests.registry import GenerationRegistry
-from layerpool.gateway.stream_guards import select_guard
 from layerpool.models.answer_syntax import AnswerSyntax
 from layerpool.models.interface import JsonObject
 
@@ -99,8 +98,12 @@ def _create_logprobs(
 class _ChunkEncoder:
     """Encodes one choice's chunks. The object tree is built once and updated for each token."""
 
-    def __init__(self, generation: Generation, envelope: JsonObject, cursor: int) -> None:
+    def __init__(
+        self, generation: Generation, envelope: JsonObject, cursor: int, defers_finish: bool
+    ) -> None:
         self.token_count = 0
+        self.closing_chunk = b""  # with `defers_finish`, it has the `finish_reason` and no token
+        self._defers_finish = defers_finish
         self._generation = generation
         self._record = record = generation.record
         self._cursor = cursor
@@ -147,6 +150,9 @@ class _ChunkEncoder:
             if parts is not None:
                 choice["reasoning_content"] = parts.reasoning
         choice["finish_reason"] = finish_reason and _get_finish_reason(finish_reason, self._parser)
+        if finish_reason and self._defers_finish:
+            self.closing_chunk = self._encode_closing(index, choice["finish_reason"])
+            choice["finish_reason"] = None
         choice["token_index"] = index
         if self._has_logprobs:
             entry = self._generation.output.describe_logprobs(index)
@@ -158,6 +164,14 @@ class _ChunkEncoder:
                 chunk = chunk | {"choices": [choice]}
                 _add_prompt_token_ids(self._record, chunk, choice)
         return b"data: %b\n\n" % encode_json(chunk)
+
+    def _encode_closing(self, token_index: int, finish_reason: str) -> bytes:
+        choice: JsonObject = {"index": self._record.choice_index, "logprobs": None}
+        choice |= {"delta": {"content": ""}} if self._record.api == "chat" else {"text": ""}
+        choice |= {"finish_reason": finish_reason, "token_index": token_index}
+        if self._record.returns_token_ids:
+            choice["token_ids"] = []
+        return b"data: %b\n\n" % encode_json(self._chunk | {"choices": [choice]})
 
     def _describe_parts(self, parts: AnswerDelta) -> JsonObject:
         calls = list(map(self._describe_delta, parts.calls))
@@ -200,12 +214,30 @@ async def _read_choices(choices: list[Generation]) -> AsyncGenerator[tuple[int, 
             task.cancel()
 
 
-async def generate_chunks(choices: list[Generation], cursors: list[int]) -> AsyncGenerator[bytes]:
+def _ignores_cut_after_finish(request: web.Request) -> bool:
+    """Whether the client may be LiteLLM, which ignores a cut after any choice's `finish_reason`.
+
+    Its `openai/` provider has the headers of the openai package, and does so only with version 2.
+    """
+    user_agent = request.headers.get("User-Agent", "")
+    is_raw = request.headers.get("X-Stainless-Raw-Response") == "true"
+    return user_agent.startswith("litellm/") or (
+        is_raw and user_agent.startswith("AsyncOpenAI/Python 2.")
+    )
+
+
+async def generate_chunks(
+    choices: list[Generation], cursors: list[int], defers_finish: bool = False
+) -> AsyncGenerator[bytes]:
+    """With `defers_finish`, no `finish_reason` precedes a token of any choice."""
     record = choices[0].record
     envelope = _create_envelope(record, is_chunk=True)
     if record.includes_usage:
         envelope["usage"] = None
-    encoders = [_ChunkEncoder(item, envelope, cursors[index]) for index, item in enumerate(choices)]
+    encoders = [
+        _ChunkEncoder(item, envelope, cursors[index], defers_finish)
+        for index, item in enumerate(choices)
+    ]
     opening = b""  # is sent with the first token, so that the first chunk still shows its latency
     if record.has_opening_chunk and max(cursors) < 0:
         opening = b"".join(encoder.encode_opening() for encoder in encoders)
@@ -228,6 +260,8 @@ async def generate_chunks(choices: list[Generation], cursors: list[int]) -> Asyn
     except ApiError as error:
         yield b"data: %b\n\n" % encode_json({"error": error.to_json()})
         return
+    if closing_chunks := b"".join(encoder.closing_chunk for encoder in encoders):
+        yield closing_chunks
     if record.includes_usage:
         usage = _create_usage(choices, sum(encoder.token_count for encoder in encoders))
         chunk = envelope | {"choices": [], "usage": usage}
@@ -348,7 +382,6 @@ class CompletionsApi:
     async def _send_stream(
         self, request: web.Request, choices: list[Generation], cursors: list[int]
     ) -> web.StreamResponse:
-        events = generate_chunks(choices, cursors)
-        return await self._event_streams.send(
-            request, choices[0].request_id, events, select_guard(request, choices[0].record)
-        )
+        defers_finish = len(choices) > 1 and _ignores_cut_after_finish(request)
+        events = generate_chunks(choices, cursors, defers_finish)
+        return await self._event_streams.send(request, choices[0].request_id, events)

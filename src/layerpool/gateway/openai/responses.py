@@ -25,7 +25,6 @@ from layerpool.gateway.requests.errors import RequestNotFoundError
 from layerpool.gateway.requests.generation import Generation
 from layerpool.gateway.requests.readers import read_tokens, wait_for_stored_end
 from layerpool.gateway.requests.registry import GenerationRegistry
-from layerpool.gateway.stream_guards import select_guard
 from layerpool.models.exact_json import decode_exact_json
 from layerpool.models.interface import JsonObject
 from layerpool.protocol.ledger import RequestPhase
@@ -221,5 +220,4 @@ class ResponsesApi:
     ) -> web.StreamResponse:
         with self._registry.attach_reader(generation, generation.record.is_background):
             events = _generate_events(generation, cursor)
-            guard = select_guard(request, generation.record)
-            return await self._event_streams.send(request, generation.request_id, events, guard)
+            return await self._event_streams.send(request, generation.request_id, events)
