@@ -26,6 +26,8 @@ BATCH_SERVICE_TIERS = ("flex", "batch")
 
 _IGNORED_PARAMETERS = frozenset(
     {
+        "max_tool_calls",  # limits built-in tools, which are refused
+        "prediction",  # affects only the speed
         "prompt_cache_key",
         "prompt_cache_options",
         "prompt_cache_retention",
@@ -35,6 +37,7 @@ _IGNORED_PARAMETERS = frozenset(
 )
 _NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
     "best_of": (1,),
+    "context_management": ([],),
     "echo": (False,),
     "function_call": ("none", "auto"),
     "functions": ([],),
@@ -47,12 +50,15 @@ _NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
     "suffix": ("",),
     "text": ({}, {"format": {"type": "text"}}),
     "top_logprobs": (0,),
-    "truncation": ("disabled",),
+    "truncation": ("disabled", "auto"),  # a prompt beyond the context is refused with both
+    "verbosity": ("medium",),
 }
 
 TokenCount = Annotated[int, Meta(ge=1)]
 StopString = Annotated[str, Meta(max_length=MAX_STOP_STRING_LENGTH)]
 Stop = StopString | Annotated[list[StopString], Meta(max_length=MAX_STOP_STRING_COUNT)]
+ReasoningEffort = Literal["none", "minimal", "low", "medium", "high", "xhigh", "max"]
+IncludedField = Literal["message.output_text.logprobs", "reasoning.encrypted_content"]
 Metadata = Annotated[
     dict[Annotated[str, Meta(max_length=64)], Annotated[str, Meta(max_length=512)]],
     Meta(max_length=16),
@@ -79,6 +85,10 @@ class GenerationBody(SamplingFields, kw_only=True):
     def get_token_limit(self) -> tuple[str, int | None]:
         """Return the name and the value of the parameter that limits the output."""
         raise NotImplementedError
+
+    def get_reasoning_effort(self) -> tuple[str, ReasoningEffort | None]:
+        """Return the name and the value of the parameter."""
+        return "reasoning_effort", None
 
     def get_stop_strings(self) -> list[str]:
         return []
@@ -133,6 +143,10 @@ class ChatBody(_ChoicesBody, kw_only=True):
     logprobs: bool = False
     top_logprobs: TopLogprobCount = 0
     chat_template_kwargs: JsonObject = msgspec.field(default_factory=dict)
+    reasoning_effort: ReasoningEffort | None = None
+
+    def get_reasoning_effort(self) -> tuple[str, ReasoningEffort | None]:
+        return "reasoning_effort", self.reasoning_effort
 
     def get_top_logprob_count(self) -> int | None:
         if self.top_logprobs and not self.logprobs:
@@ -148,6 +162,14 @@ class TextOptions(msgspec.Struct, forbid_unknown_fields=True):
     verbosity: Literal["medium"] | None = None
 
 
+class ReasoningOptions(msgspec.Struct, forbid_unknown_fields=True):
+    effort: ReasoningEffort | None = None
+    context: Literal["auto"] | None = None
+    mode: Literal["standard"] | None = None
+    summary: Literal["auto"] | None = None  # the most detailed that is supported, which is none
+    generate_summary: Literal["auto"] | None = None
+
+
 class ResponseBody(GenerationBody, kw_only=True):
     input: str | InputItems
     instructions: str | None = None
@@ -155,15 +177,20 @@ class ResponseBody(GenerationBody, kw_only=True):
     background: bool = False
     previous_response_id: str | None = None
     text: TextOptions = msgspec.field(default_factory=TextOptions)
-    include: list[Literal["message.output_text.logprobs"]] = msgspec.field(default_factory=list)
+    include: list[IncludedField] = msgspec.field(default_factory=list)
+    reasoning: ReasoningOptions = msgspec.field(default_factory=ReasoningOptions)
     top_logprobs: TopLogprobCount = 0
     chat_template_kwargs: JsonObject = msgspec.field(default_factory=dict)
 
     def get_token_limit(self) -> tuple[str, int | None]:
         return "max_output_tokens", self.max_output_tokens
 
+    def get_reasoning_effort(self) -> tuple[str, ReasoningEffort | None]:
+        return "reasoning.effort", self.reasoning.effort
+
     def get_top_logprob_count(self) -> int | None:
-        return self.top_logprobs if self.include or self.top_logprobs else None
+        is_included = "message.output_text.logprobs" in self.include
+        return self.top_logprobs if is_included or self.top_logprobs else None
 
     def get_response_format(self) -> tuple[str, ResponseFormat | None]:
         if self.text.format is None:
@@ -201,6 +228,13 @@ def parse_body(fields: dict[str, Any], body_type: type[Body], model_name: str) -
     if body.tools and isinstance(body, CompletionBody):
         raise ParameterError("tools", "not supported in completions", "unsupported_parameter")
     return body
+
+
+def create_template_variables(body: ChatBody | ResponseBody) -> JsonObject:
+    """A template ignores the variables that it does not use. `chat_template_kwargs` overrides."""
+    _, effort = body.get_reasoning_effort()
+    variables = {"reasoning_effort": effort, "enable_thinking": effort != "none"} if effort else {}
+    return variables | body.chat_template_kwargs
 
 
 def _is_neutral(name: str, value: object) -> bool:

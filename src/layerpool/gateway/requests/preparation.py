@@ -15,6 +15,7 @@ from layerpool.gateway.openai.parameters import (
     CompletionBody,
     GenerationBody,
     ResponseBody,
+    create_template_variables,
 )
 from layerpool.gateway.requests.records import Api, RequestRecord, ResponseDetails, get_choice_id
 from layerpool.models.answer_syntax import AnswerSyntax, create_answer_syntax
@@ -119,6 +120,10 @@ def _create_records(admission: Admission, model: Model) -> list[RequestRecord]:
 def _create_answer_settings(
     body: GenerationBody, model: Model, reasoning: Reasoning | None
 ) -> tuple[SamplingOptions | None, AnswerSyntax | None]:
+    name, effort = body.get_reasoning_effort()
+    if effort == "none" and reasoning and reasoning.is_open:
+        problem = 'is "none", but the prompt of the chat template starts the reasoning'
+        raise ParameterError(name, problem, "unsupported_parameter")
     options = body.create_sampling_options(model, reasoning)
     rules = body.create_answer_rules(reasoning)
     is_parsed = rules.tools or rules.reasoning
@@ -183,7 +188,7 @@ def _encode_chat(
     character_count = sum(len(message["content"]) for message in messages)
     character_count += sum(len(msgspec.json.encode(value)) for value in others)
     _check_character_count(name, character_count, model)
-    return model.tokenizer.encode_chat(messages, tools, body.chat_template_kwargs)
+    return model.tokenizer.encode_chat(messages, tools, create_template_variables(body))
 
 
 def _get_max_choice_tokens(body: GenerationBody, model: Model) -> int:
