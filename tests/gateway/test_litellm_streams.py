@@ -18,7 +18,7 @@ from tests.gateway.test_third_party_clients import MESSAGES
 
 TOKEN_COUNT = 500
 CHAT_CALL = {"function_name": "completion", "messages": MESSAGES, "max_tokens": TOKEN_COUNT}
-CALLS = {
+CALLS = {  # LiteLLM streams a response only if a router has registered its model
     "openai": CHAT_CALL | {"model": "openai/fake"},
     "hosted_vllm": CHAT_CALL | {"model": "hosted_vllm/fake"},
     "bridge": CHAT_CALL | {"model": "openai/responses/fake", "uses_router": True},
@@ -36,7 +36,6 @@ CALLS = {
         "max_tokens": TOKEN_COUNT,
     },
 }
-CALLS["responses_without_router"] = CALLS["responses"] | {"uses_router": False}
 CHAT_APIS = ["openai", "hosted_vllm"]
 CUT_ERROR = r"payload is not completed|incomplete chunked read|Connection error"
 
@@ -130,6 +129,22 @@ async def test_lagging_litellm_raises_an_error_for_a_cut_stream(gateway, open_st
         await asyncio.sleep(0.1)
         with pytest.raises(LitellmError, match=CUT_ERROR):
             await stream.read_chunks()
+
+
+async def test_litellm_raises_an_error_for_a_cut_emulated_stream(gateway, api_key, transport):
+    """No router has registered `openai/default`, so LiteLLM requests the whole response."""
+
+    async def read_stream():
+        arguments = (f"{gateway.url}/v1", api_key, "openai/default", "responses", transport)
+        async with call_litellm(*arguments, input="a", stream=True) as stream:
+            await stream.read_chunks()
+
+    gateway.backend.token_limit = 5
+    reader = asyncio.create_task(read_stream())
+    await wait_until(lambda: gateway.backend.streams and gateway.backend.streams[0].token_ids)
+    await gateway.stop()
+    with pytest.raises(LitellmError, match=r"disconnected|Cannot connect|Connection"):
+        await reader
 
 
 @pytest.mark.parametrize("outcome", ["complete", "error", "cut"])
