@@ -46,7 +46,7 @@ async def end_started_response(request: web.Request, handler: Handler) -> web.St
             return response
         # A complete body would be taken for an answer; a cut one raises an exception.
         assert isinstance(response, web.Response) and isinstance(response.body, bytes)
-        await _write_data(request, response.body)
+        await _write_data(request, response.body + b"\n")
         if request.transport is not None:
             request.transport.close()
     except ConnectionError:
