@@ -80,3 +80,14 @@ The first version passed F4 to F6, R1, R15 and U4 on real processes. Random hist
 | A refusal was immediate while the last commit had failed | 503s for 0.2 s after the store's return | It waits for the next attempt. |
 | A gateway served a cached response while no ledger ran | A deleted response answered during a failover | A response waits for the ledger. |
 | A closed resume kept the reservation of an earlier, lost gateway | A key blocked until the expiry | The newest connection decides. |
+
+## Measurements
+
+Two streams of 20,000 tokens with 20 log probabilities, on three coordinators with etcd; one run each, on four shared cores:
+
+| | Growth of each data directory | Duration |
+| --- | --- | --- |
+| 0.4.0 | 1,467 to 1,569 MB | 225 s |
+| The ledger | 15 MB | 70 s |
+
+`gateway/keys` and `gateway/requests` went from 5,170 lines to about 2,100; `ledger/` and its messages add about 2,200.
